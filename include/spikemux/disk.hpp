@@ -1,0 +1,55 @@
+// The file operations that durability rests on, behind one seam so that tests can lose unsynced writes.
+// All are safe to call from several threads, and throw DiskError on failure.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "spikemux/bytes.hpp"
+#include "spikemux/errors.hpp"
+
+namespace spikemux {
+
+using Path = std::filesystem::path;
+
+/// The message names the operation, the path and the system's reason.
+struct DiskError : Fault {
+  using Fault::Fault;
+};
+
+class File {
+ public:
+  virtual ~File() = default;
+  virtual std::uint64_t size() = 0;
+  /// Returns the number of bytes read, which is less than asked only at the file's end.
+  virtual std::size_t read(std::uint64_t offset, std::span<std::byte> into) = 0;
+  virtual void write(std::uint64_t offset, ByteView bytes) = 0;
+  /// Makes the content durable. The file's name needs Disk::sync_folder.
+  virtual void sync() = 0;
+};
+
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  /// A new file for writing and reading. Fails if the name exists.
+  virtual std::unique_ptr<File> create(const Path& file) = 0;
+  /// For reading. Null if there is no such file.
+  virtual std::unique_ptr<File> open(const Path& file) = 0;
+  /// Also the missing parents.
+  virtual void make_folder(const Path& folder) = 0;
+  /// The names in a folder, sorted. Empty if there is no such folder.
+  virtual std::vector<std::string> list(const Path& folder) = 0;
+  virtual bool is_folder(const Path& path) = 0;
+  /// Atomic, and replaces `to`.
+  virtual void rename(const Path& from, const Path& to) = 0;
+  /// A file or an empty folder. Does nothing if it is gone already, or if the folder is not empty.
+  virtual void remove(const Path& path) = 0;
+  /// Makes the creations, renames and removals in a folder durable.
+  virtual void sync_folder(const Path& folder) = 0;
+};
+
+std::unique_ptr<Disk> make_system_disk();
+
+}  // namespace spikemux

@@ -1,0 +1,132 @@
+// The spike exchange: one entry per spike and target process, expanded there to threads, types and slots.
+//
+// The host keeps its synapses and the library says where. In order:
+//   1. count() every connection, then assign_slots()
+//   2. place() every connection, storing each synapse at its slot, then finish()
+//   3. connect(), once in every epoch
+//   4. for each interval: exchange(), then deliver()
+//   5. close()
+// count, place and deliver are called from inside the host's parallel region; the rest from outside it.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "spikemux/ballot.hpp"
+#include "spikemux/communicator.hpp"
+#include "spikemux/placement.hpp"
+#include "spikemux/workers.hpp"
+
+namespace spikemux {
+
+/// A synapse's position among those of its type in this process, from 0.
+using Slot = std::uint64_t;
+
+enum class Compression {
+  automatic,  ///< One entry per process, and the cheapest form of table.
+  on,         ///< One entry per process, and a row for every source with several target threads.
+  off,        ///< One entry per receiving thread and synapse type.
+};
+
+/// Who reads a synapse when its source fires.
+enum class Sharing {
+  automatic,
+  by_target,  ///< The worker that owns its target. Best when a source has many synapses for each worker.
+  by_source,  ///< Any one worker, which hands the delivery over to the owner.
+};
+
+struct ExchangeOptions {
+  Placement placement;
+  Thread threads = 1;
+  SynapseType synapse_types = 1;
+  Compression compression = Compression::automatic;
+  Sharing sharing = Sharing::automatic;
+  /// Roughly how many connections end in this process, if known. Only speed and memory depend on it.
+  std::uint64_t expected_connections = 0;
+};
+
+/// The synapses of one type and source that lie side by side. A source may have several rows of a type.
+struct Row {
+  Slot first = 0;
+  std::uint32_t count = 0;
+  std::uint32_t id = 0;  ///< Below row_count(type): an index for state that the row's synapses share.
+  SourceId source = 0;
+};
+
+/// One spike, on its way through one row.
+struct RowSpike : Row {
+  Step step = 0;
+};
+
+struct ExchangeStats {
+  /// Entries addressed to this process, and synapses reached. Summed over processes, they give the run's.
+  std::uint64_t entries = 0;
+  std::uint64_t deliveries = 0;
+  Duration busy{};
+  Duration waiting{};
+  std::uint64_t table_bytes = 0;
+  std::uint64_t buffer_bytes = 0;  ///< The most so far.
+  /// Sources with targets here, by the form that leads to them.
+  std::uint64_t plain_sources = 0;
+  std::uint64_t sparse_sources = 0;
+  std::uint64_t dense_sources = 0;
+  std::uint64_t row_bytes = 0;    ///< What the sparse and dense rows cost ...
+  std::uint64_t saved_bytes = 0;  ///< ... and what their sources would cost with Compression::off.
+};
+
+class Exchange {
+ public:
+  Exchange(Communicator& communicator, Workers& workers, const ExchangeOptions& options);
+  ~Exchange();
+
+  /// One connection for each of `sources`, to targets on `thread`. Called by the worker that serves it.
+  void count(Thread thread, SynapseType type, std::span<const SourceId> sources);
+  void assign_slots();
+  Slot slot_count(SynapseType type) const;
+  std::uint32_t row_count(SynapseType type) const;
+  /// by_target or by_source, from assign_slots() on.
+  Sharing sharing() const;
+
+  /// The same connections again, in any order and batches. Those of one thread, type and source get
+  /// ascending slots.
+  void place(Thread thread, SynapseType type, std::span<const SourceId> sources, std::span<Slot> slots);
+  void finish();
+
+  /// Calls `visit` for the rows of `type` that hold synapses of `worker`'s targets, by ascending source.
+  /// With Sharing::by_source these are all rows, and they hold other workers' synapses too.
+  void for_each_row(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
+
+  /// Collective: agrees with the senders on what they send.
+  void connect();
+
+  /// Collective: sends this process's spikes of `interval`, and returns with all that it must deliver.
+  /// `idle` is called while frames are under way, until it returns false.
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot = {},
+                  const std::function<bool()>& idle = {});
+
+  /// Called by all workers at the same time, once after each exchange(). The visitor has
+  ///
+  ///   using Item = ...;  // a delivery: trivially copyable, and best 8 bytes
+  ///   template <class Out> void read(SynapseType, std::span<const RowSpike>, Out& out);
+  ///   void apply(const Item&);
+  ///
+  /// read goes through the rows' slots and calls out.send(owner, item) for each, where `owner` is the worker
+  /// that serves the target. The owner's visitor then gets apply(item). `Out::hands_over` is a constant:
+  /// if it is false, `owner` is ignored and apply is called at once. A row's spikes come to one worker, in
+  /// step order. When deliver returns on a worker, its targets have all their input, and no worker is still
+  /// reading synapses that lead to them.
+  template <class Visitor>
+  void deliver(Worker worker, Visitor& visitor);
+
+  /// Collective: the closing round.
+  void close();
+
+  ExchangeStats stats() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux

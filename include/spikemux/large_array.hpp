@@ -1,0 +1,44 @@
+// Memory for big tables.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+
+#include "spikemux/bytes.hpp"
+
+namespace spikemux {
+
+namespace detail {
+struct Unmap {
+  std::size_t bytes;
+  void operator()(void* memory) const;
+};
+void* map_zeroed(std::size_t bytes);
+}  // namespace detail
+
+/// A zeroed array, aligned for any vector. Large ones lie on huge pages that take no memory until they are
+/// first written, and then lie next to the thread that wrote them.
+template <Plain T>
+class LargeArray {
+ public:
+  LargeArray() = default;
+  explicit LargeArray(std::size_t size)
+      : data_(static_cast<T*>(detail::map_zeroed(size * sizeof(T))), detail::Unmap{size * sizeof(T)}) {}
+
+  std::size_t bytes() const { return data_ ? data_.get_deleter().bytes : 0; }
+  std::size_t size() const { return bytes() / sizeof(T); }
+  T* data() { return data_.get(); }
+  const T* data() const { return data_.get(); }
+  T& operator[](std::size_t index) { return data()[index]; }
+  const T& operator[](std::size_t index) const { return data()[index]; }
+  T* begin() { return data(); }
+  T* end() { return data() + size(); }
+  const T* begin() const { return data(); }
+  const T* end() const { return data() + size(); }
+
+ private:
+  std::unique_ptr<T, detail::Unmap> data_{nullptr, detail::Unmap{0}};
+};
+
+}  // namespace spikemux

@@ -1,0 +1,46 @@
+// Reads and writes the spike record in a run's folder.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "spikemux/disk.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux {
+
+/// Streams the saved steps that this folder holds in full, from step 1 and without a gap. It may be used
+/// while the run goes on, and never disturbs it. Memory does not grow with the record's length.
+class RecordReader {
+ public:
+  RecordReader(Disk& disk, const Path& folder);
+  ~RecordReader();
+
+  /// The last step that it will give, whether or not that has spikes.
+  Step last_step() const;
+  /// Skips ahead where it can: later batches may omit spikes before `step`.
+  void skip_to(Step step);
+  /// The next spikes, sorted by step and source, valid until the next call. Empty at the end.
+  std::span<const Spike> next();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+/// Writes a whole record from one process, for a simulation that does not go through run().
+class RecordWriter {
+ public:
+  RecordWriter(Disk& disk, const Path& folder);
+  ~RecordWriter();
+
+  /// Sorted, and none before those added earlier.
+  void add(std::span<const Spike> spikes);
+  void finish(Step last_step);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,114 @@
+// Drives a host's simulation through its intervals, with checkpoints, a durable record and recovery.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "spikemux/ballot.hpp"
+#include "spikemux/communicator.hpp"
+#include "spikemux/digest.hpp"
+#include "spikemux/disk.hpp"
+#include "spikemux/placement.hpp"
+
+namespace spikemux {
+
+/// Takes a process's state as one opaque item for each of its sources.
+class ItemWriter {
+ public:
+  virtual ~ItemWriter() = default;
+  /// In any order, from any worker at the same time.
+  virtual void add(SourceId id, ByteView item) = 0;
+};
+
+class ItemReader {
+ public:
+  virtual ~ItemReader() = default;
+  /// The item of one of this process's sources. In any order, from any worker at the same time.
+  virtual void read(SourceId id, Bytes& item) = 0;
+};
+
+/// Numbers that add up over processes and across resumes, such as counts and digests. Sums wrap.
+using Totals = std::vector<std::uint64_t>;
+
+/// What the host implements. All calls come from the thread that called run().
+class Simulation {
+ public:
+  virtual ~Simulation() = default;
+  /// Collective, at the start of every epoch. Returns a digest, equal on every process and layout, of all
+  /// that stored state depends on. A checkpoint with another one is refused.
+  virtual Digest connect() = 0;
+  /// Goes to step 0.
+  virtual void reset() = 0;
+  /// Collective: goes to the state that save() gave after `step`, on this layout or another.
+  virtual void load(Step step, ItemReader& items) = 0;
+  /// The state after the last interval advanced.
+  virtual void save(ItemWriter& items) = 0;
+  /// Collective: simulates the interval, passes `ballot` to its one exchange and returns the tally.
+  /// Appends this process's spikes for the record to `record`, in any order.
+  virtual Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) = 0;
+  /// Collective: completes the last interval, and makes the exchange's closing round.
+  virtual void close() = 0;
+  /// This process's contribution since reset() or load(). Asked after save() and after close().
+  virtual Totals totals() const { return {}; }
+};
+
+struct CheckpointPolicy {
+  enum class When { automatic, periodic, never };
+  When when = When::automatic;
+  Step period = 0;  ///< For `periodic`. Rounded up to whole intervals.
+};
+
+/// Told of a run's course. Calls come from the thread that called run(), and must be quick.
+class RunObserver {
+ public:
+  virtual ~RunObserver() = default;
+  /// All processes go on after `step`: at the start, and after every recovery.
+  virtual void on_start(Step /*step*/) {}
+  virtual void on_interval(Interval /*interval*/) {}
+  virtual void on_saved(Step /*step*/) {}
+  /// The epoch ended, and the run is going back to a checkpoint.
+  virtual void on_rollback() {}
+  /// Something that the user should read, such as what was lost or damaged.
+  virtual void on_notice(const std::string& /*text*/) {}
+  /// Asked every interval. If any process says yes, all save and stop at one boundary.
+  virtual bool stop_requested() { return false; }
+};
+
+struct RunOptions {
+  Path folder;  ///< The run uses `checkpoints` and `record` in it, and goes on from what they hold.
+  Placement placement;
+  Step interval_steps = 1;
+  Step last_step = 0;
+  CheckpointPolicy checkpoints = {};
+};
+
+/// Counts and totals are the whole run's, and equal on all processes. Times are this process's.
+struct RunResult {
+  bool finished = false;  ///< Otherwise it stopped on request.
+  Step first_step = 0;    ///< Where this call started.
+  Step last_step = 0;
+  Step last_saved_step = 0;
+  std::uint64_t recoveries = 0;
+  std::uint64_t recorded_spikes = 0;
+  Digest record_digest = 0;  ///< The sum of digest_of(spike).
+  Totals totals;
+  Duration start{};       ///< Until the first interval: joining, connecting and loading.
+  Duration simulate{};    ///< From there to the end of the closing round.
+  Duration checkpoint{};  ///< The part of `simulate` that checkpoints held the simulation up.
+  Duration final_save{};
+  Duration longest_unsaved{};
+};
+
+/// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole
+/// record is then synced on machine 0. The caller may use the communicator further, and must leave() it.
+/// On an error it aborts the run for all, with exit_status_of(error) as the code, and rethrows.
+RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
+              RunObserver& observer);
+
+/// 2 for an InputError, 3 for a Fault, a PeerAborted's own code, else 1.
+int exit_status_of(const std::exception& error);
+
+}  // namespace spikemux

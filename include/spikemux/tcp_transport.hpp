@@ -1,0 +1,35 @@
+// The transport over TCP, with shared memory between the processes of one machine.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "spikemux/digest.hpp"
+#include "spikemux/transport.hpp"
+
+namespace spikemux {
+
+struct Endpoint {
+  std::string host;
+  std::uint16_t port = 0;
+};
+
+struct TcpOptions {
+  Rank rank = 0;
+  Machines machines;
+  std::vector<Endpoint> endpoints;  ///< By rank. If this rank's is a loopback address, it listens only there.
+  Bytes secret;
+  Digest run = 0;  ///< Of all that peers must agree on. One with another value is turned away.
+  /// A socket, already bound to this rank's endpoint, to listen on; the transport owns it. Or -1.
+  int listener = -1;
+  bool shared_memory = true;
+  bool spin = true;  ///< False where processes outnumber cores.
+  /// Told why a peer was turned away, or turned this process away; rarely, however often it happens.
+  std::function<void(const std::string&)> on_refusal = {};
+};
+
+std::unique_ptr<Transport> make_tcp_transport(TcpOptions options);
+
+}  // namespace spikemux

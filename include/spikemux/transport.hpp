@@ -1,0 +1,45 @@
+// Moves messages between the processes of a run, and promises little: a message arrives whole or not at
+// all, and only from a peer that proved it belongs to the run. Communicator adds order, retries and epochs.
+#pragma once
+
+#include <span>
+
+#include "spikemux/bytes.hpp"
+#include "spikemux/machines.hpp"
+
+namespace spikemux {
+
+inline constexpr std::size_t max_message_bytes = (1 << 20) + 4096;
+
+class Receiver {
+ public:
+  virtual ~Receiver() = default;
+  /// `message` is valid during the call, which may send.
+  virtual void on_message(Rank from, ByteView message) = 0;
+  /// A link to `peer` came up, for the first time or again. Earlier messages may be lost, both ways.
+  virtual void on_link(Rank peer) = 0;
+};
+
+/// The caller serialises send, backlog and poll. Any thread may call wait and wake at any time, but only
+/// one waits at once.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+  virtual Rank rank() const = 0;
+  virtual const Machines& machines() const = 0;
+
+  /// Copies the concatenated `parts`, at most max_message_bytes, and never blocks. The first message to a
+  /// peer opens a link, which is then kept up from either end. Without a link, a message may be dropped.
+  virtual void send(Rank to, std::span<const ByteView> parts) = 0;
+  /// The bytes for `to` that the transport still holds.
+  virtual std::size_t backlog(Rank to) const = 0;
+  /// Does all that can be done without blocking.
+  virtual void poll(Receiver& receiver) = 0;
+  /// Blocks until poll may have something to do, wake is called, or `limit` passes. With `spin`, it first
+  /// busy-waits for a short while, if that pays on this transport and machine.
+  virtual void wait(Duration limit, bool spin) = 0;
+  /// Ends the current wait, or else the next one.
+  virtual void wake() = 0;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,50 @@
+// The threads of one process. The library starts none for computing: the host lends its own.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "spikemux/types.hpp"
+
+namespace spikemux {
+
+class Workers {
+ public:
+  virtual ~Workers() = default;
+  virtual Worker size() const = 0;
+  /// Calls `job` on all workers at the same time, and returns when all have. Worker 0 is the caller.
+  /// Rethrows the exception of the lowest worker that threw one.
+  virtual void run(const std::function<void(Worker)>& job) = 0;
+};
+
+/// Workers for a host without threads of its own. `on_start` runs once on each, say to bind it to a core.
+std::unique_ptr<Workers> make_thread_pool(Worker size, const std::function<void(Worker)>& on_start = {});
+
+/// A counter that threads can wait on. They spin briefly, since most waits last microseconds, then sleep.
+class alignas(64) Gate {
+ public:
+  std::uint32_t value() const { return value_.load(std::memory_order_acquire); }
+  void advance();
+  void wait_while(std::uint32_t value);
+
+ private:
+  std::atomic<std::uint32_t> value_{0};
+  std::atomic<std::uint32_t> sleepers_{0};
+};
+
+class Barrier {
+ public:
+  explicit Barrier(Worker size) : size_(size) {}
+  void arrive();
+  void arrive_and_wait();
+  /// Opens whenever all have arrived.
+  Gate& gate() { return gate_; }
+
+ private:
+  Gate gate_;
+  alignas(64) std::atomic<Worker> arrived_{0};
+  Worker size_;
+};
+
+}  // namespace spikemux

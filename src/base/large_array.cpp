@@ -1,0 +1,42 @@
+#include "spikemux/large_array.hpp"
+
+#include <sys/mman.h>
+
+#include <cstring>
+#include <new>
+
+namespace spikemux::detail {
+namespace {
+
+constexpr std::size_t huge_page = std::size_t{2} << 20;
+constexpr std::size_t smallest_mapped = huge_page / 2;
+constexpr std::align_val_t vector_alignment{128};
+
+std::size_t mapped_size(std::size_t bytes) { return (bytes + huge_page - 1) / huge_page * huge_page; }
+
+}  // namespace
+
+void* map_zeroed(std::size_t bytes) {
+  if (bytes < smallest_mapped) return std::memset(::operator new(bytes, vector_alignment), 0, bytes);
+
+  // A huge page must be aligned, so map one more and trim both ends.
+  const std::size_t size = mapped_size(bytes);
+  void* mapped = mmap(nullptr, size + huge_page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapped == MAP_FAILED) throw std::bad_alloc();
+  const std::size_t head = -reinterpret_cast<std::uintptr_t>(mapped) % huge_page;
+  std::byte* start = static_cast<std::byte*>(mapped) + head;
+  if (head > 0) munmap(mapped, head);
+  munmap(start + size, huge_page - head);
+  madvise(start, size, MADV_HUGEPAGE);
+  return start;
+}
+
+void Unmap::operator()(void* memory) const {
+  if (bytes < smallest_mapped) {
+    ::operator delete(memory, vector_alignment);
+  } else {
+    munmap(memory, mapped_size(bytes));
+  }
+}
+
+}  // namespace spikemux::detail

@@ -1,0 +1,55 @@
+// The interval protocol: gets each spike once to every process that subscribed to its source.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "spikemux/ballot.hpp"
+#include "spikemux/communicator.hpp"
+#include "spikemux/placement.hpp"
+
+namespace spikemux {
+
+struct RouterTimes {
+  Duration busy{};     ///< Encoding, sending, relaying and decoding.
+  Duration waiting{};  ///< Blocked on peers, without the time given to idle work.
+};
+
+/// All calls but the accessors are collective, on Channel::main.
+class SpikeRouter {
+ public:
+  /// Does a little useful work while frames are under way. Returns false when it has none left.
+  using IdleWork = std::function<bool()>;
+
+  SpikeRouter(Communicator& communicator, Placement placement);
+  ~SpikeRouter();
+
+  /// Once in every epoch, before exchange(). Bit s % 64 of wanted[s / 64] says that source s has targets
+  /// here. Senders and relays learn what to pass on, and both ends of every link compare a digest of it.
+  void subscribe(std::span<const std::uint64_t> wanted);
+
+  /// `fired` holds this process's spikes of the interval, in any order. `received` is replaced by all spikes
+  /// of wanted sources, its own included, in an order in which each source's steps ascend.
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                  std::vector<Spike>& received, const IdleWork& idle = {});
+
+  /// The same interval protocol for content that differs by receiver; needs no subscription. Both vectors
+  /// are indexed by rank.
+  Ballot exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
+                            std::vector<Bytes>& incoming, const IdleWork& idle = {});
+
+  /// The closing round, after which the last interval is known to be done.
+  void close();
+
+  RouterTimes times() const;
+  std::size_t table_bytes() const;   ///< Subscriptions.
+  std::size_t buffer_bytes() const;  ///< The most that frames have taken.
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux

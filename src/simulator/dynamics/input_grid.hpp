@@ -1,0 +1,50 @@
+// Makes the sum of a neuron's inputs independent of their order.
+//
+// An effective weight is a float32 that is a multiple of a power of two, the quantum. Doubles add such
+// numbers exactly up to 2^53 quanta. Excitation and inhibition are summed apart, so a sum only grows, and
+// its last value shows whether it ever left that range. The grid depends on the model alone.
+#pragma once
+
+#include <cmath>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+/// Raised whenever the same model would give other bits.
+inline constexpr std::uint32_t numerics_version = 1;
+inline constexpr std::uint32_t max_multiplicity = 1 << 24;
+
+class InputGrid {
+ public:
+  /// Throws InputError if the weights span more than even a wide grid holds.
+  explicit InputGrid(const Model& model);
+
+  /// Whether the weights span so much that a sum needs two doubles, coarse and fine, to keep float32
+  /// precision. Each is summed exactly on its own; the neuron gets coarse + fine.
+  bool wide() const { return fine_ != coarse_; }
+  double limit() const { return coarse_ * 0x1p53; }
+  double quantum() const { return fine_; }
+
+  /// Rounds to float32, then to the nearest multiple of the quantum, but never to zero.
+  float effective(double weight) const;
+  /// For a wide grid: the coarse part of an effective weight, towards zero. The rest is the fine part.
+  double coarse_part(float weight) const { return std::trunc(weight / coarse_) * coarse_; }
+
+  /// effective() for arrays, with vector instructions.
+  void round(std::span<const float> weights, double factor, float* effective) const;  ///< Of factor * weight.
+  void round(std::span<const double> weights, float* effective) const;
+
+ private:
+  double coarse_ = 1;
+  double fine_ = 1;
+};
+
+/// One delivery's term in the audit's digest. `weight` is the effective one, also for a parrot.
+inline Digest delivery_digest(SourceId source, SourceId target, SynapseType type, Step arrival,
+                              float weight) {
+  const Digest pair = mix(std::uint64_t{source} << 32 | target);
+  return mix(mix(pair + (std::uint64_t{type} << 32 | arrival)) + std::bit_cast<std::uint32_t>(weight + 0.0F));
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,51 @@
+// The neurons of one worker, of any populations, with their stimuli. Updated with vector instructions.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "simulator/model/model.hpp"
+#include "spikemux/bytes.hpp"
+
+namespace spikemux::sim {
+
+/// The exact sums of the weights that arrive from other neurons, as a ring of rows by step of arrival.
+/// A row has one cell for each neuron of the group, and at least 8 more that may be read. A parrot's
+/// excitatory cell counts its spikes.
+struct InputRows {
+  double* excitatory = nullptr;
+  double* inhibitory = nullptr;
+  std::size_t stride = 0;  ///< From row to row.
+  Step rows = 0;           ///< Step s has row s % rows.
+  double limit = 0;        ///< A sum of weights is exact only while its magnitude is below this.
+};
+
+class NeuronGroup {
+ public:
+  /// At step 0. `neurons` ascend. Throws InputError if drawn parameters break a condition of their model.
+  NeuronGroup(const Model& model, std::span<const SourceId> neurons);
+  ~NeuronGroup();
+
+  /// Makes the interval's steps, zeroes the input that it used, and appends the spikes; each neuron's come
+  /// in step order. Returns the first spike-shaped (step, neuron) whose input reached the limit, or whose
+  /// parrot would fire more often than max_multiplicity; its step is 0 if there is none.
+  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired);
+
+  /// Draws a little of the interval's random input ahead of update(). False when no more can be.
+  bool draw_ahead(Interval interval);
+
+  /// A neuron's changing state, by its position in the group.
+  void save(std::uint32_t index, ByteWriter& out) const;
+  void load(std::uint32_t index, ByteReader& in);
+  /// Back to step 0.
+  void reset();
+
+  std::size_t bytes() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,24 @@
+// Predicts a run's memory and traffic from the model, without building it.
+#pragma once
+
+#include "simulator/engine/engine.hpp"
+
+namespace spikemux::sim {
+
+/// Memory is the largest process's. Traffic is all processes', for one interval.
+struct Plan {
+  double synapses = 0;
+  double synapse_bytes = 0;
+  double table_bytes = 0;
+  double buffer_bytes = 0;
+  double neuron_bytes = 0;
+  double peak_rss = 0;
+  double burst_buffer_bytes = 0;  ///< If every neuron fires in one step.
+  double checkpoint_bytes = 0;
+  double entries = 0;
+  double entry_bytes = 0;  ///< Without frame headers.
+};
+
+Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,22 @@
+// Streams the rows of a from_file projection.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+struct Edge {
+  SourceId source = 0;
+  SourceId target = 0;
+  float weight = 0;
+  Step delay = 0;
+};
+
+/// Calls `take` with batches of rows, in the file's order.
+void read_edges(const Model& model, const Projection& projection,
+                const std::function<void(std::span<const Edge>)>& take);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,153 @@
+// A validated model, as plain data. Neurons are numbered from 0 here; users see that number plus 1.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <limits>
+#include <map>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "spikemux/digest.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+inline constexpr Step max_delay_steps = 65535;
+inline constexpr double infinity = std::numeric_limits<double>::infinity();
+
+/// A draw outside min ... max is drawn again, and then multiplied by `scale`.
+struct Distribution {
+  enum class Kind { constant, uniform, normal, lognormal };
+  Kind kind = Kind::constant;
+  double mean = 0;  ///< A constant's value; for lognormal, of the logarithm.
+  double std = 0;
+  double min = -infinity;
+  double max = infinity;
+  double scale = 1;
+
+  static Distribution constant(double value) { return {.mean = value}; }
+};
+
+/// A distribution, or one number for each neuron of the population.
+using NeuronValue = std::variant<Distribution, std::vector<double>>;
+
+struct NeuronRange {
+  SourceId first = 0;
+  std::uint32_t size = 0;
+  bool contains(SourceId neuron) const { return neuron - first < size; }
+};
+
+enum class NeuronModel { iaf_psc_exp, iaf_psc_alpha, iaf_psc_delta, parrot_neuron };
+
+/// The values key random draws, so they never change.
+enum class NeuronParameter {
+  C_m,
+  tau_m,
+  t_ref,
+  E_L,
+  V_th,
+  V_reset,
+  V_m,
+  I_e,
+  tau_syn_ex,
+  tau_syn_in,
+  V_min,
+  refractory_input,
+  tau_minus
+};
+
+struct Population {
+  std::string name;
+  NeuronRange neurons;
+  NeuronModel model = NeuronModel::iaf_psc_exp;
+  std::uint32_t recorded = 0;  ///< The first so many neurons.
+  /// Every parameter that the neuron model has, with the defaults filled in. A flag is 0 or 1.
+  std::map<NeuronParameter, NeuronValue> parameters;
+  std::string origin;  ///< FILE:LINE, for messages.
+};
+
+struct StaticSynapse {};
+
+struct Tsodyks2Synapse {
+  double U = 0.5;
+  double u = 0.5;
+  double x = 1;
+  double tau_rec = 800;
+  double tau_fac = 0;
+};
+
+struct StdpSynapse {
+  double lambda = 0.1;
+  double alpha = 1;
+  double mu = 0.4;
+  double tau_plus = 20;
+  double Kplus = 0;
+};
+
+struct SynapseTypeSpec {
+  std::string name;
+  std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse> model;
+};
+
+enum class Rule { fixed_indegree, fixed_total_number, pairwise_bernoulli, one_to_one, all_to_all, from_file };
+
+/// What one pass over an edge file found. Its rows are not kept: see edge_file.hpp.
+struct EdgeFile {
+  std::filesystem::path path;
+  std::uint64_t rows = 0;
+  Digest digest = 0;  ///< Of the rows' values in their order, however the file spells them.
+  Step min_delay = 0;
+  Step max_delay = 0;
+  float largest_weight = 0;   ///< By magnitude ...
+  float smallest_weight = 0;  ///< ... and the smallest but for zeros; 0 if there is none.
+};
+
+struct Projection {
+  Rule rule = Rule::all_to_all;
+  NeuronRange sources;  ///< For from_file, the smallest ranges that cover the rows.
+  NeuronRange targets;
+  SynapseType type = 0;
+  std::uint64_t count = 0;  ///< `indegree` or `N`.
+  double probability = 0;
+  bool allow_autapses = true;
+  bool allow_multapses = true;
+  Distribution weight = Distribution::constant(1);
+  Distribution delay_ms = Distribution::constant(1);
+  EdgeFile file;
+  std::string origin;
+};
+
+struct Stimulus {
+  enum class Kind { poisson_generator, spike_generator };
+  Kind kind = Kind::poisson_generator;
+  NeuronRange targets;
+  double rate_hz = 0;
+  std::vector<Step> spike_steps;
+  Step start = 0;
+  Step stop = max_step;
+  Distribution weight = Distribution::constant(1);
+  Distribution delay_ms;
+  std::string origin;
+};
+
+struct Model {
+  std::uint64_t seed = 0;
+  double step_ms = 0.1;
+  Step last_step = 0;
+  Step interval_steps = 1;
+  std::vector<SynapseTypeSpec> synapse_types;  ///< Type 0 is the built-in static_synapse.
+  std::vector<Population> populations;
+  std::vector<Projection> projections;
+  std::vector<Stimulus> stimuli;
+  Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
+
+  std::uint64_t neurons() const {
+    return populations.empty()
+               ? 0
+               : std::uint64_t{populations.back().neurons.first} + populations.back().neurons.size;
+  }
+};
+
+}  // namespace spikemux::sim

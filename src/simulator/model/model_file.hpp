@@ -1,0 +1,27 @@
+// Reads model files. Every mistake is an InputError that names the file, the line and the cause.
+#pragma once
+
+#include <optional>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+struct ModelOverrides {
+  std::optional<double> duration_ms = {};
+  std::optional<std::uint64_t> seed = {};
+  std::vector<std::string> assignments = {};  ///< KEY=VALUE, such as population.E.params.I_e=10.
+};
+
+Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {});
+
+/// The same for text; `file` names it in messages, and edge files are relative to it.
+Model parse_model(std::string_view text, const std::filesystem::path& file,
+                  const ModelOverrides& overrides = {});
+
+/// Writes `folder`/model.toml with the overrides applied, and its edge files beside it, so that it loads to
+/// an equal model without the originals. Returns the files' names. Nothing is synced.
+std::vector<std::string> copy_model(const std::filesystem::path& file, const ModelOverrides& overrides,
+                                    const std::filesystem::path& folder);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,24 @@
+// The yardstick: one thread, one step at a time, plain adjacency lists. It shares the equations and the
+// random draws with the engine, and nothing else.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+struct ReferenceResult {
+  std::uint64_t synapses = 0;
+  std::uint64_t synaptic_events = 0;  ///< Deliveries between neurons, of all spikes up to the last step.
+  Digest delivery_digest = 0;         ///< With `audit`.
+  Duration build{};
+  Duration simulate{};
+};
+
+/// `record` gets every step's recorded spikes, sorted, also when there are none.
+ReferenceResult run_reference(const Model& model, bool audit,
+                              const std::function<void(Step, std::span<const Spike>)>& record);
+
+}  // namespace spikemux::sim

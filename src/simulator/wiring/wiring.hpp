@@ -1,0 +1,53 @@
+// Draws a model's connections. Those onto a neuron, and their order, depend on the model alone.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+/// Parallel arrays of a few thousand connections at most, valid during the call.
+struct ConnectionBatch {
+  SynapseType type = 0;
+  std::span<const SourceId> sources;
+  std::span<const std::uint32_t> targets;  ///< Positions in the list of targets that was asked for.
+  std::span<const float> weights;
+  std::span<const Step> delays;
+};
+
+/// The arrays that the caller needs. The others may be empty.
+enum class Detail { sources, sources_and_delays, all };
+
+/// What holds for all of a projection's connections, known without drawing them.
+struct ProjectionBounds {
+  double expected_connections = 0;
+  Step min_delay = 0;
+  Step max_delay = 0;         ///< No draw exceeds it, though all may stay far below.
+  double largest_weight = 0;  ///< By magnitude. No draw exceeds it.
+  /// By magnitude: the smallest of a constant or a file but for zeros; for a distribution, a value that
+  /// 99.9% of the draws exceed. 0 if all weights are.
+  double small_weight = 0;
+};
+
+ProjectionBounds bounds_of(const Model& model, const Projection& projection);
+
+class Wiring {
+ public:
+  /// Keeps `model` by reference, and of its edge files only the rows whose target is `wanted`.
+  Wiring(const Model& model, const std::function<bool(SourceId)>& wanted);
+  ~Wiring();
+
+  /// The connections onto `targets`, which ascend. Each target's come projection by projection, in file
+  /// order. Several threads may call it at once.
+  void draw(std::span<const SourceId> targets, Detail detail,
+            const std::function<void(const ConnectionBatch&)>& take) const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,86 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "spikemux/bytes.hpp"
+#include "spikemux/large_array.hpp"
+#include "spikemux/machines.hpp"
+#include "spikemux/placement.hpp"
+#include "spikemux/workers.hpp"
+
+namespace spikemux {
+namespace {
+
+TEST(Bytes, ReadBackWhatWasWritten) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.put(1.5);
+  out.varint(~std::uint64_t{0});
+  out.array(std::vector<int>{3, -4});
+  out.array(std::string("text"));
+  ByteReader in(bytes);
+  EXPECT_EQ(in.get<double>(), 1.5);
+  EXPECT_EQ(in.varint(), ~std::uint64_t{0});
+  EXPECT_THAT(in.array<int>(), testing::ElementsAre(3, -4));
+  EXPECT_EQ(in.text(), "text");
+  EXPECT_THROW(in.get<char>(), FormatError);
+}
+
+TEST(Bytes, RefuseAListLongerThanItsData) {
+  Bytes bytes;
+  ByteWriter(bytes).varint(std::uint64_t{1} << 60);
+  EXPECT_THROW(ByteReader(bytes).array<double>(), FormatError);
+}
+
+TEST(LargeArray, IsZeroedAndAlignedAtAnySize) {
+  for (const std::size_t size : {1, 1000, 3'000'000}) {
+    const LargeArray<int> array(size);
+    EXPECT_EQ(std::count(array.begin(), array.end(), 0), size);
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(array.data()) % 64, 0);
+  }
+}
+
+TEST(Machines, GiveTheFirstOnesTheExtraRanks) {
+  const Machines machines = Machines::in_blocks({"a", "b", "c"}, 7);
+  EXPECT_EQ(machines.ranks_on(0).size(), 3);
+  EXPECT_EQ(machines.of(5), 2);
+  EXPECT_THROW(Machines::in_blocks({"a", "b"}, 1), UsageError);
+}
+
+TEST(Placement, IndexesEachRanksSourcesInOrder) {
+  for (const Placement& placement :
+       {Placement::round_robin(23, 5), Placement::custom(23, 5, [](SourceId s) { return s * s % 5; })}) {
+    std::vector<std::uint32_t> seen(5);
+    for (SourceId source = 0; source < 23; ++source) {
+      const Rank rank = placement.rank_of(source);
+      EXPECT_EQ(placement.index_of(source), seen[rank]);
+      EXPECT_EQ(placement.source_at(rank, seen[rank]++), source);
+    }
+    for (Rank rank = 0; rank < 5; ++rank) EXPECT_EQ(placement.count_on(rank), seen[rank]);
+  }
+}
+
+TEST(ThreadPool, KeepsWorkersInStepAtABarrier) {
+  const auto pool = make_thread_pool(48);
+  Barrier barrier(48);
+  std::atomic<int> arrived = 0;
+  for (int round = 1; round <= 20; ++round) {
+    pool->run([&](Worker) {
+      ++arrived;
+      barrier.arrive_and_wait();
+      EXPECT_EQ(arrived, 48 * round);
+    });
+  }
+}
+
+TEST(ThreadPool, RethrowsAWorkersErrorOnce) {
+  const auto pool = make_thread_pool(3);
+  const auto fail = [](Worker worker) {
+    if (worker == 2) throw UsageError("broken");
+  };
+  EXPECT_THROW(pool->run(fail), UsageError);
+  EXPECT_NO_THROW(pool->run([](Worker) {}));
+}
+
+}  // namespace
+}  // namespace spikemux
