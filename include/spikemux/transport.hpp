@@ -2,6 +2,7 @@
 // all, and only from a peer that proved it belongs to the run. Communicator adds order, retries and epochs.
 #pragma once
 
+#include <memory>
 #include <span>
 
 #include "spikemux/bytes.hpp"
@@ -28,8 +29,9 @@ class Transport {
   virtual Rank rank() const = 0;
   virtual const Machines& machines() const = 0;
 
-  /// Copies the concatenated `parts`, at most max_message_bytes, and never blocks. The first message to a
-  /// peer opens a link, which is then kept up from either end. Without a link, a message may be dropped.
+  /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. The
+  /// first message to a peer opens a link, which is then kept up from either end. While no link is up, a
+  /// message may be dropped; on_link follows any loss.
   virtual void send(Rank to, std::span<const ByteView> parts) = 0;
   /// The bytes for `to` that the transport still holds.
   virtual std::size_t backlog(Rank to) const = 0;
@@ -41,5 +43,8 @@ class Transport {
   /// Ends the current wait, or else the next one.
   virtual void wake() = 0;
 };
+
+/// For a run of one process. It opens no socket.
+std::unique_ptr<Transport> make_solo_transport();
 
 }  // namespace spikemux

@@ -1,0 +1,1 @@
+spikemux_add_library(transport PUBLIC spikemux::base)
