@@ -26,10 +26,16 @@ class InputGrid {
   double limit() const { return coarse_ * 0x1p53; }
   double quantum() const { return fine_; }
 
-  /// Rounds to float32, then to the nearest multiple of the quantum, but never to zero.
+  /// Rounds to float32, then to the nearest multiple of the quantum, but never to zero. NaN becomes
+  /// infinity, which is past the limit.
   float effective(double weight) const;
   /// For a wide grid: the coarse part of an effective weight, towards zero. The rest is the fine part.
   double coarse_part(float weight) const { return std::trunc(weight / coarse_) * coarse_; }
+  /// For a wide grid: what the neuron gets. The fine parts of a sum have one sign, too, so their last value
+  /// shows whether they stayed exact. If not, the total is past the limit.
+  double total(double coarse, double fine) const {
+    return std::abs(fine) < fine_ * 0x1p53 ? coarse + fine : std::copysign(infinity, fine);
+  }
 
   /// effective() for arrays, with vector instructions.
   void round(std::span<const float> weights, double factor, float* effective) const;  ///< Of factor * weight.
@@ -39,6 +45,9 @@ class InputGrid {
   double coarse_ = 1;
   double fine_ = 1;
 };
+
+/// Tells the user what NeuronGroup::update() found: `where` holds the step and the neuron.
+std::string overflow_message(const Model& model, Spike where);
 
 /// One delivery's term in the audit's digest. `weight` is the effective one, also for a parrot.
 inline Digest delivery_digest(SourceId source, SourceId target, SynapseType type, Step arrival,

@@ -21,9 +21,14 @@ struct InputRows {
   double limit = 0;        ///< A sum of weights is exact only while its magnitude is below this.
 };
 
+/// Throws the InputError that some NeuronGroup of this model would. Draws only the parameters whose bounds
+/// leave a doubt.
+void check_neurons(const Model& model);
+
 class NeuronGroup {
  public:
-  /// At step 0. `neurons` ascend. Throws InputError if drawn parameters break a condition of their model.
+  /// At step 0. Keeps `model` by reference. `neurons` ascend. Throws InputError if drawn parameters break a
+  /// condition of their model.
   NeuronGroup(const Model& model, std::span<const SourceId> neurons);
   ~NeuronGroup();
 
@@ -42,6 +47,10 @@ class NeuronGroup {
   void reset();
 
   std::size_t bytes() const;
+  /// bytes() of a group that has this share (0 ... 1) of every population.
+  static double predict_bytes(const Model& model, double share);
+  /// The most that save() writes for a neuron.
+  static constexpr std::size_t saved_bytes = 45;
 
  private:
   class Impl;

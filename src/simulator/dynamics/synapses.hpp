@@ -39,6 +39,9 @@ class SpikeHistory {
   void load(std::uint32_t index, ByteReader& in);
   void clear(std::uint32_t index);
   std::size_t bytes() const;
+  /// bytes() and what save() writes, for one neuron that holds so many spikes.
+  static double predict_bytes(double spikes) { return 120 + 18 * spikes; }
+  static double predict_saved_bytes(double spikes) { return 10 + 2 * spikes; }
 
   class Impl;
   const Impl& impl() const { return *impl_; }
@@ -47,17 +50,34 @@ class SpikeHistory {
   std::unique_ptr<Impl> impl_;
 };
 
+/// The steps after which a source's trace counts as 0 (45 tau_plus, when it has fallen to 3e-20 of itself).
+/// So after a source's spike at p, only target spikes q with p < q + delay <= p + horizon potentiate.
+Step stdp_horizon(const StdpSynapse& parameters, double step_ms);
+
+/// Synapses of one source, for its spike at `step`.
+struct StdpRow {
+  SourceTrace trace;  ///< From before that spike.
+  Step step = 0;
+  std::span<const std::uint32_t> targets;  ///< Positions in the history.
+  std::span<const Step> delays;
+  std::span<double> weights;
+};
+
 /// stdp_pl_synapse_hom, with vector instructions. One for each worker and type: it has scratch space.
 class StdpRule {
  public:
   StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history);
   ~StdpRule();
 
-  /// Potentiates and depresses synapses of one source for its spike at `step`. `trace` is from before that
-  /// spike, `targets` are positions in the history, and the history holds all spikes before step - delay + 1.
-  /// It may hold later ones.
-  void transmit(const SourceTrace& trace, Step step, std::span<const std::uint32_t> targets,
-                std::span<const Step> delays, std::span<double> weights);
+  /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later ones.
+  /// No synapse may be in two of the rows. A synapse's potentiations are a serial chain, so only many of them
+  /// fill the vectors: pass a thousand synapses or more at once.
+  void transmit(std::span<const StdpRow> rows);
+
+  /// Potentiates ahead of the next spike, for sources that have been silent up to a `step` past the horizon.
+  /// The caller then sets `first` of their traces to 0. No effective weight changes by this, and a source whose
+  /// `first` is 0 asks the history about nothing before its next spike's step - delay.
+  void settle(std::span<const StdpRow> rows);
 
  private:
   class Impl;
