@@ -1,0 +1,1 @@
+spikemux_add_library(numerics PUBLIC spikemux::base hwy::hwy)

@@ -1,0 +1,34 @@
+// Draws from a model's distributions. Each try turns one 32-bit word into a value, so a normal deviate has
+// float32 precision and ends at the quantile 2^-33, 6.34 standard deviations out.
+#pragma once
+
+#include <span>
+
+#include "simulator/model/model.hpp"
+#include "simulator/numerics/columns.hpp"
+#include "simulator/numerics/random.hpp"
+
+namespace spikemux::sim {
+
+/// Each of these throws InputError if min and max leave so little that a million tries all miss.
+double draw(const Distribution& distribution, const RandomKey& key, SourceId neuron);
+/// The same for many neurons, and much faster.
+void draw(const Distribution& distribution, const RandomKey& key, std::span<const SourceId> neurons,
+          std::span<double> values);
+/// For a caller that has random words to spare: they serve for the first try, and `key` only for further
+/// ones.
+void draw(const Distribution& distribution, const RandomKey& key, const Sites& sites,
+          const Column<std::uint32_t>& words, Column<double>& values);
+
+/// The four words of each site's block.
+void random_words(const RandomKey& key, const Sites& sites, std::array<Column<std::uint32_t>, 4>& words);
+
+struct ValueRange {
+  double low = 0;
+  double high = 0;
+};
+
+/// No draw lies outside it.
+ValueRange range_of(const Distribution& distribution);
+
+}  // namespace spikemux::sim

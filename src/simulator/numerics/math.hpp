@@ -1,0 +1,14 @@
+// Elementary functions whose bits, unlike the C library's, do not depend on the processor. They equal those
+// of the vector versions in math-inl.hpp, which states their accuracy.
+#pragma once
+
+namespace spikemux::sim::math {
+
+double exp(double x);
+double expm1(double x);
+double log(double x);
+double log1p(double x);
+/// For x >= 0, with 0^0 = 1.
+double pow(double x, double y);
+
+}  // namespace spikemux::sim::math

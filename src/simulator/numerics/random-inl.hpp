@@ -1,0 +1,100 @@
+// random.hpp for vectors. Every lane has its own neuron and counter. Include it after hwy/foreach_target.h.
+#if defined(SPIKEMUX_NUMERICS_RANDOM_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef SPIKEMUX_NUMERICS_RANDOM_INL
+#undef SPIKEMUX_NUMERICS_RANDOM_INL
+#else
+#define SPIKEMUX_NUMERICS_RANDOM_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include "simulator/numerics/random.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+namespace random_detail {
+
+/// The product of the lower halves of 64-bit lanes.
+template <class D>
+HWY_INLINE hn::Vec<D> wide_product(D /*d*/, hn::Vec<D> a, std::uint32_t b) {
+#if HWY_TARGET == HWY_SCALAR
+  return hn::Set(D(), std::uint64_t{static_cast<std::uint32_t>(hn::GetLane(a))} * b);
+#else
+  const hn::Repartition<std::uint32_t, D> d32;
+  return hn::MulEven(hn::BitCast(d32, a), hn::Set(d32, b));
+#endif
+}
+
+/// Each word lives in the lower half of a 64-bit lane, where the multiplier wants it; the upper half is junk.
+/// On entry w0 is the counter and w1 the neuron.
+template <class D, class V = hn::Vec<D>>
+HWY_INLINE void philox(D d, const RandomKey& key, V& w0, V& w1, V& w2, V& w3) {
+  const std::uint64_t seed = key.philox_key();
+  w2 = hn::Set(d, key.index);
+  w3 = hn::Set(d, key.tag());
+#pragma GCC unroll 16
+  for (std::uint64_t round = 0; round < philox_rounds; ++round) {
+    const V first = wide_product(d, w0, 0xD2511F53);
+    const V second = wide_product(d, w2, 0xCD9E8D57);
+    w0 = hn::Xor3(hn::ShiftRight<32>(second), w1, hn::Set(d, seed + round * 0x9E3779B9));
+    w2 = hn::Xor3(hn::ShiftRight<32>(first), w3, hn::Set(d, (seed >> 32) + round * 0xBB67AE85));
+    w1 = second;
+    w3 = first;
+  }
+}
+
+/// The lower halves of two vectors' 64-bit lanes, side by side.
+template <class D>
+HWY_INLINE hn::Vec<D> join(D d, hn::Vec<D> lower, hn::Vec<D> upper) {
+  return hn::OrAnd(hn::ShiftLeft<32>(upper), lower, hn::Set(d, 0xffffffff));
+}
+
+}  // namespace random_detail
+
+/// For lanes of uint64_t: half_of(random_block(key, neuron, counter), 0 and 1).
+template <class D, class V = hn::Vec<D>>
+HWY_INLINE void random_halves(D d, const RandomKey& key, V neurons, V counters, V& first, V& second) {
+  V w2, w3;
+  random_detail::philox(d, key, counters, neurons, w2, w3);
+  first = random_detail::join(d, counters, neurons);
+  second = random_detail::join(d, w2, w3);
+}
+
+/// For lanes of uint32_t, one or an even number: the four words of random_block(key, neuron, counter).
+template <class D, class V = hn::Vec<D>>
+HWY_INLINE void random_words(D d, const RandomKey& key, V neurons, V counters, V& w0, V& w1, V& w2, V& w3) {
+  if constexpr (hn::MaxLanes(D()) == 1) {
+    const RandomBlock block = random_block(key, hn::GetLane(neurons), hn::GetLane(counters));
+    w0 = hn::Set(d, block[0]);
+    w1 = hn::Set(d, block[1]);
+    w2 = hn::Set(d, block[2]);
+    w3 = hn::Set(d, block[3]);
+  } else {
+    using random_detail::join;
+    const hn::Repartition<std::uint64_t, D> d64;
+    auto even0 = hn::BitCast(d64, counters), even1 = hn::BitCast(d64, neurons);
+    auto odd0 = hn::ShiftRight<32>(even0), odd1 = hn::ShiftRight<32>(even1);
+    decltype(even0) even2, even3, odd2, odd3;
+    random_detail::philox(d64, key, even0, even1, even2, even3);
+    random_detail::philox(d64, key, odd0, odd1, odd2, odd3);
+    w0 = hn::BitCast(d, join(d64, even0, odd0));
+    w1 = hn::BitCast(d, join(d64, even1, odd1));
+    w2 = hn::BitCast(d, join(d64, even2, odd2));
+    w3 = hn::BitCast(d, join(d64, even3, odd3));
+  }
+}
+
+/// sim::unit_interval() for lanes of double, from lanes of uint64_t.
+template <class D>
+HWY_INLINE hn::Vec<D> unit_interval(D d, hn::Vec<hn::RebindToUnsigned<D>> bits) {
+  const auto one_to_two = hn::Or(hn::BitCast(d, hn::ShiftRight<12>(bits)), hn::Set(d, 1));
+  return hn::Sub(one_to_two, hn::Set(d, 1 - 0x1p-53));
+}
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

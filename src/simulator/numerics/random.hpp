@@ -1,0 +1,56 @@
+// Counter-based random bits: a pure function of the seed and of what is drawn, so no layout changes them.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "spikemux/digest.hpp"
+
+namespace spikemux::sim {
+
+/// What is drawn, and what the key's index then is. The values key the draws, so they never change.
+enum class Purpose : std::uint32_t {
+  neuron_parameter,  ///< The NeuronParameter; the neuron implies its population.
+  stimulus_weight,   ///< The stimulus, as for the next two.
+  stimulus_delay,
+  stimulus_spikes,
+  connection,  ///< The projection, as for all that follow.
+  connection_source,
+  connection_weight,
+  connection_delay,
+  connection_count,
+};
+
+/// Seven rounds are the fewest with which Philox4x32 passes BigCrush (Salmon et al., SC 2011).
+inline constexpr int philox_rounds = 7;
+
+/// Names a family of independent random blocks, one for each neuron and counter.
+struct RandomKey {
+  static constexpr std::uint32_t max_attempt = (1U << 24) - 1;
+
+  std::uint64_t seed = 0;
+  Purpose purpose = Purpose::neuron_parameter;
+  std::uint32_t index = 0;
+  std::uint32_t attempt = 0;  ///< For whoever needs further bits for the same neuron and counter.
+
+  RandomKey with_attempt(std::uint32_t number) const { return {seed, purpose, index, number}; }
+
+  /// Philox's key and the last word of its counter, which is (counter, neuron, index, tag).
+  std::uint64_t philox_key() const { return mix(seed); }
+  std::uint32_t tag() const { return static_cast<std::uint32_t>(purpose) << 24 | attempt; }
+};
+
+using RandomBlock = std::array<std::uint32_t, 4>;
+
+/// The definition. random-inl.hpp has the same for vectors.
+RandomBlock random_block(const RandomKey& key, std::uint32_t neuron, std::uint32_t counter);
+
+/// Half `half` (0 or 1) of a block as one number: its first word is the lower part.
+inline std::uint64_t half_of(const RandomBlock& block, std::size_t half) {
+  return block[2 * half] | std::uint64_t{block[2 * half + 1]} << 32;
+}
+
+/// Uniform strictly between 0 and 1, from the upper 52 bits.
+inline double unit_interval(std::uint64_t bits) { return (static_cast<double>(bits >> 12) + 0.5) * 0x1p-52; }
+
+}  // namespace spikemux::sim
