@@ -15,8 +15,12 @@ struct Edge {
   Step delay = 0;
 };
 
-/// Calls `take` with batches of rows, in the file's order.
+/// Calls `take` with batches of rows, in the file's order. Memory does not grow with the file. Throws
+/// InputError, at the latest after the last batch, if the file has changed since the model was loaded.
 void read_edges(const Model& model, const Projection& projection,
                 const std::function<void(std::span<const Edge>)>& take);
+
+/// Checks every row of `projection.file.path`, and fills in the rest of `file`, `sources` and `targets`.
+void survey_edges(const Model& model, Projection& projection);
 
 }  // namespace spikemux::sim

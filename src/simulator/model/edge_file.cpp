@@ -1,0 +1,105 @@
+#include "simulator/model/edge_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "simulator/model/edge_table.hpp"
+#include "simulator/model/limits.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// It is part of the digest's definition.
+constexpr std::size_t rows_per_batch = 4096;
+
+SourceId neuron_of(double id, std::string_view column, double neurons, const EdgeTable& table) {
+  if (id >= 1 && id <= neurons && id == static_cast<SourceId>(id)) return static_cast<SourceId>(id) - 1;
+  table.refuse(fmt::format("the {} {} is out of range: neuron ids are the whole numbers from 1 to {}", column,
+                           id, neurons));
+}
+
+Edge edge_of(const EdgeTable::Row& row, double neurons, double step_ms, const EdgeTable& table) {
+  const double weight = row[EdgeTable::weight];
+  const double delay_ms = row[EdgeTable::delay];
+  const double delay = delay_in_steps(delay_ms, step_ms);
+  if (!std::isfinite(weight)) table.refuse(fmt::format("the weight must be a finite number, not {}", weight));
+  if (!std::isfinite(delay_ms))
+    table.refuse(fmt::format("the delay must be a finite number, not {}", delay_ms));
+  if (!is_valid_weight(weight)) table.refuse(describe_bad_weight(weight));
+  if (!is_valid_delay(delay)) table.refuse(describe_bad_delay(delay_ms, step_ms));
+  return {neuron_of(row[EdgeTable::source], "source", neurons, table),
+          neuron_of(row[EdgeTable::target], "target", neurons, table),
+          static_cast<float>(weight + 0.0),  // -0 is a spelling of 0.
+          static_cast<Step>(delay)};
+}
+
+/// Returns the rows' digest.
+Digest stream_edges(const Model& model, const std::filesystem::path& file,
+                    const std::function<void(std::span<const Edge>)>& take) {
+  EdgeTable table(file);
+  const auto neurons = static_cast<double>(model.neurons());
+  std::vector<Edge> batch;
+  Digest digest = 0;
+  for (bool more = true; more; batch.clear()) {
+    EdgeTable::Row row;
+    while (batch.size() < rows_per_batch && (more = table.next(row))) {
+      batch.push_back(edge_of(row, neurons, model.step_ms, table));
+    }
+    if (batch.empty()) break;
+    digest = checksum(std::as_bytes(std::span(batch)), digest);
+    take(batch);
+  }
+  return digest;
+}
+
+template <class T>
+struct Extremes {
+  T least = std::numeric_limits<T>::max();
+  T most = 0;
+
+  void add(T value) {
+    least = std::min(least, value);
+    most = std::max(most, value);
+  }
+  T least_or_zero() const { return std::min(least, most); }
+};
+
+NeuronRange range_of(Extremes<SourceId> ids) {
+  return ids.least > ids.most ? NeuronRange{} : NeuronRange{ids.least, ids.most - ids.least + 1};
+}
+
+}  // namespace
+
+void survey_edges(const Model& model, Projection& projection) {
+  EdgeFile& file = projection.file;
+  Extremes<SourceId> sources;
+  Extremes<SourceId> targets;
+  Extremes<Step> delays;
+  Extremes<float> weights;
+  file.rows = 0;
+  file.digest = stream_edges(model, file.path, [&](std::span<const Edge> edges) {
+    file.rows += edges.size();
+    for (const Edge& edge : edges) {
+      sources.add(edge.source);
+      targets.add(edge.target);
+      delays.add(edge.delay);
+      if (edge.weight != 0) weights.add(std::abs(edge.weight));
+    }
+  });
+  projection.sources = range_of(sources);
+  projection.targets = range_of(targets);
+  file.min_delay = delays.least_or_zero();
+  file.max_delay = delays.most;
+  file.smallest_weight = weights.least_or_zero();
+  file.largest_weight = weights.most;
+}
+
+void read_edges(const Model& model, const Projection& projection,
+                const std::function<void(std::span<const Edge>)>& take) {
+  if (stream_edges(model, projection.file.path, take) != projection.file.digest) {
+    throw InputError(projection.file.path.string() + ": the file has changed since the model was loaded");
+  }
+}
+
+}  // namespace spikemux::sim

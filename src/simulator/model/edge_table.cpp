@@ -1,0 +1,221 @@
+#include "simulator/model/edge_table.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "simulator/model/csv.hpp"
+#include "simulator/model/names.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using Column = EdgeTable::Column;
+
+constexpr auto none = std::string_view::npos;
+constexpr std::string_view separators = ",;\t| ";
+constexpr std::string_view column_names[] = {"source", "target", "weight", "delay"};
+constexpr std::uint64_t most_lines_above_header = 1000;
+
+/// Only the letters and digits count, so "# Source" and "delay (ms)" are known, but "delay (s)" is not.
+Column column_named(std::string_view title) {
+  std::string name;
+  for (const unsigned char letter : title) {
+    if (std::isalnum(letter)) name += static_cast<char>(std::tolower(letter));
+  }
+  if (title.find("\u00b5") != none || title.find("\u03bc") != none) return EdgeTable::other;
+  if (name == "weightpa" || name == "weightmv") return EdgeTable::weight;
+  if (name == "delayms") return EdgeTable::delay;
+  return static_cast<Column>(std::ranges::find(column_names, name) - std::begin(column_names));
+}
+
+/// NumPy writes its header as a comment.
+std::vector<Column> columns_in(std::string_view line, char separator) {
+  if (trimmed(line).starts_with('#')) line.remove_prefix(line.find('#') + 1);
+  std::vector<std::string_view> titles;
+  split_fields(line, separator, titles);
+  std::vector<Column> columns(titles.size());
+  std::ranges::transform(titles, columns.begin(), column_named);
+  return columns;
+}
+
+Names missing_from(const std::vector<Column>& columns) {
+  Names missing;
+  for (int column = 0; column < EdgeTable::other; ++column) {
+    if (std::ranges::find(columns, column) == columns.end()) missing.push_back(column_names[column]);
+  }
+  return missing;
+}
+
+bool parse_number(std::string_view text, double& value) {
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  return error == std::errc() && end == text.data() + text.size();
+}
+
+bool looks_like_a_row(std::string_view line) {
+  std::vector<std::string_view> fields;
+  double ignored = 0;
+  return std::ranges::any_of(separators, [&](char separator) {
+    split_fields(line, separator, fields);
+    return std::ranges::all_of(fields, [&](auto field) { return parse_number(field, ignored); }) &&
+           fields.size() >= EdgeTable::other;
+  });
+}
+
+/// For a file without a header: says which line came nearest to one.
+class HeaderDiagnosis {
+ public:
+  void consider(std::string_view line, std::uint64_t number) {
+    for (const char separator : separators) {
+      const Names missing = missing_from(columns_in(line, separator));
+      if (missing.size() >= fewest_missing_) continue;
+      fewest_missing_ = missing.size();
+      line_ = number;
+      cause_ = fmt::format("the header {} has no column {}", in_quotes(line), fmt::join(missing, ", "));
+    }
+  }
+
+  [[noreturn]] void refuse(const LineReader& lines) const {
+    lines.refuse_at(line_, cause_ + "; an edge file needs source,target,weight,delay above its rows");
+  }
+
+ private:
+  std::size_t fewest_missing_ = EdgeTable::other;
+  std::uint64_t line_ = 1;
+  std::string cause_ = "there is no header";
+};
+
+/// Whether the comma could just as well group thousands, as in 1,234.
+bool may_group_thousands(std::string_view number) {
+  if (number.starts_with('-')) number.remove_prefix(1);
+  const std::size_t comma = number.find(',');
+  return comma >= 1 && comma <= 3 && number.size() == comma + 4 && number.front() != '0' &&
+         number.find_first_not_of("0123456789,") == none;
+}
+
+}  // namespace
+
+EdgeTable::EdgeTable(const std::filesystem::path& file) : lines_(file) {
+  HeaderDiagnosis diagnosis;
+  while (const auto line = lines_.next()) {
+    if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");
+    if (adopt_header(*line)) return;
+    if (looks_like_a_row(*line) || lines_.line_number() > most_lines_above_header) break;
+    diagnosis.consider(*line, lines_.line_number());
+  }
+  diagnosis.refuse(lines_);
+}
+
+bool EdgeTable::adopt_header(std::string_view line) {
+  for (const char separator : separators) {
+    std::vector<Column> columns = columns_in(line, separator);
+    if (!missing_from(columns).empty()) continue;
+    for (int column = 0; column < other; ++column) {
+      if (std::ranges::count(columns, column) == 1) continue;
+      refuse(fmt::format("the header has more than one column {}", column_names[column]));
+    }
+    separator_ = separator;
+    columns_ = std::move(columns);
+    return true;
+  }
+  return false;
+}
+
+bool EdgeTable::next(Row& row) {
+  while (const auto line = lines_.next()) {
+    if (read_plain_row(*line, row) || read_any_row(*line, row)) return true;
+  }
+  check_decimal_marks(true);
+  return false;
+}
+
+/// The fast way, for a line of nothing but numbers and single separators.
+bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
+  const char* at = line.data();
+  const char* const end = at + line.size();
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    if (index > 0 && (at == end || *at++ != separator_)) return false;
+    const Column column = columns_[index];
+    std::uint32_t id = 0;
+    auto result = std::from_chars(at, column <= target ? end : at, id);
+    row[column] = id;
+    if (result.ec != std::errc() || (result.ptr != end && *result.ptr != separator_)) {
+      result = std::from_chars(at, end, row[column]);
+      if (result.ec != std::errc()) return false;
+      if (!has_point_ && column != other) has_point_ = std::find(at, result.ptr, '.') != result.ptr;
+    }
+    at = result.ptr;
+  }
+  return at == end;
+}
+
+/// False for a line that holds no row.
+bool EdgeTable::read_any_row(std::string_view line, Row& row) {
+  if (trimmed(line).starts_with('#')) return false;
+  split_record(line);
+  if (std::ranges::all_of(fields_, &std::string_view::empty)) return false;
+  // Files that were joined repeat their header, and a comment may have passed for the first one.
+  const bool may_be_header = record_.empty() && line.find_first_of("yY") != none;
+  if (may_be_header && adopt_header(line)) return false;
+
+  while (fields_.size() > columns_.size() && fields_.back().empty()) fields_.pop_back();
+  if (fields_.size() != columns_.size()) {
+    const bool may_be_commas = separator_ == ',' && fields_.size() > columns_.size();
+    refuse(fmt::format("the header has {} fields separated by {}, but this row has {}{}", columns_.size(),
+                       in_quotes({&separator_, 1}), fields_.size(),
+                       may_be_commas ? "; are there commas within its numbers?" : ""));
+  }
+  for (std::size_t index = 0; index < columns_.size(); ++index) {
+    if (columns_[index] != other) row[columns_[index]] = read_number(fields_[index], columns_[index]);
+  }
+  check_decimal_marks(false);
+  return true;
+}
+
+void EdgeTable::split_record(std::string_view line) {
+  record_.clear();
+  if (split_fields(line, separator_, fields_)) return;
+  const std::uint64_t first_line = lines_.line_number();
+  record_ = line;
+  while (const auto more = lines_.next()) {
+    record_.append("\n").append(*more);
+    if (more->find('"') != none && split_fields(record_, separator_, fields_)) return;
+    if (record_.size() > LineReader::longest_line) break;
+  }
+  lines_.refuse_at(first_line, "a quote is never closed");
+}
+
+double EdgeTable::read_number(std::string_view text, Column column) {
+  if (text.empty()) refuse(fmt::format("the {} is missing", column_names[column]));
+  constexpr std::string_view minus_sign = "\u2212";
+  std::string number(text.starts_with('+') && !text.starts_with("+-") ? text.substr(1) : text);
+  if (number.starts_with(minus_sign)) number.replace(0, minus_sign.size(), 1, '-');
+  has_point_ = has_point_ || number.find('.') != none;
+  if (const std::size_t comma = number.find(','); comma != none) {
+    note_comma(number);
+    number[comma] = '.';
+  }
+  double value = 0;
+  if (parse_number(number, value)) return value;
+  refuse(fmt::format("the {} {} is not a plain number, such as 1234.5 or 1.2e3, that fits in a double",
+                     column_names[column], in_quotes(text)));
+}
+
+void EdgeTable::note_comma(std::string_view number) {
+  has_decimal_comma_ = has_decimal_comma_ || !may_group_thousands(number);
+  if (first_comma_line_ != 0) return;
+  first_comma_line_ = lines_.line_number();
+  first_comma_number_ = number;
+}
+
+void EdgeTable::check_decimal_marks(bool at_end) const {
+  if (first_comma_line_ == 0 || (!has_point_ && (has_decimal_comma_ || !at_end))) return;
+  lines_.refuse_at(first_comma_line_,
+                   fmt::format("{} is ambiguous: {}; write numbers with a decimal point and without grouping",
+                               in_quotes(first_comma_number_),
+                               has_point_ ? "other numbers in the file have a point"
+                                          : "its comma may mark decimals or thousands"));
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,45 @@
+// The numbers in an edge file, however a program or a spreadsheet laid them out.
+#pragma once
+
+#include <array>
+
+#include "simulator/model/line_reader.hpp"
+
+namespace spikemux::sim {
+
+class EdgeTable {
+ public:
+  enum Column { source, target, weight, delay, other };
+  using Row = std::array<double, other + 1>;  ///< By Column.
+
+  /// Reads up to the header.
+  explicit EdgeTable(const std::filesystem::path& file);
+
+  /// False at the end of the file. A value may be infinite or NaN.
+  bool next(Row& row);
+  /// Throws an InputError that names the line of the latest row.
+  [[noreturn]] void refuse(std::string_view cause) const { lines_.refuse(cause); }
+
+ private:
+  bool adopt_header(std::string_view line);
+  bool read_plain_row(std::string_view line, Row& row);
+  bool read_any_row(std::string_view line, Row& row);
+  void split_record(std::string_view line);
+  double read_number(std::string_view text, Column column);
+  void note_comma(std::string_view number);
+  void check_decimal_marks(bool at_end) const;
+
+  LineReader lines_;
+  char separator_ = ',';  ///< A space stands for any run of spaces and tabs.
+  std::vector<Column> columns_;
+  std::string record_;  ///< A row that spans lines.
+  std::vector<std::string_view> fields_;
+
+  // "1,234" and "1.234" mean different numbers in different countries, so a file must show which it means.
+  bool has_point_ = false;
+  bool has_decimal_comma_ = false;
+  std::uint64_t first_comma_line_ = 0;
+  std::string first_comma_number_;
+};
+
+}  // namespace spikemux::sim

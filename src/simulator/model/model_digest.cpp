@@ -1,0 +1,59 @@
+#include "simulator/model/sections.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+class Digester {
+ public:
+  template <class... Values>
+  void operator()(const Values&... values) {
+    (add(values), ...);
+  }
+  Digest result() const { return digest_; }
+
+ private:
+  template <class T>
+  requires std::is_integral_v<T> || std::is_enum_v<T>
+  void add(T value) { digest_ = mix(digest_ ^ static_cast<std::uint64_t>(value)); }
+  void add(double value) { add(std::bit_cast<std::uint64_t>(value + 0.0)); }  // -0 is a spelling of 0.
+
+  template <class... Ts>
+  void add(const std::variant<Ts...>& value) {
+    std::visit([&](const auto& alternative) { (*this)(value.index(), alternative); }, value);
+  }
+  template <class T>
+  void add(const std::vector<T>& values) {
+    add(values.size());
+    for (const T& value : values) add(value);
+  }
+
+  void add(const NeuronRange& range) { (*this)(range.first, range.size); }
+  void add(const Distribution& d) { (*this)(d.kind, d.mean, d.std, d.min, d.max, d.scale); }
+  void add(const StaticSynapse& /*synapse*/) {}
+  void add(const Tsodyks2Synapse& s) { (*this)(s.U, s.u, s.x, s.tau_rec, s.tau_fac); }
+  void add(const StdpSynapse& s) { (*this)(s.lambda, s.alpha, s.mu, s.tau_plus, s.Kplus); }
+  void add(const SynapseTypeSpec& type) { add(type.model); }
+  void add(const Population& p) {
+    (*this)(p.neurons, p.model, p.recorded);
+    for (const auto& [parameter, value] : p.parameters) (*this)(parameter, value);
+  }
+  void add(const Projection& p) {
+    (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,
+            p.weight, p.delay_ms, p.file.rows, p.file.digest);
+  }
+  void add(const Stimulus& s) {
+    (*this)(s.kind, s.targets, s.rate_hz, s.spike_steps, s.start, s.stop, s.weight, s.delay_ms);
+  }
+
+  Digest digest_ = 0;
+};
+
+}  // namespace
+
+Digest model_digest(const Model& model) {
+  Digester add;
+  add(model.seed, model.step_ms, model.synapse_types, model.populations, model.projections, model.stimuli);
+  return add.result();
+}
+
+}  // namespace spikemux::sim

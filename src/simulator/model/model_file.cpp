@@ -1,0 +1,126 @@
+#include "simulator/model/model_file.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "simulator/model/overrides.hpp"
+#include "simulator/model/sections.hpp"
+#include "simulator/model/time_grid.hpp"
+#include "simulator/model/values.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr double longest_step_ms = 1000;
+
+template <class Input>
+toml::table parse_document(Input&& input, const Path& file, const ModelOverrides& overrides) {
+  toml::table document;
+  try {
+    document = toml::parse(std::forward<Input>(input), file.string());
+  } catch (const toml::parse_error& error) {
+    throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
+                                 error.source().begin.column, error.description()));
+  }
+  apply_overrides(overrides, document);
+  return document;
+}
+
+toml::table load_document(const Path& file, const ModelOverrides& overrides) {
+  std::error_code error;
+  if (!is_regular_file(file, error)) {
+    throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(),
+                                 error ? error.message() : "it is not a regular file"));
+  }
+  std::ifstream stream(file, std::ios::binary);
+  if (!stream) {
+    throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(), std::strerror(errno)));
+  }
+  return parse_document(stream, file, overrides);
+}
+
+double read_step(const Field& field) {
+  const double step_ms = in_microseconds(field.number()) / 1000;
+  if (step_ms <= 0 || step_ms > longest_step_ms || std::abs(field.number() - step_ms) > 1e-12 * step_ms) {
+    field.must_be(fmt::format("a whole number of microseconds, from 0.001 to {}", longest_step_ms));
+  }
+  return step_ms;
+}
+
+void read_simulation(const Table& document, Model& model) {
+  if (!document.find("simulation")) document.refuse("a model needs [simulation], with its duration_ms");
+  const Table table = document.get("simulation").table();
+  table.allow_only({"seed", "step_ms", "duration_ms"});
+  if (const auto seed = table.find("seed")) model.seed = seed->whole_number(0, INT64_MAX);
+  if (const auto step = table.find("step_ms")) model.step_ms = read_step(*step);
+  model.last_step = read_time(table.get("duration_ms"), model.step_ms);
+}
+
+Model read_model(const toml::table& root, const Path& file) {
+  const Table document(root, "the model");
+  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus"});
+  ModelDraft draft;
+  draft.folder = file.parent_path();
+  read_simulation(document, draft.model);
+  read_synapse_types(document, draft);
+  read_populations(document, draft);
+  read_stimuli(document, draft);
+  read_projections(document, draft);
+  draft.model.digest = model_digest(draft.model);
+  return std::move(draft.model);
+}
+
+/// Copies each edge file once, under a name that no other has, and points the document at the copies.
+std::vector<std::string> copy_edge_files(toml::table& document, const Path& from, const Path& to) {
+  std::vector<std::string> names;
+  std::map<std::string, std::string> copies;
+  toml::array* projections = document["projection"].as_array();
+  if (projections == nullptr) return names;
+  for (toml::node& projection : *projections) {
+    auto* file = toml::node_view(projection)["file"].as_string();
+    if (file == nullptr) continue;
+    const auto [copy, is_new] = copies.emplace(file->get(), fmt::format("edges_{}.csv", copies.size()));
+    if (is_new) {
+      const Path target = to / copy->second;
+      if (!exists(target) || !equivalent(from / file->get(), target)) {
+        remove(target);  // An earlier copy may be read-only, like its original.
+        copy_file(from / file->get(), target);
+      }
+      names.push_back(copy->second);
+    }
+    file->get() = copy->second;
+  }
+  return names;
+}
+
+}  // namespace
+
+Model load_model(const Path& file, const ModelOverrides& overrides) {
+  return read_model(load_document(file, overrides), file);
+}
+
+Model parse_model(std::string_view text, const Path& file, const ModelOverrides& overrides) {
+  return read_model(parse_document(text, file, overrides), file);
+}
+
+std::vector<std::string> copy_model(const Path& file, const ModelOverrides& overrides, const Path& folder) {
+  toml::table document = load_document(file, overrides);
+  std::vector<std::string> names;
+  try {
+    create_directories(folder);
+    names = copy_edge_files(document, file.parent_path(), folder);
+  } catch (const std::filesystem::filesystem_error& error) {
+    throw DiskError(error.what());
+  }
+  const Path copy = folder / names.emplace_back("model.toml");
+  std::ofstream stream(copy, std::ios::binary);
+  stream << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
+  stream.close();
+  if (!stream) throw DiskError(fmt::format("cannot write {}: {}", copy.string(), std::strerror(errno)));
+  return names;
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,151 @@
+#include <fmt/format.h>
+
+#include "simulator/model/edge_file.hpp"
+#include "simulator/model/limits.hpp"
+#include "simulator/model/sections.hpp"
+#include "simulator/model/values.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr Named<Rule> rules[] = {{"fixed_indegree", Rule::fixed_indegree},
+                                 {"fixed_total_number", Rule::fixed_total_number},
+                                 {"pairwise_bernoulli", Rule::pairwise_bernoulli},
+                                 {"one_to_one", Rule::one_to_one},
+                                 {"all_to_all", Rule::all_to_all},
+                                 {"from_file", Rule::from_file}};
+constexpr Named<Rule> rule_keys[] = {{"indegree", Rule::fixed_indegree},
+                                     {"N", Rule::fixed_total_number},
+                                     {"p", Rule::pairwise_bernoulli},
+                                     {"file", Rule::from_file}};
+constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay"};
+
+constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
+constexpr std::uint64_t max_total_number = std::uint64_t{1} << 48;
+
+Rule read_rule(const Table& table) {
+  Names keys = {"name", "rule", "synapse_type", "allow_autapses", "allow_multapses"};
+  keys.insert(keys.end(), std::begin(keys_of_drawn_rules), std::end(keys_of_drawn_rules));
+  for (const auto& [key, rule] : rule_keys) keys.push_back(key);
+  if (!table.find("rule")) table.allow_only(keys);  // It may be the mistyped one.
+  const Rule rule = table.get("rule").choice("rule", rules);
+  table.allow_only(keys);
+
+  const auto refuse_if_given = [&](std::string_view key) {
+    if (const auto field = table.find(key)) {
+      field->refuse(fmt::format("the rule {} takes no {}", table.get("rule").text(), key));
+    }
+  };
+  for (const auto& [key, its_rule] : rule_keys) {
+    if (its_rule != rule) refuse_if_given(key);
+  }
+  if (rule == Rule::from_file) {
+    for (const std::string_view key : keys_of_drawn_rules) refuse_if_given(key);
+  }
+  return rule;
+}
+
+bool read_permission(const Table& table, std::string_view key, Rule rule) {
+  const auto field = table.find(key);
+  if (!field || field->flag()) return true;
+  if (rule == Rule::from_file) field->must_be("true for from_file, which makes every row a connection");
+  return false;
+}
+
+/// `indegree` or `N`, which is spread over so many `targets`.
+std::uint64_t read_count(const Field& field, const Projection& projection, std::uint64_t targets,
+                         std::uint64_t limit) {
+  const std::uint64_t count = field.whole_number(0, limit);
+  const bool loses_itself =
+      !projection.allow_autapses && projection.sources.first == projection.targets.first;
+  const std::uint64_t distinct = (projection.sources.size - (loses_itself ? 1 : 0)) * targets;
+  if (count > 0 && distinct == 0) field.must_be("0 for a single neuron without autapses");
+  if (count > distinct && !projection.allow_multapses) {
+    field.must_be(
+        fmt::format("at most {} without multapses{}", distinct, loses_itself ? " or autapses" : ""));
+  }
+  return count;
+}
+
+void read_rule_parameters(const Table& table, Projection& projection) {
+  if (projection.rule == Rule::fixed_indegree) {
+    projection.count = read_count(table.get("indegree"), projection, 1, max_indegree);
+  } else if (projection.rule == Rule::fixed_total_number) {
+    projection.count = read_count(table.get("N"), projection, projection.targets.size, max_total_number);
+  } else if (projection.rule == Rule::pairwise_bernoulli) {
+    projection.probability = table.get("p").number();
+    if (projection.probability < 0 || projection.probability > 1) table.get("p").must_be("from 0 to 1");
+  } else if (projection.rule == Rule::one_to_one && projection.sources.size != projection.targets.size) {
+    table.get("rule").refuse(
+        fmt::format("one_to_one needs populations of equal size, but the source has {} and the target {}",
+                    projection.sources.size, projection.targets.size));
+  }
+}
+
+void read_drawn(const Table& table, const ModelDraft& draft, Projection& projection) {
+  const double step_ms = draft.model.step_ms;
+  projection.sources = draft.neurons_of(table.get("source"));
+  projection.targets = draft.neurons_of(table.get("target"));
+  read_rule_parameters(table, projection);
+  if (const auto weight = table.find("weight")) projection.weight = read_weight(*weight);
+  if (const auto delay = table.find("delay")) {
+    projection.delay_ms = read_delay(*delay, step_ms);
+  } else if (!is_valid_delay(delay_in_steps(projection.delay_ms.mean, step_ms))) {
+    table.refuse(describe_bad_delay(projection.delay_ms.mean, step_ms) + "; it is the default, so set delay");
+  }
+}
+
+std::filesystem::path find_edge_file(const Field& file, const std::filesystem::path& folder) {
+  const std::filesystem::path path = folder / file.text();
+  std::error_code error;
+  if (!is_regular_file(path, error)) {
+    file.refuse(fmt::format("cannot read the edge file {}: {}", path.string(),
+                            error ? error.message() : "it is not a regular file"));
+  }
+  return path;
+}
+
+Projection read_projection(const Table& table, const ModelDraft& draft) {
+  Projection projection;
+  projection.origin = table.origin();
+  projection.rule = read_rule(table);
+  projection.allow_autapses = read_permission(table, "allow_autapses", projection.rule);
+  projection.allow_multapses = read_permission(table, "allow_multapses", projection.rule);
+  if (const auto type = table.find("synapse_type")) projection.type = draft.synapse_types.position_of(*type);
+  if (projection.rule == Rule::from_file) {
+    projection.file.path = find_edge_file(table.get("file"), draft.folder);
+  } else {
+    read_drawn(table, draft, projection);
+  }
+  return projection;
+}
+
+Step interval_of(const Model& model) {
+  Step shortest = max_step;
+  for (const Projection& projection : model.projections) {
+    if (projection.rule != Rule::from_file) {
+      shortest = std::min(shortest, shortest_delay(projection.delay_ms, model.step_ms));
+    } else if (projection.file.rows > 0) {
+      shortest = std::min(shortest, projection.file.min_delay);
+    }
+  }
+  return shortest < max_step ? shortest : static_cast<Step>(std::ceil(1000 / in_microseconds(model.step_ms)));
+}
+
+}  // namespace
+
+void read_projections(const Table& document, ModelDraft& draft) {
+  Model& model = draft.model;
+  NameIndex names("projection");
+  for (const Table& table : document.tables("projection")) {
+    model.projections.push_back(read_projection(table, draft));
+    if (const auto name = table.find("name")) names.declare(*name);
+  }
+  // Last, so that a mistake in the model file does not wait for large edge files.
+  for (Projection& projection : model.projections) {
+    if (projection.rule == Rule::from_file) survey_edges(model, projection);
+  }
+  model.interval_steps = interval_of(model);
+}
+
+}  // namespace spikemux::sim

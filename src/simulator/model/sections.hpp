@@ -1,0 +1,48 @@
+// Reads the sections of a model file, each into the model as far as it has been read.
+#pragma once
+
+#include <unordered_map>
+
+#include "simulator/model/fields.hpp"
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+/// Gives the names of one section the positions 0, 1, ...
+class NameIndex {
+ public:
+  explicit NameIndex(std::string_view kind) : kind_(kind) {}
+
+  /// Keeps `name` by reference. False if it is taken.
+  bool add(std::string_view name);
+  /// Refuses an empty name and one that is taken.
+  void declare(const Field& name);
+  std::size_t position_of(const Field& name) const;
+  bool contains(std::string_view name) const { return positions_.contains(name); }
+
+ private:
+  std::string_view kind_;
+  Names names_;
+  std::unordered_map<std::string_view, std::size_t> positions_;
+};
+
+struct ModelDraft {
+  Model model;
+  std::filesystem::path folder;  ///< Edge files are relative to it.
+  NameIndex synapse_types{"synapse type"};
+  NameIndex populations{"population"};
+
+  NeuronRange neurons_of(const Field& name) const {
+    return model.populations[populations.position_of(name)].neurons;
+  }
+};
+
+/// In the order in which they must be called.
+void read_synapse_types(const Table& document, ModelDraft& draft);
+void read_populations(const Table& document, ModelDraft& draft);
+void read_stimuli(const Table& document, ModelDraft& draft);
+void read_projections(const Table& document, ModelDraft& draft);
+
+Digest model_digest(const Model& model);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,155 @@
+#include "simulator/model/values.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numbers>
+
+#include "simulator/model/limits.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using Kind = Distribution::Kind;
+
+constexpr Named<Kind> kinds[] = {
+    {"normal", Kind::normal}, {"lognormal", Kind::lognormal}, {"uniform", Kind::uniform}};
+
+/// Bounds that keep less would cost more than 10,000 draws a value.
+constexpr double least_kept_share = 1e-4;
+/// In standard deviations: more than 64 random bits can give.
+constexpr double farthest_draw = 10;
+/// A tail of delays beyond the limit that is rarer than this is drawn again, not refused.
+constexpr double negligible_share = 1e-9;
+
+/// The share below `value`, before bounds and scale.
+double unbounded_share_below(const Distribution& d, double value) {
+  if (d.kind == Kind::uniform) return std::clamp((value - d.min) / (d.max - d.min), 0.0, 1.0);
+  if (d.kind == Kind::lognormal) value = value > 0 ? std::log(value) : -infinity;
+  if (d.std == 0) return d.mean < value ? 1 : 0;
+  return std::erfc((d.mean - value) / (d.std * std::numbers::sqrt2)) / 2;
+}
+
+double kept_share(const Distribution& d) {
+  return unbounded_share_below(d, std::nextafter(d.max, infinity)) - unbounded_share_below(d, d.min);
+}
+
+Span scaled(double from, double to, double scale) {
+  return {std::min(from * scale, to * scale), std::max(from * scale, to * scale)};
+}
+
+void read_bounds(const Table& table, Distribution& d) {
+  if (d.kind == Kind::uniform) {
+    d.min = table.get("min").number();
+    d.max = table.get("max").number();
+  } else {
+    if (const auto min = table.find("min")) d.min = min->number_or(-infinity);
+    if (const auto max = table.find("max")) d.max = max->number_or(infinity);
+  }
+  if (d.max < d.min) table.get("max").must_be(fmt::format("at least min ({})", d.min));
+}
+
+Distribution read_distribution_table(const Table& table) {
+  table.allow_only({"distribution", "mean", "std", "min", "max", "scale"});
+  Distribution d{.kind = table.get("distribution").choice("distribution", kinds)};
+  if (d.kind == Kind::uniform) {
+    table.allow_only({"distribution", "min", "max", "scale"}, "key of a uniform distribution");
+  } else {
+    d.mean = table.get("mean").number();
+    d.std = table.get("std").number();
+    if (d.std < 0) table.get("std").must_be("at least 0");
+  }
+  read_bounds(table, d);
+  if (const auto scale = table.find("scale")) d.scale = scale->number();
+  return d;
+}
+
+}  // namespace
+
+Span span_of(const Distribution& d) {
+  if (d.kind == Kind::constant) return {d.mean, d.mean};
+  if (d.kind == Kind::uniform) return scaled(d.min, d.max, d.scale);
+  const auto draw_at = [&](double deviations) {
+    const double normal = d.mean + deviations * d.std;
+    return std::clamp(d.kind == Kind::lognormal ? std::exp(normal) : normal, d.min, d.max);
+  };
+  return scaled(draw_at(-farthest_draw), draw_at(farthest_draw), d.scale);
+}
+
+double share_below(const Distribution& d, double value) {
+  const Span span = span_of(d);
+  if (value <= span.lowest) return 0;
+  if (value > span.highest) return 1;
+  const double share =
+      (unbounded_share_below(d, value / d.scale) - unbounded_share_below(d, d.min)) / kept_share(d);
+  return d.scale > 0 ? share : 1 - share;
+}
+
+Distribution read_distribution(const Field& field) {
+  if (field.node().is_number()) return Distribution::constant(field.number());
+  if (!field.node().is_table()) field.must_be("a number or a distribution");
+  const Distribution d = read_distribution_table(field.table());
+  const Span span = span_of(d);
+  if (!std::isfinite(span.highest - span.lowest)) {
+    field.refuse(fmt::format("the distribution of {} reaches infinite values", field.key()));
+  }
+  if (d.kind == Kind::uniform && d.min == d.max) return Distribution::constant(span.lowest);
+  if (kept_share(d) < least_kept_share) {
+    field.refuse(fmt::format("min and max of {} keep {:.2g} of the draws, and must keep at least {}{}",
+                             field.key(), kept_share(d), least_kept_share,
+                             d.scale == 1 ? "" : "; they apply before the scale"));
+  }
+  return d;
+}
+
+Distribution read_weight(const Field& field) {
+  const Distribution d = read_distribution(field);
+  const Span span = span_of(d);
+  const double largest =
+      std::max(span.lowest, span.highest, [](double a, double b) { return std::abs(a) < std::abs(b); });
+  if (is_valid_weight(largest)) return d;
+  field.refuse(describe_bad_weight(largest) +
+               (d.kind == Kind::constant ? "" : "; that is the largest that this distribution can give"));
+}
+
+Distribution read_delay(const Field& field, double step_ms) {
+  Distribution d = read_distribution(field);
+  const auto require_valid = [&](double delay_ms, std::string_view advice) {
+    if (is_valid_delay(delay_in_steps(delay_ms, step_ms))) return;
+    field.refuse(describe_bad_delay(delay_ms, step_ms).append(advice));
+  };
+  if (d.kind == Kind::constant) {
+    require_valid(d.mean, "");
+    return d;
+  }
+  if (d.scale <= 0) field.table().get("scale").must_be("above 0 for a delay");
+  if (d.min == -infinity) {
+    field.refuse(fmt::format("a distribution of delays needs a min, such as one step: min = {}", step_ms));
+  }
+  require_valid(d.min * d.scale, "; the distribution's min allows it");
+  const double limit_ms = max_delay_steps * step_ms;
+  if (span_of(d).highest > limit_ms && 1 - share_below(d, limit_ms) < negligible_share) {
+    d.max = limit_ms / d.scale;
+  }
+  require_valid(span_of(d).highest, "; the distribution can give it, so set a lower max");
+  return d;
+}
+
+Step shortest_delay(const Distribution& delay_ms, double step_ms) {
+  const double shortest_ms = delay_ms.kind == Kind::constant ? delay_ms.mean : delay_ms.min * delay_ms.scale;
+  return static_cast<Step>(delay_in_steps(shortest_ms, step_ms));
+}
+
+Step read_time(const Field& field, double step_ms) {
+  const double time_us = in_microseconds(field.number());
+  const double step_us = in_microseconds(step_ms);
+  if (field.number() < 0) field.must_be("at least 0");
+  if (time_us / step_us > max_step) {
+    field.must_be(fmt::format("at most {:.13g} ms, the limit of {} steps", max_step * step_ms, max_step));
+  }
+  if (std::fmod(time_us, step_us) != 0)
+    field.must_be(fmt::format("a multiple of the step of {} ms", step_ms));
+  return static_cast<Step>(time_us / step_us);
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,27 @@
+// Reads numbers that may be distributions, and times.
+#pragma once
+
+#include "simulator/model/fields.hpp"
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+Distribution read_distribution(const Field& field);
+Distribution read_weight(const Field& field);
+Distribution read_delay(const Field& field, double step_ms);
+/// A time on the grid, from 0 to max_step.
+Step read_time(const Field& field, double step_ms);
+
+struct Span {
+  double lowest = 0;
+  double highest = 0;
+};
+
+/// The values that draws can have, scale included. No generator reaches beyond it.
+Span span_of(const Distribution& distribution);
+/// The share of the draws that are less than `value`.
+double share_below(const Distribution& distribution, double value);
+/// The smallest delay that its `min` allows.
+Step shortest_delay(const Distribution& delay_ms, double step_ms);
+
+}  // namespace spikemux::sim
