@@ -1,0 +1,53 @@
+// Turns a run's folder into what users' tools read. All of it streams, and none of it disturbs a live run.
+// A bad request is an InputError; a failure to write is an Error. An empty `output` is standard output.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+enum class SpikeFormat {
+  text,    ///< ID STEP
+  nest,    ///< As NEST's ASCII recorder writes it.
+  gdf,     ///< For Neo's NestIO.
+  sonata,  ///< HDF5. Needs a file.
+  binary   ///< A line of JSON that describes the run, then a step and an id, both uint32, for each spike.
+};
+
+/// Both ends of the time window are included.
+struct SpikeFilter {
+  std::optional<std::string> population = {};
+  std::optional<double> from_ms = {};
+  std::optional<double> to_ms = {};
+};
+
+/// Returns the last step that the folder's record holds.
+Step export_spikes(const std::filesystem::path& run, SpikeFormat format, const SpikeFilter& filter,
+                   const std::filesystem::path& output);
+
+struct Comparison {
+  bool equal = false;
+  std::string summary;  ///< One line: what is equal, or the first difference.
+};
+
+/// Records that cover different numbers of steps are not equal.
+Comparison compare_runs(const std::filesystem::path& first, const std::filesystem::path& second);
+
+/// Takes neurons as they are numbered inside, from 0, and a delay in steps.
+using WeightRow = std::function<void(SourceId source, SourceId target, double weight, Step delay)>;
+
+/// Writes the rows that `produce` gives as an edge file, which a model can load.
+void export_weights(double step_ms, const std::filesystem::path& output,
+                    const std::function<void(const WeightRow&)>& produce);
+
+/// A raster, the populations' rates and where the time went, as .svg, .png or .pdf. Returns the last step
+/// that the folder's record holds.
+Step plot_run(const std::filesystem::path& run, const SpikeFilter& filter,
+              const std::filesystem::path& output);
+
+}  // namespace spikemux::sim
