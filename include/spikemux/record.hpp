@@ -11,6 +11,7 @@ namespace spikemux {
 
 /// Streams the saved steps that this folder holds in full, from step 1 and without a gap. It may be used
 /// while the run goes on, and never disturbs it. Memory does not grow with the record's length.
+/// It throws FormatError if a file is damaged, or if steps that the folder once held are missing.
 class RecordReader {
  public:
   RecordReader(Disk& disk, const Path& folder);
@@ -42,5 +43,8 @@ class RecordWriter {
   class Impl;
   std::unique_ptr<Impl> impl_;
 };
+
+/// The last step that the run in `folder` had saved, as far as this machine learned. 0 if there is none.
+Step last_saved_step(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

@@ -1,0 +1,14 @@
+// Reads and moves the mark that says how far a run is saved.
+#pragma once
+
+#include "checkpoint/names.hpp"
+
+namespace spikemux::checkpoint {
+
+/// The mark that counts among the names in a record's folder.
+std::optional<Mark> newest_mark(const std::vector<std::string>& names);
+
+/// Durable on return. Removes the marks that it outdates.
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,78 @@
+#include "checkpoint/names.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// The first runs of digits in a name. Whether the rest fits shows when the name is made from them again.
+template <std::size_t count>
+std::array<std::uint64_t, count> numbers_in(std::string_view name) {
+  std::array<std::uint64_t, count> numbers{};
+  for (std::uint64_t& number : numbers) {
+    name.remove_prefix(std::min(name.find_first_of("0123456789"), name.size()));
+    name.remove_prefix(std::from_chars(name.data(), name.data() + name.size(), number).ptr - name.data());
+  }
+  return numbers;
+}
+
+std::uint32_t narrow(std::uint64_t number) { return static_cast<std::uint32_t>(number); }
+
+template <class T>
+std::optional<T> if_named(const T& value, std::string_view name) {
+  return value.name() == name ? std::optional(value) : std::nullopt;
+}
+
+}  // namespace
+
+std::string CheckpointId::name() const {
+  return fmt::format("step{:010}-parts{}-epoch{}", step, parts, epoch);
+}
+
+std::optional<CheckpointId> CheckpointId::parse(std::string_view name) {
+  const auto numbers = numbers_in<3>(name);
+  if (numbers[0] == 0 || numbers[0] > max_step || numbers[1] == 0 || numbers[1] > max_processes) return {};
+  return if_named(CheckpointId{narrow(numbers[0]), narrow(numbers[1]), numbers[2]}, name);
+}
+
+std::string PartName::name() const { return fmt::format("{}{}.state", copy ? "copy" : "part", part); }
+
+std::optional<PartName> PartName::parse(std::string_view name) {
+  return if_named(PartName{narrow(numbers_in<1>(name)[0]), name.starts_with("copy")}, name);
+}
+
+std::string SegmentId::name() const {
+  return fmt::format("steps{:010}-{:010}-epoch{}.spikes", range.after + 1, range.last, epoch);
+}
+
+std::optional<SegmentId> SegmentId::parse(std::string_view name) {
+  if (!name.ends_with(".spikes")) return {};
+  const auto numbers = numbers_in<3>(name);
+  if (numbers[0] == 0 || numbers[0] > numbers[1] || numbers[1] > max_step) return {};
+  return if_named(SegmentId{{narrow(numbers[0] - 1), narrow(numbers[1])}, numbers[2]}, name);
+}
+
+std::string Mark::name() const {
+  return fmt::format("saved{}-held{}-recoveries{}-epoch{}.{}", saved, held, recoveries, epoch,
+                     ended ? "ended" : "running");
+}
+
+std::optional<Mark> Mark::parse(std::string_view name) {
+  if (!name.starts_with("saved")) return {};
+  const auto numbers = numbers_in<4>(name);
+  return if_named(
+      Mark{numbers[3], narrow(numbers[0]), narrow(numbers[1]), name.ends_with(".ended"), numbers[2]}, name);
+}
+
+std::string Probe::name() const { return fmt::format("machine{}-epoch{}.probe", machine, epoch); }
+
+std::optional<Probe> Probe::parse(std::string_view name) {
+  const auto numbers = numbers_in<2>(name);
+  return if_named(Probe{numbers[1], narrow(numbers[0])}, name);
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,80 @@
+// What the files and folders of a run are called. Every name holds the epoch that made it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/spike_blocks.hpp"
+#include "spikemux/communicator.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::checkpoint {
+
+inline Path checkpoints_in(const Path& run_folder) { return run_folder / "checkpoints"; }
+inline Path record_in(const Path& run_folder) { return run_folder / "record"; }
+
+/// A checkpoint's folder, with one part for each process that wrote it.
+struct CheckpointId {
+  Step step = 0;
+  Rank parts = 0;
+  Epoch epoch = 0;
+
+  std::string name() const;
+  static std::optional<CheckpointId> parse(std::string_view name);
+  friend bool operator==(const CheckpointId&, const CheckpointId&) = default;
+};
+
+/// A file in a checkpoint's folder.
+struct PartName {
+  Rank part = 0;
+  bool copy = false;  ///< Of another machine's file.
+
+  std::string name() const;
+  static std::optional<PartName> parse(std::string_view name);
+};
+
+/// A file with all processes' recorded spikes of some steps.
+struct SegmentId {
+  StepRange range;
+  Epoch epoch = 0;
+
+  std::string name() const;
+  static std::optional<SegmentId> parse(std::string_view name);
+  friend auto operator<=>(const SegmentId&, const SegmentId&) = default;
+};
+
+/// An empty file beside the segments, whose name says how far the run is saved. The largest one counts.
+struct Mark {
+  Epoch epoch = 0;
+  Step saved = 0;
+  Step held = 0;       ///< This folder has the record's segments at least up to here.
+  bool ended = false;  ///< The run finished, or stopped on request.
+  std::uint64_t recoveries = 0;
+
+  std::string name() const;
+  static std::optional<Mark> parse(std::string_view name);
+  friend auto operator<=>(const Mark&, const Mark&) = default;
+};
+
+/// An empty file that lets machines see whether they share a folder.
+struct Probe {
+  Epoch epoch = 0;
+  Machine machine = 0;
+
+  std::string name() const;
+  static std::optional<Probe> parse(std::string_view name);
+};
+
+/// Those of `names` that are names of a T.
+template <class T>
+std::vector<T> parse_all(const std::vector<std::string>& names) {
+  std::vector<T> parsed;
+  for (const std::string& name : names) {
+    if (const std::optional<T> value = T::parse(name)) parsed.push_back(*value);
+  }
+  return parsed;
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,125 @@
+#include "checkpoint/sealed_file.hpp"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <utility>
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// The same in all versions, and checksummed so that damage never looks like a later version.
+struct Prefix {
+  std::array<char, 8> magic = {'s', 'p', 'i', 'k', 'e', 'm', 'u', 'x'};
+  std::uint32_t version = format_version;
+  FileKind kind{};
+  Digest check = 0;
+
+  Digest expected_check() const { return checksum(bytes_of(*this).first(sizeof(Prefix) - sizeof check)); }
+};
+static_assert(sizeof(Prefix) == body_offset);
+
+struct Footer {
+  std::uint64_t body_end = 0;
+  Digest description_checksum = 0;  ///< Seeded with body_end.
+};
+
+template <Plain T>
+std::span<std::byte> writable_bytes_of(T& value) {
+  return std::as_writable_bytes(std::span(&value, 1));
+}
+
+}  // namespace
+
+Damage::Damage(const Path& path, std::string_view reason)
+    : FormatError(fmt::format("{} is damaged: {}", path.string(), reason)), file(path) {}
+
+void make_durable_folder(Disk& disk, const Path& folder) {
+  const Path parent = (folder.has_filename() ? folder : folder.parent_path()).parent_path();
+  if (parent.has_relative_path() && !disk.is_folder(parent)) make_durable_folder(disk, parent);
+  disk.make_folder(folder);
+  disk.sync_folder(parent.empty() ? "." : parent);
+}
+
+NewFile::NewFile(Disk& disk, Path path) : disk_(disk), path_(std::move(path)), unfinished_(path_) {
+  unfinished_ += unfinished_suffix;
+  file_ = disk_.create(unfinished_);
+}
+
+NewFile::~NewFile() {
+  if (published_) return;
+  try {
+    file_.reset();
+    disk_.remove(unfinished_);
+  } catch (...) {  // the next recovery removes it
+  }
+}
+
+void NewFile::seal(FileKind kind, std::uint64_t body_end, ByteView description) {
+  Prefix prefix{.kind = kind};
+  prefix.check = prefix.expected_check();
+  file_->write(0, bytes_of(prefix));
+  file_->write(body_end, description);
+  file_->write(body_end + description.size(), bytes_of(Footer{body_end, checksum(description, body_end)}));
+}
+
+void NewFile::publish() {
+  file_->sync();
+  disk_.rename(unfinished_, path_);
+  published_ = true;
+}
+
+SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
+    : path_(std::move(path)), file_(disk.open(path_)) {
+  if (!file_) throw Damage(path_, "it is missing");
+  check_prefix(kind);
+  const std::uint64_t size = file_->size();
+  if (size < body_offset + sizeof(Footer)) throw Damage(path_, "it ends too early");
+  const std::uint64_t footer_offset = size - sizeof(Footer);
+  Footer footer;
+  read_exactly(footer_offset, writable_bytes_of(footer));
+  if (footer.body_end < body_offset || footer.body_end > footer_offset) {
+    throw Damage(path_, "its end is missing or wrong");
+  }
+  body_end_ = footer.body_end;
+  description_bytes_ = footer_offset - body_end_;
+  description_checksum_ = footer.description_checksum;
+}
+
+Bytes SealedFile::read_description() const {
+  Bytes description(description_bytes_);
+  read_exactly(body_end_, description);
+  if (checksum(description, body_end_) != description_checksum_) {
+    throw Damage(path_, "its description has a wrong checksum");
+  }
+  return description;
+}
+
+void SealedFile::read(std::uint64_t offset, std::uint64_t size, Bytes& into) const {
+  if (offset > body_end_ || size > body_end_ - offset) throw Damage(path_, "it points past its end");
+  into.resize(size);
+  if (size > 0) read_exactly(offset, into);
+}
+
+void SealedFile::read_exactly(std::uint64_t offset, std::span<std::byte> into) const {
+  try {
+    if (file_->read(offset, into) != into.size()) throw Damage(path_, "it ends too early");
+  } catch (const DiskError& error) {
+    throw Damage(path_, error.what());
+  }
+}
+
+void SealedFile::check_prefix(FileKind kind) const {
+  Prefix prefix;
+  read_exactly(0, writable_bytes_of(prefix));
+  if (prefix.magic != Prefix().magic || prefix.check != prefix.expected_check()) {
+    throw Damage(path_, "its first bytes are wrong");
+  }
+  if (prefix.version > format_version) {
+    throw InputError(fmt::format("{} has format version {}, and this spikemux reads versions up to {}",
+                                 path_.string(), prefix.version, format_version));
+  }
+  if (prefix.kind != kind) throw Damage(path_, "it is another kind of file");
+}
+
+}  // namespace spikemux::checkpoint

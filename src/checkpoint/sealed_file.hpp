@@ -1,0 +1,85 @@
+// The frame around every stored file: a versioned prefix, a body, and a checksummed description at the end.
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "spikemux/digest.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::checkpoint {
+
+inline constexpr std::uint32_t format_version = 1;
+inline constexpr std::uint64_t body_offset = 24;
+inline constexpr std::string_view unfinished_suffix = ".tmp";
+
+enum class FileKind : std::uint32_t { part = 1, segment = 2 };
+
+/// A stored file is missing, unreadable or not what was written.
+struct Damage : FormatError {
+  Damage(const Path& path, std::string_view reason);
+  Path file;
+};
+
+/// Calls `read`, and blames any FormatError from it on `file`.
+template <class Read>
+auto naming_damage(const Path& file, const Read& read) {
+  try {
+    return read();
+  } catch (const Damage&) {
+    throw;
+  } catch (const FormatError& error) {
+    throw Damage(file, error.what());
+  }
+}
+
+/// Makes a folder and its missing parents, so that they survive a power loss.
+void make_durable_folder(Disk& disk, const Path& folder);
+
+/// A file that gets its name only once its content is synced. Unless published, it is removed.
+class NewFile {
+ public:
+  NewFile(Disk& disk, Path path);
+  NewFile(const NewFile&) = delete;
+  NewFile& operator=(const NewFile&) = delete;
+  ~NewFile();
+
+  File& file() { return *file_; }
+  /// Writes the prefix, and the description after a body that ends at `body_end`.
+  void seal(FileKind kind, std::uint64_t body_end, ByteView description);
+  /// The name is durable once the caller has synced the folder.
+  void publish();
+
+ private:
+  Disk& disk_;
+  Path path_;
+  Path unfinished_;
+  std::unique_ptr<File> file_;
+  bool published_ = false;
+};
+
+/// Throws Damage, or InputError for a later version of the format.
+class SealedFile {
+ public:
+  SealedFile(Disk& disk, Path path, FileKind kind);
+
+  const Path& path() const { return path_; }
+  std::uint64_t body_end() const { return body_end_; }
+  Bytes read_description() const;
+  /// Replaces `into` by a piece of the body.
+  void read(std::uint64_t offset, std::uint64_t size, Bytes& into) const;
+  /// For a file that someone may have copied here.
+  void sync() const { file_->sync(); }
+
+ private:
+  void read_exactly(std::uint64_t offset, std::span<std::byte> into) const;
+  void check_prefix(FileKind kind) const;
+
+  Path path_;
+  std::unique_ptr<File> file_;
+  std::uint64_t body_end_ = 0;
+  std::uint64_t description_bytes_ = 0;
+  Digest description_checksum_ = 0;
+};
+
+}  // namespace spikemux::checkpoint

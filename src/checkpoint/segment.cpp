@@ -1,0 +1,110 @@
+#include "checkpoint/segment.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <queue>
+#include <tuple>
+
+namespace spikemux::checkpoint {
+namespace {
+
+struct SegmentDescription {
+  SegmentId id;
+  Digest model = 0;
+};
+static_assert(sizeof(SegmentDescription) == 24);
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model)
+    : disk_(disk), folder_(folder), id_(id), model_(model), file_(disk, folder / id.name()) {}
+
+void SegmentWriter::append(ByteView blocks) {
+  if (!blocks.empty()) file_.file().write(end_, blocks);
+  end_ += blocks.size();
+}
+
+void SegmentWriter::finish() {
+  file_.seal(FileKind::segment, end_, bytes_of(SegmentDescription{id_, model_}));
+  file_.publish();
+  disk_.sync_folder(folder_);
+}
+
+SegmentReader::SegmentReader(Disk& disk, const Path& folder, SegmentId id)
+    : file_(disk, folder / id.name(), FileKind::segment), unread_(id.range) {
+  const auto description = naming_damage(
+      file_.path(), [&] { return ByteReader(file_.read_description()).get<SegmentDescription>(); });
+  if (description.id != id) throw Damage(file_.path(), "it holds other steps than its name says");
+  model_ = description.model;
+}
+
+std::span<const Spike> SegmentReader::next(StepRange range) {
+  return naming_damage(file_.path(), [&]() -> std::span<const Spike> {
+    while (offset_ < file_.body_end() && unread_.after < range.last) {
+      const Step after = unread_.after;
+      const BlockHeader header = next_header();
+      if (header.last_step <= range.after) continue;
+      decode_block(header, payload_of(header), spikes_);
+      if (spikes_.front().step <= after) throw FormatError("its blocks overlap");
+      if (const auto spikes = spikes_in(spikes_, range); !spikes.empty()) return spikes;
+    }
+    return {};
+  });
+}
+
+void SegmentReader::verify() {
+  naming_damage(file_.path(), [&] {
+    while (offset_ < file_.body_end()) {
+      const BlockHeader header = next_header();
+      check_block(header, payload_of(header));
+    }
+  });
+}
+
+BlockHeader SegmentReader::next_header() {
+  file_.read(offset_, sizeof(BlockHeader), buffer_);
+  ByteReader input(buffer_);
+  const BlockHeader header = read_block_header(input);
+  if (header.last_step <= unread_.after || header.last_step > unread_.last) {
+    throw FormatError("its blocks are out of order");
+  }
+  unread_.after = header.last_step;
+  offset_ += sizeof header + header.payload_bytes;
+  return header;
+}
+
+ByteView SegmentReader::payload_of(const BlockHeader& header) {
+  file_.read(offset_ - header.payload_bytes, header.payload_bytes, buffer_);
+  return buffer_;
+}
+
+std::vector<Piece> cover(std::span<const SegmentId> segments, StepRange range) {
+  std::vector<std::size_t> by_start(segments.size());
+  std::iota(by_start.begin(), by_start.end(), 0);
+  std::sort(by_start.begin(), by_start.end(),
+            [&](std::size_t a, std::size_t b) { return segments[a].range < segments[b].range; });
+  const auto loses = [&](std::size_t a, std::size_t b) {
+    return std::tuple(segments[a].epoch, segments[a].range.steps(), b) <
+           std::tuple(segments[b].epoch, segments[b].range.steps(), a);
+  };
+  std::priority_queue<std::size_t, std::vector<std::size_t>, decltype(loses)> begun(loses);
+
+  std::vector<Piece> pieces;
+  auto next = by_start.begin();
+  for (Step at = range.after; at < range.last; at = pieces.back().range.last) {
+    for (; next != by_start.end() && segments[*next].range.after <= at; ++next) begun.push(*next);
+    while (!begun.empty() && segments[begun.top()].range.last <= at) begun.pop();
+    if (begun.empty()) break;
+    if (pieces.empty() || pieces.back().segment != begun.top()) pieces.push_back({begun.top(), {at, at}});
+    const Step next_start = next == by_start.end() ? range.last : segments[*next].range.after;
+    pieces.back().range.last = std::min({segments[begun.top()].range.last, next_start, range.last});
+  }
+  return pieces;
+}
+
+Step covered_through(std::span<const SegmentId> segments, StepRange range) {
+  const std::vector<Piece> pieces = cover(segments, range);
+  return pieces.empty() ? range.after : pieces.back().range.last;
+}
+
+}  // namespace spikemux::checkpoint

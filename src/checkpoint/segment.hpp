@@ -1,0 +1,67 @@
+// The files of the record, and which of them to read for which steps.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "checkpoint/names.hpp"
+#include "checkpoint/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+
+class SegmentWriter {
+ public:
+  /// `folder` is a record's. `model` is the digest from Simulation::connect.
+  SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model);
+
+  void append(ByteView blocks);
+  /// Makes the file and its name durable.
+  void finish();
+
+ private:
+  Disk& disk_;
+  Path folder_;
+  SegmentId id_;
+  Digest model_;
+  NewFile file_;
+  std::uint64_t end_ = body_offset;
+};
+
+/// Throws Damage.
+class SegmentReader {
+ public:
+  SegmentReader(Disk& disk, const Path& folder, SegmentId id);
+
+  Digest model() const { return model_; }
+  const SealedFile& file() const { return file_; }
+  /// The next spikes in `range`, as whole steps and valid until the next call. Empty at the end.
+  std::span<const Spike> next(StepRange range);
+  /// Checks the rest of the file without decoding it.
+  void verify();
+
+ private:
+  BlockHeader next_header();
+  ByteView payload_of(const BlockHeader& header);
+
+  SealedFile file_;
+  StepRange unread_;
+  Digest model_ = 0;
+  std::uint64_t offset_ = body_offset;
+  Bytes buffer_;
+  std::vector<Spike> spikes_;
+};
+
+/// Some steps of one segment.
+struct Piece {
+  std::size_t segment = 0;  ///< An index into the segments given to cover().
+  StepRange range;
+};
+
+/// Pieces that follow each other from the start of `range`, up to its end or the first gap. Of the segments
+/// that hold a step, the latest epoch's wins, then the longest, then the first.
+std::vector<Piece> cover(std::span<const SegmentId> segments, StepRange range);
+
+/// The last step of cover().
+Step covered_through(std::span<const SegmentId> segments, StepRange range);
+
+}  // namespace spikemux::checkpoint

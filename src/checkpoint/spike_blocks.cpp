@@ -1,0 +1,212 @@
+#include "checkpoint/spike_blocks.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+#include <limits>
+#include <numeric>
+#include <utility>
+
+namespace spikemux::checkpoint {
+namespace {
+
+constexpr std::size_t spikes_per_block = 16384;
+constexpr std::size_t max_varint_bytes = 5;
+
+std::uint32_t header_check(const BlockHeader& header) {
+  return static_cast<std::uint32_t>(checksum(bytes_of(header).first(offsetof(BlockHeader, check))));
+}
+
+std::byte* put_varint(std::byte* out, std::uint32_t value) {
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<std::byte>(value | 0x80);
+  *out++ = static_cast<std::byte>(value);
+  return out;
+}
+
+/// Reads a difference, and adds it to `value`.
+void add_varint(ByteReader& input, std::uint32_t& value) {
+  const std::uint64_t difference = input.varint();
+  if (difference > std::numeric_limits<std::uint32_t>::max() - value) {
+    throw FormatError("a spike is out of range");
+  }
+  value += static_cast<std::uint32_t>(difference);
+}
+
+std::uint64_t key_of(Spike spike) { return std::uint64_t{spike.step} << 32 | spike.source; }
+
+/// A radix sort that skips the digits in which all spikes agree.
+void sort_spikes(std::vector<Spike>& spikes) {
+  constexpr unsigned digit_bits = 11;
+  constexpr std::size_t digits = std::size_t{1} << digit_bits;
+  if (spikes.size() < digits) return std::sort(spikes.begin(), spikes.end());
+  std::uint64_t varying = 0;
+  for (const Spike spike : spikes) varying |= key_of(spike) ^ key_of(spikes.front());
+  std::vector<Spike> sorted(spikes.size());
+  while (varying != 0) {
+    const int shift = std::countr_zero(varying);
+    varying &= ~(std::uint64_t{digits - 1} << shift);
+    std::vector<std::size_t> next(digits);
+    for (const Spike spike : spikes) ++next[(key_of(spike) >> shift) % digits];
+    std::exclusive_scan(next.begin(), next.end(), next.begin(), std::size_t{0});
+    for (const Spike spike : spikes) sorted[next[(key_of(spike) >> shift) % digits]++] = spike;
+    spikes.swap(sorted);
+  }
+}
+
+/// Walks through a sequence of blocks, one decoded block at a time.
+class BlockCursor {
+ public:
+  explicit BlockCursor(ByteView blocks) : input_(blocks) {}
+
+  /// The last step that is decoded, after decoding more if all was taken. The largest step at the end.
+  Step decoded_through() {
+    if (rest_.empty() && !input_.empty()) {
+      const BlockHeader header = read_block_header(input_);
+      decode_block(header, input_.raw(header.payload_bytes), spikes_);
+      rest_ = spikes_;
+    }
+    return rest_.empty() ? std::numeric_limits<Step>::max() : rest_.back().step;
+  }
+
+  std::span<const Spike> take_through(Step step) {
+    const std::span<const Spike> taken = spikes_in(rest_, {0, step});
+    rest_ = rest_.subspan(taken.size());
+    return taken;
+  }
+
+ private:
+  ByteReader input_;
+  std::vector<Spike> spikes_;
+  std::span<const Spike> rest_;
+};
+
+/// Merges the sorted runs that start at `bounds`, which ends with the number of spikes.
+void merge_runs(std::vector<Spike>& spikes, std::span<const std::size_t> bounds) {
+  if (bounds.size() <= 2) return;
+  const std::size_t middle = bounds.size() / 2;
+  merge_runs(spikes, bounds.first(middle + 1));
+  merge_runs(spikes, bounds.subspan(middle));
+  std::inplace_merge(spikes.data() + bounds.front(), spikes.data() + bounds[middle],
+                     spikes.data() + bounds.back(), [](Spike a, Spike b) { return key_of(a) < key_of(b); });
+}
+
+}  // namespace
+
+BlockHeader read_block_header(ByteReader& input) {
+  const auto header = input.get<BlockHeader>();
+  if (header.check != header_check(header) || header.spikes == 0 || header.spikes > header.payload_bytes) {
+    throw FormatError("a block of spikes has a wrong header");
+  }
+  return header;
+}
+
+void check_block(const BlockHeader& header, ByteView payload) {
+  if (checksum(payload) != header.payload_checksum) {
+    throw FormatError("a block of spikes has a wrong checksum");
+  }
+}
+
+void decode_block(const BlockHeader& header, ByteView payload, std::vector<Spike>& spikes) {
+  check_block(header, payload);
+  spikes.resize(header.spikes);
+  ByteReader input(payload);
+  Step step = 0;
+  for (std::span<Spike> rest = spikes; !rest.empty();) {
+    const Step previous = step;
+    add_varint(input, step);
+    const std::uint64_t count = input.varint();
+    if (step == previous || count == 0 || count > rest.size()) throw FormatError("a step's spikes are wrong");
+    SourceId source = 0;
+    for (Spike& spike : rest.first(count)) {
+      add_varint(input, source);
+      spike = {step, source};
+    }
+    rest = rest.subspan(count);
+  }
+  if (step != header.last_step || !input.empty()) throw FormatError("a block of spikes ends wrongly");
+}
+
+void BlockEncoder::add(std::span<const Spike> spikes) {
+  while (!spikes.empty()) {
+    if (open_.size() >= spikes_per_block && spikes.front().step != open_.back().step) flush();
+    const bool full = open_.size() >= spikes_per_block;
+    const std::size_t count = full ? spikes_in(spikes, {0, spikes.front().step}).size()
+                                   : std::min(spikes.size(), spikes_per_block - open_.size());
+    open_.insert(open_.end(), spikes.data(), spikes.data() + count);
+    spikes = spikes.subspan(count);
+  }
+}
+
+void BlockEncoder::flush() {
+  if (!open_.empty()) encode(open_);
+  open_.clear();
+}
+
+Bytes BlockEncoder::take() { return std::exchange(blocks_, {}); }
+
+void BlockEncoder::encode(std::span<const Spike> spikes) {
+  const std::size_t steps = std::min<std::size_t>(spikes.size(), spikes.back().step - spikes[0].step + 1);
+  Bytes payload((spikes.size() + 2 * steps) * max_varint_bytes);
+  std::byte* out = payload.data();
+  Step step = 0;
+  for (std::size_t first = 0, end = 0; first < spikes.size(); first = end) {
+    while (end < spikes.size() && spikes[end].step == spikes[first].step) ++end;
+    out = put_varint(out, spikes[first].step - std::exchange(step, spikes[first].step));
+    out = put_varint(out, static_cast<std::uint32_t>(end - first));
+    SourceId source = 0;
+    for (const Spike spike : spikes.subspan(first, end - first)) {
+      out = put_varint(out, spike.source - std::exchange(source, spike.source));
+    }
+  }
+  payload.resize(out - payload.data());
+  if (payload.size() > std::numeric_limits<std::uint32_t>::max()) {
+    throw InputError("the recorded spikes of one step take more than 4 GiB");
+  }
+  BlockHeader header{.last_step = step,
+                     .spikes = static_cast<std::uint32_t>(spikes.size()),
+                     .payload_bytes = static_cast<std::uint32_t>(payload.size()),
+                     .payload_checksum = checksum(payload)};
+  header.check = header_check(header);
+  ByteWriter writer(blocks_);
+  writer.put(header);
+  writer.raw(payload);
+}
+
+std::span<const Spike> spikes_in(std::span<const Spike> sorted, StepRange range) {
+  const auto first = std::partition_point(sorted.begin(), sorted.end(),
+                                          [&](Spike spike) { return spike.step <= range.after; });
+  return {first, std::partition_point(first, sorted.end(), [&](Spike s) { return s.step <= range.last; })};
+}
+
+Bytes pack_spikes(std::vector<Spike> spikes) {
+  sort_spikes(spikes);
+  BlockEncoder encoder;
+  encoder.add(spikes);
+  encoder.flush();
+  return encoder.take();
+}
+
+Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range) {
+  std::vector<BlockCursor> cursors(sequences.begin(), sequences.end());
+  BlockEncoder encoder;
+  std::vector<Spike> spikes;
+  for (Step through = 0; through < range.last;) {
+    through = range.last;
+    for (BlockCursor& cursor : cursors) through = std::min(through, cursor.decoded_through());
+    spikes.clear();
+    std::vector<std::size_t> bounds = {0};
+    for (BlockCursor& cursor : cursors) {
+      const std::span<const Spike> run = spikes_in(cursor.take_through(through), range);
+      if (run.empty()) continue;
+      spikes.insert(spikes.end(), run.begin(), run.end());
+      bounds.push_back(spikes.size());
+    }
+    merge_runs(spikes, bounds);
+    encoder.add(spikes);
+  }
+  encoder.flush();
+  return encoder.take();
+}
+
+}  // namespace spikemux::checkpoint

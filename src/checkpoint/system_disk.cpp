@@ -1,0 +1,152 @@
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux {
+namespace {
+
+[[noreturn]] void fail(const char* operation, const Path& path, int error = errno) {
+  throw DiskError(
+      fmt::format("cannot {} {}: {}", operation, path.string(), std::generic_category().message(error)));
+}
+
+template <class Call>
+auto despite_signals(const Call& call) {
+  auto result = call();
+  while (result < 0 && errno == EINTR) result = call();
+  return result;
+}
+
+int open_path(const Path& path, int flags) {
+  return despite_signals([&] { return ::open(path.c_str(), flags | O_CLOEXEC, 0666); });
+}
+
+bool is_absent(int error) { return error == ENOENT || error == ENOTDIR || error == ESTALE; }
+
+class SystemFile final : public File {
+ public:
+  SystemFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
+  SystemFile(const SystemFile&) = delete;
+  SystemFile& operator=(const SystemFile&) = delete;
+  ~SystemFile() override { ::close(descriptor_); }
+
+  std::uint64_t size() override {
+    struct stat status {};
+    if (::fstat(descriptor_, &status) != 0) fail("examine", path_);
+    return status.st_size;
+  }
+
+  std::size_t read(std::uint64_t offset, std::span<std::byte> into) override {
+    std::size_t done = 0;
+    while (done < into.size()) {
+      const ssize_t count = despite_signals([&] {
+        return ::pread(descriptor_, into.data() + done, into.size() - done,
+                       static_cast<off_t>(offset + done));
+      });
+      if (count < 0) fail("read", path_);
+      if (count == 0) break;
+      done += count;
+    }
+    return done;
+  }
+
+  void write(std::uint64_t offset, ByteView bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t count = despite_signals(
+          [&] { return ::pwrite(descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)); });
+      if (count <= 0) fail("write", path_, count < 0 ? errno : ENOSPC);
+      offset += count;
+      bytes = bytes.subspan(count);
+    }
+  }
+
+  // A failure is final: the kernel may have dropped the pages, so that a second try would wrongly succeed.
+  void sync() override {
+    if (flush() != 0) fail("sync", path_);
+  }
+
+  int flush() const {
+    return despite_signals([&] { return ::fsync(descriptor_); });
+  }
+
+ private:
+  int descriptor_;
+  Path path_;
+};
+
+class SystemDisk final : public Disk {
+ public:
+  std::unique_ptr<File> create(const Path& file) override {
+    const int descriptor = open_path(file, O_RDWR | O_CREAT | O_EXCL);
+    if (descriptor < 0) fail("create", file);
+    return std::make_unique<SystemFile>(descriptor, file);
+  }
+
+  std::unique_ptr<File> open(const Path& file) override {
+    const int descriptor = open_path(file, O_RDONLY);
+    if (descriptor < 0 && is_absent(errno)) return nullptr;
+    if (descriptor < 0) fail("open", file);
+    return std::make_unique<SystemFile>(descriptor, file);
+  }
+
+  void make_folder(const Path& folder) override {
+    std::error_code error;
+    std::filesystem::create_directories(folder, error);
+    if (error && !is_folder(folder)) fail("create", folder, error.value());
+  }
+
+  std::vector<std::string> list(const Path& folder) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error && !is_absent(error.value())) fail("list", folder, error.value());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  bool is_folder(const Path& path) override {
+    std::error_code ignored;
+    return std::filesystem::is_directory(path, ignored);
+  }
+
+  void rename(const Path& from, const Path& to) override {
+    if (::rename(from.c_str(), to.c_str()) == 0) return;
+    const int error = errno;
+    // An NFS server that repeats a rename whose answer was lost reports that the file is missing.
+    const bool done = error == ENOENT && ::access(to.c_str(), F_OK) == 0;
+    if (!done) fail("rename", from, error);
+  }
+
+  void remove(const Path& path) override {
+    if (::remove(path.c_str()) == 0) return;
+    // EBUSY: NFS keeps a removed file under another name for as long as it is open.
+    const bool harmless = is_absent(errno) || errno == ENOTEMPTY || errno == EEXIST || errno == EBUSY;
+    if (!harmless) fail("remove", path);
+  }
+
+  void sync_folder(const Path& folder) override {
+    const int descriptor = open_path(folder, O_RDONLY | O_DIRECTORY);
+    if (descriptor < 0 && errno == EACCES) return;  // a parent that we may only pass through
+    if (descriptor < 0) fail("open", folder);
+    const SystemFile handle(descriptor, folder);
+    // Some network file systems change folders synchronously, and refuse the call.
+    if (handle.flush() != 0 && errno != EINVAL && errno != EROFS && errno != ENOTSUP) fail("sync", folder);
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_system_disk() { return std::make_unique<SystemDisk>(); }
+
+}  // namespace spikemux
