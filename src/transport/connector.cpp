@@ -1,0 +1,168 @@
+// When to dial, whom to accept, and when to give an attempt up.
+#include "transport/connector.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace spikemux {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration first_backoff = 2ms;
+constexpr Duration max_backoff = 250ms;
+constexpr Duration unanswered_retry = 500ms;
+constexpr Duration attempt_limit = 20s;
+constexpr unsigned max_local_failures = 3;
+constexpr std::size_t spare_strangers = 64;  // beyond one for each rank
+
+bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
+
+[[noreturn]] void fail_for_descriptors() {
+  throw Fault("cannot open another connection: " + errno_text() + "; raise the limit with ulimit -n");
+}
+
+}  // namespace
+
+Connector::Connector(const TcpOptions& options, Descriptor given_listener, const Descriptor& sleep_flag,
+                     Poller& poller, LinkOwner& owner)
+    : options_(options),
+      sleep_flag_(sleep_flag),
+      poller_(poller),
+      owner_(owner),
+      credentials_(options.rank, options.machines.processes(), options.run, options.secret) {
+  // For each peer a link, two attempts of ours and one of its own; and the rest of the program's files.
+  allow_descriptors(4 * std::size_t{options.machines.processes()} + 512);
+  if (given_listener) take_over_listener(given_listener.get());
+  Descriptor tcp = given_listener ? std::move(given_listener) : listen_at(options.endpoints[options.rank]);
+  listeners_.emplace_back(poller, std::move(tcp), Token{Token::Kind::listener, 0});
+  if (Descriptor local = sleep_flag ? listen_at(local_address(options.rank)) : Descriptor()) {
+    listeners_.emplace_back(poller, std::move(local), Token{Token::Kind::listener, 1});
+  }
+}
+
+Address Connector::local_address(Rank rank) const {
+  const Endpoint& endpoint = options_.endpoints[rank];
+  const Digest name = checksum(text_bytes(endpoint.host), options_.run);
+  return Address::abstract(fmt::format("spikemux-{:016x}-{}-{}", name, endpoint.port, rank));
+}
+
+void Connector::want(Rank peer, Duration delay) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  const auto [entry, is_new] = dialling_.try_emplace(peer, Dialling{now + delay, first_backoff});
+  if (!is_new) return;
+  if (delay == Duration::zero()) dial(peer, entry->second, now);
+  poller_.remind_at(entry->second.next);
+}
+
+void Connector::handle(Token token, TimePoint now) {
+  if (token.kind == Token::Kind::listener) return accept_all(token.id, now);
+  const auto entry = attempts_.find(token.id);
+  if (entry != attempts_.end() && !advance(entry->second, now)) end(token.id, now);
+}
+
+void Connector::on_timer(TimePoint now) {
+  while (!attempts_.empty() && attempts_.begin()->second.started + attempt_limit <= now) {
+    end(attempts_.begin()->first, now);
+  }
+  std::erase_if(dialling_, [&](const auto& entry) { return !owner_.needs_link(entry.first, now); });
+  for (auto& [peer, dialling] : dialling_) {
+    if (dialling.next <= now) dial(peer, dialling, now);
+    poller_.remind_at(dialling.next);
+  }
+  if (!attempts_.empty()) poller_.remind_at(attempts_.begin()->second.started + attempt_limit);
+}
+
+void Connector::accept_all(std::uint32_t listener, TimePoint now) {
+  const auto end_oldest_stranger = [&] {
+    const auto is_stranger = [](const auto& entry) { return !entry.second.dialled; };
+    end(std::find_if(attempts_.begin(), attempts_.end(), is_stranger)->first, now);
+  };
+  // Fewer than are tolerated, so that a flood cannot push a peer out before its hello has been read.
+  for (std::size_t accepted = 0; accepted < spare_strangers / 4; ++accepted) {
+    if (Descriptor socket = accept_from(listeners_[listener].get())) {
+      if (strangers_ == options_.machines.processes() + spare_strangers) end_oldest_stranger();
+      begin(std::move(socket), listener == 1, std::nullopt, now);
+    } else if (!is_out_of_descriptors()) {
+      return;
+    } else {
+      strangers_ > 0 ? end_oldest_stranger() : fail_for_descriptors();
+    }
+  }
+}
+
+Connector::AttemptId Connector::begin(Descriptor socket, bool is_local, std::optional<Rank> dialled,
+                                      TimePoint now) {
+  if (!is_local) send_without_delay(socket.get());
+  const AttemptId id = ++last_id_;
+  PolledSocket polled(poller_, std::move(socket), {Token::Kind::attempt, id});
+  polled.watch_for_room(dialled.has_value());  // which is how a connection shows
+  const Stage stage = dialled ? Stage::connecting : Stage::hello;
+  attempts_.emplace(id, Attempt{std::move(polled), is_local, dialled, now, stage});
+  if (!dialled) ++strangers_;
+  poller_.remind_at(now + attempt_limit);
+  return id;
+}
+
+void Connector::end(AttemptId id, TimePoint now) {
+  const auto node = attempts_.extract(id);
+  const Attempt& attempt = node.mapped();
+  if (!attempt.dialled) {
+    --strangers_;
+    return;
+  }
+  const auto entry = dialling_.find(*attempt.dialled);
+  if (entry == dialling_.end()) return;
+  Dialling& dialling = entry->second;
+  if (dialling.hasty == id) dialling.hasty = 0;
+  if (dialling.patient == id) dialling.patient = std::exchange(dialling.hasty, 0);
+  // A peer that is only slow to answer is no reason to do without shared memory.
+  if (attempt.is_local && now < attempt.started + attempt_limit) ++dialling.local_failures;
+  back_off(dialling, now);
+}
+
+void Connector::back_off(Dialling& dialling, TimePoint now) {
+  dialling.next = now + dialling.backoff;
+  dialling.backoff = std::min(2 * dialling.backoff, max_backoff);
+  poller_.remind_at(dialling.next);
+}
+
+void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
+  if (dialling.hasty != 0) end(dialling.hasty, now);
+  dialling.next = now + unanswered_retry;
+  if (dialling.patient != 0 && attempts_.at(dialling.patient).is_local) return;  // it cannot be cut
+
+  Descriptor socket = dial_locally(peer, dialling);
+  const bool is_local = static_cast<bool>(socket);
+  if (!is_local) {
+    const std::optional<Address> address = resolver_.find(options_.endpoints[peer], dialling.tcp_dials, now);
+    if (!address) return back_off(dialling, now);
+    ++dialling.tcp_dials;
+    socket = start_connecting(*address);
+    if (!socket && is_out_of_descriptors() && strangers_ == 0) fail_for_descriptors();
+    if (!socket) return back_off(dialling, now);
+  }
+  (dialling.patient == 0 ? dialling.patient : dialling.hasty) = begin(std::move(socket), is_local, peer, now);
+}
+
+Descriptor Connector::dial_locally(Rank peer, const Dialling& dialling) const {
+  const bool is_near = options_.machines.of(peer) == options_.machines.of(options_.rank);
+  if (!sleep_flag_ || !is_near || dialling.local_failures >= max_local_failures) return {};
+  return start_connecting(local_address(peer));
+}
+
+// A peer's port may take connections before the peer itself has started, so its answer is the time to see
+// whether it can share memory after all.
+bool Connector::switch_to_local(Rank peer, TimePoint now) {
+  const auto entry = dialling_.find(peer);
+  if (entry == dialling_.end()) return false;
+  Dialling& dialling = entry->second;
+  Descriptor socket = dial_locally(peer, dialling);
+  if (!socket) return false;
+  dialling.patient = begin(std::move(socket), true, peer, now);
+  dialling.hasty = 0;
+  return true;
+}
+
+}  // namespace spikemux

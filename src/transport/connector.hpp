@@ -1,0 +1,106 @@
+// Makes links: listens, dials until a peer answers, and turns away whoever does not belong to the run.
+//
+// After the handshake the higher rank offers the connection and the lower one commits to it or closes it, so
+// both settle on the same one when they dial at once. Between processes of one machine the connection is a
+// Unix socket, and offer and commitment carry the shared memory.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "transport/handshake.hpp"
+#include "transport/link.hpp"
+#include "transport/resolver.hpp"
+
+namespace spikemux {
+
+class LinkOwner {
+ public:
+  virtual ~LinkOwner() = default;
+  /// Whether there is no link, or only one that has been stuck from `time` until now.
+  virtual bool needs_link(Rank peer, TimePoint time) = 0;
+  virtual bool has_link_newer_than(Rank peer, TimePoint time) const = 0;
+  virtual std::size_t next_ring_capacity() const = 0;
+  virtual void adopt(std::unique_ptr<TcpLink> link) = 0;
+  virtual void adopt(std::unique_ptr<SharedLink> link) = 0;
+};
+
+class Connector {
+ public:
+  /// `given_listener` may be none. Without `sleep_flag`, all links are TCP.
+  Connector(const TcpOptions& options, Descriptor given_listener, const Descriptor& sleep_flag, Poller& poller,
+            LinkOwner& owner);
+
+  /// Dials after `delay`, and goes on for as long as the owner needs the link.
+  void want(Rank peer, Duration delay);
+  void handle(Token token, TimePoint now);
+  void on_timer(TimePoint now);
+
+ private:
+  using AttemptId = std::uint32_t;  ///< Ascending in time; 0 is none.
+  enum class Stage { connecting, hello, proof, offer, commitment };
+
+  /// A connection that is not a link yet. Its size is fixed, whatever the other end sends.
+  struct Attempt {
+    PolledSocket socket;
+    bool is_local;
+    std::optional<Rank> dialled;
+    TimePoint started;
+    Stage stage;
+    Hello ours = {};
+    Hello theirs = {};
+    std::array<std::byte, sizeof(Hello)> input = {};
+    std::size_t input_size = 0;
+    std::vector<Descriptor> memories = {};
+
+    Role role() const { return dialled ? Role::dialler : Role::acceptor; }
+  };
+
+  /// The first attempt is given long, in case the network is slow. Beside it a second is renewed often, in
+  /// case the network was cut and TCP has backed off.
+  struct Dialling {
+    TimePoint next;
+    Duration backoff;
+    AttemptId patient = 0;
+    AttemptId hasty = 0;
+    unsigned tcp_dials = 0;
+    unsigned local_failures = 0;
+  };
+
+  // connector.cpp
+  void accept_all(std::uint32_t listener, TimePoint now);
+  AttemptId begin(Descriptor socket, bool is_local, std::optional<Rank> dialled, TimePoint now);
+  void end(AttemptId id, TimePoint now);
+  void dial(Rank peer, Dialling& dialling, TimePoint now);
+  void back_off(Dialling& dialling, TimePoint now);
+  Descriptor dial_locally(Rank peer, const Dialling& dialling) const;
+  bool switch_to_local(Rank peer, TimePoint now);
+  Address local_address(Rank rank) const;
+
+  // connector_stages.cpp. Each returns whether the attempt goes on.
+  bool advance(Attempt& attempt, TimePoint now);
+  bool on_connected(Attempt& attempt, TimePoint now);
+  bool on_hello(Attempt& attempt, TimePoint now);
+  bool on_proof(Attempt& attempt, TimePoint now);
+  bool on_offer(Attempt& attempt);
+  bool on_commitment(Attempt& attempt);
+  void hand_over_shared(Attempt& attempt, const Descriptor& rings, std::span<const int> to_send);
+  bool refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now);
+
+  static constexpr auto connected_retry = std::chrono::milliseconds(1500);
+
+  const TcpOptions& options_;
+  const Descriptor& sleep_flag_;
+  Poller& poller_;
+  LinkOwner& owner_;
+  Credentials credentials_;
+  Resolver resolver_;
+  std::vector<PolledSocket> listeners_;  ///< TCP, then Unix.
+  std::map<AttemptId, Attempt> attempts_;
+  AttemptId last_id_ = 0;
+  std::size_t strangers_ = 0;  ///< The attempts that others dialled.
+  std::map<Rank, Dialling> dialling_;
+  std::map<Mismatch, TimePoint> next_report_;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,131 @@
+// The stages that take one connection to a link.
+#include <fmt/core.h>
+
+#include "transport/connector.hpp"
+
+namespace spikemux {
+namespace {
+
+constexpr std::byte go_ahead{1};  // an offer or a commitment
+constexpr auto report_period = std::chrono::seconds(60);
+
+/// A fresh socket has room for the whole handshake.
+template <Plain T>
+bool say(const PolledSocket& socket, const T& value, std::span<const int> descriptors = {}) {
+  return send_with(socket.get(), bytes_of(value), descriptors) == sizeof value;
+}
+
+}  // namespace
+
+bool Connector::advance(Attempt& attempt, TimePoint now) {
+  if (attempt.stage == Stage::connecting) return on_connected(attempt, now);
+  const bool is_proven = attempt.stage > Stage::proof;
+  const std::size_t size = is_proven                       ? sizeof go_ahead
+                           : attempt.stage == Stage::hello ? sizeof(Hello)
+                                                           : sizeof(Proof);
+  const auto missing = std::span(attempt.input).first(size).subspan(attempt.input_size);
+  const Transfer read = is_proven ? receive_with(attempt.socket.get(), missing, attempt.memories)
+                                  : receive_into(attempt.socket.get(), missing);
+  if (!read) return false;
+  attempt.input_size += *read;
+  if (attempt.input_size < size) return true;
+  attempt.input_size = 0;
+  if (is_proven) return attempt.stage == Stage::offer ? on_offer(attempt) : on_commitment(attempt);
+  return attempt.stage == Stage::hello ? on_hello(attempt, now) : on_proof(attempt, now);
+}
+
+bool Connector::on_connected(Attempt& attempt, TimePoint now) {
+  attempt.ours = credentials_.greet(*attempt.dialled);
+  const Transfer sent = send_with(attempt.socket.get(), bytes_of(attempt.ours), {});
+  if (sent == 0) return true;  // a false alarm
+  if (sent != sizeof(Hello)) return false;
+  attempt.socket.watch_for_room(false);
+  attempt.stage = Stage::hello;
+  if (const auto entry = dialling_.find(*attempt.dialled); entry != dialling_.end()) {
+    entry->second.next = now + connected_retry;
+  }
+  return true;
+}
+
+bool Connector::on_hello(Attempt& attempt, TimePoint now) {
+  attempt.theirs = ByteReader(attempt.input).get<Hello>();
+  attempt.stage = Stage::proof;
+  const std::optional<Mismatch> mismatch = credentials_.check(attempt.theirs, attempt.dialled);
+  if (!attempt.dialled && mismatch != Mismatch::protocol) {
+    attempt.ours = credentials_.greet(attempt.theirs.from);
+    if (!say(attempt.socket, attempt.ours)) return false;  // also after a mismatch, so the peer can name it
+  }
+  if (mismatch) return refuse(attempt, *mismatch, now);
+  if (!attempt.dialled) return true;
+  if (!owner_.needs_link(*attempt.dialled, attempt.started)) return false;
+  if (!attempt.is_local && switch_to_local(*attempt.dialled, now)) return false;
+  return say(attempt.socket, credentials_.prove(Role::dialler, attempt.ours, attempt.theirs));
+}
+
+bool Connector::on_proof(Attempt& attempt, TimePoint now) {
+  const auto proof = ByteReader(attempt.input).get<Proof>();
+  const bool is_genuine = credentials_.verify(proof, attempt.role(), attempt.ours, attempt.theirs);
+  if (!attempt.dialled) {
+    const Proof own = is_genuine ? credentials_.prove(Role::acceptor, attempt.ours, attempt.theirs) : Proof{};
+    if (!say(attempt.socket, own)) return false;
+  }
+  if (!is_genuine) return refuse(attempt, Mismatch::secret, now);
+  if (options_.rank < attempt.theirs.from) {
+    attempt.stage = Stage::offer;
+    return true;
+  }
+  attempt.stage = Stage::commitment;
+  const int flag = sleep_flag_.get();
+  return say(attempt.socket, go_ahead, {&flag, attempt.is_local ? 1U : 0U});
+}
+
+bool Connector::on_offer(Attempt& attempt) {
+  const Rank peer = attempt.theirs.from;
+  if (owner_.has_link_newer_than(peer, attempt.started)) return false;  // both dialled at once
+  if (attempt.is_local) {
+    const Descriptor rings = create_shared_memory(SharedLink::bytes_for(owner_.next_ring_capacity()));
+    const std::array to_send{sleep_flag_.get(), rings.get()};
+    if (attempt.memories.size() == 1) hand_over_shared(attempt, rings, to_send);
+  } else if (say(attempt.socket, go_ahead)) {
+    dialling_.erase(peer);
+    owner_.adopt(std::make_unique<TcpLink>(peer, std::move(attempt.socket)));
+  }
+  return false;
+}
+
+bool Connector::on_commitment(Attempt& attempt) {
+  if (!attempt.is_local) {
+    dialling_.erase(attempt.theirs.from);
+    owner_.adopt(std::make_unique<TcpLink>(attempt.theirs.from, std::move(attempt.socket)));
+  } else if (attempt.memories.size() == 2) {
+    hand_over_shared(attempt, attempt.memories[1], {});
+  }
+  return false;
+}
+
+void Connector::hand_over_shared(Attempt& attempt, const Descriptor& rings, std::span<const int> to_send) {
+  SleepFlag peer_asleep(attempt.memories[0]);
+  Mapping mapping(rings);
+  if (!peer_asleep.is_valid() || !SharedLink::can_use(mapping)) return;
+  if (!to_send.empty() && !say(attempt.socket, go_ahead, to_send)) return;
+  dialling_.erase(attempt.theirs.from);
+  owner_.adopt(std::make_unique<SharedLink>(options_.rank, attempt.theirs.from, std::move(attempt.socket),
+                                            std::move(mapping), std::move(peer_asleep)));
+}
+
+bool Connector::refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now) {
+  TimePoint& next_report = next_report_[mismatch];
+  if (!options_.on_refusal || now < next_report) return false;
+  next_report = now + report_period;
+  if (attempt.dialled) {
+    const Endpoint& endpoint = options_.endpoints[*attempt.dialled];
+    options_.on_refusal(fmt::format("rank {} cannot use the process at {}:{} as rank {}: {}", options_.rank,
+                                    endpoint.host, endpoint.port, *attempt.dialled, describe(mismatch)));
+  } else {
+    options_.on_refusal(fmt::format("rank {} turned away a process on {}: {}", options_.rank,
+                                    remote_name(attempt.socket.get()), describe(mismatch)));
+  }
+  return false;
+}
+
+}  // namespace spikemux

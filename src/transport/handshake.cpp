@@ -1,0 +1,69 @@
+#include "transport/handshake.hpp"
+
+#include <sodium.h>
+
+namespace spikemux {
+namespace {
+
+const unsigned char* chars(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
+
+}  // namespace
+
+const char* describe(Mismatch mismatch) {
+  switch (mismatch) {
+    case Mismatch::protocol:
+      return "it does not speak the spikemux protocol";
+    case Mismatch::version:
+      return "it speaks another version of the protocol";
+    case Mismatch::run:
+      return "it belongs to another run, or has another model, layout or version";
+    case Mismatch::rank:
+      return "it disagrees about which rank is where; check that all have the same list of hosts";
+    case Mismatch::secret:
+      return "it has another secret";
+  }
+  return "";
+}
+
+Credentials::Credentials(Rank rank, Rank processes, Digest run, ByteView secret)
+    : own_{.processes = processes, .from = rank, .run = run} {
+  static_assert(sizeof key_ == crypto_auth_KEYBYTES && sizeof(Proof) == crypto_auth_BYTES);
+  if (sodium_init() < 0) throw Fault("cannot start libsodium");
+  crypto_generichash(key_.data(), key_.size(), chars(secret), secret.size(), nullptr, 0);
+}
+
+Hello Credentials::greet(Rank peer) const {
+  Hello hello = own_;
+  hello.to = peer;
+  randombytes_buf(hello.nonce.data(), hello.nonce.size());
+  return hello;
+}
+
+std::optional<Mismatch> Credentials::check(const Hello& theirs, std::optional<Rank> expected) const {
+  if (theirs.magic != own_.magic) return Mismatch::protocol;
+  if (theirs.version != own_.version) return Mismatch::version;
+  if (theirs.run != own_.run || theirs.processes != own_.processes) return Mismatch::run;
+  const bool is_peer = theirs.from < own_.processes && theirs.from != own_.from;
+  if (!is_peer || theirs.to != own_.from || theirs.from != expected.value_or(theirs.from)) {
+    return Mismatch::rank;
+  }
+  return std::nullopt;
+}
+
+Proof Credentials::prove(Role own_role, const Hello& ours, const Hello& theirs) const {
+  Bytes transcript;
+  ByteWriter writer(transcript);
+  writer.put(ours);
+  writer.put(theirs);
+  writer.put(own_role);
+  Proof proof;
+  crypto_auth(proof.data(), chars(transcript), transcript.size(), key_.data());
+  return proof;
+}
+
+bool Credentials::verify(const Proof& proof, Role own_role, const Hello& ours, const Hello& theirs) const {
+  const Role their_role = own_role == Role::dialler ? Role::acceptor : Role::dialler;
+  return crypto_verify_32(proof.data(), prove(their_role, theirs, ours).data()) == 0;
+}
+
+}  // namespace spikemux

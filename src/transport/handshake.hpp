@@ -1,0 +1,53 @@
+// How two ends of a connection prove to each other that they belong to one run.
+//
+//   dialler -> Hello      Hello <- acceptor      dialler -> Proof      Proof <- acceptor
+//
+// A proof is a keyed hash of its sender's role and of both hellos, each with a fresh nonce, so it is of no
+// use on another connection or in the other direction. An acceptor proves nothing to an unproven peer.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "spikemux/digest.hpp"
+
+namespace spikemux {
+
+/// Raise it with any change to the handshake, the framing or the rings.
+inline constexpr std::uint32_t transport_version = 1;
+
+/// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
+struct Hello {
+  std::array<char, 8> magic = {'s', 'p', 'i', 'k', 'e', 'm', 'u', 'x'};
+  std::uint32_t version = transport_version;
+  Rank processes = 0;
+  Rank from = 0;
+  Rank to = 0;
+  Digest run = 0;
+  std::array<unsigned char, 32> nonce{};
+};
+static_assert(sizeof(Hello) == 64);
+
+using Proof = std::array<unsigned char, 32>;
+enum class Role : std::uint8_t { dialler, acceptor };
+enum class Mismatch { protocol, version, run, rank, secret };
+
+/// Ends a sentence about the peer.
+const char* describe(Mismatch mismatch);
+
+class Credentials {
+ public:
+  Credentials(Rank rank, Rank processes, Digest run, ByteView secret);
+
+  Hello greet(Rank peer) const;
+  /// `expected` is the rank that was dialled.
+  std::optional<Mismatch> check(const Hello& theirs, std::optional<Rank> expected) const;
+  Proof prove(Role own_role, const Hello& ours, const Hello& theirs) const;
+  bool verify(const Proof& proof, Role own_role, const Hello& ours, const Hello& theirs) const;
+
+ private:
+  Hello own_;
+  std::array<unsigned char, 32> key_{};
+};
+
+}  // namespace spikemux

@@ -1,0 +1,100 @@
+#include "transport/link.hpp"
+
+#include "transport/message.hpp"
+#include "transport/sockets.hpp"
+
+namespace spikemux {
+namespace {
+
+std::span<std::byte> half(const Mapping& mapping, bool second) {
+  const std::size_t size = mapping.bytes().size() / 2;
+  return mapping.bytes().subspan(second ? size : 0, size);
+}
+
+}  // namespace
+
+Link::Link(Rank peer, PolledSocket socket) : peer_(peer), socket_(std::move(socket)) {
+  socket_.rename({Token::Kind::link, peer});
+}
+
+void Link::send(std::span<const ByteView> frames) {
+  const std::size_t written = outbox_.empty() ? write(frames) : 0;
+  if (written == total_size(frames)) return;
+  outbox_.push(frames, written);
+  on_backlog(true);
+}
+
+void Link::flush() {
+  if (outbox_.empty()) return;
+  const ByteView waiting = outbox_.front();
+  outbox_.pop(write({&waiting, 1}));
+  on_backlog(!outbox_.empty());
+}
+
+std::size_t TcpLink::write(std::span<const ByteView> parts) {
+  const std::size_t written = send_parts(fd(), parts).value_or(0);
+  written_bytes_ += written;
+  return written;
+}
+
+bool TcpLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) {
+  flush();
+  constexpr int max_reads = 16;  // so that one busy peer cannot keep the others waiting
+  for (int reads = 0; reads < max_reads; ++reads) {
+    const Transfer size = receive_into(fd(), scratch);
+    if (!size || !deliver(scratch.first(*size), receiver)) return false;
+    if (*size < scratch.size()) break;
+  }
+  return true;
+}
+
+bool TcpLink::is_flushed() const { return Link::is_flushed() && unsent_bytes(fd()) == 0; }
+
+TcpLink::Progress TcpLink::check_progress(TimePoint now) {
+  if (progress_.acknowledged_bytes == written_bytes_) return progress_;
+  // The kernel's count may include the end of the handshake.
+  const std::uint64_t open = std::min<std::uint64_t>(unacknowledged_bytes(fd()), written_bytes_);
+  if (open == 0) {
+    progress_ = {written_bytes_, std::nullopt};
+  } else if (written_bytes_ - open != progress_.acknowledged_bytes || !progress_.stuck_since) {
+    progress_ = {written_bytes_ - open, now};
+  }
+  return progress_;
+}
+
+SharedLink::SharedLink(Rank own_rank, Rank peer, PolledSocket socket, Mapping rings, SleepFlag peer_asleep)
+    : Link(peer, std::move(socket)),
+      rings_(std::move(rings)),
+      reader_(half(rings_, own_rank < peer)),
+      writer_(half(rings_, own_rank > peer)),
+      peer_asleep_(std::move(peer_asleep)) {}
+
+std::size_t SharedLink::write(std::span<const ByteView> parts) {
+  const std::size_t written = writer_.write(parts);
+  if (written > 0) ring_doorbell();
+  return written;
+}
+
+void SharedLink::ring_doorbell() {
+  if (peer_asleep_.claim()) send_with(fd(), bytes_of(std::byte{}), {});
+}
+
+bool SharedLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) {
+  const bool is_open = receive_into(fd(), scratch).has_value();
+  return serve_rings(receiver) && is_open;  // a peer's last words outlive it
+}
+
+bool SharedLink::serve_rings(Receiver& receiver) {
+  flush();
+  // A lap at most, so that one busy peer cannot keep the others waiting.
+  for (std::size_t read = 0; read < reader_.capacity();) {
+    const std::optional<ByteView> chunk = reader_.peek();
+    if (!chunk || !deliver(*chunk, receiver)) return false;
+    if (chunk->empty()) break;
+    if (reader_.pop(*chunk)) ring_doorbell();
+    read += chunk->size();
+  }
+  return true;
+}
+
+}  // namespace spikemux

@@ -1,0 +1,56 @@
+// Non-blocking stream sockets: TCP, and abstract Unix ones, which leave nothing in the file system.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "spikemux/tcp_transport.hpp"
+#include "transport/descriptor.hpp"
+
+namespace spikemux {
+
+struct Address {
+  sockaddr_storage storage{};
+  socklen_t size = 0;
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  int family() const { return storage.ss_family; }
+  void set_port(std::uint16_t port);
+  static Address abstract(const std::string& name);
+};
+
+/// The addresses of a host that is given as a number, or is "localhost". Never blocks.
+std::vector<Address> parse_host(const std::string& host);
+/// Asks the system's resolver, and so may block.
+std::vector<Address> look_up_host(const std::string& host);
+bool is_loopback(const std::string& host);
+
+/// On loopback if the endpoint names it, else on every interface. Throws Fault.
+Descriptor listen_at(const Endpoint& endpoint);
+/// Each of these returns no descriptor if it fails, and leaves the cause in errno.
+Descriptor listen_at(const Address& address);
+Descriptor start_connecting(const Address& address);
+Descriptor accept_from(int listener);
+
+void take_over_listener(int bound_socket);
+void send_without_delay(int tcp_socket);
+/// Raises the soft limit on open files, if it is lower and as far as the hard limit allows.
+void allow_descriptors(std::size_t count);
+std::string remote_name(int socket);
+
+/// The bytes moved, which is 0 if the call would block. Nothing once the connection has ended.
+using Transfer = std::optional<std::size_t>;
+Transfer send_parts(int socket, std::span<const ByteView> parts);
+Transfer receive_into(int socket, std::span<std::byte> buffer);
+/// As above, with up to two descriptors, which only a Unix socket can carry.
+Transfer send_with(int socket, ByteView bytes, std::span<const int> descriptors);
+Transfer receive_with(int socket, std::span<std::byte> buffer, std::vector<Descriptor>& descriptors);
+
+/// What the kernel still holds of the bytes given to a TCP socket.
+std::size_t unacknowledged_bytes(int tcp_socket);
+std::size_t unsent_bytes(int tcp_socket);
+
+}  // namespace spikemux
