@@ -15,13 +15,12 @@
 
 #include "spikemux/ballot.hpp"
 #include "spikemux/communicator.hpp"
+#include "spikemux/detail/handover.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/row.hpp"
 #include "spikemux/workers.hpp"
 
 namespace spikemux {
-
-/// A synapse's position among those of its type in this process, from 0.
-using Slot = std::uint64_t;
 
 enum class Compression {
   automatic,  ///< One entry per process, and the cheapest form of table.
@@ -41,22 +40,9 @@ struct ExchangeOptions {
   Thread threads = 1;
   SynapseType synapse_types = 1;
   Compression compression = Compression::automatic;
-  Sharing sharing = Sharing::automatic;
+  Sharing sharing = Sharing::automatic;  ///< Compression::off always shares by target.
   /// Roughly how many connections end in this process, if known. Only speed and memory depend on it.
   std::uint64_t expected_connections = 0;
-};
-
-/// The synapses of one type and source that lie side by side. A source may have several rows of a type.
-struct Row {
-  Slot first = 0;
-  std::uint32_t count = 0;
-  std::uint32_t id = 0;  ///< Below row_count(type): an index for state that the row's synapses share.
-  SourceId source = 0;
-};
-
-/// One spike, on its way through one row.
-struct RowSpike : Row {
-  Step step = 0;
 };
 
 struct ExchangeStats {
@@ -72,13 +58,43 @@ struct ExchangeStats {
   std::uint64_t sparse_sources = 0;
   std::uint64_t dense_sources = 0;
   std::uint64_t row_bytes = 0;    ///< What the sparse and dense rows cost ...
-  std::uint64_t saved_bytes = 0;  ///< ... and what their sources would cost with Compression::off.
+  std::uint64_t saved_bytes = 0;  ///< ... and the least that their sources would cost with Compression::off.
 };
+
+/// Consecutive sources, and their connections of one type that end in this process, spread at random.
+struct FanOut {
+  double sources = 0;
+  double connections = 0;
+};
+
+struct ExchangeForecast {
+  Sharing sharing = Sharing::by_target;
+  double rows = 0;     ///< That are not empty, of all types.
+  double entries = 0;  ///< Received in an interval. Too many if sparse fan-outs have sources in common.
+  double table_bytes = 0;
+  double setup_bytes = 0;  ///< Beside the tables, until finish().
+  double buffer_bytes = 0;
+};
+
+namespace detail {
+struct RowBatch {
+  SynapseType type = 0;
+  std::span<const RowSpike> rows;
+};
+}  // namespace detail
 
 class Exchange {
  public:
+  /// What one process would need, without building anything, if `firing_share` of all sources fire in an
+  /// interval. Give one FanOut for each pair of a type and a group of sources, such as a population.
+  static ExchangeForecast predict(const ExchangeOptions& options, Worker workers,
+                                  std::span<const FanOut> fan_outs, double firing_share);
+
   Exchange(Communicator& communicator, Workers& workers, const ExchangeOptions& options);
   ~Exchange();
+
+  const ExchangeOptions& options() const;
+  Workers& workers() const;
 
   /// One connection for each of `sources`, to targets on `thread`. Called by the worker that serves it.
   void count(Thread thread, SynapseType type, std::span<const SourceId> sources);
@@ -115,7 +131,8 @@ class Exchange {
   /// that serves the target. The owner's visitor then gets apply(item). `Out::hands_over` is a constant:
   /// if it is false, `owner` is ignored and apply is called at once. A row's spikes come to one worker, in
   /// step order. When deliver returns on a worker, its targets have all their input, and no worker is still
-  /// reading synapses that lead to them.
+  /// reading synapses that lead to them. send may call apply for other items. An exception from a visitor
+  /// leaves deliver on its worker alone, and the interval's input is then incomplete.
   template <class Visitor>
   void deliver(Worker worker, Visitor& visitor);
 
@@ -125,8 +142,32 @@ class Exchange {
   ExchangeStats stats() const;
 
  private:
+  /// Null if this worker owns the targets of all that it reads.
+  detail::Handover* begin_delivery(Worker worker);
+  /// Without rows at the end.
+  detail::RowBatch next_batch(Worker worker);
+
   class Impl;
   std::unique_ptr<Impl> impl_;
 };
+
+template <class Visitor>
+void Exchange::deliver(Worker worker, Visitor& visitor) {
+  const auto read_all = [&](auto out) {
+    for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker)) {
+      visitor.read(batch.type, batch.rows, out);
+    }
+  };
+  detail::Handover* const handover = begin_delivery(worker);
+  if (handover == nullptr) return read_all(detail::DirectOut<Visitor>(visitor));
+
+  std::exception_ptr error;
+  try {
+    read_all(detail::LaneOut<Visitor>(*handover, worker, visitor));
+  } catch (...) {
+    error = std::current_exception();
+  }
+  handover->finish(worker, error);
+}
 
 }  // namespace spikemux

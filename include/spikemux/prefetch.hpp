@@ -1,0 +1,18 @@
+// Hints that memory will be needed soon. Any address is allowed.
+#pragma once
+
+namespace spikemux {
+
+inline void prefetch(const void* address) { __builtin_prefetch(address); }
+
+/// Also takes the line away from other cores' caches.
+inline void prefetch_to_write(const void* address) {
+#if defined(__x86_64__)
+  // Compilers emit this only for a named processor, though all that lack it take it as a no-op.
+  asm volatile("prefetchw %a0" : : "p"(address));
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
+}  // namespace spikemux

@@ -1,0 +1,268 @@
+#include "exchange/tables/builder.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "exchange/tables/costs.hpp"
+#include "exchange/tables/parallel.hpp"
+
+namespace spikemux::tables {
+namespace {
+
+/// A tally's cell holds its row's next slot, counted from 1 so that 0 means "never counted". It counts from
+/// the start of the section, unless that is too long for 32 bits: then from the start of the row.
+bool is_long(const Section& section) { return section.slots >= std::numeric_limits<std::uint32_t>::max(); }
+
+std::uint32_t first_cursor(const Section& section, const Row& row) {
+  return is_long(section) ? 1 : static_cast<std::uint32_t>(row.first - section.first_slot + 1);
+}
+
+[[noreturn]] void refuse_uncounted(Thread thread, SynapseType type, SourceId source) {
+  throw UsageError(fmt::format("place() got a connection that count() did not: source {}, type {}, thread {}",
+                               source, type, thread));
+}
+
+}  // namespace
+
+Builder::Builder(const ExchangeOptions& options, Workers& workers)
+    : options_(options), workers_(workers), threads_(options.threads) {
+  tables_.workers = workers.size();
+  std::size_t tables = workers.size();
+  if (options.compression == Compression::off) {
+    tables_.grouping = Grouping::per_thread;
+    tables = options.threads;
+  } else if (counts_per_process(options, workers.size())) {
+    tables_.grouping = Grouping::per_process;
+    tables = 1;
+  }
+  for (std::size_t table = 0; table < tables; ++table) tallies_.emplace_back(options.synapse_types);
+}
+
+void Builder::check(Thread thread, SynapseType type, std::span<const SourceId> sources) const {
+  if (thread >= options_.threads) {
+    throw UsageError(fmt::format("there is no thread {}: the exchange has {}", thread, options_.threads));
+  }
+  if (type >= options_.synapse_types) {
+    throw UsageError(
+        fmt::format("there is no synapse type {}: the exchange has {}", type, options_.synapse_types));
+  }
+  // The top bit of either term marks a source out of range. Unlike a maximum, this vectorises everywhere.
+  const auto last = static_cast<SourceId>(options_.placement.sources() - 1);
+  SourceId marks = 0;
+  for (const SourceId source : sources) marks |= source | (last - source);
+  if (marks >= max_sources) {
+    throw UsageError(fmt::format("there is no source {}: the placement has {}",
+                                 *std::max_element(sources.begin(), sources.end()),
+                                 options_.placement.sources()));
+  }
+}
+
+void Builder::count(Thread thread, SynapseType type, std::span<const SourceId> sources) {
+  check(thread, type, sources);
+  if (sources.empty()) return;
+  ThreadState& state = threads_[thread];
+  if (state.counted == 0) state.reached = SourceSet(options_.placement.sources());
+  state.counted += sources.size();
+  for (const SourceId source : sources) state.reached.insert(source);
+
+  const Worker writers = tables_.grouping == Grouping::per_process ? tables_.workers : 1;
+  LazyTally& lazy = tallies_[tables_.table_of(thread)][type];
+  std::call_once(lazy.made,
+                 [&] { lazy.tally = std::make_unique<Tally>(options_.placement.sources(), writers); });
+  lazy.tally->add(thread % writers, sources);
+}
+
+Tables Builder::assign_slots(ExchangeStats& stats) {
+  const Reach reach = merge_reach();
+  settle_tallies();
+  if (sharing_by_source_is_cheaper(reach)) merge_tallies();
+
+  tables_.rows.resize(tallies_.size());
+  if (tables_.grouping != Grouping::per_thread) tables_.indices.resize(tallies_.size());
+  for_each_table([&](std::size_t table, Workers& workers) { build_table(table, reach, workers); });
+
+  tables_.slot_counts.resize(options_.synapse_types);
+  tables_.row_counts.resize(options_.synapse_types);
+  // Worker by worker, so that each one's slots of a type are contiguous.
+  for (Worker worker = 0; worker < tables_.workers; ++worker) {
+    for (std::size_t table = worker; table < tables_.rows.size(); table += tables_.workers) {
+      tables_.rows[table].number(tables_.slot_counts, tables_.row_counts);
+    }
+  }
+  count_forms(reach, stats);
+  return std::move(tables_);
+}
+
+Builder::Reach Builder::merge_reach() {
+  Reach reach{SourceSet(options_.placement.sources()), SourceSet(options_.placement.sources())};
+  const std::span<std::uint64_t> once = reach.one_or_more.words();
+  const std::span<std::uint64_t> twice = reach.several.words();
+  std::atomic<std::uint64_t> pairs{0};
+  workers_.run([&](Worker worker) {
+    const std::size_t first = once.size() * worker / tables_.workers;
+    const std::size_t end = once.size() * (worker + 1) / tables_.workers;
+    std::uint64_t own_pairs = 0;
+    for (const ThreadState& state : threads_) {
+      if (state.counted == 0) continue;
+      const std::span<const std::uint64_t> words = state.reached.words();
+      for (std::size_t i = first; i < end; ++i) {
+        twice[i] |= once[i] & words[i];
+        once[i] |= words[i];
+        own_pairs += std::popcount(words[i]);
+      }
+    }
+    pairs += own_pairs;
+  });
+  reach.pairs = pairs;
+  for (ThreadState& state : threads_) state.reached = SourceSet();
+  return reach;
+}
+
+void Builder::for_each_table(const std::function<void(std::size_t, Workers&)>& job) {
+  if (tallies_.size() == 1) return job(0, workers_);
+  workers_.run([&](Worker worker) {
+    const std::unique_ptr<Workers> alone = make_thread_pool(1);
+    for (std::size_t table = worker; table < tallies_.size(); table += workers_.size()) job(table, *alone);
+  });
+}
+
+void Builder::settle_tallies() {
+  for_each_table([&](std::size_t table, Workers& workers) {
+    for_each_index(workers, options_.synapse_types, [&](std::size_t type) {
+      if (tallies_[table][type].tally) tallies_[table][type].tally->settle();
+    });
+  });
+}
+
+bool Builder::sharing_by_source_is_cheaper(const Reach& reach) const {
+  if (tables_.grouping != Grouping::per_worker || options_.sharing != Sharing::automatic) return false;
+  Shape shape{.workers = static_cast<double>(tables_.workers),
+              .wanted_sources = static_cast<double>(reach.one_or_more.size())};
+  for (SynapseType type = 0; type < options_.synapse_types; ++type) {
+    std::uint64_t most_rows = 0;
+    for (const Tallies& tallies : tallies_) {
+      const Tally* tally = tallies[type].tally.get();
+      if (tally == nullptr) continue;
+      shape.connections += static_cast<double>(tally->connections());
+      shape.rows_by_target += static_cast<double>(tally->size());
+      most_rows = std::max(most_rows, tally->size());
+    }
+    shape.rows_by_source += static_cast<double>(most_rows);
+  }
+  shape.rows_by_source = std::max(shape.rows_by_source, shape.wanted_sources);  // both are lower bounds
+  return cheaper_sharing(shape) == Sharing::by_source;
+}
+
+void Builder::merge_tallies() {
+  for_each_index(workers_, options_.synapse_types, [&](std::size_t type) {
+    std::unique_ptr<Tally> merged;
+    for (Tallies& tallies : tallies_) {
+      if (!tallies[type].tally) continue;
+      if (!merged) merged = std::make_unique<Tally>(options_.placement.sources(), 1);
+      merged->add(*tallies[type].tally);
+      tallies[type].tally.reset();
+    }
+    if (merged) merged->settle();
+    tallies_[0][type].tally = std::move(merged);
+  });
+  tallies_.resize(1);
+  tables_.grouping = Grouping::per_process;
+}
+
+void Builder::build_table(std::size_t table, const Reach& reach, Workers& workers) {
+  std::vector<CountedType> types;
+  for (SynapseType type = 0; type < options_.synapse_types; ++type) {
+    if (tallies_[table][type].tally) types.push_back({type, tallies_[table][type].tally.get()});
+  }
+  const StripRule rule{.allowed = options_.compression != Compression::off,
+                       .only = options_.compression == Compression::on ? &reach.several : nullptr};
+  const RowTable& rows = tables_.rows[table] = RowTable(types, rule, workers);
+  if (!tables_.indices.empty()) tables_.indices[table] = SourceIndex(rows, workers);
+
+  for_each_index(workers, types.size(), [&](std::size_t index) {
+    const Section& section = rows.sections()[index];
+    Tally& tally = *tallies_[table][section.type].tally;
+    rows.for_each_row(section,
+                      [&](const Row& row, bool) { tally.cell(row.source) = first_cursor(section, row); });
+  });
+}
+
+void Builder::count_forms(const Reach& reach, ExchangeStats& stats) {
+  stats.plain_sources = reach.one_or_more.size();
+  if (options_.compression == Compression::off) return;
+
+  SourceSet dense(options_.placement.sources());
+  std::atomic<std::uint64_t> strips{0};
+  std::atomic<std::uint64_t> sparse_rows{0};
+  for_each_table([&](std::size_t table, Workers& workers) {
+    const RowTable& rows = tables_.rows[table];
+    for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
+      std::uint64_t own_sparse_rows = 0;
+      rows.for_each_row(rows.sections()[index], [&](const Row& row, bool in_strip) {
+        if (in_strip) return dense.insert_shared(row.source);
+        own_sparse_rows += reach.several.contains(row.source) ? 1 : 0;
+      });
+      strips += rows.sections()[index].strips;
+      sparse_rows += own_sparse_rows;
+    });
+  });
+  stats.dense_sources = dense.size();
+  for (std::size_t i = 0; i < dense.words().size(); ++i) {
+    stats.sparse_sources += std::popcount(reach.several.words()[i] & ~dense.words()[i]);
+  }
+  stats.plain_sources -= stats.dense_sources + stats.sparse_sources;
+  stats.row_bytes = static_cast<std::uint64_t>(strips * strip_bytes + sparse_rows * listed_row_bytes);
+  const std::uint64_t uncompressed_rows = std::max(reach.pairs - stats.plain_sources, sparse_rows.load());
+  stats.saved_bytes = static_cast<std::uint64_t>(uncompressed_rows * uncompressed_row_bytes);
+}
+
+void Builder::place(const Tables& tables, Thread thread, SynapseType type, std::span<const SourceId> sources,
+                    std::span<Slot> slots) {
+  check(thread, type, sources);
+  if (slots.size() != sources.size()) {
+    throw UsageError(
+        fmt::format("place() got {} sources but room for {} slots", sources.size(), slots.size()));
+  }
+  if (sources.empty()) return;
+  threads_[thread].placed += sources.size();
+  const std::size_t table = tables.table_of(thread);
+  const Section* found = tables.rows[table].find_section(type);
+  if (found == nullptr) refuse_uncounted(thread, type, sources[0]);
+  const Section section = *found;
+
+  const bool shared = tables.grouping == Grouping::per_process && tables.workers > 1;
+  tallies_[table][type].tally->take(sources, slots, shared);
+  for (std::size_t i = 0; i < slots.size(); ++i) {
+    Slot offset = slots[i] - 1;
+    if (is_long(section) && slots[i] != 0) {
+      offset += tables.rows[table].search(section, sources[i]).first - section.first_slot;
+    }
+    if (offset >= section.slots) refuse_uncounted(thread, type, sources[i]);
+    slots[i] = section.first_slot + offset;
+  }
+}
+
+void Builder::check_placed(const Tables& tables) {
+  for (Thread thread = 0; thread < options_.threads; ++thread) {
+    if (threads_[thread].placed == threads_[thread].counted) continue;
+    throw UsageError(fmt::format("thread {} counted {} connections but placed {}", thread,
+                                 threads_[thread].counted, threads_[thread].placed));
+  }
+  for_each_table([&](std::size_t table, Workers& workers) {
+    const RowTable& rows = tables.rows[table];
+    for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
+      const Section& section = rows.sections()[index];
+      Tally& tally = *tallies_[table][section.type].tally;
+      rows.for_each_row(section, [&](const Row& row, bool) {
+        const std::uint32_t placed = tally.cell(row.source) - first_cursor(section, row);
+        if (placed == row.count) return;
+        throw UsageError(fmt::format("source {} had {} connections of type {} counted but {} placed",
+                                     row.source, row.count, section.type, placed));
+      });
+    });
+  });
+}
+
+}  // namespace spikemux::tables

@@ -1,0 +1,61 @@
+// Turns the host's two enumerations of its connections into tables and slots.
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "exchange/tables/tables.hpp"
+#include "spikemux/exchange.hpp"
+
+namespace spikemux::tables {
+
+class Builder {
+ public:
+  Builder(const ExchangeOptions& options, Workers& workers);
+
+  void count(Thread thread, SynapseType type, std::span<const SourceId> sources);
+  /// Also fills in the forms' part of `stats`.
+  Tables assign_slots(ExchangeStats& stats);
+  void place(const Tables& tables, Thread thread, SynapseType type, std::span<const SourceId> sources,
+             std::span<Slot> slots);
+  /// Throws unless exactly the counted connections were placed.
+  void check_placed(const Tables& tables);
+
+ private:
+  struct alignas(64) ThreadState {
+    SourceSet reached;
+    std::uint64_t counted = 0;
+    std::uint64_t placed = 0;
+  };
+  struct LazyTally {
+    std::once_flag made;
+    std::unique_ptr<Tally> tally;
+  };
+  using Tallies = std::vector<LazyTally>;  // by type
+
+  /// Which sources reach how many threads.
+  struct Reach {
+    SourceSet one_or_more;
+    SourceSet several;
+    std::uint64_t pairs = 0;  ///< (source, thread)
+  };
+
+  void check(Thread thread, SynapseType type, std::span<const SourceId> sources) const;
+  Reach merge_reach();
+  /// Calls `job(table, workers)` for every table: side by side, or for a single one with all workers.
+  void for_each_table(const std::function<void(std::size_t, Workers&)>& job);
+  void settle_tallies();
+  bool sharing_by_source_is_cheaper(const Reach& reach) const;
+  void merge_tallies();
+  void build_table(std::size_t table, const Reach& reach, Workers& workers);
+  void count_forms(const Reach& reach, ExchangeStats& stats);
+
+  const ExchangeOptions& options_;
+  Workers& workers_;
+  Tables tables_;
+  std::vector<ThreadState> threads_;
+  std::vector<Tallies> tallies_;  // by table
+};
+
+}  // namespace spikemux::tables

@@ -1,0 +1,122 @@
+#include "exchange/tables/costs.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "exchange/tables/batcher.hpp"
+#include "exchange/tables/row_table.hpp"
+
+namespace spikemux {
+namespace tables {
+namespace {
+
+// Core-nanoseconds, fitted to bench/exchange's sweep. Only their ratios matter.
+constexpr double lookup_ns = 4;
+constexpr double row_ns = 14;
+constexpr double handover_ns = 2;
+constexpr double barrier_ns = 2000;
+constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
+
+/// Counting per worker leaves the choice open until all is known. It may take this much memory.
+constexpr double open_counting_bytes = 32e6;
+
+/// The chance that a source has a synapse in one of `groups` equal groups of targets.
+double chance_of_row(const FanOut& fan_out, double groups) {
+  return fan_out.sources > 0 ? -std::expm1(-fan_out.connections / fan_out.sources / groups) : 0;
+}
+
+double rows_of(std::span<const FanOut> fan_outs, double groups) {
+  double rows = 0;
+  for (const FanOut& fan_out : fan_outs) rows += fan_out.sources * groups * chance_of_row(fan_out, groups);
+  return rows;
+}
+
+Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs) {
+  Shape shape{.workers = static_cast<double>(workers),
+              .rows_by_target = rows_of(fan_outs, std::min(workers, options.threads)),
+              .rows_by_source = rows_of(fan_outs, 1)};
+  for (const FanOut& fan_out : fan_outs) shape.connections += fan_out.connections;
+  shape.wanted_sources = std::min(shape.rows_by_source, static_cast<double>(options.placement.sources()));
+  return shape;
+}
+
+/// One of `groups` tables, with its index.
+double table_bytes(const ExchangeOptions& options, const FanOut& fan_out, double groups) {
+  const double filled = chance_of_row(fan_out, groups);
+  double admitted = filled;
+  if (options.compression == Compression::on) {
+    // Less the sources that reach just one thread, and that one in this table.
+    const double missed = 1 - chance_of_row(fan_out, options.threads);
+    admitted -= options.threads / groups * (1 - missed) * std::pow(missed, options.threads - 1);
+  }
+  if (admitted * strip_rows < fewest_in_strip) return fan_out.sources * filled * listed_row_bytes;
+  return fan_out.sources * (strip_bytes / strip_rows + (filled - admitted) * listed_row_bytes);
+}
+
+double tally_bytes(const FanOut& fan_out, double groups) {
+  const double filled = chance_of_row(fan_out, groups);
+  return fan_out.sources * (filled > 0.25 ? 4 : 12 * filled);
+}
+
+}  // namespace
+
+Sharing cheaper_sharing(const Shape& shape) {
+  const double by_target = shape.wanted_sources * shape.workers * lookup_ns + shape.rows_by_target * row_ns;
+  const double by_source = shape.wanted_sources * lookup_ns + shape.rows_by_source * row_ns +
+                           shape.connections * handover_ns + intervals_per_spike * shape.workers * barrier_ns;
+  return shape.workers > 1 && by_source < by_target ? Sharing::by_source : Sharing::by_target;
+}
+
+bool counts_per_process(const ExchangeOptions& options, Worker workers) {
+  if (options.compression == Compression::off) return false;
+  if (options.sharing != Sharing::automatic) return options.sharing == Sharing::by_source;
+  const FanOut all{static_cast<double>(options.placement.sources()),
+                   static_cast<double>(options.expected_connections)};
+  return workers * tally_bytes(all, workers) > open_counting_bytes &&
+         cheaper_sharing(shape_of(options, workers, {&all, 1})) == Sharing::by_source;
+}
+
+}  // namespace tables
+
+ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker workers,
+                                   std::span<const FanOut> fan_outs, double firing_share) {
+  using namespace tables;
+  const Shape shape = shape_of(options, workers, fan_outs);
+  const auto sources = static_cast<double>(options.placement.sources());
+  const bool off = options.compression == Compression::off;
+  const bool counted_together = counts_per_process(options, workers);
+
+  ExchangeForecast forecast;
+  forecast.sharing = off ? Sharing::by_target : options.sharing;
+  if (forecast.sharing == Sharing::automatic) {
+    forecast.sharing = counted_together ? Sharing::by_source : cheaper_sharing(shape);
+  }
+  const bool by_source = forecast.sharing == Sharing::by_source;
+  const double busy_workers = std::min(workers, options.threads);
+  const double groups = off ? options.threads : by_source ? 1 : busy_workers;
+  const double counting_groups = off ? options.threads : counted_together ? 1 : busy_workers;
+
+  forecast.rows = rows_of(fan_outs, groups);
+  forecast.setup_bytes = (options.threads + 2) * sources / 8;
+  for (const FanOut& fan_out : fan_outs) {
+    forecast.setup_bytes += counting_groups * tally_bytes(fan_out, counting_groups);
+    if (!off) forecast.table_bytes += groups * table_bytes(options, fan_out, groups);
+  }
+  forecast.table_bytes +=
+      off ? forecast.rows * uncompressed_row_bytes + 8 * sources / options.placement.processes()
+          : sources / 4;  // subscriptions, as receiver and as sender
+
+  forecast.entries = firing_share * (off ? forecast.rows : shape.wanted_sources);
+  // With off, what is sent and what is received; else the frames, their spikes, and these sorted by step.
+  const double bytes_per_entry = off ? 16 : by_source ? 10 : 18;
+  const double hits_per_worker = firing_share * forecast.rows / workers;
+  forecast.buffer_bytes = forecast.entries * bytes_per_entry + workers * Batcher::bytes_for(hits_per_worker);
+  if (by_source && workers > 1) {
+    const double lane_bytes = 2 * firing_share * shape.connections * 8 / workers / workers;
+    forecast.buffer_bytes +=
+        workers * workers * std::min<double>(lane_bytes, detail::Handover::longest_lane(workers));
+  }
+  return forecast;
+}
+
+}  // namespace spikemux

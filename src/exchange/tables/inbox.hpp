@@ -1,0 +1,55 @@
+// What travels between processes, and how a worker finds its part in what arrived.
+#pragma once
+
+#include <memory>
+
+#include "exchange/spike_router.hpp"
+#include "exchange/tables/batcher.hpp"
+
+namespace spikemux::tables {
+
+/// How far one worker has come in an interval's arrivals.
+struct ReadPosition {
+  std::size_t sender = 0;
+  std::size_t entry = 0;
+};
+
+class Inbox {
+ public:
+  virtual ~Inbox() = default;
+  /// Collective.
+  virtual void connect() = 0;
+  /// Collective. Replaces what the last call brought.
+  virtual Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                          const SpikeRouter::IdleWork& idle) = 0;
+  /// The entries that the last exchange brought.
+  virtual std::uint64_t entries() const = 0;
+  /// Restarts `batcher` with this worker's next hits. False if none were left.
+  virtual bool gather(Worker worker, ReadPosition& position, Batcher& batcher) = 0;
+
+  virtual std::size_t table_bytes() const = 0;
+  virtual std::size_t buffer_bytes() const = 0;
+  /// The time that exchange() took outside the router.
+  Duration busy() const { return busy_; }
+
+ protected:
+  template <class Work>
+  void timed(Work&& work) {
+    const TimePoint start = std::chrono::steady_clock::now();
+    work();
+    busy_ += std::chrono::steady_clock::now() - start;
+  }
+
+ private:
+  Duration busy_{};
+};
+
+/// One entry for each spike and process. It names the source.
+std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
+                                             const Placement& placement, Workers& workers);
+
+/// One entry for each spike, thread and type. It names the row, which the sender looks up in a table.
+std::unique_ptr<Inbox> make_addressed_inbox(const Tables& tables, SpikeRouter& router,
+                                            const Placement& placement, Communicator& communicator);
+
+}  // namespace spikemux::tables

@@ -1,0 +1,62 @@
+#include "exchange/tables/tables.hpp"
+
+#include <algorithm>
+
+#include "exchange/tables/parallel.hpp"
+
+namespace spikemux::tables {
+namespace {
+
+/// Tables per thread have only listed rows, so a heap of positions in their lists merges them.
+void merge_threads(const Tables& tables, Worker worker, SynapseType type,
+                   const std::function<void(const Row&)>& visit) {
+  struct Cursor {
+    std::uint64_t key;  // source, then thread
+    const Section* section;
+    std::uint32_t row;
+  };
+  const auto cursor_at = [&](std::size_t thread, const Section* section, std::uint32_t row) {
+    return Cursor{std::uint64_t{tables.rows[thread].listed_source(*section, row)} << 32 | thread, section,
+                  row};
+  };
+  const auto later = [](const Cursor& a, const Cursor& b) { return a.key > b.key; };
+
+  std::vector<Cursor> heap;
+  for (std::size_t thread = worker; thread < tables.rows.size(); thread += tables.workers) {
+    const Section* section = tables.rows[thread].find_section(type);
+    if (section != nullptr) heap.push_back(cursor_at(thread, section, section->first_row));
+  }
+  std::make_heap(heap.begin(), heap.end(), later);
+  while (!heap.empty()) {
+    std::pop_heap(heap.begin(), heap.end(), later);
+    const Cursor first = heap.back();
+    heap.pop_back();
+    const auto thread = static_cast<Thread>(first.key);
+    visit(tables.rows[thread].read(*first.section, first.row, static_cast<SourceId>(first.key >> 32)));
+    if (first.row + 1 == first.section->first_row + first.section->rows()) continue;
+    heap.push_back(cursor_at(thread, first.section, first.row + 1));
+    std::push_heap(heap.begin(), heap.end(), later);
+  }
+}
+
+}  // namespace
+
+SourceSet Tables::wanted(std::uint64_t sources, Workers& pool) const {
+  SourceSet set(sources);
+  for_each_index(pool, rows.size(), [&](std::size_t index) {
+    for (const Section& section : rows[index].sections()) {
+      rows[index].for_each_row(section, [&](const Row& row, bool) { set.insert_shared(row.source); });
+    }
+  });
+  return set;
+}
+
+void Tables::for_each_row(Worker worker, SynapseType type,
+                          const std::function<void(const Row&)>& visit) const {
+  if (grouping == Grouping::per_thread) return merge_threads(*this, worker, type, visit);
+  const RowTable& table = rows[table_of(worker)];
+  const Section* section = table.find_section(type);
+  if (section != nullptr) table.for_each_row(*section, [&](const Row& row, bool) { visit(row); });
+}
+
+}  // namespace spikemux::tables
