@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <utility>
 
 #include "exchange/tables/inbox.hpp"
 #include "spikemux/prefetch.hpp"

@@ -51,7 +51,6 @@ void Handover::make_room(Worker worker) {
   round(worker);
   // Lanes grow until an ordinary interval takes one round.
   const std::size_t longer = std::min(odd_lines(sender.lane_bytes * 3 / 2), longest_lane(workers()));
-  rewind(sender, sender.lane_bytes);
   rewind(sender, std::max(sender.lane_bytes, longer));
   if (sender.error) std::rethrow_exception(sender.error);
 }
