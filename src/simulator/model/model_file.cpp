@@ -102,6 +102,15 @@ Model load_model(const Path& file, const ModelOverrides& overrides) {
   return read_model(load_document(file, overrides), file);
 }
 
+Model load_populations(const Path& file) {
+  const toml::table root = load_document(file, {});
+  const Table document(root, "the model");
+  ModelDraft draft;
+  read_simulation(document, draft.model);
+  read_populations(document, draft);
+  return std::move(draft.model);
+}
+
 Model parse_model(std::string_view text, const Path& file, const ModelOverrides& overrides) {
   return read_model(parse_document(text, file, overrides), file);
 }

@@ -15,7 +15,10 @@ struct ModelOverrides {
 
 Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {});
 
-/// The same for text; `file` names it in messages, and edge files are relative to it.
+/// Only the time grid and the populations, which is all that a reader of spikes needs: it reads no edge file.
+Model load_populations(const std::filesystem::path& file);
+
+/// As load_model, for text; `file` names it in messages, and edge files are relative to it.
 Model parse_model(std::string_view text, const std::filesystem::path& file,
                   const ModelOverrides& overrides = {});
 

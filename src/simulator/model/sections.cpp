@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace spikemux::sim {
 
 bool NameIndex::add(std::string_view name) {
@@ -12,6 +14,9 @@ bool NameIndex::add(std::string_view name) {
 
 void NameIndex::declare(const Field& name) {
   if (name.text().empty()) name.refuse(fmt::format("a {}'s name must not be empty", kind_));
+  if (std::ranges::any_of(name.text(), [](unsigned char byte) { return std::iscntrl(byte) != 0; })) {
+    name.must_be("free of control characters");
+  }
   if (!add(name.text())) name.refuse(fmt::format("there is already a {} {}", kind_, in_quotes(name.text())));
 }
 

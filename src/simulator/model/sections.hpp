@@ -15,7 +15,7 @@ class NameIndex {
 
   /// Keeps `name` by reference. False if it is taken.
   bool add(std::string_view name);
-  /// Refuses an empty name and one that is taken.
+  /// Refuses a name that is empty, taken or not printable.
   void declare(const Field& name);
   std::size_t position_of(const Field& name) const;
   bool contains(std::string_view name) const { return positions_.contains(name); }

@@ -1,0 +1,69 @@
+#include "simulator/output/destination.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+
+Destination::Destination(const std::filesystem::path& file) : file_(file), draft_(file) {
+  std::error_code ignored;
+  if (is_directory(file, ignored))
+    throw InputError(fmt::format("cannot write {}: it is a folder", file.string()));
+  const auto status = symlink_status(file, ignored);
+  if (exists(status) && !is_regular_file(status)) return;
+  draft_ += fmt::format(".{}.part", getpid());
+  if (!std::ofstream(draft_)) {
+    throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
+  }
+}
+
+Destination::~Destination() {
+  std::error_code ignored;
+  if (draft_ != file_) remove(draft_, ignored);
+}
+
+void Destination::commit() {
+  std::error_code error;
+  if (draft_ != file_) rename(draft_, file_, error);
+  if (error) throw Error(fmt::format("cannot write {}: {}", file_.string(), error.message()));
+}
+
+OutputStream::OutputStream(const std::filesystem::path& file)
+    : name_("to standard output"), stream_(stdout, &std::fflush), buffer_(4 * most_room) {
+  if (file.empty()) return;
+  name_ = file.string();
+  destination_ = std::make_unique<Destination>(file);
+  stream_ = {std::fopen(destination_->path_to_write().c_str(), "wb"), &std::fclose};
+  if (!stream_) fail();
+}
+
+void OutputStream::write(std::string_view text) {
+  while (!text.empty()) {
+    const std::string_view part = text.substr(0, most_room);
+    filled_to(std::ranges::copy(part, room(part.size())).out);
+    text.remove_prefix(part.size());
+  }
+}
+
+void OutputStream::finish() {
+  flush();
+  if (stream_.get_deleter()(stream_.release()) != 0) fail();
+  if (destination_) destination_->commit();
+}
+
+void OutputStream::flush() {
+  if (std::fwrite(buffer_.data(), 1, used_, stream_.get()) != used_) fail();
+  used_ = 0;
+}
+
+void OutputStream::fail() const {
+  throw Error(fmt::format("cannot write {}: {}", name_, std::strerror(errno)));
+}
+
+}  // namespace spikemux::sim

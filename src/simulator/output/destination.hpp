@@ -1,0 +1,55 @@
+// Where an export goes.
+#pragma once
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+namespace spikemux::sim {
+
+/// A file that gets its name only when it is whole, so a failed export neither leaves a part that looks
+/// like a result nor destroys an earlier one. Devices, pipes and links are written directly.
+class Destination {
+ public:
+  explicit Destination(const std::filesystem::path& file);
+  Destination(const Destination&) = delete;
+  ~Destination();
+
+  const std::filesystem::path& path_to_write() const { return draft_; }
+  void commit();
+
+ private:
+  std::filesystem::path file_;
+  std::filesystem::path draft_;
+};
+
+/// Buffered output to a Destination, or to standard output if the path is empty.
+class OutputStream {
+ public:
+  static constexpr std::size_t most_room = 1 << 16;
+
+  explicit OutputStream(const std::filesystem::path& file);
+
+  /// Room for `size` bytes, up to most_room. Say with filled_to() how much was used.
+  char* room(std::size_t size) {
+    if (buffer_.size() - used_ < size) flush();
+    return buffer_.data() + used_;
+  }
+  void filled_to(const char* end) { used_ = end - buffer_.data(); }
+  void write(std::string_view text);
+  void finish();
+
+ private:
+  void flush();
+  [[noreturn]] void fail() const;
+
+  std::string name_;
+  std::unique_ptr<Destination> destination_;
+  std::unique_ptr<std::FILE, int (*)(std::FILE*)> stream_;
+  std::vector<char> buffer_;
+  std::size_t used_ = 0;
+};
+
+}  // namespace spikemux::sim

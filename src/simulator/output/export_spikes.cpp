@@ -1,0 +1,118 @@
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "simulator/output/destination.hpp"
+#include "simulator/output/optional/sonata.hpp"
+#include "simulator/output/selection.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr int binary_version = 1;
+
+/// NEST's tools skip these three lines by count.
+constexpr std::string_view nest_header =
+    "# NEST version: 3.10.0-compatible, written by spikemux\n"
+    "# RecordingBackendASCII version: 2\n"
+    "sender\ttime_ms\n";
+
+/// Each line is an id and an ending that is formatted once for each step.
+template <class FormatEnding>
+void write_lines(Selection& selection, OutputStream& out, FormatEnding format_ending) {
+  constexpr std::size_t longest_id = 10;
+  std::array<char, 32> ending{};
+  std::size_t ending_size = 0;
+  Step step = 0;
+  for (auto spikes = selection.next(); !spikes.empty(); spikes = selection.next()) {
+    for (const Spike spike : spikes) {
+      if (spike.step != step) {
+        step = spike.step;
+        ending_size = format_ending(ending.data(), step) - ending.data();
+      }
+      char* at = out.room(longest_id + ending.size());
+      at = std::to_chars(at, at + longest_id, spike.source + 1).ptr;
+      std::memcpy(at, ending.data(), ending.size());  // A copy of fixed size needs no call.
+      out.filled_to(at + ending_size);
+    }
+  }
+}
+
+void write_steps(Selection& selection, OutputStream& out) {
+  write_lines(selection, out,
+              [](char* at, Step step) { return fmt::format_to(at, FMT_COMPILE(" {}\n"), step); });
+}
+
+void write_times(Selection& selection, OutputStream& out) {
+  write_lines(selection, out, [time = selection.time()](char* at, Step step) {
+    const std::uint64_t time_us = time.microseconds(step);
+    return fmt::format_to(at, FMT_COMPILE("\t{}.{:03}\n"), time_us / 1000, time_us % 1000);
+  });
+}
+
+nlohmann::json describe(const Selection& selection) {
+  auto populations = nlohmann::json::array();
+  for (const Population& population : selection.populations()) {
+    populations.push_back({{"name", population.name},
+                           {"first_id", population.neurons.first + 1},
+                           {"size", population.neurons.size},
+                           {"recorded", population.recorded}});
+  }
+  return {{"version", binary_version},
+          {"step_us", selection.time().microseconds(1)},
+          {"first_step", selection.steps().first},
+          {"last_step", selection.steps().last},
+          {"populations", populations}};
+}
+
+void write_binary(Selection& selection, OutputStream& out) {
+  out.write(describe(selection).dump() + '\n');
+  for (auto spikes = selection.next(); !spikes.empty(); spikes = selection.next()) {
+    for (const Spike spike : spikes) {
+      const std::uint32_t pair[] = {spike.step, spike.source + 1};
+      char* at = out.room(sizeof pair);
+      std::memcpy(at, pair, sizeof pair);
+      out.filled_to(at + sizeof pair);
+    }
+  }
+}
+
+void export_stream(Selection& selection, SpikeFormat format, const Path& output) {
+  OutputStream out(output);
+  if (format == SpikeFormat::nest) out.write(nest_header);
+  if (format == SpikeFormat::text) {
+    write_steps(selection, out);
+  } else if (format == SpikeFormat::binary) {
+    write_binary(selection, out);
+  } else {
+    write_times(selection, out);
+  }
+  out.finish();
+}
+
+void export_sonata([[maybe_unused]] Selection& selection, [[maybe_unused]] const Path& output) {
+#ifdef SPIKEMUX_HAS_HDF5
+  if (output.empty()) throw InputError("a SONATA file cannot go to standard output; give --output FILE");
+  Destination destination(output);
+  write_sonata(selection, destination.path_to_write());
+  destination.commit();
+#else
+  throw InputError("SONATA needs HDF5, which this spikemux was built without; install HDF5 and build again");
+#endif
+}
+
+}  // namespace
+
+Step export_spikes(const Path& run, SpikeFormat format, const SpikeFilter& filter, const Path& output) {
+  Selection selection(run, filter);
+  if (format == SpikeFormat::sonata) {
+    export_sonata(selection, output);
+  } else {
+    export_stream(selection, format, output);
+  }
+  return selection.last_step();
+}
+
+}  // namespace spikemux::sim

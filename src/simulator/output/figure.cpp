@@ -1,0 +1,218 @@
+#include "simulator/output/figure.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace spikemux::sim {
+namespace {
+
+using Anchor = Label::Anchor;
+
+constexpr Color palette[] = {0x1f63a8, 0xd1462f, 0x2a8c55, 0xd98e04, 0x7a4fa3,
+                             0x1899a8, 0xc2508f, 0x7d6608, 0x555f6b, 0x86a723};
+constexpr Color grid_color = 0xe2e2e2;
+constexpr Color frame_color = 0x777777;
+
+constexpr Box raster_box{70, 44, Activity::columns, 440};
+constexpr Box rates_box{70, 554, Activity::columns, 190};
+constexpr double phases_top = 822;
+constexpr double line_height = 18;
+constexpr double letter_width = 8;  ///< Generous, since the font is the viewer's.
+constexpr std::size_t longest_name = 80;
+
+Color color_of(std::size_t population) { return palette[population % std::size(palette)]; }
+
+std::string shortened(const std::string& name) {
+  if (name.size() <= longest_name) return name;
+  std::size_t end = longest_name;
+  while ((name[end] & 0xc0) == 0x80) --end;  // Not within a character.
+  return name.substr(0, end) + "\u2026";
+}
+
+/// With three or more significant digits, and without an exponent for large values.
+std::string figure_text(double value) {
+  return value >= 100 ? fmt::format("{:.0f}", value) : fmt::format("{:.3g}", value);
+}
+
+/// Round values from `from` to `to`, `most` + 1 at most.
+std::vector<double> ticks(double from, double to, int most) {
+  const double pitch = round_number_above((to - from) / most);
+  std::vector<double> values;
+  const auto last = static_cast<std::int64_t>(std::floor(to / pitch + 1e-6));
+  for (auto tick = static_cast<std::int64_t>(std::ceil(from / pitch - 1e-6)); tick <= last; ++tick) {
+    values.push_back(static_cast<double>(tick) * pitch);
+  }
+  return values;
+}
+
+class Figure {
+ public:
+  explicit Figure(const Activity& activity) : activity_(activity) {}
+
+  Picture draw(const WallTime& time) && {
+    picture_.shapes.emplace_back();  // The background, once the size is known.
+    picture_.width = raster_box.right() + 40;
+    draw_raster();
+    draw_rates();
+    draw_phases(time);
+    picture_.height = phases_top + line_height * static_cast<double>(time.phases_s.size()) + 16;
+    picture_.shapes.front() = Boxes{{{0, 0, picture_.width, picture_.height}}, 0xffffff};
+    return std::move(picture_);
+  }
+
+ private:
+  template <class Shape>
+  void add(Shape shape) {
+    picture_.shapes.emplace_back(std::move(shape));
+  }
+
+  void add_title(std::string text, double top) {
+    add(Label{std::move(text), {raster_box.left, top - 12}, Anchor::start, 14});
+  }
+
+  /// To the right of the panels. The picture widens to hold it.
+  void add_legend(const std::string& text, double middle, Color color) {
+    const double left = raster_box.right() + 12;
+    picture_.width = std::max(picture_.width, left + letter_width * static_cast<double>(text.size()) + 12);
+    add(Label{text, {left, middle + 4}, Anchor::start, 12, color});
+  }
+
+  double x_of(double time_ms) const {
+    return raster_box.left +
+           raster_box.width * (time_ms - activity_.from_ms) / (activity_.to_ms - activity_.from_ms);
+  }
+
+  void draw_time_axis(const Box& box) {
+    add(Line{{{box.left, box.top},
+              {box.right(), box.top},
+              {box.right(), box.bottom()},
+              {box.left, box.bottom()},
+              {box.left, box.top}},
+             frame_color});
+    for (const double time_ms : ticks(activity_.from_ms, activity_.to_ms, 10)) {
+      const double x = x_of(time_ms);
+      add(Line{{{x, box.bottom()}, {x, box.bottom() + 4}}, frame_color});
+      add(Label{fmt::format("{:.13g}", time_ms), {x, box.bottom() + 17}, Anchor::middle});
+    }
+    add(Label{"time (ms)", {box.right(), box.bottom() + 34}, Anchor::end});
+  }
+
+  /// Neighbouring marks of a row become one box.
+  void add_row_marks(std::size_t row, double row_height, std::vector<Box>& marks) const {
+    const double height = std::clamp(row_height * 0.8, 1.2, 14.0);
+    const double top = raster_box.top + (static_cast<double>(row) + 0.5) * row_height - height / 2;
+    bool after_mark = false;
+    for (std::size_t column = 0; column < Activity::columns; ++column) {
+      const bool fired = activity_.fired[row * Activity::columns + column];
+      if (fired && after_mark) marks.back().width += 1;
+      if (fired && !after_mark)
+        marks.push_back({raster_box.left + static_cast<double>(column), top, 1.2, height});
+      after_mark = fired;
+    }
+  }
+
+  void draw_raster() {
+    constexpr std::size_t most_rows = 800;  // Reached only by hundreds of populations.
+    const std::size_t row_stride = activity_.rows / most_rows + 1;
+    const double row_height = raster_box.height / static_cast<double>(activity_.rows);
+    std::uint64_t recorded = 0;
+    double free_from = 0;
+    for (std::size_t index = 0; index < activity_.populations.size(); ++index) {
+      const PopulationActivity& population = activity_.populations[index];
+      recorded += population.recorded;
+      Boxes marks{{}, color_of(index)};
+      for (std::size_t row = population.first_row; row < population.first_row + population.rows; ++row) {
+        if (row % row_stride == 0) add_row_marks(row, row_height, marks.boxes);
+      }
+      add(std::move(marks));
+      const double middle = raster_box.top + row_height * (static_cast<double>(population.first_row) +
+                                                           static_cast<double>(population.rows) / 2);
+      if (middle < free_from) continue;
+      add_legend(shortened(population.name), middle, color_of(index));
+      free_from = middle + 12;
+    }
+    draw_time_axis(raster_box);
+    add_title(fmt::format("Spikes of {} of the {} recorded neurons, which fired {} times in all",
+                          (activity_.rows + row_stride - 1) / row_stride, recorded, activity_.spikes),
+              raster_box.top);
+  }
+
+  /// As many of the largest as there are colours, in the model's order.
+  std::vector<std::size_t> populations_with_curves() const {
+    std::vector<std::size_t> indices(activity_.populations.size());
+    std::iota(indices.begin(), indices.end(), 0);
+    std::ranges::stable_sort(indices, std::greater(),
+                             [&](std::size_t index) { return activity_.populations[index].recorded; });
+    indices.resize(std::min(indices.size(), std::size(palette)));
+    std::ranges::sort(indices);
+    return indices;
+  }
+
+  void draw_rates() {
+    const std::vector<std::size_t> shown = populations_with_curves();
+    double top_hz = 0;
+    for (const std::size_t index : shown) {
+      top_hz = std::max(top_hz, 1.05 * std::ranges::max(activity_.populations[index].rate_hz));
+    }
+    if (top_hz == 0) top_hz = 1;
+    const auto y_of = [&](double rate_hz) {
+      return rates_box.bottom() - rates_box.height * rate_hz / top_hz;
+    };
+    for (const double rate_hz : ticks(0, top_hz, 6)) {
+      add(Line{{{rates_box.left, y_of(rate_hz)}, {rates_box.right(), y_of(rate_hz)}}, grid_color});
+      add(Label{figure_text(rate_hz), {rates_box.left - 6, y_of(rate_hz) + 4}, Anchor::end});
+    }
+    for (std::size_t place = 0; place < shown.size(); ++place) {
+      const PopulationActivity& population = activity_.populations[shown[place]];
+      Line curve{{}, color_of(place), 1.2};
+      double start_ms = activity_.from_ms;
+      for (const double rate_hz : population.rate_hz) {
+        curve.points.push_back({x_of(start_ms), y_of(rate_hz)});
+        start_ms = std::min(start_ms + activity_.bin_ms, activity_.to_ms);
+        curve.points.push_back({x_of(start_ms), y_of(rate_hz)});
+      }
+      add_legend(fmt::format("{}: {} Hz", shortened(population.name), figure_text(population.mean_rate_hz)),
+                 rates_box.top + line_height * (static_cast<double>(place) + 0.5), curve.color);
+      add(std::move(curve));
+    }
+    draw_time_axis(rates_box);
+    add_title(fmt::format("Rate per neuron (Hz) in bins of {} ms, and its mean{}", activity_.bin_ms,
+                          shown.size() < activity_.populations.size()
+                              ? fmt::format(", for the {} largest of {} populations", shown.size(),
+                                            activity_.populations.size())
+                              : ""),
+              rates_box.top);
+  }
+
+  void draw_phases(const WallTime& time) {
+    if (time.phases_s.empty())
+      return add_title("Where the time went is known when the run has ended", phases_top);
+    add_title(fmt::format("Where the time went, in the slowest process: {} s per second of model time",
+                          figure_text(time.real_time_factor)),
+              phases_top);
+    double longest_s = 1e-9;
+    for (const auto& phase : time.phases_s) longest_s = std::max(longest_s, phase.second);
+    const double left = raster_box.left + 80;
+    double top = phases_top;
+    for (const auto& [name, seconds] : time.phases_s) {
+      const Box bar{left, top, (raster_box.right() - left) * std::max(seconds, 0.0) / longest_s, 13};
+      add(Label{name, {raster_box.left, top + 11}});
+      add(Boxes{{bar}, 0x7d93ab});
+      add(Label{figure_text(seconds) + " s", {bar.right() + 6, top + 11}});
+      top += line_height;
+    }
+    picture_.width = std::max(picture_.width, raster_box.right() + 90);
+  }
+
+  const Activity& activity_;
+  Picture picture_;
+};
+
+}  // namespace
+
+Picture draw_figure(const Activity& activity, const WallTime& time) { return Figure(activity).draw(time); }
+
+}  // namespace spikemux::sim

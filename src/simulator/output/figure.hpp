@@ -1,0 +1,17 @@
+// Lays out the plot of a run.
+#pragma once
+
+#include "simulator/output/activity.hpp"
+#include "simulator/output/picture.hpp"
+
+namespace spikemux::sim {
+
+/// Where the wall time went. There are no phases before a run has ended.
+struct WallTime {
+  std::vector<std::pair<std::string, double>> phases_s;
+  double real_time_factor = 0;
+};
+
+Picture draw_figure(const Activity& activity, const WallTime& time);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,64 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "simulator/output/destination.hpp"
+#include "simulator/output/figure.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using Renderer = std::string (*)(const Picture&);
+
+Renderer renderer_for(const Path& output) {
+  std::string ending = output.extension().string();
+  for (char& letter : ending) letter = static_cast<char>(std::tolower(static_cast<unsigned char>(letter)));
+  if (ending == ".svg") return render_svg;
+  if (ending != ".png" && ending != ".pdf") {
+    throw InputError(fmt::format("the plot's file must end in .svg, .png or .pdf: {}", output.string()));
+  }
+#ifdef SPIKEMUX_HAS_CAIRO
+  return ending == ".png" ? render_png : render_pdf;
+#else
+  throw InputError("PNG and PDF need cairo, which this spikemux was built without; plot to an .svg file");
+#endif
+}
+
+WallTime read_wall_time(const Path& file) {
+  WallTime time;
+  std::ifstream stream(file);
+  if (!stream) return time;
+  try {
+    const auto report = nlohmann::json::parse(stream);
+    const auto seconds = [](const nlohmann::json& object, const char* key) {
+      return object.contains(key) && object[key].is_number() ? object[key].get<double>() : 0.0;
+    };
+    time.real_time_factor = seconds(report, "real_time_factor");
+    time.phases_s.emplace_back("build", seconds(report, "build_s"));
+    for (const char* phase : {"update", "exchange", "wait", "deliver", "checkpoint"}) {
+      time.phases_s.emplace_back(phase, seconds(report.at("phase_s"), phase));
+    }
+    time.phases_s.emplace_back("final save", seconds(report, "final_save_s"));
+  } catch (const nlohmann::json::exception& error) {
+    throw FormatError(fmt::format("{} is damaged: {}", file.string(), error.what()));
+  }
+  return time;
+}
+
+}  // namespace
+
+Step plot_run(const Path& run, const SpikeFilter& filter, const Path& output) {
+  const Renderer render = renderer_for(output);
+  Selection selection(run, filter);
+  if (selection.steps().last < selection.steps().first) {
+    throw InputError(fmt::format("there is no step to plot: the record of {} holds the first {} ms",
+                                 run.string(), selection.time().milliseconds(selection.last_step())));
+  }
+  OutputStream out(output);
+  out.write(render(draw_figure(measure_activity(selection), read_wall_time(run / "report.json"))));
+  out.finish();
+  return selection.last_step();
+}
+
+}  // namespace spikemux::sim

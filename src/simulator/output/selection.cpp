@@ -1,0 +1,100 @@
+#include "simulator/output/selection.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "simulator/model/model_file.hpp"
+#include "simulator/model/names.hpp"
+#include "simulator/model/time_grid.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+Model model_of_run(const Path& run) {
+  const Path file = run / "model" / "model.toml";
+  std::error_code ignored;
+  if (!exists(file, ignored)) throw InputError(fmt::format("{} holds no run", run.string()));
+  return load_populations(file);
+}
+
+std::span<const Population> choose(const Model& model, const std::optional<std::string>& name) {
+  if (!name) return model.populations;
+  Names known;
+  for (const Population& population : model.populations) {
+    known.push_back(population.name);
+    if (population.name != *name) continue;
+    if (population.recorded == 0)
+      throw InputError("the population " + in_quotes(*name) + " was not recorded");
+    return {&population, 1};
+  }
+  throw InputError(describe_unknown("population", *name, known));
+}
+
+Interval steps_between(const SpikeFilter& filter, double step_ms, Step last_step) {
+  const double from_ms = filter.from_ms.value_or(0);
+  const double to_ms = filter.to_ms.value_or(infinity);
+  if (!std::isfinite(from_ms) || from_ms < 0) {
+    throw InputError(fmt::format("--from must be a time of at least 0 ms, not {}", from_ms));
+  }
+  if (std::isnan(to_ms) || to_ms < from_ms) {
+    throw InputError(fmt::format("--to must be a time of at least {} ms, not {}", from_ms, to_ms));
+  }
+  const double first = std::ceil(in_microseconds(from_ms) / in_microseconds(step_ms));
+  const double last = std::floor(in_microseconds(to_ms) / in_microseconds(step_ms));
+  return {static_cast<Step>(std::clamp(first, 1.0, last_step + 1.0)),
+          static_cast<Step>(std::min<double>(last, last_step))};
+}
+
+}  // namespace
+
+TimeScale::TimeScale(double step_ms) : step_us_(static_cast<std::uint64_t>(in_microseconds(step_ms))) {}
+
+Selection::Selection(const Path& run, const SpikeFilter& filter)
+    : record_(run / "record"),
+      model_(model_of_run(run)),
+      populations_(choose(model_, filter.population)),
+      disk_(make_system_disk()),
+      reader_(std::make_unique<RecordReader>(*disk_, record_)),
+      last_step_(reader_->last_step()),
+      steps_(steps_between(filter, model_.step_ms, last_step_)) {
+  reader_->skip_to(steps_.first);
+}
+
+void Selection::rewind() {
+  reader_ = std::make_unique<RecordReader>(*disk_, record_);
+  if (reader_->last_step() < steps_.last) throw Error(record_.string() + " has shrunk while it was read");
+  reader_->skip_to(steps_.first);
+  ended_ = false;
+}
+
+std::span<const Spike> Selection::next() {
+  while (!ended_) {
+    const std::span<const Spike> batch = reader_->next();
+    ended_ = batch.empty() || batch.back().step > steps_.last;
+    std::span<const Spike> spikes(std::ranges::lower_bound(batch, steps_.first, {}, &Spike::step),
+                                  std::ranges::upper_bound(batch, steps_.last, {}, &Spike::step));
+    if (populations_.size() < model_.populations.size()) {
+      const NeuronRange wanted = populations_.front().neurons;
+      kept_.clear();
+      std::ranges::copy_if(spikes, std::back_inserter(kept_),
+                           [&](Spike spike) { return wanted.contains(spike.source); });
+      spikes = std::span(kept_);
+    }
+    if (!spikes.empty()) return spikes;
+  }
+  return {};
+}
+
+std::size_t Selection::population_of(SourceId neuron) const {
+  const auto after = std::ranges::upper_bound(
+      populations_, neuron, {}, [](const Population& population) { return population.neurons.first; });
+  const Population& population = *std::prev(after);
+  if (neuron - population.neurons.first >= population.recorded) {
+    throw FormatError(
+        fmt::format("{} has neuron {}, which its model does not record", record_.string(), neuron + 1));
+  }
+  return &population - populations_.data();
+}
+
+}  // namespace spikemux::sim

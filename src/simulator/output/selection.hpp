@@ -1,0 +1,70 @@
+// The spikes of a run that pass a filter.
+#pragma once
+
+#include <span>
+
+#include "simulator/model/model.hpp"
+#include "simulator/output/output.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::sim {
+
+/// Times come from whole microseconds, so that step 3 at 0.1 ms is 0.3 and not 0.30000000000000004.
+class TimeScale {
+ public:
+  explicit TimeScale(double step_ms);
+  std::uint64_t microseconds(Step step) const { return step * step_us_; }
+  double milliseconds(Step step) const { return static_cast<double>(microseconds(step)) / 1000; }
+
+ private:
+  std::uint64_t step_us_;
+};
+
+class Selection {
+ public:
+  Selection(const Path& run, const SpikeFilter& filter);
+
+  const Model& model() const { return model_; }
+  TimeScale time() const { return TimeScale(model_.step_ms); }
+  /// Those that pass the filter, in the order of their neurons.
+  std::span<const Population> populations() const { return populations_; }
+  /// The filter's steps that the record holds. There are none if last < first.
+  Interval steps() const { return steps_; }
+  /// The record's, when the selection was made.
+  Step last_step() const { return last_step_; }
+
+  /// The next spikes, sorted by step and neuron, valid until the next call. Empty at the end.
+  std::span<const Spike> next();
+  /// Calls take(spike, its population's position in populations()) for all that are left.
+  template <class Take>
+  void for_each(Take take) {
+    std::size_t population = 0;
+    NeuronRange recorded;
+    for (auto spikes = next(); !spikes.empty(); spikes = next()) {
+      for (const Spike spike : spikes) {
+        if (!recorded.contains(spike.source)) {
+          population = population_of(spike.source);
+          recorded = {populations_[population].neurons.first, populations_[population].recorded};
+        }
+        take(spike, population);
+      }
+    }
+  }
+  /// Gives the same spikes again, even if the run has gone on.
+  void rewind();
+
+ private:
+  std::size_t population_of(SourceId neuron) const;
+
+  Path record_;
+  Model model_;
+  std::span<const Population> populations_;
+  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<RecordReader> reader_;
+  Step last_step_ = 0;
+  Interval steps_;
+  bool ended_ = false;
+  std::vector<Spike> kept_;
+};
+
+}  // namespace spikemux::sim
