@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "simulator/numerics/math.hpp"
 #include "spikemux/errors.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -133,7 +132,6 @@ HWY_EXPORT(fill_words);
 HWY_EXPORT(try_words);
 
 constexpr std::uint32_t max_tries = 1 << 20;
-constexpr double largest_deviate = 6.34;
 
 /// Tries again, all together, at the positions that missed.
 void redraw(const Distribution& distribution, const RandomKey& key, const Sites& sites, std::size_t misses,
@@ -197,24 +195,6 @@ double draw(const Distribution& distribution, const RandomKey& key, SourceId neu
   double value = 0;
   draw(distribution, key, {&neuron, 1}, {&value, 1});
   return value;
-}
-
-ValueRange range_of(const Distribution& distribution) {
-  using Kind = Distribution::Kind;
-  ValueRange range = {distribution.min, distribution.max};
-  if (distribution.kind == Kind::constant) {
-    range = {distribution.mean, distribution.mean};
-  } else if (distribution.kind != Kind::uniform) {
-    const auto value_at = [&](double z) {
-      const double normal = distribution.mean + z * distribution.std;
-      const double value = distribution.kind == Kind::lognormal ? math::exp(normal) : normal;
-      return std::clamp(value, distribution.min, distribution.max);
-    };
-    range = {value_at(-largest_deviate), value_at(largest_deviate)};
-  }
-  const double first = range.low * distribution.scale;
-  const double second = range.high * distribution.scale;
-  return {std::min(first, second), std::max(first, second)};
 }
 
 }  // namespace spikemux::sim

@@ -15,18 +15,18 @@ namespace spikemux::sim::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-namespace random_detail {
-
-/// The product of the lower halves of 64-bit lanes.
+/// For lanes of uint64_t: the product of their lower halves.
 template <class D>
-HWY_INLINE hn::Vec<D> wide_product(D /*d*/, hn::Vec<D> a, std::uint32_t b) {
+HWY_INLINE hn::Vec<D> wide_product(D /*d*/, hn::Vec<D> a, hn::Vec<D> b) {
 #if HWY_TARGET == HWY_SCALAR
-  return hn::Set(D(), std::uint64_t{static_cast<std::uint32_t>(hn::GetLane(a))} * b);
+  return hn::Set(D(), (hn::GetLane(a) & 0xffffffff) * (hn::GetLane(b) & 0xffffffff));
 #else
   const hn::Repartition<std::uint32_t, D> d32;
-  return hn::MulEven(hn::BitCast(d32, a), hn::Set(d32, b));
+  return hn::MulEven(hn::BitCast(d32, a), hn::BitCast(d32, b));
 #endif
 }
+
+namespace random_detail {
 
 /// Each word lives in the lower half of a 64-bit lane, where the multiplier wants it; the upper half is junk.
 /// On entry w0 is the counter and w1 the neuron.
@@ -37,8 +37,8 @@ HWY_INLINE void philox(D d, const RandomKey& key, V& w0, V& w1, V& w2, V& w3) {
   w3 = hn::Set(d, key.tag());
 #pragma GCC unroll 16
   for (std::uint64_t round = 0; round < philox_rounds; ++round) {
-    const V first = wide_product(d, w0, 0xD2511F53);
-    const V second = wide_product(d, w2, 0xCD9E8D57);
+    const V first = wide_product(d, w0, hn::Set(d, 0xD2511F53));
+    const V second = wide_product(d, w2, hn::Set(d, 0xCD9E8D57));
     w0 = hn::Xor3(hn::ShiftRight<32>(second), w1, hn::Set(d, seed + round * 0x9E3779B9));
     w2 = hn::Xor3(hn::ShiftRight<32>(first), w3, hn::Set(d, (seed >> 32) + round * 0xBB67AE85));
     w1 = second;

@@ -1,0 +1,20 @@
+// Random counts in constant expected time. Each uses the blocks of (key, site) from counter 0 upwards.
+#pragma once
+
+#include "simulator/numerics/random.hpp"
+
+namespace spikemux::sim {
+
+/// `draws` items are taken from `total`, of which `marked` are marked. All are at most 2^62.
+struct Urn {
+  std::uint64_t draws = 0;
+  std::uint64_t marked = 0;
+  std::uint64_t total = 1;
+};
+
+/// How many of the draws are marked, if each item is put back ...
+std::uint64_t draw_binomial(const Urn& urn, const RandomKey& key, std::uint32_t site);
+/// ... and if none is.
+std::uint64_t draw_hypergeometric(const Urn& urn, const RandomKey& key, std::uint32_t site);
+
+}  // namespace spikemux::sim

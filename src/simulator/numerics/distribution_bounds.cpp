@@ -1,0 +1,68 @@
+// What is known of a distribution's values without drawing them.
+#include <bit>
+#include <cmath>
+
+#include "simulator/numerics/distribution.hpp"
+#include "simulator/numerics/math.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using Kind = Distribution::Kind;
+constexpr double largest_deviate = 6.34;
+
+ValueRange unscaled_range(const Distribution& distribution) {
+  if (distribution.kind == Kind::constant) return {distribution.mean, distribution.mean};
+  if (distribution.kind == Kind::uniform) return {distribution.min, distribution.max};
+  const auto value_at = [&](double z) {
+    const double normal = distribution.mean + z * distribution.std;
+    const double value = distribution.kind == Kind::lognormal ? math::exp(normal) : normal;
+    return std::clamp(value, distribution.min, distribution.max);
+  };
+  return {value_at(-largest_deviate), value_at(largest_deviate)};
+}
+
+/// Within 1e-7, by formula 26.2.17 of Abramowitz and Stegun. The C library's erfc varies with the processor.
+double normal_cdf(double z) {
+  const double t = 1 / (1 + 0.2316419 * std::abs(z));
+  const double series = t * (0.319381530 + t * (-0.356563782 + t * (1.781477937 + t * (-1.821255978 + t * 1.330274429))));
+  const double tail = 0.3989422804 * math::exp(-z * z / 2) * series;
+  return z < 0 ? tail : 1 - tail;
+}
+
+/// The distribution function before min, max and scale apply, up to a factor and an offset.
+double mass_below(const Distribution& distribution, double value) {
+  if (distribution.kind == Kind::uniform) return value;
+  const double normal = distribution.kind == Kind::lognormal ? math::log(value) : value;
+  return normal_cdf((normal - distribution.mean) / distribution.std);
+}
+
+}  // namespace
+
+ValueRange range_of(const Distribution& distribution) {
+  const ValueRange range = unscaled_range(distribution);
+  const double first = range.low * distribution.scale;
+  const double second = range.high * distribution.scale;
+  return {std::min(first, second), std::max(first, second)};
+}
+
+double small_magnitude_of(const Distribution& distribution) {
+  const ValueRange range = unscaled_range(distribution);
+  if (range.low == range.high) return std::abs(range.low * distribution.scale);
+  const auto mass_within = [&](double magnitude) {
+    return mass_below(distribution, std::clamp(magnitude, range.low, range.high)) -
+           mass_below(distribution, std::clamp(-magnitude, range.low, range.high));
+  };
+  const double allowed = 0.0009 * mass_within(infinity);  // With a margin for the approximation.
+  // Positive doubles are ordered like their bits, so this bisects the exponent and then 12 more bits.
+  std::uint64_t bits = 0;
+  for (int bit = 62; bit >= 40; --bit) {
+    const auto candidate = std::bit_cast<double>(bits | std::uint64_t{1} << bit);
+    if (candidate < std::max(-range.low, range.high) && mass_within(candidate) <= allowed) {
+      bits = std::bit_cast<std::uint64_t>(candidate);
+    }
+  }
+  return std::bit_cast<double>(bits) * std::abs(distribution.scale);
+}
+
+}  // namespace spikemux::sim

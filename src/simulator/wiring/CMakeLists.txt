@@ -1,0 +1,1 @@
+spikemux_add_library(wiring PUBLIC spikemux::model PRIVATE spikemux::numerics)

@@ -1,0 +1,28 @@
+// Some rows of an edge file, by target, at 10 bytes each.
+#pragma once
+
+#include <vector>
+
+#include "simulator/wiring/batch_writer.hpp"
+
+namespace spikemux::sim {
+
+class EdgeTable {
+ public:
+  EdgeTable(const Model& model, const Projection& projection, const std::function<bool(SourceId)>& wanted);
+
+  /// Each target's rows in the file's order.
+  void write(const TargetSlice& slice, BatchWriter& out) const;
+
+ private:
+  void write_rows(std::size_t first, std::size_t end, std::uint32_t position, BatchWriter& out) const;
+
+  SynapseType type_;
+  std::vector<SourceId> targets_;        ///< Those with rows, ascending.
+  std::vector<std::size_t> first_rows_;  ///< For each of them, and one more.
+  std::vector<SourceId> sources_;
+  std::vector<float> weights_;
+  std::vector<std::uint16_t> delays_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,66 @@
+// Draws the projections that follow a rule.
+//
+// Each connection has one random block, found by its projection, target and counter: two words for the source,
+// one for the weight and one for the delay. So runs of any length, of many targets, share full vectors.
+#pragma once
+
+#include <vector>
+
+#include "simulator/wiring/batch_writer.hpp"
+#include "simulator/wiring/kernels.hpp"
+#include "simulator/wiring/rank_set.hpp"
+
+namespace spikemux::sim {
+
+/// Scratch space for one thread.
+class RuleDrawer {
+ public:
+  RuleDrawer(const Model& model, BatchWriter& out) : model_(model), out_(out) {}
+
+  void draw(std::uint32_t projection_index, const TargetSlice& slice);
+
+ private:
+  /// Where the connections' ranks come from.
+  enum class Ranks { counted, random, distinct, skipped };
+
+  void draw_one_to_one(const TargetSlice& slice);
+  void draw_all_to_all(const TargetSlice& slice);
+  void draw_sampled(const TargetSlice& slice);
+  void draw_bernoulli(const TargetSlice& slice);
+
+  /// Queues a target's connections, and writes the queue whenever it is full.
+  void add(Run run);
+  void write_queue();
+  /// Turns queued trials into the connections that they hit. Targets that may have more go to `unfinished_`.
+  void skip_through_queue();
+  void make_ranks_distinct();
+  void write_weights(float* weights);
+  void write_delays(Step* delays);
+  void draw_values(const Distribution& distribution, Purpose purpose, std::size_t word);
+  const Words& words();
+
+  RandomKey key(Purpose purpose) const { return {model_.seed, purpose, index_}; }
+  std::span<Run> queue() { return {queue_.data(), queued_runs_}; }
+
+  Sites sites_;
+  Words words_;
+  Column<std::uint32_t> ranks_;
+  Column<std::uint32_t> skipped_ranks_;
+  Column<double> values_;
+  std::array<Run, column_capacity> queue_;
+  std::size_t queued_runs_ = 0;
+  std::uint32_t queued_connections_ = 0;
+  bool has_words_ = false;
+
+  const Model& model_;
+  BatchWriter& out_;
+  const Projection* projection_ = nullptr;
+  std::uint32_t index_ = 0;
+  Ranks ranks_from_ = Ranks::counted;
+  RankSet taken_;
+  std::vector<std::uint64_t> indegrees_;
+  std::vector<Run> open_;
+  std::vector<Run> unfinished_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,43 @@
+#include "simulator/wiring/total_number.hpp"
+
+#include <bit>
+
+#include "simulator/numerics/counts.hpp"
+#include "simulator/wiring/pools.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+struct SplitTree {
+  const Projection& projection;
+  const RandomKey& key;
+
+  /// `range` has `count` connections, and holds `targets`.
+  void descend(NeuronRange range, std::uint64_t count, std::span<const SourceId> targets,
+               std::span<std::uint64_t> indegrees) const {
+    if (targets.empty()) return;
+    if (count == 0 || range.size == 1) {
+      std::fill(indegrees.begin(), indegrees.end(), count);
+      return;
+    }
+    // With a power of two on the left, nearly all splits are even, and those are the cheapest to draw.
+    const NeuronRange left = {range.first, std::bit_floor(range.size - 1)};
+    const NeuronRange right = {left.first + left.size, range.size - left.size};
+    const Urn urn = {count, pairs_onto(projection, left), pairs_onto(projection, range)};
+    const std::uint64_t left_count = projection.allow_multapses ? draw_binomial(urn, key, right.first)
+                                                                : draw_hypergeometric(urn, key, right.first);
+    const auto cut =
+        static_cast<std::size_t>(std::lower_bound(targets.begin(), targets.end(), right.first) - targets.begin());
+    descend(left, left_count, targets.first(cut), indegrees.first(cut));
+    descend(right, count - left_count, targets.subspan(cut), indegrees.subspan(cut));
+  }
+};
+
+}  // namespace
+
+void draw_indegrees(const Projection& projection, const RandomKey& key, std::span<const SourceId> targets,
+                    std::span<std::uint64_t> indegrees) {
+  SplitTree{projection, key}.descend(projection.targets, projection.count, targets, indegrees);
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,65 @@
+#include "simulator/wiring/wiring.hpp"
+
+#include "simulator/wiring/edge_table.hpp"
+#include "simulator/wiring/rule_drawer.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+TargetSlice slice_of(std::span<const SourceId> targets, NeuronRange range) {
+  const auto first = std::lower_bound(targets.begin(), targets.end(), range.first);
+  const auto end = std::lower_bound(first, targets.end(), range.first + range.size);
+  return {{first, end}, static_cast<std::uint32_t>(first - targets.begin())};
+}
+
+}  // namespace
+
+class Wiring::Impl {
+ public:
+  Impl(const Model& model, const std::function<bool(SourceId)>& wanted) : model_(model) {
+    for (const Projection& projection : model.projections) {
+      const bool from_file = projection.rule == Rule::from_file;
+      entries_.push_back({projection.targets, from_file ? std::make_unique<EdgeTable>(model, projection, wanted) : nullptr});
+    }
+  }
+
+  void draw(std::span<const SourceId> targets, BatchWriter& out) const {
+    RuleDrawer drawer(model_, out);
+    for (std::uint32_t index = 0; index < entries_.size(); ++index) {
+      const Entry& entry = entries_[index];
+      if (entry.targets.first > targets.back() || entry.targets.first + entry.targets.size <= targets.front()) continue;
+      const TargetSlice slice = slice_of(targets, entry.targets);
+      if (slice.neurons.empty()) continue;
+      if (entry.edges) {
+        entry.edges->write(slice, out);
+      } else {
+        drawer.draw(index, slice);
+      }
+    }
+  }
+
+ private:
+  /// Small, since every call looks at every projection's.
+  struct Entry {
+    NeuronRange targets;
+    std::unique_ptr<const EdgeTable> edges;
+  };
+
+  const Model& model_;
+  std::vector<Entry> entries_;
+};
+
+Wiring::Wiring(const Model& model, const std::function<bool(SourceId)>& wanted)
+    : impl_(std::make_unique<Impl>(model, wanted)) {}
+
+Wiring::~Wiring() = default;
+
+void Wiring::draw(std::span<const SourceId> targets, Detail detail,
+                  const std::function<void(const ConnectionBatch&)>& take) const {
+  if (targets.empty()) return;
+  BatchWriter out(detail, take);
+  impl_->draw(targets, out);
+  out.flush();
+}
+
+}  // namespace spikemux::sim
