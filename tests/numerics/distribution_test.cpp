@@ -96,6 +96,21 @@ TEST(Distribution, StaysInItsRange) {
   }
 }
 
+TEST(Distribution, AboutOneDrawInAThousandIsBelowTheSmallMagnitude) {
+  for (const Distribution& distribution : assorted) {
+    const double small = small_magnitude_of(distribution);
+    if (range_of(distribution).low == range_of(distribution).high) {
+      EXPECT_EQ(small, std::abs(range_of(distribution).low));
+      continue;
+    }
+    const std::vector<double> values = sample(distribution, 2'000'000);
+    const auto below =
+        std::count_if(values.begin(), values.end(), [&](double x) { return std::abs(x) < small; });
+    EXPECT_LT(below, 2000);
+    EXPECT_GT(below, 500);
+  }
+}
+
 TEST(Distribution, GivesUpOnBoundsThatNoDrawMeets) {
   EXPECT_THROW(draw({.kind = Kind::normal, .std = 1, .min = 10}, key, 0), InputError);
 }

@@ -13,6 +13,14 @@ namespace spikemux::sim {
 
 inline double normal_cdf(double z) { return std::erfc(-z / std::sqrt(2.0)) / 2; }
 
+inline double log_choose(double n, double k) {
+  return std::lgamma(n + 1) - std::lgamma(k + 1) - std::lgamma(n - k + 1);
+}
+
+inline double binomial_probability(double n, double p, double k) {
+  return std::exp(log_choose(n, k) + k * std::log(p) + (n - k) * std::log1p(-p));
+}
+
 /// Kolmogorov and Smirnov's test.
 inline void expect_distributed_as(std::vector<double> sample, const std::function<double(double)>& cdf) {
   std::sort(sample.begin(), sample.end());

@@ -25,7 +25,9 @@ double log_factorial_ratio(std::uint64_t a, std::uint64_t b) {
     for (std::uint64_t factor = b + 1; factor <= middle; ++factor) product *= real(factor);
     return math::log(product) + log_factorial_ratio(a, middle);
   }
-  const auto stirling_rest = [](double n) { return (1. / 12 - (1. / 360 - 1 / (1260 * n * n)) / (n * n)) / n; };
+  const auto stirling_rest = [](double n) {
+    return (1. / 12 - (1. / 360 - 1 / (1260 * n * n)) / (n * n)) / n;
+  };
   const double gap = real(a - b);
   return (real(b) + 0.5) * math::log1p(gap / real(b)) + gap * (math::log(real(a)) - 1) +
          (stirling_rest(real(a)) - stirling_rest(real(b)));
@@ -71,7 +73,8 @@ std::uint64_t draw_binomial(const Urn& urn, const RandomKey& key, std::uint32_t 
   const double log_odds = math::log(p / (1 - p));
   const auto mode = std::min(n, static_cast<std::uint64_t>((real(n) + 1) * p));
   return ratio_of_uniforms(real(n) * p, real(n) * p * (1 - p), n, key, site, [&](std::uint64_t k) {
-    return log_factorial_ratio(mode, k) + log_factorial_ratio(n - mode, n - k) + (real(k) - real(mode)) * log_odds;
+    return log_factorial_ratio(mode, k) + log_factorial_ratio(n - mode, n - k) +
+           (real(k) - real(mode)) * log_odds;
   });
 }
 
@@ -87,7 +90,8 @@ std::uint64_t draw_hypergeometric(const Urn& urn, const RandomKey& key, std::uin
   const auto mode = static_cast<std::uint64_t>(real(n + 1) * real(marked + 1) / real(urn.total + 2));
   return ratio_of_uniforms(real(n) * p, variance, std::min(n, marked), key, site, [&](std::uint64_t k) {
     return log_factorial_ratio(mode, k) + log_factorial_ratio(n - mode, n - k) +
-           log_factorial_ratio(marked - mode, marked - k) + log_factorial_ratio(others - n + mode, others - n + k);
+           log_factorial_ratio(marked - mode, marked - k) +
+           log_factorial_ratio(others - n + mode, others - n + k);
   });
 }
 

@@ -25,7 +25,8 @@ ValueRange unscaled_range(const Distribution& distribution) {
 /// Within 1e-7, by formula 26.2.17 of Abramowitz and Stegun. The C library's erfc varies with the processor.
 double normal_cdf(double z) {
   const double t = 1 / (1 + 0.2316419 * std::abs(z));
-  const double series = t * (0.319381530 + t * (-0.356563782 + t * (1.781477937 + t * (-1.821255978 + t * 1.330274429))));
+  const double series =
+      t * (0.319381530 + t * (-0.356563782 + t * (1.781477937 + t * (-1.821255978 + t * 1.330274429))));
   const double tail = 0.3989422804 * math::exp(-z * z / 2) * series;
   return z < 0 ? tail : 1 - tail;
 }
@@ -54,9 +55,9 @@ double small_magnitude_of(const Distribution& distribution) {
            mass_below(distribution, std::clamp(-magnitude, range.low, range.high));
   };
   const double allowed = 0.0009 * mass_within(infinity);  // With a margin for the approximation.
-  // Positive doubles are ordered like their bits, so this bisects the exponent and then 12 more bits.
+  // Positive doubles are ordered like their bits, so this bisects the exponent and then 20 more bits.
   std::uint64_t bits = 0;
-  for (int bit = 62; bit >= 40; --bit) {
+  for (int bit = 62; bit >= 32; --bit) {
     const auto candidate = std::bit_cast<double>(bits | std::uint64_t{1} << bit);
     if (candidate < std::max(-range.low, range.high) && mass_within(candidate) <= allowed) {
       bits = std::bit_cast<std::uint64_t>(candidate);

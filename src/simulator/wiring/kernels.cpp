@@ -20,10 +20,10 @@ HWY_INLINE hn::Vec<decltype(d64)> load_widened(const std::uint32_t* from) {
   return hn::PromoteTo(d64, hn::Load(half32, from));
 }
 
-void expand_runs(std::span<const Run> runs, std::uint32_t slope, Sites& sites, Column<std::uint32_t>& ranks,
-                 std::uint32_t* positions) {
+void expand_runs(std::span<const TargetRun> runs, std::uint32_t slope, Sites& sites,
+                 Column<std::uint32_t>& ranks, std::uint32_t* positions) {
   std::size_t size = 0;
-  for (const Run run : runs) {
+  for (const TargetRun run : runs) {
     auto counters = hn::Add(hn::Iota(d32, 0), hn::Set(d32, run.first_counter));
     for (std::size_t i = size; i < size + run.count; i += hn::Lanes(d32)) {
       hn::StoreU(hn::Set(d32, run.neuron), d32, &sites.neurons[i]);
@@ -50,15 +50,16 @@ void pick_ranks(std::size_t size, const Words& words, Column<std::uint32_t>& ran
   }
 }
 
-void ranks_to_sources(const Sites& sites, const Column<std::uint32_t>& ranks, SourceId first_source, bool skip_self,
-                      SourceId* sources) {
+void ranks_to_sources(const Sites& sites, const Column<std::uint32_t>& ranks, SourceId first_source,
+                      bool skip_self, SourceId* sources) {
   const auto first = hn::Set(d32, first_source);
   const auto skip = hn::Set(d32, skip_self ? 1 : 0);
   for (std::size_t i = 0, size = sites.size; i < size; i += hn::Lanes(d32)) {
     const auto rank = hn::Load(d32, &ranks[i]);
     // For a target that is no source, this lies above every rank.
     const auto own_rank = hn::Sub(hn::Load(d32, &sites.neurons[i]), first);
-    hn::StoreU(hn::Add(hn::Add(first, rank), hn::IfThenZeroElse(hn::Lt(rank, own_rank), skip)), d32, sources + i);
+    hn::StoreU(hn::Add(hn::Add(first, rank), hn::IfThenZeroElse(hn::Lt(rank, own_rank), skip)), d32,
+               sources + i);
   }
 }
 
@@ -105,8 +106,8 @@ HWY_EXPORT(draw_gaps);
 HWY_EXPORT(to_weights);
 HWY_EXPORT(to_delays);
 
-void expand_runs(std::span<const Run> runs, std::uint32_t slope, Sites& sites, Column<std::uint32_t>& ranks,
-                 std::uint32_t* positions) {
+void expand_runs(std::span<const TargetRun> runs, std::uint32_t slope, Sites& sites,
+                 Column<std::uint32_t>& ranks, std::uint32_t* positions) {
   HWY_DYNAMIC_DISPATCH(expand_runs)(runs, slope, sites, ranks, positions);
 }
 
@@ -114,8 +115,8 @@ void pick_ranks(std::size_t size, const Words& words, Column<std::uint32_t>& ran
   HWY_DYNAMIC_DISPATCH(pick_ranks)(size, words, ranks);
 }
 
-void ranks_to_sources(const Sites& sites, const Column<std::uint32_t>& ranks, SourceId first_source, bool skip_self,
-                      SourceId* sources) {
+void ranks_to_sources(const Sites& sites, const Column<std::uint32_t>& ranks, SourceId first_source,
+                      bool skip_self, SourceId* sources) {
   HWY_DYNAMIC_DISPATCH(ranks_to_sources)(sites, ranks, first_source, skip_self, sources);
 }
 

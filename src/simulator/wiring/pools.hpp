@@ -8,7 +8,8 @@
 namespace spikemux::sim {
 
 inline std::uint32_t pool_size(const Projection& projection, SourceId target) {
-  return projection.sources.size - (!projection.allow_autapses && projection.sources.contains(target) ? 1 : 0);
+  return projection.sources.size -
+         (!projection.allow_autapses && projection.sources.contains(target) ? 1 : 0);
 }
 
 /// The sum of the targets' pool sizes.

@@ -45,13 +45,15 @@ void RuleDrawer::draw_one_to_one(const TargetSlice& slice) {
   if (has_only_banned_autapses(*projection_)) return;
   ranks_from_ = Ranks::counted;
   std::uint32_t position = slice.first_position;
-  for (const SourceId target : slice.neurons) add({position++, target, 0, 1, target - projection_->targets.first});
+  for (const SourceId target : slice.neurons)
+    add({position++, target, 0, 1, target - projection_->targets.first});
 }
 
 void RuleDrawer::draw_all_to_all(const TargetSlice& slice) {
   ranks_from_ = Ranks::counted;
   std::uint32_t position = slice.first_position;
-  for (const SourceId target : slice.neurons) add({position++, target, 0, pool_size(*projection_, target), 0});
+  for (const SourceId target : slice.neurons)
+    add({position++, target, 0, pool_size(*projection_, target), 0});
 }
 
 void RuleDrawer::draw_sampled(const TargetSlice& slice) {
@@ -65,8 +67,8 @@ void RuleDrawer::draw_sampled(const TargetSlice& slice) {
     const SourceId target = slice.neurons[i];
     const std::uint32_t pool = pool_size(*projection_, target);
     if (indegrees_[i] > (repeats && pool > 0 ? std::numeric_limits<std::uint32_t>::max() : pool)) {
-      throw InputError(fmt::format("{}: neuron {} cannot have {} connections from {} sources", projection_->origin,
-                                   target + 1, indegrees_[i], pool));
+      throw InputError(fmt::format("{}: neuron {} cannot have {} connections from {} sources",
+                                   projection_->origin, target + 1, indegrees_[i], pool));
     }
     const auto count = static_cast<std::uint32_t>(indegrees_[i]);
     add({slice.first_position + i, target, 0, count, repeats ? pool : pool - count + 1});
@@ -80,7 +82,7 @@ void RuleDrawer::draw_bernoulli(const TargetSlice& slice) {
   while (!unfinished_.empty()) {
     open_.swap(unfinished_);
     unfinished_.clear();
-    for (Run run : open_) {  // Its base is the next rank to try.
+    for (TargetRun run : open_) {  // Its base is the next rank to try.
       run.count = gaps_to_draw(pool_size(*projection_, run.neuron) - run.base, projection_->probability);
       if (queued_connections_ + run.count > queue_capacity) write_queue();  // Such a run cannot be split.
       add(run);
@@ -89,9 +91,9 @@ void RuleDrawer::draw_bernoulli(const TargetSlice& slice) {
   }
 }
 
-void RuleDrawer::add(Run run) {
+void RuleDrawer::add(TargetRun run) {
   while (run.count > 0) {
-    Run& part = queue_[queued_runs_++] = run;
+    TargetRun& part = queue_[queued_runs_++] = run;
     part.count = std::min(run.count, queue_capacity - queued_connections_);
     queued_connections_ += part.count;
     run.first_counter += part.count;
@@ -106,11 +108,12 @@ void RuleDrawer::write_queue() {
     const BatchWriter::Room room = out_.append(projection_->type, queued_connections_);
     expand_runs(queue(), ranks_from_ == Ranks::random ? 0 : 1, sites_, ranks_, room.targets);
     has_words_ = false;
-    if (ranks_from_ == Ranks::random || ranks_from_ == Ranks::distinct) pick_ranks(sites_.size, words(), ranks_);
+    if (ranks_from_ == Ranks::random || ranks_from_ == Ranks::distinct)
+      pick_ranks(sites_.size, words(), ranks_);
     if (ranks_from_ == Ranks::distinct) make_ranks_distinct();
     const bool skip_self = !projection_->allow_autapses && projection_->rule != Rule::one_to_one;
-    ranks_to_sources(sites_, ranks_from_ == Ranks::skipped ? skipped_ranks_ : ranks_, projection_->sources.first,
-                     skip_self, room.sources);
+    ranks_to_sources(sites_, ranks_from_ == Ranks::skipped ? skipped_ranks_ : ranks_,
+                     projection_->sources.first, skip_self, room.sources);
     if (room.weights != nullptr) write_weights(room.weights);
     if (room.delays != nullptr) write_delays(room.delays);
   }
@@ -124,7 +127,7 @@ void RuleDrawer::skip_through_queue() {
   draw_gaps(key(Purpose::connection_source), sites_, math::log1p(-projection_->probability), values_);
   const double* gaps = values_.data();
   std::uint32_t hits = 0;
-  for (Run& run : queue()) {
+  for (TargetRun& run : queue()) {
     const std::int64_t pool = pool_size(*projection_, run.neuron);
     const std::uint32_t drawn = run.count;
     const std::uint32_t hits_before = hits;
@@ -137,7 +140,8 @@ void RuleDrawer::skip_through_queue() {
     gaps += drawn;
     run.count = hits - hits_before;
     if (rank + 1 < pool) {
-      unfinished_.push_back({run.position, run.neuron, run.first_counter + drawn, 0, static_cast<std::uint32_t>(rank + 1)});
+      unfinished_.push_back(
+          {run.position, run.neuron, run.first_counter + drawn, 0, static_cast<std::uint32_t>(rank + 1)});
     }
   }
   std::fill_n(&skipped_ranks_[hits], max_lanes, 0);
@@ -147,7 +151,7 @@ void RuleDrawer::skip_through_queue() {
 // Floyd's sampling: the limit grows by one with each draw, and a repeated rank gives way to the newest one.
 void RuleDrawer::make_ranks_distinct() {
   std::uint32_t* ranks = ranks_.data();
-  for (const Run run : queue()) {
+  for (const TargetRun run : queue()) {
     const std::uint32_t pool = pool_size(*projection_, run.neuron);
     if (run.first_counter == 0) taken_.reset(pool - run.base + 1, pool);
     for (std::uint32_t i = 0; i < run.count; ++i) {
@@ -167,8 +171,9 @@ void RuleDrawer::write_weights(float* weights) {
 void RuleDrawer::write_delays(Step* delays) {
   draw_values(projection_->delay_ms, Purpose::connection_delay, delay_word);
   if (to_delays(sites_.size, values_, model_.step_ms, delays)) return;
-  throw InputError(fmt::format("{}: a drawn delay lies outside 1 ... {} steps of {} ms; bound it with min and max",
-                               projection_->origin, max_delay_steps, model_.step_ms));
+  throw InputError(
+      fmt::format("{}: a drawn delay lies outside 1 ... {} steps of {} ms; bound it with min and max",
+                  projection_->origin, max_delay_steps, model_.step_ms));
 }
 
 void RuleDrawer::draw_values(const Distribution& distribution, Purpose purpose, std::size_t word) {

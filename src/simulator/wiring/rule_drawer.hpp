@@ -1,7 +1,8 @@
 // Draws the projections that follow a rule.
 //
-// Each connection has one random block, found by its projection, target and counter: two words for the source,
-// one for the weight and one for the delay. So runs of any length, of many targets, share full vectors.
+// Each connection has one random block, found by its projection, target and counter: two words for the
+// source, one for the weight and one for the delay. So runs of any length, of many targets, share full
+// vectors.
 #pragma once
 
 #include <vector>
@@ -29,7 +30,7 @@ class RuleDrawer {
   void draw_bernoulli(const TargetSlice& slice);
 
   /// Queues a target's connections, and writes the queue whenever it is full.
-  void add(Run run);
+  void add(TargetRun run);
   void write_queue();
   /// Turns queued trials into the connections that they hit. Targets that may have more go to `unfinished_`.
   void skip_through_queue();
@@ -40,14 +41,14 @@ class RuleDrawer {
   const Words& words();
 
   RandomKey key(Purpose purpose) const { return {model_.seed, purpose, index_}; }
-  std::span<Run> queue() { return {queue_.data(), queued_runs_}; }
+  std::span<TargetRun> queue() { return {queue_.data(), queued_runs_}; }
 
   Sites sites_;
   Words words_;
   Column<std::uint32_t> ranks_;
   Column<std::uint32_t> skipped_ranks_;
   Column<double> values_;
-  std::array<Run, column_capacity> queue_;
+  std::array<TargetRun, column_capacity> queue_;
   std::size_t queued_runs_ = 0;
   std::uint32_t queued_connections_ = 0;
   bool has_words_ = false;
@@ -59,8 +60,8 @@ class RuleDrawer {
   Ranks ranks_from_ = Ranks::counted;
   RankSet taken_;
   std::vector<std::uint64_t> indegrees_;
-  std::vector<Run> open_;
-  std::vector<Run> unfinished_;
+  std::vector<TargetRun> open_;
+  std::vector<TargetRun> unfinished_;
 };
 
 }  // namespace spikemux::sim

@@ -26,8 +26,8 @@ struct SplitTree {
     const Urn urn = {count, pairs_onto(projection, left), pairs_onto(projection, range)};
     const std::uint64_t left_count = projection.allow_multapses ? draw_binomial(urn, key, right.first)
                                                                 : draw_hypergeometric(urn, key, right.first);
-    const auto cut =
-        static_cast<std::size_t>(std::lower_bound(targets.begin(), targets.end(), right.first) - targets.begin());
+    const auto cut = static_cast<std::size_t>(std::lower_bound(targets.begin(), targets.end(), right.first) -
+                                              targets.begin());
     descend(left, left_count, targets.first(cut), indegrees.first(cut));
     descend(right, count - left_count, targets.subspan(cut), indegrees.subspan(cut));
   }

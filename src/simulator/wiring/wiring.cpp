@@ -1,6 +1,6 @@
 #include "simulator/wiring/wiring.hpp"
 
-#include "simulator/wiring/edge_table.hpp"
+#include "simulator/wiring/kept_edges.hpp"
 #include "simulator/wiring/rule_drawer.hpp"
 
 namespace spikemux::sim {
@@ -19,7 +19,8 @@ class Wiring::Impl {
   Impl(const Model& model, const std::function<bool(SourceId)>& wanted) : model_(model) {
     for (const Projection& projection : model.projections) {
       const bool from_file = projection.rule == Rule::from_file;
-      entries_.push_back({projection.targets, from_file ? std::make_unique<EdgeTable>(model, projection, wanted) : nullptr});
+      entries_.push_back(
+          {projection.targets, from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr});
     }
   }
 
@@ -27,7 +28,8 @@ class Wiring::Impl {
     RuleDrawer drawer(model_, out);
     for (std::uint32_t index = 0; index < entries_.size(); ++index) {
       const Entry& entry = entries_[index];
-      if (entry.targets.first > targets.back() || entry.targets.first + entry.targets.size <= targets.front()) continue;
+      if (entry.targets.first > targets.back() || entry.targets.first + entry.targets.size <= targets.front())
+        continue;
       const TargetSlice slice = slice_of(targets, entry.targets);
       if (slice.neurons.empty()) continue;
       if (entry.edges) {
@@ -42,7 +44,7 @@ class Wiring::Impl {
   /// Small, since every call looks at every projection's.
   struct Entry {
     NeuronRange targets;
-    std::unique_ptr<const EdgeTable> edges;
+    std::unique_ptr<const KeptEdges> edges;
   };
 
   const Model& model_;

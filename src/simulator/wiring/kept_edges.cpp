@@ -1,4 +1,4 @@
-#include "simulator/wiring/edge_table.hpp"
+#include "simulator/wiring/kept_edges.hpp"
 
 #include <deque>
 #include <unordered_map>
@@ -10,7 +10,8 @@ namespace spikemux::sim {
 
 static_assert(max_delay_steps <= std::numeric_limits<std::uint16_t>::max());
 
-EdgeTable::EdgeTable(const Model& model, const Projection& projection, const std::function<bool(SourceId)>& wanted)
+KeptEdges::KeptEdges(const Model& model, const Projection& projection,
+                     const std::function<bool(SourceId)>& wanted)
     : type_(projection.type) {
   std::deque<Edge> kept;
   std::unordered_map<SourceId, std::size_t> rows_of;  // First a target's count, then its next free row.
@@ -41,7 +42,7 @@ EdgeTable::EdgeTable(const Model& model, const Projection& projection, const std
   }
 }
 
-void EdgeTable::write(const TargetSlice& slice, BatchWriter& out) const {
+void KeptEdges::write(const TargetSlice& slice, BatchWriter& out) const {
   auto found = targets_.begin();
   for (std::uint32_t i = 0; i < slice.neurons.size(); ++i) {
     found = std::lower_bound(found, targets_.end(), slice.neurons[i]);
@@ -52,7 +53,8 @@ void EdgeTable::write(const TargetSlice& slice, BatchWriter& out) const {
   }
 }
 
-void EdgeTable::write_rows(std::size_t first, std::size_t end, std::uint32_t position, BatchWriter& out) const {
+void KeptEdges::write_rows(std::size_t first, std::size_t end, std::uint32_t position,
+                           BatchWriter& out) const {
   for (; first < end; first += column_capacity) {
     const std::size_t count = std::min(column_capacity, end - first);
     const BatchWriter::Room room = out.append(type_, count);

@@ -7,9 +7,9 @@
 
 namespace spikemux::sim {
 
-class EdgeTable {
+class KeptEdges {
  public:
-  EdgeTable(const Model& model, const Projection& projection, const std::function<bool(SourceId)>& wanted);
+  KeptEdges(const Model& model, const Projection& projection, const std::function<bool(SourceId)>& wanted);
 
   /// Each target's rows in the file's order.
   void write(const TargetSlice& slice, BatchWriter& out) const;

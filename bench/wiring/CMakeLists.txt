@@ -1,0 +1,3 @@
+add_executable(bench_wiring wiring_bench.cpp)
+spikemux_set_flags(bench_wiring)
+target_link_libraries(bench_wiring PRIVATE spikemux::wiring spikemux::numerics benchmark::benchmark)

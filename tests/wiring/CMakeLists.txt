@@ -1,0 +1,1 @@
+spikemux_add_test(wiring spikemux::wiring spikemux::numerics)
