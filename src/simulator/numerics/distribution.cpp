@@ -32,26 +32,36 @@ HWY_INLINE Floats log_of_floats(Floats x) {
   return hn::Add(hn::Mul(e, hn::Set(df, 0.693147181F)), hn::Mul(s, series));
 }
 
-/// The normal quantile, with the word's top bit as the sign and the rest as the probability q of both tails.
-/// As Giles (2010) found, z / (1 - q) is smooth in w = -ln(q (2 - q)), and further out in its root. The
-/// polynomials interpolate it at Chebyshev nodes, within 2e-7.
-HWY_INLINE Floats normal_deviate(hn::Vec<decltype(du)> words) {
+/// The probability of both tails beyond a word's deviate. The word's top bit is the deviate's sign.
+HWY_INLINE Floats tail_probability(const std::uint32_t* words) {
+  const auto rank = hn::BitCast(di, hn::And(hn::Load(du, words), hn::Set(du, 0x7fffffff)));
+  return hn::Mul(hn::Add(hn::ConvertTo(df, rank), hn::Set(df, 0.5F)), hn::Set(df, 0x1p-31F));
+}
+
+/// Normal quantiles z of tail probabilities q. As Giles (2010) found, z / (1 - q) is smooth in
+/// w = -ln(q (2 - q)), and further out in its root. The polynomials interpolate it at Chebyshev nodes, within
+/// 2e-7. Two short loops overlap their iterations better than one long one.
+void normal_deviates(std::size_t size, const Column<std::uint32_t>& words, Column<float>& deviates) {
   constexpr std::array centre = {2.12331347F,      0.348802717F,    -0.0059076601F,
                                  -0.00177308282F,  0.000308741177F, -6.1947458e-06F,
                                  -4.88579598e-06F, 4.83978832e-07F, 3.19696743e-08F};
   constexpr std::array tail = {4.71708878F,    1.42463625F,      0.00464596674F,  -0.00293822199F,
                                0.00148342502F, -0.000891231751F, 0.000727167904F, -0.000414656765F,
                                2.2612006e-05F, 4.97612632e-05F};
-  const auto sign = hn::And(words, hn::Set(du, 0x80000000));
-  const auto rank = hn::ConvertTo(df, hn::BitCast(di, hn::Xor(words, sign)));
-  const auto q = hn::Mul(hn::Add(rank, hn::Set(df, 0.5F)), hn::Set(df, 0x1p-31F));
-  const auto w = hn::Abs(log_of_floats(hn::Mul(q, hn::Sub(hn::Set(df, 2), q))));
-  auto ratio = polynomial(df, hn::Sub(w, hn::Set(df, 2.5F)), centre);
-  const auto far = hn::Gt(w, hn::Set(df, 5));
-  if (HWY_UNLIKELY(!hn::AllFalse(df, far))) {
-    ratio = hn::IfThenElse(far, polynomial(df, hn::Sub(hn::Sqrt(w), hn::Set(df, 3.5F)), tail), ratio);
+  for (std::size_t i = 0; i < size; i += hn::Lanes(df)) {
+    const auto q = tail_probability(&words[i]);
+    hn::Store(hn::Abs(log_of_floats(hn::Mul(q, hn::Sub(hn::Set(df, 2), q)))), df, &deviates[i]);
   }
-  return hn::Xor(hn::Mul(ratio, hn::Sub(hn::Set(df, 1), q)), hn::BitCast(df, sign));
+  for (std::size_t i = 0; i < size; i += hn::Lanes(df)) {
+    const auto w = hn::Load(df, &deviates[i]);
+    auto ratio = polynomial(df, hn::Sub(w, hn::Set(df, 2.5F)), centre);
+    const auto far = hn::Gt(w, hn::Set(df, 5));
+    if (HWY_UNLIKELY(!hn::AllFalse(df, far))) {
+      ratio = hn::IfThenElse(far, polynomial(df, hn::Sub(hn::Sqrt(w), hn::Set(df, 3.5F)), tail), ratio);
+    }
+    const auto z = hn::Mul(ratio, hn::Sub(hn::Set(df, 1), tail_probability(&words[i])));
+    hn::Store(hn::CopySign(z, hn::BitCast(df, hn::Load(du, &words[i]))), df, &deviates[i]);
+  }
 }
 
 void fill_words(const RandomKey& shared_key, const Sites& sites,
@@ -67,57 +77,71 @@ void fill_words(const RandomKey& shared_key, const Sites& sites,
   }
 }
 
-template <Distribution::Kind kind>
-std::size_t try_kind(const Distribution distribution, std::size_t size, const Column<std::uint32_t>& words,
-                     Column<double>& values, Column<std::uint64_t>& missed) {
-  const hn::RebindToUnsigned<decltype(dd)> d64;
-  Column<float> deviates;
-  if constexpr (kind != Distribution::Kind::uniform) {
-    for (std::size_t i = 0; i < size; i += hn::Lanes(df)) {
-      hn::Store(normal_deviate(hn::Load(du, &words[i])), df, &deviates[i]);
-    }
-  }
-  std::size_t misses = 0;
+void fill_uniform(double min, double max, std::size_t size, const Column<std::uint32_t>& words,
+                  Column<double>& values) {
+  const hn::Rebind<std::uint32_t, decltype(dd)> d32;
+  const auto middle = hn::Set(dd, min / 2 + max / 2);
+  const auto pitch = hn::Set(dd, max * 0x1p-32 - min * 0x1p-32);
   for (std::size_t i = 0; i < size; i += hn::Lanes(dd)) {
-    hn::Vec<decltype(dd)> value;
-    if constexpr (kind == Distribution::Kind::uniform) {
-      const hn::Rebind<std::uint32_t, decltype(dd)> d32;
-      const auto word =
-          hn::PromoteTo(dd, hn::BitCast(hn::RebindToSigned<decltype(d32)>(), hn::Load(d32, &words[i])));
-      const double pitch = distribution.max * 0x1p-32 - distribution.min * 0x1p-32;
-      const double middle = distribution.min / 2 + distribution.max / 2;
-      value = hn::Add(hn::Set(dd, middle), hn::Mul(hn::Add(word, hn::Set(dd, 0.5)), hn::Set(dd, pitch)));
-    } else {
-      const auto z = hn::PromoteTo(dd, hn::Load(hn::Rebind<float, decltype(dd)>(), &deviates[i]));
-      value = hn::Add(hn::Set(dd, distribution.mean), hn::Mul(z, hn::Set(dd, distribution.std)));
-      if constexpr (kind == Distribution::Kind::lognormal) value = exp(dd, value);
-    }
-    hn::Store(hn::Mul(value, hn::Set(dd, distribution.scale)), dd, &values[i]);
-    const auto outside =
-        hn::Or(hn::Lt(value, hn::Set(dd, distribution.min)), hn::Gt(value, hn::Set(dd, distribution.max)));
-    if (!hn::AllFalse(dd, outside)) {
-      misses += hn::CompressStore(hn::Iota(d64, i), hn::RebindMask(d64, outside), d64, &missed[misses]);
-    }
+    const auto word =
+        hn::PromoteTo(dd, hn::BitCast(hn::RebindToSigned<decltype(d32)>(), hn::Load(d32, &words[i])));
+    hn::Store(hn::Add(middle, hn::Mul(hn::Add(word, hn::Set(dd, 0.5)), pitch)), dd, &values[i]);
   }
-  while (misses > 0 && missed[misses - 1] >= size) --misses;
-  return misses;
+}
+
+void fill_normal(double mean, double std, std::size_t size, const Column<std::uint32_t>& words,
+                 Column<double>& values) {
+  Column<float> deviates;
+  normal_deviates(size, words, deviates);
+  for (std::size_t i = 0; i < size; i += hn::Lanes(dd)) {
+    const auto z = hn::PromoteTo(dd, hn::Load(hn::Rebind<float, decltype(dd)>(), &deviates[i]));
+    hn::Store(hn::Add(hn::Set(dd, mean), hn::Mul(z, hn::Set(dd, std))), dd, &values[i]);
+  }
+}
+
+std::size_t list_outside(double min, double max, std::size_t size, const Column<double>& values,
+                         Column<std::uint64_t>& positions) {
+  const hn::RebindToUnsigned<decltype(dd)> d64;
+  const auto outside = [&](std::size_t i) HWY_ATTR {
+    const auto value = hn::Load(dd, &values[i]);
+    return hn::Or(hn::Lt(value, hn::Set(dd, min)), hn::Gt(value, hn::Set(dd, max)));
+  };
+  std::size_t i = 0;
+  while (i < size && hn::AllFalse(dd, outside(i))) i += hn::Lanes(dd);
+  // Where one lies outside, more will, at places that no branch predictor knows.
+  std::size_t count = 0;
+  for (; i < size; i += hn::Lanes(dd)) {
+    const auto here = hn::Add(hn::Iota(d64, 0), hn::Set(d64, i));
+    count += hn::CompressStore(here, hn::RebindMask(d64, outside(i)), d64, &positions[count]);
+  }
+  while (count > 0 && positions[count - 1] >= size) --count;
+  return count;
 }
 
 /// One try for each word. Lists the positions whose value lies outside min ... max, and returns their number.
 std::size_t try_words(const Distribution& distribution, std::size_t size, const Column<std::uint32_t>& words,
                       Column<double>& values, Column<std::uint64_t>& missed) {
   using Kind = Distribution::Kind;
-  switch (distribution.kind) {
-    case Kind::uniform:
-      return try_kind<Kind::uniform>(distribution, size, words, values, missed);
-    case Kind::normal:
-      return try_kind<Kind::normal>(distribution, size, words, values, missed);
-    case Kind::lognormal:
-      return try_kind<Kind::lognormal>(distribution, size, words, values, missed);
-    case Kind::constant:
-      std::fill_n(values.begin(), size, distribution.mean * distribution.scale);
+  if (distribution.kind == Kind::constant) {
+    const auto value = hn::Set(dd, distribution.mean * distribution.scale);
+    for (std::size_t i = 0; i < size; i += hn::Lanes(dd)) hn::Store(value, dd, &values[i]);
+    return 0;
   }
-  return 0;
+  std::size_t misses = 0;
+  if (distribution.kind == Kind::uniform) {
+    fill_uniform(distribution.min, distribution.max, size, words, values);
+  } else {
+    fill_normal(distribution.mean, distribution.std, size, words, values);
+    if (distribution.kind == Kind::lognormal) {
+      for (std::size_t i = 0; i < size; i += hn::Lanes(dd))
+        hn::Store(exp(dd, hn::Load(dd, &values[i])), dd, &values[i]);
+    }
+    misses = list_outside(distribution.min, distribution.max, size, values, missed);
+  }
+  if (const double scale = distribution.scale; scale != 1) {
+    for (std::size_t i = 0; i < size; ++i) values[i] *= scale;
+  }
+  return misses;
 }
 
 }  // namespace

@@ -29,21 +29,14 @@ HWY_INLINE hn::Vec<D> wide_product(D /*d*/, hn::Vec<D> a, hn::Vec<D> b) {
 namespace random_detail {
 
 /// Each word lives in the lower half of a 64-bit lane, where the multiplier wants it; the upper half is junk.
-/// On entry w0 is the counter and w1 the neuron.
 template <class D, class V = hn::Vec<D>>
-HWY_INLINE void philox(D d, const RandomKey& key, V& w0, V& w1, V& w2, V& w3) {
-  const std::uint64_t seed = key.philox_key();
-  w2 = hn::Set(d, key.index);
-  w3 = hn::Set(d, key.tag());
-#pragma GCC unroll 16
-  for (std::uint64_t round = 0; round < philox_rounds; ++round) {
-    const V first = wide_product(d, w0, hn::Set(d, 0xD2511F53));
-    const V second = wide_product(d, w2, hn::Set(d, 0xCD9E8D57));
-    w0 = hn::Xor3(hn::ShiftRight<32>(second), w1, hn::Set(d, seed + round * 0x9E3779B9));
-    w2 = hn::Xor3(hn::ShiftRight<32>(first), w3, hn::Set(d, (seed >> 32) + round * 0xBB67AE85));
-    w1 = second;
-    w3 = first;
-  }
+HWY_INLINE void philox_round(D d, std::uint64_t key, std::uint64_t round, V& w0, V& w1, V& w2, V& w3) {
+  const V first = wide_product(d, w0, hn::Set(d, 0xD2511F53));
+  const V second = wide_product(d, w2, hn::Set(d, 0xCD9E8D57));
+  w0 = hn::Xor3(hn::ShiftRight<32>(second), w1, hn::Set(d, key + round * 0x9E3779B9));
+  w2 = hn::Xor3(hn::ShiftRight<32>(first), w3, hn::Set(d, (key >> 32) + round * 0xBB67AE85));
+  w1 = second;
+  w3 = first;
 }
 
 /// The lower halves of two vectors' 64-bit lanes, side by side.
@@ -57,8 +50,11 @@ HWY_INLINE hn::Vec<D> join(D d, hn::Vec<D> lower, hn::Vec<D> upper) {
 /// For lanes of uint64_t: half_of(random_block(key, neuron, counter), 0 and 1).
 template <class D, class V = hn::Vec<D>>
 HWY_INLINE void random_halves(D d, const RandomKey& key, V neurons, V counters, V& first, V& second) {
-  V w2, w3;
-  random_detail::philox(d, key, counters, neurons, w2, w3);
+  V w2 = hn::Set(d, key.index), w3 = hn::Set(d, key.tag());
+#pragma GCC unroll 16
+  for (int round = 0; round < philox_rounds; ++round) {
+    random_detail::philox_round(d, key.philox_key(), round, counters, neurons, w2, w3);
+  }
   first = random_detail::join(d, counters, neurons);
   second = random_detail::join(d, w2, w3);
 }
@@ -77,9 +73,13 @@ HWY_INLINE void random_words(D d, const RandomKey& key, V neurons, V counters, V
     const hn::Repartition<std::uint64_t, D> d64;
     auto even0 = hn::BitCast(d64, counters), even1 = hn::BitCast(d64, neurons);
     auto odd0 = hn::ShiftRight<32>(even0), odd1 = hn::ShiftRight<32>(even1);
-    decltype(even0) even2, even3, odd2, odd3;
-    random_detail::philox(d64, key, even0, even1, even2, even3);
-    random_detail::philox(d64, key, odd0, odd1, odd2, odd3);
+    auto even2 = hn::Set(d64, key.index), even3 = hn::Set(d64, key.tag());
+    auto odd2 = even2, odd3 = even3;
+#pragma GCC unroll 16
+    for (int round = 0; round < philox_rounds; ++round) {
+      random_detail::philox_round(d64, key.philox_key(), round, even0, even1, even2, even3);
+      random_detail::philox_round(d64, key.philox_key(), round, odd0, odd1, odd2, odd3);
+    }
     w0 = hn::BitCast(d, join(d64, even0, odd0));
     w1 = hn::BitCast(d, join(d64, even1, odd1));
     w2 = hn::BitCast(d, join(d64, even2, odd2));

@@ -66,10 +66,14 @@ void ranks_to_sources(const Sites& sites, const Column<std::uint32_t>& ranks, So
 void draw_gaps(const RandomKey& shared_key, const Sites& sites, double log_failure, Column<double>& gaps) {
   const RandomKey key = shared_key;
   const auto factor = hn::Set(dd, 1 / log_failure);
-  for (std::size_t i = 0, size = sites.size; i < size; i += hn::Lanes(dd)) {
+  const std::size_t size = sites.size;
+  for (std::size_t i = 0; i < size; i += hn::Lanes(dd)) {
     hn::Vec<decltype(d64)> bits, unused;
     random_halves(d64, key, load_widened(&sites.neurons[i]), load_widened(&sites.counters[i]), bits, unused);
-    const auto gap = hn::Mul(log_of_normal(dd, unit_interval(dd, bits)), factor);
+    hn::Store(unit_interval(dd, bits), dd, &gaps[i]);
+  }
+  for (std::size_t i = 0; i < size; i += hn::Lanes(dd)) {
+    const auto gap = hn::Mul(log_of_normal(dd, hn::Load(dd, &gaps[i])), factor);
     hn::Store(hn::Min(gap, hn::Set(dd, 0x1p32)), dd, &gaps[i]);
   }
 }

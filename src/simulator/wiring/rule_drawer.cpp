@@ -91,13 +91,12 @@ void RuleDrawer::draw_bernoulli(const TargetSlice& slice) {
   }
 }
 
-void RuleDrawer::add(TargetRun run) {
-  while (run.count > 0) {
-    TargetRun& part = queue_[queued_runs_++] = run;
-    part.count = std::min(run.count, queue_capacity - queued_connections_);
-    queued_connections_ += part.count;
-    run.first_counter += part.count;
-    run.count -= part.count;
+inline void RuleDrawer::add(const TargetRun& run) {
+  for (std::uint32_t done = 0; done < run.count;) {
+    const std::uint32_t part = std::min(run.count - done, queue_capacity - queued_connections_);
+    queue_[queued_runs_++] = {run.position, run.neuron, run.first_counter + done, part, run.base};
+    queued_connections_ += part;
+    done += part;
     if (queued_connections_ == queue_capacity) write_queue();
   }
 }
@@ -183,7 +182,6 @@ void RuleDrawer::draw_values(const Distribution& distribution, Purpose purpose, 
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", projection_->origin, error.what()));
   }
-  std::fill_n(&values_[sites_.size], max_lanes, 0);
 }
 
 const Words& RuleDrawer::words() {

@@ -30,7 +30,7 @@ class RuleDrawer {
   void draw_bernoulli(const TargetSlice& slice);
 
   /// Queues a target's connections, and writes the queue whenever it is full.
-  void add(TargetRun run);
+  void add(const TargetRun& run);
   void write_queue();
   /// Turns queued trials into the connections that they hit. Targets that may have more go to `unfinished_`.
   void skip_through_queue();
