@@ -1,0 +1,218 @@
+#include "simulator/dynamics/drive.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/dynamics/stimulus_draws.hpp"
+#include "simulator/numerics/columns.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/dynamics/drive.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+/// sums += counts * weights, for `size` neurons in each row of a block. Later sums get + 0.
+void add_weighted(const std::uint32_t* counts, std::size_t count_stride, TileValues::View weights,
+                  std::size_t size, double* HWY_RESTRICT sums, std::size_t sum_stride) {
+  const hn::CappedTag<double, max_doubles> d;
+  const hn::Rebind<std::int32_t, decltype(d)> ints;
+  for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
+    const auto weight = hn::IfThenElseZero(hn::FirstN(d, std::min(size - i, max_doubles)), hn::Load(d, weights.at(i)));
+    for (Step row = 0; row < block_steps; ++row) {
+      const auto count = hn::Load(ints, reinterpret_cast<const std::int32_t*>(counts + row * count_stride + i));
+      double* sum = sums + row * sum_stride + i;
+      hn::StoreU(hn::LoadU(d, sum) + hn::PromoteTo(d, count) * weight, d, sum);
+    }
+  }
+}
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace spikemux::sim {
+namespace {
+
+HWY_EXPORT(add_weighted);
+
+constexpr std::int64_t never = std::int64_t{max_step} + 1;
+
+std::size_t position_of(const Model& model, SourceId neuron) {
+  return &population_of(model, neuron) - model.populations.data();
+}
+
+/// Empty if no weight has the sign.
+TileValues with_sign(std::vector<double> weights, double sign) {
+  for (double& weight : weights) weight = weight * sign > 0 ? weight : 0;
+  const bool any = std::any_of(weights.begin(), weights.end(), [](double weight) { return weight != 0; });
+  return any ? TileValues(weights) : TileValues();
+}
+
+std::span<const Step> between(std::span<const Step> steps, std::int64_t first, std::int64_t last) {
+  const auto begin = std::lower_bound(steps.begin(), steps.end(), first);
+  return {begin, std::upper_bound(begin, steps.end(), last)};
+}
+
+}  // namespace
+
+StimulusCatalog::StimulusCatalog(const Model& model) : model_(model), by_population_(model.populations.size()) {
+  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
+    const NeuronRange targets = model.stimuli[index].targets;
+    if (targets.size == 0) continue;
+    const std::size_t last = position_of(model, targets.first + targets.size - 1);
+    for (std::size_t p = position_of(model, targets.first); p <= last; ++p) by_population_[p].push_back(index);
+  }
+}
+
+std::vector<std::uint32_t> StimulusCatalog::reaching(std::span<const SourceId> neurons) const {
+  std::vector<std::uint32_t> stimuli;
+  const std::size_t last = position_of(model_, neurons.back());
+  for (std::size_t p = position_of(model_, neurons.front()); p <= last; ++p) {
+    stimuli.insert(stimuli.end(), by_population_[p].begin(), by_population_[p].end());
+  }
+  std::sort(stimuli.begin(), stimuli.end());
+  stimuli.erase(std::unique(stimuli.begin(), stimuli.end()), stimuli.end());
+  return stimuli;
+}
+
+const PoissonCounts& StimulusCatalog::counts(std::uint32_t stimulus) {
+  if (!counts_.contains(stimulus)) counts_.emplace(stimulus, stimulus_counts(model_, stimulus));
+  return counts_.at(stimulus);
+}
+
+std::size_t StimulusCatalog::bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& entry : counts_) bytes += sizeof entry + entry.second.bytes();
+  return bytes;
+}
+
+/// How many spikes of one feed arrive, with a row for each step of a block.
+struct Drive::Counts {
+  static constexpr std::size_t stride = max_tile_size;
+  alignas(64) std::array<std::uint32_t, block_steps * stride> cells;
+
+  std::uint32_t& at(std::size_t row, std::size_t neuron) { return cells[row * stride + neuron]; }
+};
+
+Drive::Drive(const Model& model, StimulusCatalog& catalog, std::span<const SourceId> neurons, bool parrots)
+    : stride_(padded(neurons.size()) + max_doubles), neurons_(neurons.begin(), neurons.end()) {
+  for (const std::uint32_t stimulus : catalog.reaching(neurons)) add_feed(model, catalog, stimulus, parrots);
+  feeds_.shrink_to_fit();
+  wakes_.resize(feeds_.size());
+  neurons_.resize(neurons.size() + max_lanes);
+  neurons_.shrink_to_fit();
+}
+
+void Drive::add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t index, bool parrots) {
+  const Stimulus& stimulus = model.stimuli[index];
+  const NeuronRange range = stimulus.targets;
+  const std::span<const SourceId> targets = between(neurons_, range.first, std::int64_t{range.first} + range.size - 1);
+  if (targets.empty()) return;
+  Feed feed{static_cast<std::uint32_t>(targets.data() - neurons_.data()), static_cast<std::uint32_t>(targets.size())};
+
+  if (stimulus.kind == Stimulus::Kind::poisson_generator) {
+    if (stimulus.rate_hz == 0) return;
+    feed.poisson = &catalog.counts(index);
+    feed.first_sent = std::int64_t{stimulus.start} + 2;
+    feed.last_sent = std::int64_t{stimulus.stop} + 1;
+  } else {
+    feed.spikes = between(stimulus.spike_steps, std::int64_t{stimulus.start} + 1, stimulus.stop);
+  }
+
+  std::vector<Step> delays = stimulus_delays(model, index, targets);
+  feed.min_delay = *std::min_element(delays.begin(), delays.end());
+  feed.max_delay = *std::max_element(delays.begin(), delays.end());
+  if (feed.min_delay != feed.max_delay) feed.delays = std::move(delays);
+
+  const auto weights = parrots ? std::vector<double>(targets.size(), 1) : stimulus_weights(model, index, targets);
+  feed.weights = {with_sign(weights, 1), with_sign(weights, -1)};
+  for (std::size_t sign = 0; sign < 2; ++sign) {
+    if (!feed.weights[sign].empty() && sums_[sign].size() == 0) sums_[sign] = LargeArray<double>(block_steps * stride_);
+  }
+  feeds_.push_back(std::move(feed));
+}
+
+/// Nothing arrives from `step` on before the step returned.
+std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
+  const std::int64_t earliest_sent = step - feed.max_delay;
+  if (feed.poisson != nullptr) return earliest_sent > feed.last_sent ? never : feed.first_sent + feed.min_delay;
+  const auto next = std::lower_bound(feed.spikes.begin(), feed.spikes.end(), earliest_sent);
+  return next == feed.spikes.end() ? never : std::int64_t{*next} + feed.min_delay;
+}
+
+void Drive::count_poisson(const Feed& feed, std::int64_t first_step, Counts& counts) const {
+  feed.poisson->draw({&neurons_[feed.first], feed.size}, block_, counts.cells.data(), Counts::stride);
+  const std::int64_t last_step = first_step + block_steps - 1;
+  if (first_step - feed.max_delay >= feed.first_sent && last_step - feed.min_delay <= feed.last_sent) return;
+  for (std::size_t i = 0; i < feed.size; ++i) {
+    for (Step row = 0; row < block_steps; ++row) {
+      const std::int64_t sent = first_step + row - (feed.delays.empty() ? feed.min_delay : feed.delays[i]);
+      if (sent < feed.first_sent || sent > feed.last_sent) counts.at(row, i) = 0;
+    }
+  }
+}
+
+void Drive::count_listed(const Feed& feed, std::int64_t first_step, Counts& counts) {
+  const std::int64_t last_step = first_step + block_steps - 1;
+  const auto near = between(feed.spikes, first_step - feed.max_delay, last_step - feed.min_delay);
+  const auto count_for = [&](std::size_t neuron, std::int64_t delay) {
+    for (Step row = 0; row < block_steps; ++row) counts.at(row, neuron) = 0;
+    for (const Step sent : between(near, first_step - delay, last_step - delay)) {
+      ++counts.at(sent + delay - first_step, neuron);
+    }
+  };
+  for (std::size_t i = 0; i < feed.delays.size(); ++i) count_for(i, feed.delays[i]);
+  if (!feed.delays.empty()) return;
+  count_for(0, feed.min_delay);
+  for (Step row = 0; row < block_steps; ++row) std::fill_n(&counts.at(row, 1), feed.size - 1, counts.at(row, 0));
+}
+
+bool Drive::fill(std::uint32_t block) {
+  if (block < block_) {  // the first, or after going back to a checkpoint
+    std::fill(wakes_.begin(), wakes_.end(), 0);
+    wake_ = 0;
+  }
+  block_ = block;
+  active_ = false;
+  if (block < wake_) return false;
+
+  const std::int64_t first_step = std::int64_t{block} * block_steps;
+  Counts counts;
+  wake_ = no_block;
+  for (std::size_t i = 0; i < feeds_.size(); wake_ = std::min(wake_, wakes_[i++])) {
+    if (block < wakes_[i]) continue;
+    const Feed& feed = feeds_[i];
+    wakes_[i] = next_arrival(feed, first_step) / block_steps;
+    if (block < wakes_[i]) continue;
+    if (!std::exchange(active_, true)) {
+      for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
+    }
+    feed.poisson != nullptr ? count_poisson(feed, first_step, counts) : count_listed(feed, first_step, counts);
+    for (std::size_t sign = 0; sign < 2; ++sign) {
+      if (feed.weights[sign].empty()) continue;
+      HWY_DYNAMIC_DISPATCH(add_weighted)
+      (counts.cells.data(), Counts::stride, feed.weights[sign].view(), feed.size, &sums_[sign][feed.first], stride_);
+    }
+  }
+  return active_;
+}
+
+std::size_t Drive::bytes() const {
+  std::size_t bytes = sums_[0].bytes() + sums_[1].bytes() + neurons_.capacity() * sizeof(SourceId);
+  for (const Feed& feed : feeds_) {
+    bytes += sizeof feed + sizeof wake_ + feed.delays.size() * sizeof(Step);
+    bytes += feed.weights[0].bytes() + feed.weights[1].bytes();
+  }
+  return bytes;
+}
+
+std::size_t Drive::bytes_per_stimulus() { return sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double); }
+
+}  // namespace spikemux::sim
+#endif

@@ -1,0 +1,50 @@
+// Poisson-distributed counts, by inverting the distribution with a table of integers.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "simulator/numerics/random.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+/// One random block serves so many steps of a neuron: block b has the steps 4 b ... 4 b + 3.
+inline constexpr Step block_steps = 4;
+
+/// Independent counts for every neuron and step. The probability of exceeding a count is right to 2^-33,
+/// and to 2^-64 where it is below 2^-12.
+class PoissonCounts {
+ public:
+  /// The table has about 15 sqrt(mean) entries.
+  PoissonCounts(const RandomKey& key, double mean);
+
+  /// The definition.
+  std::array<std::uint32_t, block_steps> draw(SourceId neuron, std::uint32_t block) const;
+
+  /// The same with vector instructions, into one row for each step. Whole vectors of up to max_lanes are read
+  /// from `neurons` and written to the rows.
+  void draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint32_t* counts,
+            std::size_t stride) const;
+
+  std::size_t bytes() const { return tails_.capacity() * sizeof(std::uint64_t); }
+
+  /// The count is least() plus the number of tails() that exceed a random 64-bit number.
+  std::uint32_t least() const { return least_; }
+  /// Descending, and the last is 0. The first common_tails() are multiples of 2^32, so that a random word
+  /// above the next one's upper half settles the count.
+  std::span<const std::uint64_t> tails() const { return tails_; }
+  std::size_t common_tails() const { return common_tails_; }
+  const RandomKey& key() const { return key_; }
+
+ private:
+  std::uint32_t tails_above(std::uint64_t number) const;
+
+  RandomKey key_;
+  std::uint32_t least_ = 0;
+  std::size_t common_tails_ = 0;
+  std::vector<std::uint64_t> tails_;
+};
+
+}  // namespace spikemux::sim

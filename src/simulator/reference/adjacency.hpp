@@ -1,0 +1,51 @@
+// The reference's wiring: a list of synapses for each source.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/synapses.hpp"
+#include "spikemux/large_array.hpp"
+
+namespace spikemux::sim::reference {
+
+struct Synapse {
+  SourceId target;
+  float weight;  ///< The effective one for a static synapse, else as drawn.
+  std::uint16_t delay;
+  std::uint16_t type;
+};
+static_assert(sizeof(Synapse) == 12 && max_delay_steps <= UINT16_MAX && max_synapse_types <= UINT16_MAX);
+
+struct SynapseState {
+  SourceTrace trace;
+  double weight;
+};
+
+class Adjacency {
+ public:
+  Adjacency(const Model& model, const InputGrid& grid);
+
+  std::span<const Synapse> synapses_of(SourceId source) const {
+    return {synapses_.data() + starts_[source].synapse, synapses_.data() + starts_[source + 1].synapse};
+  }
+  /// One for each of the source's synapses that is not static, in their order.
+  SynapseState* states_of(SourceId source) { return states_.data() + starts_[source].state; }
+
+  std::uint64_t size() const { return starts_.back().synapse; }
+  Step max_delay() const { return max_delay_; }
+
+ private:
+  struct Position {
+    std::uint64_t synapse = 0;
+    std::uint64_t state = 0;
+  };
+
+  std::vector<Position> starts_;
+  LargeArray<Synapse> synapses_;
+  LargeArray<SynapseState> states_;
+  Step max_delay_ = 1;
+};
+
+}  // namespace spikemux::sim::reference

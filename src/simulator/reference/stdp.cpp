@@ -1,0 +1,50 @@
+#include "simulator/reference/stdp.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/dynamics/stdp_equations-inl.hpp"
+
+namespace spikemux::sim::reference {
+
+namespace equations = sim::HWY_NAMESPACE;
+
+Stdp::Stdp(const Model& model) : step_ms_(model.step_ms), spikes_(model.neurons()) {
+  std::vector<SourceId> neurons(model.neurons());
+  std::iota(neurons.begin(), neurons.end(), 0);
+  trace_exponents_ = trace_exponents(model, neurons);
+}
+
+void Stdp::note(Spike spike) {
+  std::vector<PastSpike>& past = spikes_[spike.source];
+  const PastSpike last = past.empty() ? PastSpike{0, 0} : past.back();
+  const double exponent = static_cast<double>(spike.step - last.step) * trace_exponents_[spike.source];
+  past.push_back({spike.step, equations::decayed(last.trace, exponent) + 1});
+}
+
+double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step, SourceId target, Step delay,
+                   double weight) const {
+  const std::vector<PastSpike>& past = spikes_[target];
+  // The synapse sees the target's spikes `delay` late, so it compares them with its own less the delay.
+  const std::int64_t previous = std::int64_t{trace.last_step} - delay;
+  const std::int64_t now = std::int64_t{step} - delay;
+
+  if (trace.first != 0) {
+    const std::int64_t last = std::min(now, previous + stdp_horizon(rule, step_ms_));
+    auto spike = std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) { return s.step <= previous; }).base();
+    for (; spike != past.end() && spike->step <= last; ++spike) {
+      const double exponent = static_cast<double>(spike->step - previous) * (-step_ms_ / rule.tau_plus);
+      weight = equations::potentiated(weight, rule.lambda * trace.first, rule.mu, exponent);
+    }
+  }
+
+  const auto before = std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) { return s.step < now; });
+  const double target_trace =
+      before == past.rend()
+          ? 0
+          : equations::decayed(before->trace, static_cast<double>(now - before->step) * trace_exponents_[target]);
+  return equations::depressed(weight, rule.lambda * rule.alpha, target_trace);
+}
+
+}  // namespace spikemux::sim::reference

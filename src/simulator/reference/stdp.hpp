@@ -1,0 +1,32 @@
+// The reference's STDP: every spike of every neuron is kept, and each synapse looks for itself.
+#pragma once
+
+#include <vector>
+
+#include "simulator/dynamics/synapses.hpp"
+
+namespace spikemux::sim::reference {
+
+class Stdp {
+ public:
+  explicit Stdp(const Model& model);
+
+  /// In step order.
+  void note(Spike spike);
+
+  /// The weight after a spike sent at `step`. `trace` is from before that spike.
+  double learn(const StdpSynapse& rule, const SourceTrace& trace, Step step, SourceId target, Step delay,
+               double weight) const;
+
+ private:
+  struct PastSpike {
+    std::int64_t step;
+    double trace;  ///< Just after it.
+  };
+
+  double step_ms_;
+  std::vector<double> trace_exponents_;
+  std::vector<std::vector<PastSpike>> spikes_;
+};
+
+}  // namespace spikemux::sim::reference
