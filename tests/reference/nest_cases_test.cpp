@@ -32,9 +32,12 @@ TEST_P(NestCase, GivesTheSameRecord) {
 
   std::vector<Spike> record;
   run_reference(load_model(cases / GetParam() / "model.toml"), false,
-                [&](Step, std::span<const Spike> spikes) { record.insert(record.end(), spikes.begin(), spikes.end()); });
+                [&](Step, std::span<const Spike> spikes) {
+                  record.insert(record.end(), spikes.begin(), spikes.end());
+                });
   const auto difference = std::mismatch(record.begin(), record.end(), expected.begin(), expected.end());
-  EXPECT_TRUE(record == expected) << "from line " << difference.first - record.begin() + 1 << " of " << expected.size();
+  EXPECT_TRUE(record == expected) << "from line " << difference.first - record.begin() + 1 << " of "
+                                  << expected.size();
 }
 
 INSTANTIATE_TEST_SUITE_P(Reference, NestCase, testing::ValuesIn(case_names()),

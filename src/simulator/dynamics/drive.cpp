@@ -23,9 +23,11 @@ void add_weighted(const std::uint32_t* counts, std::size_t count_stride, TileVal
   const hn::CappedTag<double, max_doubles> d;
   const hn::Rebind<std::int32_t, decltype(d)> ints;
   for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
-    const auto weight = hn::IfThenElseZero(hn::FirstN(d, std::min(size - i, max_doubles)), hn::Load(d, weights.at(i)));
+    const auto weight =
+        hn::IfThenElseZero(hn::FirstN(d, std::min(size - i, max_doubles)), hn::Load(d, weights.at(i)));
     for (Step row = 0; row < block_steps; ++row) {
-      const auto count = hn::Load(ints, reinterpret_cast<const std::int32_t*>(counts + row * count_stride + i));
+      const auto count =
+          hn::Load(ints, reinterpret_cast<const std::int32_t*>(counts + row * count_stride + i));
       double* sum = sums + row * sum_stride + i;
       hn::StoreU(hn::LoadU(d, sum) + hn::PromoteTo(d, count) * weight, d, sum);
     }
@@ -61,12 +63,14 @@ std::span<const Step> between(std::span<const Step> steps, std::int64_t first, s
 
 }  // namespace
 
-StimulusCatalog::StimulusCatalog(const Model& model) : model_(model), by_population_(model.populations.size()) {
+StimulusCatalog::StimulusCatalog(const Model& model)
+    : model_(model), by_population_(model.populations.size()) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const NeuronRange targets = model.stimuli[index].targets;
     if (targets.size == 0) continue;
     const std::size_t last = position_of(model, targets.first + targets.size - 1);
-    for (std::size_t p = position_of(model, targets.first); p <= last; ++p) by_population_[p].push_back(index);
+    for (std::size_t p = position_of(model, targets.first); p <= last; ++p)
+      by_population_[p].push_back(index);
   }
 }
 
@@ -112,9 +116,11 @@ Drive::Drive(const Model& model, StimulusCatalog& catalog, std::span<const Sourc
 void Drive::add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t index, bool parrots) {
   const Stimulus& stimulus = model.stimuli[index];
   const NeuronRange range = stimulus.targets;
-  const std::span<const SourceId> targets = between(neurons_, range.first, std::int64_t{range.first} + range.size - 1);
+  const std::span<const SourceId> targets =
+      between(neurons_, range.first, std::int64_t{range.first} + range.size - 1);
   if (targets.empty()) return;
-  Feed feed{static_cast<std::uint32_t>(targets.data() - neurons_.data()), static_cast<std::uint32_t>(targets.size())};
+  Feed feed{static_cast<std::uint32_t>(targets.data() - neurons_.data()),
+            static_cast<std::uint32_t>(targets.size())};
 
   if (stimulus.kind == Stimulus::Kind::poisson_generator) {
     if (stimulus.rate_hz == 0) return;
@@ -130,10 +136,12 @@ void Drive::add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t
   feed.max_delay = *std::max_element(delays.begin(), delays.end());
   if (feed.min_delay != feed.max_delay) feed.delays = std::move(delays);
 
-  const auto weights = parrots ? std::vector<double>(targets.size(), 1) : stimulus_weights(model, index, targets);
+  const auto weights =
+      parrots ? std::vector<double>(targets.size(), 1) : stimulus_weights(model, index, targets);
   feed.weights = {with_sign(weights, 1), with_sign(weights, -1)};
   for (std::size_t sign = 0; sign < 2; ++sign) {
-    if (!feed.weights[sign].empty() && sums_[sign].size() == 0) sums_[sign] = LargeArray<double>(block_steps * stride_);
+    if (!feed.weights[sign].empty() && sums_[sign].size() == 0)
+      sums_[sign] = LargeArray<double>(block_steps * stride_);
   }
   feeds_.push_back(std::move(feed));
 }
@@ -141,7 +149,8 @@ void Drive::add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t
 /// Nothing arrives from `step` on before the step returned.
 std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
   const std::int64_t earliest_sent = step - feed.max_delay;
-  if (feed.poisson != nullptr) return earliest_sent > feed.last_sent ? never : feed.first_sent + feed.min_delay;
+  if (feed.poisson != nullptr)
+    return earliest_sent > feed.last_sent ? never : feed.first_sent + feed.min_delay;
   const auto next = std::lower_bound(feed.spikes.begin(), feed.spikes.end(), earliest_sent);
   return next == feed.spikes.end() ? never : std::int64_t{*next} + feed.min_delay;
 }
@@ -170,7 +179,8 @@ void Drive::count_listed(const Feed& feed, std::int64_t first_step, Counts& coun
   for (std::size_t i = 0; i < feed.delays.size(); ++i) count_for(i, feed.delays[i]);
   if (!feed.delays.empty()) return;
   count_for(0, feed.min_delay);
-  for (Step row = 0; row < block_steps; ++row) std::fill_n(&counts.at(row, 1), feed.size - 1, counts.at(row, 0));
+  for (Step row = 0; row < block_steps; ++row)
+    std::fill_n(&counts.at(row, 1), feed.size - 1, counts.at(row, 0));
 }
 
 bool Drive::fill(std::uint32_t block) {
@@ -193,11 +203,13 @@ bool Drive::fill(std::uint32_t block) {
     if (!std::exchange(active_, true)) {
       for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
     }
-    feed.poisson != nullptr ? count_poisson(feed, first_step, counts) : count_listed(feed, first_step, counts);
+    feed.poisson != nullptr ? count_poisson(feed, first_step, counts)
+                            : count_listed(feed, first_step, counts);
     for (std::size_t sign = 0; sign < 2; ++sign) {
       if (feed.weights[sign].empty()) continue;
       HWY_DYNAMIC_DISPATCH(add_weighted)
-      (counts.cells.data(), Counts::stride, feed.weights[sign].view(), feed.size, &sums_[sign][feed.first], stride_);
+      (counts.cells.data(), Counts::stride, feed.weights[sign].view(), feed.size, &sums_[sign][feed.first],
+       stride_);
     }
   }
   return active_;

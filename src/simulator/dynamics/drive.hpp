@@ -81,9 +81,10 @@ class Drive {
   std::uint32_t block_ = no_block;
   bool active_ = false;  ///< Whether anything may arrive in the block.
   std::size_t stride_;
-  std::array<LargeArray<double>, 2> sums_;  ///< By sign, a row for each step. Empty if no weight has that sign.
-  std::uint32_t wake_ = 0;                  ///< The least of wakes_.
-  std::vector<std::uint32_t> wakes_;        ///< For each feed, it is idle after block_ and before this block.
+  std::array<LargeArray<double>, 2>
+      sums_;                          ///< By sign, a row for each step. Empty if no weight has that sign.
+  std::uint32_t wake_ = 0;            ///< The least of wakes_.
+  std::vector<std::uint32_t> wakes_;  ///< For each feed, it is idle after block_ and before this block.
   std::vector<Feed> feeds_;
   std::vector<SourceId> neurons_;  ///< Padded for vectors.
 };

@@ -58,7 +58,8 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   if (std::holds_alternative<StaticSynapse>(synapse)) {
     if (needs.small != needs.largest) return needs;
     // A single value, such as 100, needs only the digits that it has.
-    const auto digits = std::bit_cast<std::uint32_t>(static_cast<float>(needs.small)) | 1U << (float_digits - 1);
+    const auto digits =
+        std::bit_cast<std::uint32_t>(static_cast<float>(needs.small)) | 1U << (float_digits - 1);
     needs.quantum += std::countr_zero(digits);
     return needs;
   }
@@ -90,15 +91,16 @@ Demand demand_of(const Model& model) {
     const ProjectionBounds bounds = bounds_of(model, projection);
     if (bounds.expected_connections == 0) continue;
     const std::size_t first = &population_of(model, projection.targets.first) - model.populations.data();
-    const std::size_t last =
-        &population_of(model, projection.targets.first + projection.targets.size - 1) - model.populations.data();
+    const std::size_t last = &population_of(model, projection.targets.first + projection.targets.size - 1) -
+                             model.populations.data();
     const Needs needs = needs_of(model, projection, bounds);
     const double indegree = bounds.expected_connections / projection.targets.size;
     for (std::size_t p = first; p <= last; ++p) {
       if (model.populations[p].model == NeuronModel::parrot_neuron || needs.largest == 0) continue;
       sums[p] += indegree * needs.large;
       synapses[p] += indegree;
-      demand.sum = std::max({demand.sum, volleys * sums[p], large_weights * needs.large, volleys * needs.largest});
+      demand.sum =
+          std::max({demand.sum, volleys * sums[p], large_weights * needs.large, volleys * needs.largest});
       demand.deliveries = std::max({demand.deliveries, volleys * synapses[p], large_weights});
       if (needs.large > demand.of_large.large) {
         demand.large = &projection;
@@ -128,9 +130,9 @@ InputGrid::InputGrid(const Model& model) {
   const int widest = double_digits - exponent_above(demand.deliveries);
   const int spare = fine >= coarse ? fine - coarse : widest - (coarse - fine);
   if (spare < 0) {
-    throw InputError(fmt::format("{}: weights as small as {:.3g} cannot be summed exactly with those of {:.3g} at {}",
-                                 demand.small->origin, demand.of_small.small, demand.of_large.large,
-                                 demand.large->origin));
+    throw InputError(fmt::format(
+        "{}: weights as small as {:.3g} cannot be summed exactly with those of {:.3g} at {}",
+        demand.small->origin, demand.of_small.small, demand.of_large.large, demand.large->origin));
   }
   // On a wide grid, a third way to spend them is on more terms in a fine sum, each below the coarse quantum.
   const int share = spare / (fine >= coarse ? 2 : 3);
@@ -140,14 +142,16 @@ InputGrid::InputGrid(const Model& model) {
 
 std::string overflow_message(const Model& model, Spike where) {
   const Population& population = population_of(model, where.source);
-  const std::string place = fmt::format("{}: at {:.13g} ms (step {}), neuron {} of population '{}'", population.origin,
-                                        where.step * model.step_ms, where.step, where.source + 1, population.name);
+  const std::string place =
+      fmt::format("{}: at {:.13g} ms (step {}), neuron {} of population '{}'", population.origin,
+                  where.step * model.step_ms, where.step, where.source + 1, population.name);
   if (population.model == NeuronModel::parrot_neuron) {
-    return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?", place,
-                       max_multiplicity);
+    return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
+                       place, max_multiplicity);
   }
   return fmt::format(
-      "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without bound",
+      "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "
+      "bound",
       place, InputGrid(model).limit());
 }
 

@@ -99,7 +99,8 @@ template <class D>
 HWY_INLINE hn::Vec<D> stop_decay(D d, std::size_t index, hn::Vec<D> value) {
   const auto tiny = hn::Set(d, 0x1p-500);
   const auto is_tiny = hn::And(hn::Lt(hn::Abs(value), tiny), hn::Gt(hn::Abs(value), hn::Zero(d)));
-  return hn::IfThenElse(is_tiny, index == variable::potential ? hn::CopySign(tiny, value) : hn::Zero(d), value);
+  return hn::IfThenElse(is_tiny, index == variable::potential ? hn::CopySign(tiny, value) : hn::Zero(d),
+                        value);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE

@@ -16,13 +16,15 @@ constexpr Step prefetch_steps = 2;
 
 /// The number of neurons at the front that are in one population.
 std::size_t run_size(const Population& population, std::span<const SourceId> neurons) {
-  return std::partition_point(neurons.begin(), neurons.end(), [&](SourceId n) { return population.neurons.contains(n); }) -
+  return std::partition_point(neurons.begin(), neurons.end(),
+                              [&](SourceId n) { return population.neurons.contains(n); }) -
          neurons.begin();
 }
 
 /// The neurons of the tile that starts at `first`. It ends at a multiple of max_tile_size at the latest, so
 /// that the next one's input is aligned.
-std::vector<NeuronSetup> set_up_tile(const Model& model, std::span<const SourceId> neurons, std::size_t first) {
+std::vector<NeuronSetup> set_up_tile(const Model& model, std::span<const SourceId> neurons,
+                                     std::size_t first) {
   const NeuronModel neuron_model = population_of(model, neurons[first]).model;
   const std::size_t room = max_tile_size - first % max_tile_size;
   std::vector<NeuronSetup> setups;
@@ -57,8 +59,9 @@ class NeuronGroup::Impl {
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().tile.size) {
       const NeuronModel model = population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
-      parts_.push_back({first, Tile(model, setups),
-                        Drive(model_, catalog_, {&neurons_[first], setups.size()}, model == NeuronModel::parrot_neuron)});
+      parts_.push_back(
+          {first, Tile(model, setups),
+           Drive(model_, catalog_, {&neurons_[first], setups.size()}, model == NeuronModel::parrot_neuron)});
     }
     parts_.shrink_to_fit();
   }
@@ -101,7 +104,8 @@ class NeuronGroup::Impl {
       throw FormatError("a saved neuron is of another model");
     }
     for (std::size_t i = 0; i < variable::count(part.tile.model); ++i) {
-      part.tile.at(index - part.first, i) = i == variable::refractory_until ? in.get<Step>() : in.get<double>();
+      part.tile.at(index - part.first, i) =
+          i == variable::refractory_until ? in.get<Step>() : in.get<double>();
     }
   }
 
@@ -119,11 +123,13 @@ class NeuronGroup::Impl {
   };
 
   std::size_t part_of(std::uint32_t index) const {
-    return std::partition_point(parts_.begin(), parts_.end(), [&](const Part& part) { return part.first <= index; }) -
+    return std::partition_point(parts_.begin(), parts_.end(),
+                                [&](const Part& part) { return part.first <= index; }) -
            parts_.begin() - 1;
   }
 
-  void update(Part& part, Interval interval, const InputRows& input, std::vector<Spike>& fired, Spike& overflow) {
+  void update(Part& part, Interval interval, const InputRows& input, std::vector<Spike>& fired,
+              Spike& overflow) {
     const TileKernel kernel = kernel_for(part.tile);
     const SourceId* neurons = &neurons_[part.first];
     const std::ptrdiff_t* offset = row_offsets_.data();
@@ -134,8 +140,8 @@ class NeuronGroup::Impl {
       output.overflow = TileOutput::none;
       output.fired = 0;
       kernel(part.tile, step,
-             {input.excitatory + *offset + part.first, input.inhibitory + *offset + part.first, drive.excitatory,
-              drive.inhibitory, offset[prefetch_steps] - *offset, input.limit},
+             {input.excitatory + *offset + part.first, input.inhibitory + *offset + part.first,
+              drive.excitatory, drive.inhibitory, offset[prefetch_steps] - *offset, input.limit},
              output);
       for (std::uint32_t i = 0; i < output.fired; ++i) {
         fired.insert(fired.end(), output.counts[i], {step, neurons[output.neurons[i]]});
@@ -170,17 +176,21 @@ std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
 
 double NeuronGroup::predict_bytes(const Model& model, double share) {
   constexpr double per_tile = sizeof(Tile) + sizeof(Drive) + 512;
-  const auto tiles = [&](NeuronRange range) { return share * range.size / max_tile_size + std::min(1.0, share * range.size); };
+  const auto tiles = [&](NeuronRange range) {
+    return share * range.size / max_tile_size + std::min(1.0, share * range.size);
+  };
   double bytes = 0;
   for (const Population& population : model.populations) {
     double doubles = 1 + variable::count(population.model);  // the id is kept twice
     for (const auto& [parameter, value] : population.parameters) {
       using enum NeuronParameter;
       if (!varies(value) || parameter == V_m || parameter == tau_minus) continue;
-      const bool in_propagators = parameter == C_m || parameter == tau_m || parameter == tau_syn_ex || parameter == tau_syn_in;
+      const bool in_propagators =
+          parameter == C_m || parameter == tau_m || parameter == tau_syn_ex || parameter == tau_syn_in;
       doubles += in_propagators ? 4 : 1;
     }
-    bytes += share * population.neurons.size * doubles * sizeof(double) + tiles(population.neurons) * per_tile;
+    bytes +=
+        share * population.neurons.size * doubles * sizeof(double) + tiles(population.neurons) * per_tile;
   }
   std::map<std::pair<SourceId, bool>, double> sums;  // by targets and sign
   for (const Stimulus& stimulus : model.stimuli) {

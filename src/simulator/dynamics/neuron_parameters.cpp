@@ -27,16 +27,17 @@ struct ByParameter {
 
 using Parameters = ByParameter<double>;
 
-constexpr ByParameter<std::string_view> names = {{"C_m", "tau_m", "t_ref", "E_L", "V_th", "V_reset", "V_m", "I_e",
-                                                  "tau_syn_ex", "tau_syn_in", "V_min", "refractory_input",
-                                                  "tau_minus"}};
+constexpr ByParameter<std::string_view> names = {{"C_m", "tau_m", "t_ref", "E_L", "V_th", "V_reset", "V_m",
+                                                  "I_e", "tau_syn_ex", "tau_syn_in", "V_min",
+                                                  "refractory_input", "tau_minus"}};
 
 std::vector<double> values_of(const Model& model, const Population& population, NeuronParameter parameter,
                               std::span<const SourceId> neurons) {
   std::vector<double> values(neurons.size());
   const NeuronValue& value = population.parameters.at(parameter);
   if (const auto* list = std::get_if<std::vector<double>>(&value)) {
-    for (std::size_t i = 0; i < neurons.size(); ++i) values[i] = (*list)[neurons[i] - population.neurons.first];
+    for (std::size_t i = 0; i < neurons.size(); ++i)
+      values[i] = (*list)[neurons[i] - population.neurons.first];
   } else {
     const RandomKey key{model.seed, Purpose::neuron_parameter, static_cast<std::uint32_t>(parameter)};
     draw(std::get<Distribution>(value), key, neurons, values);
@@ -52,11 +53,12 @@ std::string_view broken_condition(NeuronParameter parameter, double value) {
   return value <= 0 && std::count(positive.begin(), positive.end(), parameter) > 0 ? "above 0" : "";
 }
 
-[[noreturn]] void refuse(const Population& population, SourceId neuron, NeuronParameter parameter, double value,
-                         std::string_view condition) {
-  throw InputError(fmt::format("{}: neuron {} of population '{}' drew {} = {:.6g}, which must be {}; "
-                               "limit the distribution with min or max",
-                               population.origin, neuron + 1, population.name, names[parameter], value, condition));
+[[noreturn]] void refuse(const Population& population, SourceId neuron, NeuronParameter parameter,
+                         double value, std::string_view condition) {
+  throw InputError(
+      fmt::format("{}: neuron {} of population '{}' drew {} = {:.6g}, which must be {}; "
+                  "limit the distribution with min or max",
+                  population.origin, neuron + 1, population.name, names[parameter], value, condition));
 }
 
 std::vector<Parameters> checked_parameters(const Model& model, const Population& population,
@@ -72,7 +74,8 @@ std::vector<Parameters> checked_parameters(const Model& model, const Population&
   }
   for (std::size_t i = 0; i < neurons.size() && population.model != NeuronModel::parrot_neuron; ++i) {
     if (all[i][V_reset] < all[i][V_th]) continue;
-    refuse(population, neurons[i], V_reset, all[i][V_reset], fmt::format("below its V_th of {:.6g}", all[i][V_th]));
+    refuse(population, neurons[i], V_reset, all[i][V_reset],
+           fmt::format("below its V_th of {:.6g}", all[i][V_th]));
   }
   return all;
 }
@@ -169,7 +172,8 @@ std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& po
   if (population.model == NeuronModel::parrot_neuron) return setups;
   Coefficients shared{};
   for (std::size_t i = 0; i < all.size(); ++i) {
-    if (i == 0 || !same_propagators(all[i], all[i - 1])) shared = propagators(population.model, model.step_ms, all[i]);
+    if (i == 0 || !same_propagators(all[i], all[i - 1]))
+      shared = propagators(population.model, model.step_ms, all[i]);
     setups[i] = complete(population.model, model.step_ms, all[i], shared);
   }
   return setups;
@@ -180,7 +184,8 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
   exponents.reserve(neurons.size());
   for (auto first = neurons.begin(); first != neurons.end();) {
     const Population& population = population_of(model, *first);
-    const auto last = std::find_if(first, neurons.end(), [&](SourceId n) { return !population.neurons.contains(n); });
+    const auto last =
+        std::find_if(first, neurons.end(), [&](SourceId n) { return !population.neurons.contains(n); });
     for (const double tau : values_of(model, population, tau_minus, {first, last})) {
       // Finite, since it is also multiplied by an age of 0.
       exponents.push_back(std::max(-model.step_ms / tau, -0x1p20));

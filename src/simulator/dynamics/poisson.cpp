@@ -47,14 +47,17 @@ void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> neurons
   const Words d;
   const std::size_t lanes = hn::Lanes(d);
   if (poisson.common_tails() > 32 * lanes) {  // a search is faster than comparing with them all
-    for (std::size_t i = 0; i < neurons.size(); ++i) draw_singly(poisson, neurons[i], block, counts + i, stride);
+    for (std::size_t i = 0; i < neurons.size(); ++i)
+      draw_singly(poisson, neurons[i], block, counts + i, stride);
     return;
   }
   const RandomKey key = poisson.key();
-  const auto settled = hn::Set(d, static_cast<std::uint32_t>(poisson.tails()[poisson.common_tails()] >> 32) + 1);
+  const auto settled =
+      hn::Set(d, static_cast<std::uint32_t>(poisson.tails()[poisson.common_tails()] >> 32) + 1);
   for (std::size_t i = 0; i < neurons.size(); i += lanes) {
     Block words;
-    random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, block), words[0], words[1], words[2], words[3]);
+    random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, block), words[0], words[1], words[2],
+                 words[3]);
     const Block common = count_common_tails(poisson, words);
     for (Step row = 0; row < block_steps; ++row) hn::StoreU(common[row], d, counts + row * stride + i);
 

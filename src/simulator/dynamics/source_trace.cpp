@@ -36,7 +36,8 @@ SourceTrace initial_trace(const SynapseTypeSpec& type) {
 }
 
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {
-  std::visit([&](const auto& synapse) { advance(synapse, step_ms, step - trace.last_step, trace); }, type.model);
+  std::visit([&](const auto& synapse) { advance(synapse, step_ms, step - trace.last_step, trace); },
+             type.model);
   trace.last_step = step;
 }
 

@@ -20,7 +20,8 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
     : impl_(std::make_unique<Impl>()) {
   impl_->past.resize(neurons.size());
   impl_->recent.reserve(neurons.size());
-  for (const double exponent : trace_exponents(model, neurons)) impl_->recent.push_back({.trace_exponent = exponent});
+  for (const double exponent : trace_exponents(model, neurons))
+    impl_->recent.push_back({.trace_exponent = exponent});
 }
 
 SpikeHistory::~SpikeHistory() = default;
@@ -28,7 +29,8 @@ SpikeHistory::~SpikeHistory() = default;
 void SpikeHistory::add(std::uint32_t index, Step step) {
   const RecentSpikes& last = impl_->recent[index];
   const auto now = static_cast<std::int32_t>(step);
-  const double trace = HWY_NAMESPACE::decayed(last.traces[1], (now - last.steps.back()) * last.trace_exponent);
+  const double trace =
+      HWY_NAMESPACE::decayed(last.traces[1], (now - last.steps.back()) * last.trace_exponent);
   impl_->append(index, now, trace + 1);
 }
 

@@ -44,7 +44,8 @@ inline double decayed(double trace, double exponent) {
 
 inline double potentiated(double weight, double gain, double mu, double exponent) {
   const hn::CappedTag<double, 1> d;
-  return hn::GetLane(potentiated(d, hn::Set(d, weight), hn::Set(d, gain), hn::Set(d, mu), hn::Set(d, exponent)));
+  return hn::GetLane(
+      potentiated(d, hn::Set(d, weight), hn::Set(d, gain), hn::Set(d, mu), hn::Set(d, exponent)));
 }
 
 inline double depressed(double weight, double rate, double target_trace) {

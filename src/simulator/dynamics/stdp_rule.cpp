@@ -3,9 +3,9 @@
 // however unevenly the targets fired. The last depresses.
 #include <algorithm>
 
-#include "simulator/dynamics/tile_values.hpp"
 #include "simulator/dynamics/spike_history.hpp"
 #include "simulator/dynamics/stdp_work.hpp"
+#include "simulator/dynamics/tile_values.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/stdp_rule.cpp"
@@ -39,8 +39,9 @@ struct Answer {
 Question question_of(const StdpWork& work, const StdpRow& row) {
   const Step previous = row.trace.last_step;
   const Step last = row.trace.first == 0 ? row.step : std::min(row.step, previous + work.horizon);
-  return {static_cast<std::int32_t>(row.step), static_cast<std::int32_t>(row.trace.first == 0 ? last : previous),
-          static_cast<std::int32_t>(last), work.parameters.lambda * row.trace.first};
+  return {static_cast<std::int32_t>(row.step),
+          static_cast<std::int32_t>(row.trace.first == 0 ? last : previous), static_cast<std::int32_t>(last),
+          work.parameters.lambda * row.trace.first};
 }
 
 HWY_INLINE std::int32_t count_after(const RecentSpikes& recent, std::int32_t step) {
@@ -117,7 +118,8 @@ void potentiate_once(StdpWork& work) {
   const auto step_exponent = hn::Set(d, work.step_exponent);
   for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
     const auto exponent = hn::PromoteTo(d, hn::Load(ints, &work.ages[i])) * step_exponent;
-    const auto weight = potentiated(d, hn::Load(d, &work.weights[i]), hn::Load(d, &work.gains[i]), mu, exponent);
+    const auto weight =
+        potentiated(d, hn::Load(d, &work.weights[i]), hn::Load(d, &work.gains[i]), mu, exponent);
     hn::Store(weight, d, &work.weights[i]);
   }
   std::size_t kept = 0;
@@ -177,7 +179,8 @@ HWY_EXPORT(learn);
 class StdpRule::Impl {
  public:
   Impl(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history)
-      : work_{parameters, -step_ms / parameters.tau_plus, stdp_horizon(parameters, step_ms), history.impl()} {}
+      : work_{parameters, -step_ms / parameters.tau_plus, stdp_horizon(parameters, step_ms), history.impl()} {
+  }
 
   /// In parts whose scratch space stays in the cache.
   void apply(std::span<const StdpRow> rows, bool depress) {

@@ -7,13 +7,15 @@
 
 namespace spikemux::sim {
 
-std::vector<double> stimulus_weights(const Model& model, std::uint32_t index, std::span<const SourceId> targets) {
+std::vector<double> stimulus_weights(const Model& model, std::uint32_t index,
+                                     std::span<const SourceId> targets) {
   std::vector<double> weights(targets.size());
   draw(model.stimuli[index].weight, {model.seed, Purpose::stimulus_weight, index}, targets, weights);
   return weights;
 }
 
-std::vector<Step> stimulus_delays(const Model& model, std::uint32_t index, std::span<const SourceId> targets) {
+std::vector<Step> stimulus_delays(const Model& model, std::uint32_t index,
+                                  std::span<const SourceId> targets) {
   std::vector<double> delays_ms(targets.size());
   draw(model.stimuli[index].delay_ms, {model.seed, Purpose::stimulus_delay, index}, targets, delays_ms);
   std::vector<Step> delays(targets.size());

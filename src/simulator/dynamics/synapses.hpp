@@ -69,14 +69,14 @@ class StdpRule {
   StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history);
   ~StdpRule();
 
-  /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later ones.
-  /// No synapse may be in two of the rows. A synapse's potentiations are a serial chain, so only many of them
-  /// fill the vectors: pass a thousand synapses or more at once.
+  /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later
+  /// ones. No synapse may be in two of the rows. A synapse's potentiations are a serial chain, so only many
+  /// of them fill the vectors: pass a thousand synapses or more at once.
   void transmit(std::span<const StdpRow> rows);
 
   /// Potentiates ahead of the next spike, for sources that have been silent up to a `step` past the horizon.
-  /// The caller then sets `first` of their traces to 0. No effective weight changes by this, and a source whose
-  /// `first` is 0 asks the history about nothing before its next spike's step - delay.
+  /// The caller then sets `first` of their traces to 0. No effective weight changes by this, and a source
+  /// whose `first` is 0 asks the history about nothing before its next spike's step - delay.
   void settle(std::span<const StdpRow> rows);
 
  private:

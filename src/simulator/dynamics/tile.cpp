@@ -23,7 +23,8 @@ constexpr std::size_t lanes = hn::MaxLanes(d);
 struct SharedCoefficients {
   HWY_INLINE explicit SharedCoefficients(const Tile& tile) : bias(tile.bias.view()) {
 #pragma GCC unroll 32
-    for (std::size_t index = 0; index < coefficient::count; ++index) values[index] = hn::Set(d, tile.shared[index]);
+    for (std::size_t index = 0; index < coefficient::count; ++index)
+      values[index] = hn::Set(d, tile.shared[index]);
   }
   HWY_INLINE V operator[](coefficient::Index index) const {
     return index == coefficient::bias ? hn::Load(d, bias.at(neuron)) : values[index];
@@ -37,7 +38,8 @@ struct SharedCoefficients {
 struct VaryingCoefficients {
   HWY_INLINE explicit VaryingCoefficients(const Tile& tile) {
 #pragma GCC unroll 32
-    for (std::size_t index = 0; index < coefficient::count; ++index) views[index] = tile.varying[index].view();
+    for (std::size_t index = 0; index < coefficient::count; ++index)
+      views[index] = tile.varying[index].view();
   }
   HWY_INLINE V operator[](coefficient::Index index) const { return hn::Load(d, views[index].at(neuron)); }
 
@@ -82,7 +84,8 @@ HWY_INLINE void step_vector(C& c, double* tile_state, V step, const TileInput& i
                                 inhibitory + hn::Load(d, input.inhibitory_drive + first)};
   c.neuron = first;
   const Mask fires = advance_neuron<model>(d, c, x, arrivals, step);
-  const Mask exact = hn::And(hn::Lt(excitatory, hn::Set(d, input.limit)), hn::Gt(inhibitory, hn::Set(d, -input.limit)));
+  const Mask exact =
+      hn::And(hn::Lt(excitatory, hn::Set(d, input.limit)), hn::Gt(inhibitory, hn::Set(d, -input.limit)));
   if (HWY_UNLIKELY(!hn::AllTrue(d, hn::AndNot(fires, exact)))) {
     note_overflow(exact, first, used, output);
     fire(d, c, x, fires, step);
@@ -116,7 +119,8 @@ void step_neurons(Tile& tile, Step step, const TileInput& shared_input, TileOutp
   C c(tile);
   const V now = hn::Set(d, step);
   std::size_t first = 0;
-  for (; first + lanes <= size; first += lanes) step_vector<model>(c, state, now, input, first, lanes, output);
+  for (; first + lanes <= size; first += lanes)
+    step_vector<model>(c, state, now, input, first, lanes, output);
   if (first < size) step_vector<model>(c, state, now, input, first, size - first, output);
 }
 
@@ -124,13 +128,15 @@ void step_parrots(Tile& tile, Step /*step*/, const TileInput& input, TileOutput&
   for (std::size_t first = 0; first < tile.size; first += lanes) {
     const std::size_t used = std::min(lanes, tile.size - first);
     take_cells(input.inhibitory + first, input.prefetch, used);
-    const V count = take_cells(input.excitatory + first, input.prefetch, used) + hn::Load(d, input.excitatory_drive + first);
+    const V count = take_cells(input.excitatory + first, input.prefetch, used) +
+                    hn::Load(d, input.excitatory_drive + first);
     if (hn::AllTrue(d, hn::Eq(count, hn::Zero(d)))) continue;
     const Mask allowed = hn::Le(count, hn::Set(d, max_multiplicity));
     note_overflow(allowed, first, used, output);
     std::array<double, max_doubles> counts;
     hn::StoreU(count, d, counts.data());
-    for (auto bits = bits_of(hn::And(allowed, hn::Gt(count, hn::Zero(d))), used); bits != 0; bits &= bits - 1) {
+    for (auto bits = bits_of(hn::And(allowed, hn::Gt(count, hn::Zero(d))), used); bits != 0;
+         bits &= bits - 1) {
       output.counts[output.fired] = static_cast<std::uint32_t>(counts[std::countr_zero(bits)]);
       output.neurons[output.fired++] = first + std::countr_zero(bits);
     }
@@ -148,7 +154,8 @@ TileKernel kernel_with(NeuronModel model) {
 }  // namespace
 
 TileKernel choose_kernel(const Tile& tile) {
-  return tile.varying.empty() ? kernel_with<SharedCoefficients>(tile.model) : kernel_with<VaryingCoefficients>(tile.model);
+  return tile.varying.empty() ? kernel_with<SharedCoefficients>(tile.model)
+                              : kernel_with<VaryingCoefficients>(tile.model);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -177,7 +184,8 @@ Tile::Tile(NeuronModel neuron_model, std::span<const NeuronSetup> neurons)
   if (model == NeuronModel::parrot_neuron) return;
   for (std::size_t i = 0; i < size; ++i) at(i, variable::potential) = neurons[i].potential;
   // The padding never fires.
-  for (std::size_t i = size; i < padded(size); ++i) at(i, variable::potential) = std::numeric_limits<double>::quiet_NaN();
+  for (std::size_t i = size; i < padded(size); ++i)
+    at(i, variable::potential) = std::numeric_limits<double>::quiet_NaN();
 
   const auto differs = [&](NeuronSetup neuron) {
     neuron.coefficients[coefficient::bias] = shared[coefficient::bias];
@@ -185,7 +193,8 @@ Tile::Tile(NeuronModel neuron_model, std::span<const NeuronSetup> neurons)
   };
   if (std::none_of(neurons.begin(), neurons.end(), differs)) return;
   bias = {};
-  for (std::size_t index = 0; index < coefficient::count; ++index) varying.push_back(values_of(neurons, index));
+  for (std::size_t index = 0; index < coefficient::count; ++index)
+    varying.push_back(values_of(neurons, index));
 }
 
 std::size_t Tile::bytes() const {

@@ -13,7 +13,9 @@ struct Tile {
   static constexpr std::size_t state_index(std::size_t variables, std::size_t neuron, std::size_t variable) {
     return (neuron / max_doubles * variables + variable) * max_doubles + neuron % max_doubles;
   }
-  double& at(std::size_t neuron, std::size_t index) { return state[state_index(variable::count(model), neuron, index)]; }
+  double& at(std::size_t neuron, std::size_t index) {
+    return state[state_index(variable::count(model), neuron, index)];
+  }
   double at(std::size_t neuron, std::size_t index) const {
     return state[state_index(variable::count(model), neuron, index)];
   }

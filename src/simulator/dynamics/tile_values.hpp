@@ -14,7 +14,9 @@ inline constexpr std::size_t max_tile_size = 256;
 /// The most doubles in a vector. Arrays are padded to a multiple of it.
 inline constexpr std::size_t max_doubles = 8;
 
-constexpr std::size_t padded(std::size_t size) { return (size + max_doubles - 1) / max_doubles * max_doubles; }
+constexpr std::size_t padded(std::size_t size) {
+  return (size + max_doubles - 1) / max_doubles * max_doubles;
+}
 
 /// If all numbers are equal, it stores one vector of them, and readers need no branch for that.
 class TileValues {

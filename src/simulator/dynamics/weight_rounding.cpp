@@ -12,21 +12,23 @@ namespace spikemux::sim::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 template <class D>
-HWY_INLINE auto to_grid(D d, hn::Vec<D> exact, float quantum) {
+HWY_INLINE auto to_grid(D /*d*/, hn::Vec<D> exact, float quantum) {
   const hn::Rebind<float, D> floats;
-  // Highway's scalar DemoteTo saturates where the others give infinity, so both are spared the choice.
-  const auto in_range = hn::Lt(hn::Abs(exact), hn::Set(d, 0x1p127));
-  const auto weight = hn::DemoteTo(floats, hn::IfThenElse(in_range, exact, hn::Set(d, infinity)));
+  const auto weight = hn::DemoteTo(floats, exact);
   const auto size = hn::Abs(weight);
   // From `whole` on, every float is a multiple of the quantum. Below it, adding it rounds to one.
   const auto whole = hn::Set(floats, quantum * 0x1p23F);
   auto rounded = hn::IfThenElse(hn::Lt(size, whole), (size + whole) - whole, size);
   rounded = hn::IfThenElse(hn::Eq(rounded, hn::Zero(floats)), hn::Set(floats, quantum), rounded);
-  return hn::IfThenZeroElse(hn::Eq(size, hn::Zero(floats)), hn::CopySignToAbs(rounded, weight));
+  rounded = hn::IfThenZeroElse(hn::Eq(size, hn::Zero(floats)), hn::CopySignToAbs(rounded, weight));
+  // Past any limit. Besides NaN, this evens out that the scalar DemoteTo saturates and the others do not.
+  return hn::IfThenElse(hn::Lt(size, hn::Set(floats, 0x1p127F)), rounded, hn::Inf(floats));
 }
 
 template <class D>
-HWY_INLINE hn::Vec<D> load(D d, const double* weights) { return hn::LoadU(d, weights); }
+HWY_INLINE hn::Vec<D> load(D d, const double* weights) {
+  return hn::LoadU(d, weights);
+}
 
 template <class D>
 HWY_INLINE hn::Vec<D> load(D d, const float* weights) {
@@ -35,8 +37,8 @@ HWY_INLINE hn::Vec<D> load(D d, const float* weights) {
 
 /// Takes whole vectors from `first` on, and returns where they end.
 template <class D, class T>
-HWY_INLINE std::size_t round_vectors(D d, std::span<const T> weights, std::size_t first, double factor, float quantum,
-                                     float* effective) {
+HWY_INLINE std::size_t round_vectors(D d, std::span<const T> weights, std::size_t first, double factor,
+                                     float quantum, float* effective) {
   for (; first + hn::Lanes(d) <= weights.size(); first += hn::Lanes(d)) {
     const auto rounded = to_grid(d, load(d, &weights[first]) * hn::Set(d, factor), quantum);
     hn::StoreU(rounded, hn::Rebind<float, D>(), effective + first);

@@ -22,8 +22,9 @@ Adjacency::Adjacency(const Model& model, const InputGrid& grid) : starts_(model.
       starts_[source + 1].state += states;
     }
   });
-  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin(),
-                   [](Position a, Position b) { return Position{a.synapse + b.synapse, a.state + b.state}; });
+  std::partial_sum(starts_.begin(), starts_.end(), starts_.begin(), [](Position a, Position b) {
+    return Position{a.synapse + b.synapse, a.state + b.state};
+  });
   synapses_ = LargeArray<Synapse>(starts_.back().synapse);
   states_ = LargeArray<SynapseState>(starts_.back().state);
 
@@ -33,8 +34,9 @@ Adjacency::Adjacency(const Model& model, const InputGrid& grid) : starts_(model.
     const SourceTrace trace = initial_trace(model.synapse_types[batch.type]);
     for (std::size_t i = 0; i < batch.sources.size(); ++i) {
       Position& at = next[batch.sources[i]];
-      synapses_[at.synapse++] = {batch.targets[i], fixed ? grid.effective(batch.weights[i]) : batch.weights[i],
-                                 static_cast<std::uint16_t>(batch.delays[i]), static_cast<std::uint16_t>(batch.type)};
+      synapses_[at.synapse++] = {
+          batch.targets[i], fixed ? grid.effective(batch.weights[i]) : batch.weights[i],
+          static_cast<std::uint16_t>(batch.delays[i]), static_cast<std::uint16_t>(batch.type)};
       if (!fixed) states_[at.state++] = {trace, batch.weights[i]};
       max_delay_ = std::max(max_delay_, batch.delays[i]);
     }

@@ -29,14 +29,15 @@ bool integrate_and_fire(const Coefficients& coefficients, std::span<double> stat
   }
   const CoefficientLanes c{coefficients};
   const auto now = hn::Set(d, step);
-  const auto fires =
-      equations::advance_neuron<model>(d, c, x, {hn::Set(d, input.excitatory), hn::Set(d, input.inhibitory)}, now);
+  const auto fires = equations::advance_neuron<model>(
+      d, c, x, {hn::Set(d, input.excitatory), hn::Set(d, input.inhibitory)}, now);
   equations::fire(d, c, x, fires, now);
   for (std::size_t i = 0; i < variable::count(model); ++i) state[i] = hn::GetLane(x[i]);
   return hn::AllTrue(d, fires);
 }
 
-bool integrate_and_fire(NeuronModel model, const Coefficients& c, std::span<double> state, Step step, Input input) {
+bool integrate_and_fire(NeuronModel model, const Coefficients& c, std::span<double> state, Step step,
+                        Input input) {
   using enum NeuronModel;
   if (model == iaf_psc_exp) return integrate_and_fire<iaf_psc_exp>(c, state, step, input);
   if (model == iaf_psc_alpha) return integrate_and_fire<iaf_psc_alpha>(c, state, step, input);
@@ -68,8 +69,11 @@ Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimulated_(
   }
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const std::vector<SourceId> targets = all_of(model.stimuli[index].targets);
-    generators_.push_back({model.stimuli[index], stimulus_weights(model, index, targets),
-                           stimulus_delays(model, index, targets), stimulus_counts(model, index), {}});
+    generators_.push_back({model.stimuli[index],
+                           stimulus_weights(model, index, targets),
+                           stimulus_delays(model, index, targets),
+                           stimulus_counts(model, index),
+                           {}});
   }
 }
 
@@ -86,7 +90,8 @@ void Neurons::add_stimulus(Generator& generator, Step step) {
   for (std::uint32_t i = 0; i < stimulus.targets.size; ++i) {
     const std::int64_t sent = std::int64_t{step} - generator.delays[i];
     if (random && (sent - 1 <= stimulus.start || sent - 1 > stimulus.stop)) continue;
-    if (!random && (i == 0 || generator.delays[i] != generator.delays[i - 1])) listed = listed_spikes(stimulus, sent);
+    if (!random && (i == 0 || generator.delays[i] != generator.delays[i - 1]))
+      listed = listed_spikes(stimulus, sent);
     const auto count = static_cast<double>(random ? generator.drawn[i][step % block_steps] : listed);
     const SourceId target = stimulus.targets.first + i;
     const double weight = neurons_[target].model == NeuronModel::parrot_neuron ? 1 : generator.weights[i];
@@ -107,7 +112,8 @@ Spike Neurons::advance(Step step, std::span<const Input> network, std::vector<Sp
       fired.insert(fired.end(), static_cast<std::size_t>(input.excitatory), {step, id});
     } else {
       if (!(network[id].excitatory < limit_ && network[id].inhibitory > -limit_)) return {step, id};
-      if (integrate_and_fire(neuron.model, neuron.coefficients, neuron.state, step, input)) fired.push_back({step, id});
+      if (integrate_and_fire(neuron.model, neuron.coefficients, neuron.state, step, input))
+        fired.push_back({step, id});
     }
   }
   return {};

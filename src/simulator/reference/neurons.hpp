@@ -19,8 +19,8 @@ class Neurons {
   /// Keeps `model` by reference. Input from the network must stay below `limit`.
   Neurons(const Model& model, double limit);
 
-  /// Makes one step and appends its spikes, ascending. Returns the first neuron whose input reached the limit,
-  /// with the step; otherwise step 0.
+  /// Makes one step and appends its spikes, ascending. Returns the first neuron whose input reached the
+  /// limit, with the step; otherwise step 0.
   Spike advance(Step step, std::span<const Input> network, std::vector<Spike>& fired);
 
   /// In the order of variable::Index.
@@ -38,7 +38,8 @@ class Neurons {
     std::vector<double> weights;
     std::vector<Step> delays;
     PoissonCounts poisson;
-    std::vector<std::array<std::uint32_t, block_steps>> drawn;  ///< Each target's counts in the present block.
+    std::vector<std::array<std::uint32_t, block_steps>>
+        drawn;  ///< Each target's counts in the present block.
   };
 
   void add_stimulus(Generator& generator, Step step);

@@ -38,7 +38,8 @@ class PendingInput {
       Input& input = present_[neuron] = std::exchange(coarse_[cell], {});
       if (!grid_.wide()) continue;
       const Input fine = std::exchange(fine_[cell], {});
-      input = {grid_.total(input.excitatory, fine.excitatory), grid_.total(input.inhibitory, fine.inhibitory)};
+      input = {grid_.total(input.excitatory, fine.excitatory),
+               grid_.total(input.inhibitory, fine.inhibitory)};
     }
     return present_;
   }
@@ -64,9 +65,12 @@ class Network {
         adjacency_(model, grid_),
         pending_(grid_, model.neurons(), adjacency_.max_delay()) {
     for (const Population& population : model.populations) {
-      is_parrot_.insert(is_parrot_.end(), population.neurons.size, population.model == NeuronModel::parrot_neuron);
+      is_parrot_.insert(is_parrot_.end(), population.neurons.size,
+                        population.model == NeuronModel::parrot_neuron);
     }
-    const auto learns = [](const SynapseTypeSpec& type) { return std::holds_alternative<StdpSynapse>(type.model); };
+    const auto learns = [](const SynapseTypeSpec& type) {
+      return std::holds_alternative<StdpSynapse>(type.model);
+    };
     if (std::any_of(model.synapse_types.begin(), model.synapse_types.end(), learns)) stdp_.emplace(model);
   }
 
@@ -95,7 +99,9 @@ class Network {
       } else {
         pending_.add_weight(arrival, synapse.target, weight);
       }
-      if (audit_) result.delivery_digest += delivery_digest(spike.source, synapse.target, synapse.type, arrival, weight);
+      if (audit_)
+        result.delivery_digest +=
+            delivery_digest(spike.source, synapse.target, synapse.type, arrival, weight);
     }
     result.synaptic_events += adjacency_.synapses_of(spike.source).size();
   }
@@ -103,7 +109,8 @@ class Network {
   /// Passes a spike through a synapse with state, and returns its weight.
   double transmit(const SynapseTypeSpec& type, const Synapse& synapse, Step step, SynapseState& state) const {
     const auto* rule = std::get_if<StdpSynapse>(&type.model);
-    if (rule != nullptr) state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
+    if (rule != nullptr)
+      state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
     advance_trace(type, model_.step_ms, step, state.trace);
     return rule != nullptr ? state.weight : state.weight * release(state.trace);
   }

@@ -32,18 +32,21 @@ double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step,
 
   if (trace.first != 0) {
     const std::int64_t last = std::min(now, previous + stdp_horizon(rule, step_ms_));
-    auto spike = std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) { return s.step <= previous; }).base();
+    auto spike = std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) {
+                   return s.step <= previous;
+                 }).base();
     for (; spike != past.end() && spike->step <= last; ++spike) {
       const double exponent = static_cast<double>(spike->step - previous) * (-step_ms_ / rule.tau_plus);
       weight = equations::potentiated(weight, rule.lambda * trace.first, rule.mu, exponent);
     }
   }
 
-  const auto before = std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) { return s.step < now; });
+  const auto before =
+      std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) { return s.step < now; });
   const double target_trace =
-      before == past.rend()
-          ? 0
-          : equations::decayed(before->trace, static_cast<double>(now - before->step) * trace_exponents_[target]);
+      before == past.rend() ? 0
+                            : equations::decayed(before->trace, static_cast<double>(now - before->step) *
+                                                                    trace_exponents_[target]);
   return equations::depressed(weight, rule.lambda * rule.alpha, target_trace);
 }
 
