@@ -1,0 +1,58 @@
+# What the scripts share. Sourcing it changes to the top of the repository.
+# shellcheck shell=bash
+set -euo pipefail
+cd "$(dirname "${BASH_SOURCE[0]}")/.."
+
+announce() { printf '\n== %s\n' "$*"; }
+
+# Exits unless every further argument is one of the words in the first.
+require_among() {
+  local argument
+  for argument in "${@:2}"; do
+    if [[ " $1 " != *" $argument "* ]]; then
+      echo "Unknown argument '$argument'; choose from: $1" >&2
+      exit 2
+    fi
+  done
+}
+
+# One for each core, but no more than the memory holds: a compiler takes up to 1.5 GB.
+compile_jobs() {
+  awk -v cores="$(nproc)" '/^MemAvailable/ { fit = int($2 / 1500000)
+                                             print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo
+}
+
+# Installs what is missing of the named groups of packages.txt.
+install_packages() {
+  local group package packages wanted=() missing=() as_root=()
+  while read -r group packages; do
+    if [[ -n $group && " $* " == *" $group "* ]]; then read -ra wanted <<<"${wanted[*]} $packages"; fi
+  done <scripts/packages.txt
+  if ! command -v apt-get >/dev/null; then
+    echo "This system has no apt-get. Going on, assuming that it has the equivalents of: ${wanted[*]}"
+    return
+  fi
+  for package in "${wanted[@]}"; do
+    [[ $(dpkg-query -W -f '${db:Status-Status}\n' "$package" 2>/dev/null) == installed* ]] || missing+=("$package")
+  done
+  if ((${#missing[@]} == 0)); then return; fi
+  announce "Installing ${missing[*]}"
+  if ((EUID != 0)); then
+    command -v sudo >/dev/null || { echo "There is no sudo here: install them as root, then try again." >&2; exit 1; }
+    as_root=(sudo)
+  fi
+  "${as_root[@]}" apt-get -qq -o DPkg::Lock::Timeout=300 update
+  "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive \
+    apt-get -qq -o DPkg::Lock::Timeout=300 install --no-install-recommends "${missing[@]}" >/dev/null
+}
+
+# The Python that sees the packages installed above. The first one on the PATH may be another.
+system_python() { if [[ -x /usr/bin/python3 ]]; then /usr/bin/python3 "$@"; else python3 "$@"; fi; }
+
+# Configures the folder named first with tests and warnings as errors, and any further options.
+configure_checked_build() {
+  local launcher=
+  if command -v ccache >/dev/null; then launcher=ccache; fi
+  cmake -S . -G Ninja --log-level=WARNING -DSPIKEMUX_TESTS=ON -DSPIKEMUX_WERROR=ON \
+    -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" -B "$@"
+}
