@@ -20,7 +20,7 @@ struct TcpOptions {
   Rank rank = 0;
   Machines machines;
   std::vector<Endpoint> endpoints;  ///< By rank. If this rank's is a loopback address, it listens only there.
-  Bytes secret;
+  Bytes secret;                     ///< Not empty. It admits peers; what they then send is not encrypted.
   Digest run = 0;  ///< Of all that peers must agree on. One with another value is turned away.
   /// A socket, already bound to this rank's endpoint, to listen on; the transport owns it. Or -1.
   int listener = -1;
@@ -30,6 +30,8 @@ struct TcpOptions {
   std::function<void(const std::string&)> on_refusal = {};
 };
 
+/// Raises the soft limit on open files if the run could need more. Throws Fault if it cannot listen. Its
+/// destructor gives what was sent half a second to leave.
 std::unique_ptr<Transport> make_tcp_transport(TcpOptions options);
 
 }  // namespace spikemux

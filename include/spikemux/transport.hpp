@@ -15,7 +15,7 @@ inline constexpr std::size_t max_message_bytes = (1 << 20) + 4096;
 class Receiver {
  public:
   virtual ~Receiver() = default;
-  /// `message` is valid during the call, which may send.
+  /// `message` is valid during the call, which may send. Neither call may throw.
   virtual void on_message(Rank from, ByteView message) = 0;
   /// A link to `peer` came up, for the first time or again. Earlier messages may be lost, both ways.
   virtual void on_link(Rank peer) = 0;
@@ -31,7 +31,8 @@ class Transport {
 
   /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. The
   /// first message to a peer opens a link, which is then kept up from either end. While no link is up, a
-  /// message may be dropped; on_link follows any loss.
+  /// message may be dropped; on_link follows any loss, but a link that died silently is noticed only by
+  /// sending on it.
   virtual void send(Rank to, std::span<const ByteView> parts) = 0;
   /// The bytes for `to` that the transport still holds.
   virtual std::size_t backlog(Rank to) const = 0;

@@ -28,8 +28,8 @@ class LinkOwner {
 class Connector {
  public:
   /// `given_listener` may be none. Without `sleep_flag`, all links are TCP.
-  Connector(const TcpOptions& options, Descriptor given_listener, const Descriptor& sleep_flag, Poller& poller,
-            LinkOwner& owner);
+  Connector(const TcpOptions& options, Descriptor given_listener, const Descriptor& sleep_flag,
+            Poller& poller, LinkOwner& owner);
 
   /// Dials after `delay`, and goes on for as long as the owner needs the link.
   void want(Rank peer, Duration delay);

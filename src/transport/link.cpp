@@ -51,14 +51,21 @@ bool TcpLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) {
 bool TcpLink::is_flushed() const { return Link::is_flushed() && unsent_bytes(fd()) == 0; }
 
 TcpLink::Progress TcpLink::check_progress(TimePoint now) {
-  if (progress_.acknowledged_bytes == written_bytes_) return progress_;
+  const bool was_open = progress_.acknowledged_bytes < written_bytes_;
   // The kernel's count may include the end of the handshake.
-  const std::uint64_t open = std::min<std::uint64_t>(unacknowledged_bytes(fd()), written_bytes_);
+  const std::uint64_t open =
+      was_open ? std::min<std::uint64_t>(unacknowledged_bytes(fd()), written_bytes_) : 0;
+  const std::uint64_t acknowledged = written_bytes_ - open;
   if (open == 0) {
-    progress_ = {written_bytes_, std::nullopt};
-  } else if (written_bytes_ - open != progress_.acknowledged_bytes || !progress_.stuck_since) {
-    progress_ = {written_bytes_ - open, now};
+    progress_.stuck_since.reset();
+  } else if (acknowledged != progress_.acknowledged_bytes || !progress_.stuck_since) {
+    progress_.stuck_since = now;
   }
+  progress_.acknowledged_bytes = acknowledged;
+  const std::uint64_t sent = written_bytes_ + backlog();
+  progress_.has_worked |=
+      acknowledged >= std::min<std::uint64_t>(sent_at_last_check_.value_or(sent), 2 * max_message_bytes);
+  sent_at_last_check_ = sent;
   return progress_;
 }
 

@@ -48,6 +48,7 @@ class TcpLink final : public Link {
   struct Progress {
     std::uint64_t acknowledged_bytes = 0;
     std::optional<TimePoint> stuck_since;  ///< Nothing if all is acknowledged.
+    bool has_worked = false;  ///< It has caught up with the sender, or carried the longest of messages.
   };
 
   TcpLink(Rank peer, PolledSocket socket) : Link(peer, std::move(socket)) {}
@@ -62,6 +63,7 @@ class TcpLink final : public Link {
   void on_backlog(bool any) override { socket().watch_for_room(any); }
 
   std::uint64_t written_bytes_ = 0;
+  std::optional<std::uint64_t> sent_at_last_check_;
   Progress progress_;
 };
 

@@ -1,21 +1,20 @@
 #include "transport/resolver.hpp"
 
-#include <thread>
-
 namespace spikemux {
 namespace {
 
 constexpr auto lookup_period = std::chrono::seconds(1);
-
-/// Detached, because a look-up cannot be cancelled, and a silent name server must not hold up the exit.
-std::future<std::vector<Address>> start_lookup(const std::string& name) {
-  std::packaged_task<std::vector<Address>()> task([name] { return look_up_host(name); });
-  auto result = task.get_future();
-  std::thread(std::move(task)).detach();
-  return result;
-}
+constexpr auto exit_limit = std::chrono::milliseconds(200);
 
 }  // namespace
+
+Resolver::~Resolver() {
+  const TimePoint deadline = std::chrono::steady_clock::now() + exit_limit;
+  for (auto& [name, host] : hosts_) {
+    if (!host.lookup.valid()) continue;
+    host.lookup.wait_until(deadline) == std::future_status::ready ? host.thread.join() : host.thread.detach();
+  }
+}
 
 std::optional<Address> Resolver::find(const Endpoint& endpoint, unsigned attempt, TimePoint now) {
   const auto [entry, is_new] = hosts_.try_emplace(endpoint.host);
@@ -25,10 +24,13 @@ std::optional<Address> Resolver::find(const Endpoint& endpoint, unsigned attempt
     if (!host.addresses.empty()) host.next_lookup = TimePoint::max();
   }
   if (host.lookup.valid() && host.lookup.wait_for(Duration::zero()) == std::future_status::ready) {
+    host.thread.join();
     if (auto found = host.lookup.get(); !found.empty()) host.addresses = std::move(found);
   }
   if ((host.addresses.empty() || attempt > 0) && !host.lookup.valid() && now >= host.next_lookup) {
-    host.lookup = start_lookup(endpoint.host);
+    std::packaged_task<std::vector<Address>()> task([name = endpoint.host] { return look_up_host(name); });
+    host.lookup = task.get_future();
+    host.thread = std::thread(std::move(task));
     host.next_lookup = now + lookup_period;
   }
   if (host.addresses.empty()) return std::nullopt;

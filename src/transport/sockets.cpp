@@ -192,7 +192,8 @@ Transfer receive_with(int socket, std::span<std::byte> buffer, std::vector<Descr
   const ssize_t size = recvmsg(socket, &message, MSG_CMSG_CLOEXEC);
   const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
   if (header != nullptr && header->cmsg_level == SOL_SOCKET && header->cmsg_type == SCM_RIGHTS) {
-    ByteReader reader({reinterpret_cast<const std::byte*>(CMSG_DATA(header)), header->cmsg_len - CMSG_LEN(0)});
+    ByteReader reader(
+        {reinterpret_cast<const std::byte*>(CMSG_DATA(header)), header->cmsg_len - CMSG_LEN(0)});
     while (!reader.empty()) descriptors.emplace_back(reader.get<int>());
   }
   return received(size);

@@ -157,9 +157,7 @@ class TcpTransport final : public Transport, LinkOwner {
     for (Peer& peer : peers_) {
       if (peer.tcp == nullptr) continue;
       const TcpLink::Progress progress = peer.tcp->check_progress(now);
-      const bool has_worked = !progress.stuck_since || progress.acknowledged_bytes > 2 * max_message_bytes ||
-                              *progress.stuck_since > peer.linked_at + most_patience;
-      if (has_worked) peer.patience = least_patience;
+      if (progress.has_worked) peer.patience = least_patience;
       if (!progress.stuck_since) continue;
       any_open = true;
       if (*progress.stuck_since + peer.patience <= now) connector_.want(peer.link->peer(), Duration::zero());
@@ -261,8 +259,8 @@ void validate(const TcpOptions& options) {
     throw UsageError(fmt::format("a run of {} processes has no rank {}", processes, options.rank));
   }
   if (options.endpoints.size() != processes) {
-    throw UsageError(fmt::format("{} processes need as many endpoints, not {}", processes,
-                                 options.endpoints.size()));
+    throw UsageError(
+        fmt::format("{} processes need as many endpoints, not {}", processes, options.endpoints.size()));
   }
   if (options.secret.empty()) throw UsageError("the run's secret must not be empty");
 }

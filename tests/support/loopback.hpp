@@ -14,7 +14,8 @@
 namespace spikemux::test {
 
 inline sockaddr_in loopback_address(std::uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}, .sin_zero = {}};
+  return {
+      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}, .sin_zero = {}};
 }
 
 /// Holds a port for as long as it lives, without listening on it.
@@ -48,7 +49,11 @@ class Loopback {
   TcpOptions options(Rank rank) const {
     std::vector<Endpoint> endpoints;
     for (const ReservedPort& port : ports_) endpoints.push_back({"127.0.0.1", port.number()});
-    return {.rank = rank, .machines = machines_, .endpoints = endpoints, .secret = Bytes(32, std::byte{7}), .run = 1};
+    return {.rank = rank,
+            .machines = machines_,
+            .endpoints = endpoints,
+            .secret = Bytes(32, std::byte{7}),
+            .run = 1};
   }
 
  private:

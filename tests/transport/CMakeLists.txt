@@ -1,1 +1,6 @@
 spikemux_add_test(transport spikemux::transport)
+
+# MPI libraries are not built for the sanitizers, and trip them on their own.
+if(SPIKEMUX_MPI AND NOT SPIKEMUX_SANITIZE)
+  add_subdirectory(mpi)
+endif()

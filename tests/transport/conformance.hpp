@@ -29,7 +29,9 @@ inline void drain(Transport& transport, Mailbox& mailbox) {
 /// All send before anyone polls, so all dial at once.
 inline void every_size_arrives_whole(Transport& transport) {
   const std::array<std::size_t, 11> sizes{0, 1, 55, 56, 57, 4096, 0, 70'001, max_message_bytes, 3, 300'000};
-  const auto message = [&](Rank from, Rank to, std::size_t i) { return pattern(sizes[i], mix(from) + mix(to + i)); };
+  const auto message = [&](Rank from, Rank to, std::size_t i) {
+    return pattern(sizes[i], mix(from) + mix(to + i));
+  };
   for (const Rank peer : others(transport)) {
     for (std::size_t i = 0; i < sizes.size(); ++i) send(transport, peer, message(transport.rank(), peer, i));
   }
@@ -48,7 +50,8 @@ inline void every_size_arrives_whole(Transport& transport) {
 inline void parts_are_concatenated(Transport& transport) {
   const Bytes whole = pattern(40 * 39 / 2, 5);
   std::vector<ByteView> parts;
-  for (std::size_t size = 0, at = 0; size < 40; at += size++) parts.push_back(ByteView(whole).subspan(at, size));
+  for (std::size_t size = 0, at = 0; size < 40; at += size++)
+    parts.push_back(ByteView(whole).subspan(at, size));
   Mailbox mailbox;
   for (std::size_t round = 1; round <= 2; ++round) {  // before and after the link is up
     for (const Rank peer : others(transport)) transport.send(peer, parts);
@@ -107,7 +110,8 @@ inline void a_thread_may_wait_beside_another(Transport& transport) {
   std::jthread sender([&] {
     for (std::size_t i = 0; i < count; ++i) {
       const std::lock_guard lock(mutex);
-      for (const Rank peer : others(transport)) send(transport, peer, pattern(i % 50 == 49 ? 500'000 : 20, i));
+      for (const Rank peer : others(transport))
+        send(transport, peer, pattern(i % 50 == 49 ? 500'000 : 20, i));
       transport.poll(mailbox);
       if (is_done()) transport.wake();
     }
@@ -141,7 +145,8 @@ inline void wake_ends_a_wait(Transport& transport) {
 inline void an_idle_wait_lasts(Transport& transport) {
   Mailbox mailbox;
   int waits = 0;
-  EXPECT_FALSE(mailbox.serve(transport, [&] { return ++waits > 20; }, 100ms));
+  EXPECT_FALSE(mailbox.serve(
+      transport, [&] { return ++waits > 20; }, 100ms));
   EXPECT_TRUE(mailbox.links.empty());
 }
 

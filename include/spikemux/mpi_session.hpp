@@ -1,0 +1,32 @@
+// Starts and ends MPI for a program that has no other use for it. Part of spikemux::mpi.
+#pragma once
+
+#include <memory>
+
+#include "spikemux/transport.hpp"
+
+namespace spikemux {
+
+/// At most one in a process's life, made and destroyed on one thread. It must outlive its transports.
+class MpiSession {
+ public:
+  MpiSession();
+  /// Collective, and so waits for a paused rank without limit. Left by an exception, it does nothing, and
+  /// the process's exit then ends the job.
+  ~MpiSession();
+  MpiSession(const MpiSession&) = delete;
+  MpiSession& operator=(const MpiSession&) = delete;
+
+  Rank rank() const { return rank_; }
+  Rank size() const { return size_; }
+  /// Collective: make_mpi_transport for all processes of the job.
+  std::unique_ptr<Transport> make_transport() const;
+  /// Ends all processes of the job at once: the way out when a peer does not answer.
+  [[noreturn]] void abort(int exit_status) const;
+
+ private:
+  Rank rank_ = 0;
+  Rank size_ = 0;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,23 @@
+// The transport over MPI, in the optional library spikemux::mpi, whose users get SPIKEMUX_HAVE_MPI defined.
+#pragma once
+
+#include <mpi.h>
+
+#include <memory>
+
+#include "spikemux/transport.hpp"
+
+namespace spikemux {
+
+/// Collective. Ranks are those of `communicator`, which is duplicated, so the host's messages never mix
+/// with the library's. Throws Fault when an MPI call fails, here or later.
+///
+/// The transport calls MPI from several threads, one at a time, and so throws UsageError below
+/// MPI_THREAD_SERIALIZED. A Communicator uses it in the background: a host that makes MPI calls of its own
+/// while one exists needs MPI_THREAD_MULTIPLE.
+///
+/// Destroy it on all ranks before MPI_Finalize. That waits a few seconds at most for the others to do the
+/// same. If they do not, requests stay open, and the job should end with MPI_Abort.
+std::unique_ptr<Transport> make_mpi_transport(MPI_Comm communicator);
+
+}  // namespace spikemux

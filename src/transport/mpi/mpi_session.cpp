@@ -1,0 +1,36 @@
+#include "spikemux/mpi_session.hpp"
+
+#include <cstdlib>
+#include <exception>
+
+#include "spikemux/mpi_transport.hpp"
+#include "transport/mpi/communicator_handle.hpp"
+
+namespace spikemux {
+
+MpiSession::MpiSession() {
+  int started = 0;
+  MPI_Initialized(&started);
+  if (started != 0) throw UsageError("MPI can be started only once in a process");
+  int level = MPI_THREAD_SINGLE;
+  check_mpi(MPI_Init_thread(nullptr, nullptr, MPI_THREAD_SERIALIZED, &level), "MPI_Init_thread");
+  int rank = 0;
+  int size = 0;
+  check_mpi(MPI_Comm_rank(MPI_COMM_WORLD, &rank), "MPI_Comm_rank");
+  check_mpi(MPI_Comm_size(MPI_COMM_WORLD, &size), "MPI_Comm_size");
+  rank_ = rank;
+  size_ = size;
+}
+
+MpiSession::~MpiSession() {
+  if (std::uncaught_exceptions() == 0) MPI_Finalize();
+}
+
+std::unique_ptr<Transport> MpiSession::make_transport() const { return make_mpi_transport(MPI_COMM_WORLD); }
+
+void MpiSession::abort(int exit_status) const {
+  MPI_Abort(MPI_COMM_WORLD, exit_status);
+  std::_Exit(exit_status);
+}
+
+}  // namespace spikemux

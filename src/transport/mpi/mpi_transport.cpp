@@ -1,0 +1,137 @@
+#include "spikemux/mpi_transport.hpp"
+
+#include <unistd.h>
+
+#include <atomic>
+#include <mutex>
+#include <utility>
+
+#include "base/spin.hpp"
+#include "spikemux/scheduler.hpp"
+#include "transport/message.hpp"
+#include "transport/mpi/communicator_handle.hpp"
+#include "transport/mpi/transfers.hpp"
+
+namespace spikemux {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration spin_limit = 2ms;
+constexpr Duration closing_limit = 5s;
+
+class MpiTransport final : public Transport {
+ public:
+  explicit MpiTransport(MPI_Comm communicator) : communicator_(communicator) {}
+
+  ~MpiTransport() override {
+    try {
+      if (mpi_is_running() && close()) return;
+    } catch (const Fault&) {  // MPI has failed, and nothing more can be done for the peers
+    }
+    communicator_.abandon();
+    static_cast<void>(transfers_.release());  // NOLINT(bugprone-unused-return-value): MPI may still use it
+  }
+
+  Rank rank() const override { return rank_; }
+  const Machines& machines() const override { return machines_; }
+
+  void send(Rank to, std::span<const ByteView> parts) override {
+    Bytes message(checked_size(*this, to, parts));
+    copy_from_parts(parts, 0, message);
+    const std::lock_guard lock(mpi_mutex_);
+    transfers_->send(to, std::move(message));
+    note_link(to);
+  }
+
+  std::size_t backlog(Rank to) const override {
+    const std::lock_guard lock(mpi_mutex_);
+    return transfers_->backlog(to);
+  }
+
+  void poll(Receiver& receiver) override {
+    arrived_.clear();
+    std::unique_lock lock(mpi_mutex_);
+    transfers_->progress();
+    transfers_->take_arrived(arrived_);
+    for (const Transfers::Message& message : arrived_) note_link(message.from);
+    const std::vector<Rank> links = std::exchange(new_links_, {});
+    lock.unlock();
+    for (const Rank peer : links) receiver.on_link(peer);
+    for (const Transfers::Message& message : arrived_) receiver.on_message(message.from, message.bytes);
+  }
+
+  /// MPI has no wait with a time limit, so this one looks between naps that grow with the time waited.
+  void wait(Duration limit, bool spin) override {
+    const TimePoint start = Clock::now();
+    if (spin && may_spin_ && spin_until(std::min(limit, spin_limit), [this] { return has_news(); })) return;
+    while (!has_news()) {
+      const Duration waited = Clock::now() - start;
+      if (waited >= limit) return;
+      nap_->wait(std::min(std::clamp<Duration>(waited / 8, 10us, 1ms), limit - waited));
+    }
+  }
+
+  void wake() override {
+    woken_.store(true);
+    nap_->notify();
+  }
+
+ private:
+  bool has_news() {
+    if (woken_.load() && woken_.exchange(false)) return true;
+    const std::unique_lock lock(mpi_mutex_, std::try_to_lock);  // a busy sender must not queue behind a wait
+    return lock && (transfers_->progress() || !new_links_.empty());
+  }
+
+  void note_link(Rank peer) {
+    if (!is_linked_[peer]) new_links_.push_back(peer);
+    is_linked_[peer] = true;
+  }
+
+  /// MPI wants every message received and every request completed. Once all farewells are in, which the
+  /// barrier shows, nothing more can come. Returns whether that happened in time.
+  bool close() {
+    const TimePoint deadline = Clock::now() + closing_limit;
+    const auto discard_until = [&](const auto& is_done) {
+      for (; !is_done(); std::this_thread::sleep_for(20us)) {
+        if (Clock::now() >= deadline) return false;
+        transfers_->progress();
+        arrived_.clear();
+        transfers_->take_arrived(arrived_);
+      }
+      return true;
+    };
+    for (Rank peer = 0; peer < machines_.processes(); ++peer) {
+      if (is_linked_[peer]) transfers_->send_farewell(peer);
+    }
+    if (!discard_until([this] { return transfers_->is_idle(); })) return false;
+    MPI_Request barrier = MPI_REQUEST_NULL;
+    check_mpi(MPI_Ibarrier(communicator_.get(), &barrier), "MPI_Ibarrier");
+    return discard_until([&] { return has_completed(barrier) && transfers_->is_idle(); });
+  }
+
+  CommunicatorHandle communicator_;
+  const Rank rank_ = communicator_.rank();
+  const Machines machines_ = communicator_.find_machines();
+  const bool may_spin_ = std::ssize(machines_.ranks_on(machines_.of(rank_))) <= sysconf(_SC_NPROCESSORS_ONLN);
+
+  mutable std::mutex mpi_mutex_;  ///< Held for every MPI call, and for the next three members.
+  std::unique_ptr<Transfers> transfers_ =
+      std::make_unique<Transfers>(communicator_.get(), machines_.processes());
+  std::vector<bool> is_linked_ = std::vector<bool>(machines_.processes());
+  std::vector<Rank> new_links_;
+
+  std::vector<Transfers::Message> arrived_;
+  std::atomic<bool> woken_ = false;
+  std::unique_ptr<Signal> nap_ = make_system_scheduler()->make_signal();
+};
+
+}  // namespace
+
+std::unique_ptr<Transport> make_mpi_transport(MPI_Comm communicator) {
+  return std::make_unique<MpiTransport>(communicator);
+}
+
+}  // namespace spikemux

@@ -1,0 +1,166 @@
+// How links come up, and come back after faults.
+#include <fstream>
+
+#include "transport/pair.hpp"
+
+namespace spikemux::test {
+namespace {
+
+int shared_mappings() {
+  std::ifstream maps("/proc/self/maps");
+  int count = 0;
+  for (std::string line; std::getline(maps, line);) count += line.find("memfd:spikemux") != std::string::npos;
+  return count;
+}
+
+std::size_t tcp_connections(const Pair& pair) {
+  return sockets_with(getpeername, pair.loopback.port(0)).size() +
+         sockets_with(getpeername, pair.loopback.port(1)).size();
+}
+
+class Links : public testing::TestWithParam<Machine> {
+ protected:
+  Pair pair{GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(OnMachines, Links, testing::Values(1, 2), testing::PrintToStringParamName());
+
+TEST_P(Links, OpenOnlyWhenUsedAndOnceWhenBothDial) {
+  for (int i = 0; i < 20; ++i) {
+    pair.ends = {};
+    pair.start(0);
+    pair.start(1);
+    const std::size_t idle = open_descriptors().size();
+    pair.serve_for(1ms);
+    EXPECT_EQ(open_descriptors().size(), idle);
+    send(*pair.ends[i % 2], 1 - i % 2, {});
+    pair.serve_for(i * 50us);
+    ASSERT_TRUE(pair.passes(1 - i % 2) && pair.passes(i % 2));
+    EXPECT_TRUE(pair.serve([&] { return open_descriptors().size() == idle + 2; }));
+    EXPECT_EQ(pair.links(0) + pair.links(1), 2);
+    EXPECT_EQ(tcp_connections(pair), GetParam() - 1);
+  }
+}
+
+TEST_P(Links, KeepABoundedAmountForAPeerThatStartsLate) {
+  pair.start(0);
+  for (int i = 0; i < 40; ++i) send(*pair.ends[0], 1, pattern(1 << 20, i));
+  EXPECT_LE(pair.ends[0]->backlog(1), 8 << 20);
+  pair.serve_for(300ms);
+  pair.start(1);
+  ASSERT_TRUE(pair.passes(0));
+  ASSERT_GT(pair.boxes[1].messages[0].size(), 4);
+  for (int i = 0; i < 4; ++i) EXPECT_TRUE(pair.boxes[1].messages[0][i] == pattern(1 << 20, i));
+}
+
+TEST_P(Links, ComeBackAfterARestartWithNothingSent) {
+  pair.connect();
+  for (const Rank rank : {0, 1, 1, 0}) {
+    const int before = pair.links(1 - rank);
+    pair.start(rank);
+    EXPECT_TRUE(pair.serve([&] { return pair.links(rank) == 1 && pair.links(1 - rank) == before + 1; }));
+    EXPECT_TRUE(pair.passes(0) && pair.passes(1));
+  }
+  EXPECT_EQ(tcp_connections(pair), GetParam() - 1);
+}
+
+TEST_P(Links, OutlastAPausedPeer) {
+  pair.connect();
+  pair.is_paused[1] = true;
+  for (int i = 0; i < 24; ++i) send(*pair.ends[0], 1, Bytes(1 << 20));
+  pair.serve_for(1500ms);
+  EXPECT_GT(pair.ends[0]->backlog(1), 0);
+  pair.is_paused[1] = false;
+  EXPECT_TRUE(pair.passes(0));
+  EXPECT_EQ(pair.boxes[1].messages[0].size(), 26);
+  EXPECT_EQ(pair.links(0) + pair.links(1), 2);
+}
+
+TEST_P(Links, DeliverLastWordsAndLeaveNothingBehind) {
+  const std::size_t descriptors = open_descriptors().size();
+  pair.connect();
+  send(*pair.ends[1], 0, pattern(10, 0));  // never read
+  send(*pair.ends[0], 1, pattern(max_message_bytes, 1));
+  {
+    const std::jthread reader([&] { EXPECT_TRUE(pair.boxes[1].await(*pair.ends[1], 0, 2)); });
+    pair.ends[0].reset();
+  }
+  pair.ends[1].reset();
+  EXPECT_EQ(open_descriptors().size(), descriptors);
+  EXPECT_EQ(shared_mappings(), 0);
+}
+
+TEST(Links, UseTcpWhereOneEndCannotShareMemory) {
+  for (const Rank without : {0, 1}) {
+    Pair pair(1);
+    pair.start(without, [](TcpOptions& options) { options.shared_memory = false; });
+    pair.connect();
+    EXPECT_EQ(tcp_connections(pair), 1);
+  }
+}
+
+TEST(Links, ShareMemoryAlsoIfThePortAnsweredBeforeThePeerStarted) {
+  Pair pair(1);
+  const int listener = pair.loopback.port(1).duplicate();
+  ASSERT_EQ(listen(listener, 16), 0);
+  pair.start(0);
+  send(*pair.ends[0], 1, {});
+  pair.serve_for(20ms);
+  pair.start(1, [&](TcpOptions& options) { options.listener = listener; });
+  pair.connect();
+  EXPECT_EQ(tcp_connections(pair), 0);
+  EXPECT_GT(shared_mappings(), 2);
+}
+
+TEST(Links, FindAPeerByName) {
+  Pair pair(2);
+  // In capitals, it goes to the system's resolver like any other name.
+  pair.start(0, [](TcpOptions& options) { options.endpoints[1].host = "LOCALHOST"; });
+  pair.connect();
+}
+
+/// The parameter is the rank that has something to send.
+class SilentLink : public testing::TestWithParam<Rank> {
+ protected:
+  void SetUp() override {
+    pair.start(1, [&](TcpOptions& options) { options.listener = pair.loopback.port(1).duplicate(); });
+    pair.connect();  // so rank 0 dialled
+    if (!drop_packets(sockets_with(getsockname, pair.loopback.port(1)))) GTEST_SKIP() << errno_text();
+    ASSERT_TRUE(drop_packets(sockets_with(getsockname, pair.loopback.port(0))));
+  }
+
+  void expect_recovery() {
+    send(*pair.ends[GetParam()], 1 - GetParam(), {});
+    pair.serve_for(1500ms);
+    EXPECT_EQ(pair.links(GetParam()), 1);
+    for (const Rank rank : {0, 1}) heal_listener(pair.loopback.port(rank));
+    EXPECT_TRUE(pair.serve([&] { return pair.links(GetParam()) == 2; }));
+    EXPECT_TRUE(pair.passes(GetParam()) && pair.passes(1 - GetParam()));
+  }
+
+  Pair pair{2};
+};
+
+INSTANTIATE_TEST_SUITE_P(Sender, SilentLink, testing::Values(0, 1), testing::PrintToStringParamName());
+
+TEST_P(SilentLink, IsReplacedAfterAOneWayCut) { expect_recovery(); }
+
+TEST_P(SilentLink, IsReplacedAfterATwoWayCut) {
+  ASSERT_TRUE(drop_packets(sockets_with(getpeername, pair.loopback.port(1))));
+  expect_recovery();
+}
+
+TEST_P(SilentLink, IsReplacedWhenThePeersMachineIs) {
+  const std::unique_ptr<Transport> without_power = std::move(pair.ends[1]);
+  pair.start(1, [&](TcpOptions& options) {
+    options.listener = pair.loopback.port(1).duplicate();
+    options.shared_memory = false;
+  });
+  for (const Rank rank : {0, 1}) heal_listener(pair.loopback.port(rank));
+  send(*pair.ends[GetParam()], 1 - GetParam(), {});
+  EXPECT_TRUE(pair.serve([&] { return pair.links(0) == 2 && pair.links(1) == 1; }));
+  EXPECT_TRUE(pair.passes(0) && pair.passes(1));
+}
+
+}  // namespace
+}  // namespace spikemux::test

@@ -1,0 +1,88 @@
+// Runs on every rank of an MPI job of at least three.
+#include "spikemux/mpi_session.hpp"
+#include "spikemux/mpi_transport.hpp"
+#include "transport/conformance.hpp"
+
+namespace spikemux::test {
+namespace {
+
+class Conformance : public testing::TestWithParam<Scenario> {};
+
+TEST_P(Conformance, Mpi) { GetParam().run(*make_mpi_transport(MPI_COMM_WORLD)); }
+
+INSTANTIATE_TEST_SUITE_P(Every, Conformance, testing::ValuesIn(scenarios), testing::PrintToStringParamName());
+
+TEST(Mpi, TakesRanksFromTheGivenCommunicator) {
+  int rank = 0;
+  int size = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_size(MPI_COMM_WORLD, &size);
+  MPI_Comm reversed = MPI_COMM_NULL;
+  MPI_Comm_split(MPI_COMM_WORLD, 0, -rank, &reversed);
+  const auto transport = make_mpi_transport(reversed);
+  MPI_Comm_free(&reversed);
+  EXPECT_EQ(transport->rank(), size - 1 - rank);
+  EXPECT_EQ(transport->machines().processes(), size);
+  EXPECT_EQ(transport->machines().count(), 1);
+  EXPECT_FALSE(transport->machines().name(0).empty());
+  parts_are_concatenated(*transport);
+  EXPECT_THROW(make_mpi_transport(MPI_COMM_NULL), UsageError);
+}
+
+TEST(Mpi, UnreadMessagesReachNeitherTheHostNorTheNextTransport) {
+  {
+    const auto first = make_mpi_transport(MPI_COMM_WORLD);
+    for (const Rank peer : others(*first)) {
+      for (int i = 0; i < 40; ++i) send(*first, peer, pattern(i % 8 == 0 ? max_message_bytes : 9, i));
+    }
+    int found = 0;
+    MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+    EXPECT_EQ(found, 0);
+  }
+  an_idle_wait_lasts(*make_mpi_transport(MPI_COMM_WORLD));
+}
+
+TEST(Mpi, ARankThatMakesNoProgressHoldsUpNoOther) {
+  const auto transport = make_mpi_transport(MPI_COMM_WORLD);
+  const Rank rank = transport->rank();
+  for (const Rank peer : others(*transport)) send(*transport, peer, pattern(max_message_bytes, rank));
+  Mailbox mailbox;
+  if (rank == 0) std::this_thread::sleep_for(1s);
+  if (rank == 1 || rank == 2) {
+    EXPECT_TRUE(mailbox.await(*transport, 3 - rank, 1));
+    EXPECT_GT(transport->backlog(0), 0);
+  }
+  for (const Rank peer : others(*transport)) EXPECT_TRUE(mailbox.await(*transport, peer, 1));
+}
+
+bool is_refused() {
+  try {
+    make_mpi_transport(MPI_COMM_WORLD);
+    return false;
+  } catch (const UsageError&) {
+    return true;
+  }
+}
+
+/// MPI starts only once in a process, so this has a job of its own.
+bool misuse_of_mpi_is_refused() {
+  const bool before_start = is_refused();
+  int level = MPI_THREAD_SINGLE;
+  MPI_Init_thread(nullptr, nullptr, MPI_THREAD_FUNNELED, &level);
+  const bool by_level = is_refused() == (level < MPI_THREAD_SERIALIZED);
+  MPI_Finalize();
+  return before_start && by_level && is_refused();
+}
+
+}  // namespace
+}  // namespace spikemux::test
+
+int main(int argc, char** argv) {
+  if (argc > 1 && std::string_view(argv[1]) == "--without-threads") {
+    return spikemux::test::misuse_of_mpi_is_refused() ? 0 : 1;
+  }
+  const spikemux::MpiSession session;
+  testing::InitGoogleTest(&argc, argv);
+  return RUN_ALL_TESTS();
+}

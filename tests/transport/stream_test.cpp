@@ -1,0 +1,121 @@
+// Framing, rings and proofs, without sockets.
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "transport/framing.hpp"
+#include "transport/handshake.hpp"
+#include "transport/mailbox.hpp"
+#include "transport/ring.hpp"
+
+namespace spikemux::test {
+namespace {
+
+RC_GTEST_PROP(Deframer, FindsMessagesHoweverTheStreamIsCut, (const std::vector<std::uint8_t>& sizes)) {
+  Bytes stream;
+  std::vector<Bytes> messages;
+  for (const MessageLength size : sizes) {
+    ByteWriter(stream).put(size);
+    ByteWriter(stream).raw(messages.emplace_back(pattern(size, messages.size())));
+  }
+  Deframer deframer;
+  Mailbox mailbox;
+  const std::size_t longest_piece = *rc::gen::element<std::size_t>(1, 7, 600);
+  for (ByteReader reader(stream); !reader.empty();) {
+    const std::size_t size = 1 + mix(reader.rest().size()) % std::min(longest_piece, reader.rest().size());
+    RC_ASSERT(deframer.feed(reader.raw(size), 3, mailbox));
+  }
+  RC_ASSERT(mailbox.messages[3] == messages);
+}
+
+TEST(Deframer, RefusesAnOversizedMessage) {
+  for (const MessageLength length : {MessageLength{max_message_bytes + 1}, ~MessageLength{0}}) {
+    Mailbox mailbox;
+    EXPECT_FALSE(Deframer().feed(bytes_of(length), 0, mailbox));
+    Deframer split;
+    EXPECT_TRUE(split.feed(bytes_of(length).first(3), 0, mailbox));
+    EXPECT_FALSE(split.feed(bytes_of(length).last(1), 0, mailbox) && split.feed(Bytes(1), 0, mailbox));
+    EXPECT_TRUE(mailbox.messages.empty());
+  }
+}
+
+struct SmallRing {
+  alignas(RingMemory::line_bytes) std::array<std::byte, RingMemory::bytes_for(1024)> memory{};
+  RingWriter writer{memory};
+  RingReader reader{memory};
+
+  std::size_t write(ByteView bytes) { return writer.write({&bytes, 1}); }
+  bool read(Bytes& out) {
+    const ByteView chunk = reader.peek().value();
+    ByteWriter(out).raw(chunk);
+    if (!chunk.empty()) reader.pop(chunk);
+    return !chunk.empty();
+  }
+};
+
+TEST(Ring, CarriesAStreamThatLooksLikeHeaders) {
+  SmallRing ring;
+  std::size_t total = 0;
+  for (std::uint32_t turn = 0; turn < 200'000; ++turn) {  // the lap's count wraps several times
+    // Every word announces a chunk for the lap that comes next, about.
+    const std::vector<std::uint32_t> words(1 + mix(turn) % 70, std::uint32_t((total / 1024 + 1) << 20 | 8));
+    const ByteView sent = std::as_bytes(std::span(words));
+    ASSERT_EQ(ring.write(sent), sent.size());
+    Bytes received;
+    for (std::size_t before = 0; ring.read(received); before = received.size()) {
+      total += (received.size() - before + 4 + 63) / 64 * 64;
+    }
+    ASSERT_TRUE(std::ranges::equal(received, sent)) << turn;
+  }
+}
+
+TEST(Ring, AFullWriterLearnsWhenItCanGoOn) {
+  SmallRing ring;
+  const Bytes sent = pattern(50'000, 1);
+  Bytes received;
+  for (ByteView rest = sent; !(rest = rest.subspan(ring.write(rest))).empty();) {
+    EXPECT_FALSE(ring.writer.can_resume());
+    while (!ring.writer.can_resume()) ASSERT_TRUE(ring.read(received));
+  }
+  while (ring.read(received)) continue;
+  EXPECT_EQ(received, sent);
+  EXPECT_FALSE(ring.writer.can_resume());
+}
+
+TEST(Ring, AChunkPastItsEndIsRefused) {
+  SmallRing ring;
+  const std::uint32_t header = 1021;
+  std::memcpy(ring.memory.data(), &header, sizeof header);
+  EXPECT_FALSE(ring.reader.peek());
+}
+
+TEST(Credentials, AProofServesOneConnectionAndOneDirection) {
+  const Credentials zero(0, 2, 9, text_bytes("secret"));
+  const Credentials one(1, 2, 9, text_bytes("secret"));
+  const Hello call = zero.greet(1);
+  const Hello answer = one.greet(0);
+  const Proof proof = zero.prove(Role::dialler, call, answer);
+  EXPECT_TRUE(one.verify(proof, Role::acceptor, answer, call));
+  EXPECT_FALSE(one.verify(proof, Role::acceptor, one.greet(0), call));
+  EXPECT_FALSE(one.verify(proof, Role::dialler, answer, call));
+  EXPECT_FALSE(zero.verify(proof, Role::dialler, call, answer));
+  EXPECT_FALSE(Credentials(1, 2, 9, text_bytes("secret2")).verify(proof, Role::acceptor, answer, call));
+}
+
+TEST(Credentials, NameWhatDiffers) {
+  const Credentials own(1, 3, 9, text_bytes("secret"));
+  const auto check = [&](const std::function<void(Hello&)>& change) {
+    Hello hello = Credentials(0, 3, 9, text_bytes("secret")).greet(1);
+    change(hello);
+    return own.check(hello, std::nullopt);
+  };
+  EXPECT_EQ(check([](Hello&) {}), std::nullopt);
+  EXPECT_EQ(check([](Hello& hello) { hello.magic[0] = 'x'; }), Mismatch::protocol);
+  EXPECT_EQ(check([](Hello& hello) { ++hello.version; }), Mismatch::version);
+  EXPECT_EQ(check([](Hello& hello) { ++hello.run; }), Mismatch::run);
+  EXPECT_EQ(check([](Hello& hello) { hello.from = 1; }), Mismatch::rank);
+  EXPECT_EQ(check([](Hello& hello) { hello.from = 3; }), Mismatch::rank);
+  EXPECT_EQ(check([](Hello& hello) { hello.to = 2; }), Mismatch::rank);
+}
+
+}  // namespace
+}  // namespace spikemux::test
