@@ -1,1 +1,1 @@
-spikemux_add_library(checkpoint PUBLIC spikemux::base)
+spikemux_add_library(checkpoint PUBLIC spikemux::exchange)

@@ -12,12 +12,7 @@ std::optional<Mark> newest_mark(const std::vector<std::string>& names) {
 
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark) {
   const Path folder = record_in(run_folder);
-  try {
-    disk.create(folder / mark.name());
-  } catch (const DiskError&) {
-    // A machine that shares this folder unnoticed may have been first.
-    if (!disk.open(folder / mark.name())) throw;
-  }
+  disk.create(folder / mark.name());
   disk.sync_folder(folder);
   for (const Mark& old : parse_all<Mark>(disk.list(folder))) {
     if (old < mark && old.saved <= mark.saved) disk.remove(folder / old.name());

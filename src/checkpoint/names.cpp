@@ -27,6 +27,25 @@ std::optional<T> if_named(const T& value, std::string_view name) {
   return value.name() == name ? std::optional(value) : std::nullopt;
 }
 
+void add_run_folders(Disk& disk, const Path& parent, int levels, std::vector<Path>& found) {
+  std::vector<std::string> names;
+  try {
+    names = disk.list(parent);
+  } catch (const DiskError&) {  // someone else's, such as lost+found
+  }
+  for (const std::string& name : names) {
+    const Path folder = parent / name;
+    if (folder == checkpoints_in(parent) || folder == record_in(parent) || !disk.is_folder(folder)) continue;
+    if (disk.is_folder(checkpoints_in(folder)) || disk.is_folder(record_in(folder))) found.push_back(folder);
+    if (levels > 1) add_run_folders(disk, folder, levels - 1, found);
+  }
+}
+
+template <class T>
+void raise_to_newest(Epoch& epoch, const std::vector<std::string>& names) {
+  for (const T& value : parse_all<T>(names)) epoch = std::max(epoch, value.epoch);
+}
+
 }  // namespace
 
 std::string CheckpointId::name() const {
@@ -73,6 +92,25 @@ std::string Probe::name() const { return fmt::format("machine{}-epoch{}.probe", 
 std::optional<Probe> Probe::parse(std::string_view name) {
   const auto numbers = numbers_in<2>(name);
   return if_named(Probe{numbers[1], narrow(numbers[0])}, name);
+}
+
+std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder) {
+  std::vector<Path> found = {run_folder};
+  add_run_folders(disk, run_folder, 2, found);
+  return found;
+}
+
+Epoch newest_epoch_in(Disk& disk, const Path& run_folder) {
+  Epoch epoch = 0;
+  for (const Path& folder : run_folders_in(disk, run_folder)) {
+    const std::vector<std::string> checkpoints = disk.list(checkpoints_in(folder));
+    raise_to_newest<CheckpointId>(epoch, checkpoints);
+    raise_to_newest<Probe>(epoch, checkpoints);
+    const std::vector<std::string> record = disk.list(record_in(folder));
+    raise_to_newest<SegmentId>(epoch, record);
+    raise_to_newest<Mark>(epoch, record);
+  }
+  return epoch;
 }
 
 }  // namespace spikemux::checkpoint

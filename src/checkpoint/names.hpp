@@ -77,4 +77,10 @@ std::vector<T> parse_all(const std::vector<std::string>& names) {
   return parsed;
 }
 
+/// The run's folder, and then the folders up to two levels below it that look like copies of one.
+std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder);
+
+/// The latest epoch that any name in those folders holds.
+Epoch newest_epoch_in(Disk& disk, const Path& run_folder);
+
 }  // namespace spikemux::checkpoint

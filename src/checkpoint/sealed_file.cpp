@@ -34,6 +34,11 @@ std::span<std::byte> writable_bytes_of(T& value) {
 Damage::Damage(const Path& path, std::string_view reason)
     : FormatError(fmt::format("{} is damaged: {}", path.string(), reason)), file(path) {}
 
+void refuse_other_model(const Path& file) {
+  throw InputError(
+      fmt::format("{} was saved for another model, wiring or version of the numerics", file.string()));
+}
+
 void make_durable_folder(Disk& disk, const Path& folder) {
   const Path parent = (folder.has_filename() ? folder : folder.parent_path()).parent_path();
   if (parent.has_relative_path() && !disk.is_folder(parent)) make_durable_folder(disk, parent);

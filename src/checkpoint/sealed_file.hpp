@@ -21,6 +21,9 @@ struct Damage : FormatError {
   Path file;
 };
 
+/// For a file that was written under another digest from Simulation::connect.
+[[noreturn]] void refuse_other_model(const Path& file);
+
 /// Calls `read`, and blames any FormatError from it on `file`.
 template <class Read>
 auto naming_damage(const Path& file, const Read& read) {

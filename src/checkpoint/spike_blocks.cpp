@@ -57,13 +57,15 @@ void sort_spikes(std::vector<Spike>& spikes) {
 /// Walks through a sequence of blocks, one decoded block at a time.
 class BlockCursor {
  public:
-  explicit BlockCursor(ByteView blocks) : input_(blocks) {}
+  BlockCursor(ByteView blocks, Step skip_through) : input_(blocks), skip_through_(skip_through) {}
 
   /// The last step that is decoded, after decoding more if all was taken. The largest step at the end.
   Step decoded_through() {
-    if (rest_.empty() && !input_.empty()) {
+    while (rest_.empty() && !input_.empty()) {
       const BlockHeader header = read_block_header(input_);
-      decode_block(header, input_.raw(header.payload_bytes), spikes_);
+      const ByteView payload = input_.raw(header.payload_bytes);
+      if (header.last_step <= skip_through_) continue;
+      decode_block(header, payload, spikes_);
       rest_ = spikes_;
     }
     return rest_.empty() ? std::numeric_limits<Step>::max() : rest_.back().step;
@@ -77,6 +79,7 @@ class BlockCursor {
 
  private:
   ByteReader input_;
+  Step skip_through_;
   std::vector<Spike> spikes_;
   std::span<const Spike> rest_;
 };
@@ -188,7 +191,9 @@ Bytes pack_spikes(std::vector<Spike> spikes) {
 }
 
 Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range) {
-  std::vector<BlockCursor> cursors(sequences.begin(), sequences.end());
+  std::vector<BlockCursor> cursors;
+  cursors.reserve(sequences.size());
+  for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, range.after);
   BlockEncoder encoder;
   std::vector<Spike> spikes;
   for (Step through = 0; through < range.last;) {

@@ -1,0 +1,107 @@
+#include "checkpoint/archive.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// A segment is rewritten only into one that is this much larger, so a spike is rewritten few times.
+constexpr std::uint64_t growth = 8;
+constexpr std::uint64_t least_counted_bytes = 4096;
+constexpr std::uint64_t final_segment_bytes = 16 << 20;
+
+}  // namespace
+
+Bytes read_blocks(SegmentReader& segment, StepRange range, std::size_t bytes) {
+  Bytes blocks;
+  BlockEncoder encoder;
+  while (blocks.size() < bytes) {
+    const std::span<const Spike> spikes = segment.next(range);
+    if (spikes.empty()) break;
+    encoder.add(spikes);
+    encoder.flush();
+    ByteWriter(blocks).raw(encoder.take());
+  }
+  return blocks;
+}
+
+void Archive::tidy(Step through) {
+  std::vector<SegmentId> segments = list_segments();
+  const std::vector<Piece> pieces = whole_cover(segments, through);
+  if (const std::span<const Piece> small = worth_merging(segments, pieces); !small.empty()) {
+    merge(segments, small);
+    segments = list_segments();
+  }
+  remove_needless(segments, through);
+  remove_damaged(through);
+}
+
+/// Without a later epoch's: this process may have been paused and replaced.
+std::vector<SegmentId> Archive::list_segments() const {
+  std::vector<SegmentId> segments = parse_all<SegmentId>(context_.disk.list(folder_));
+  std::erase_if(segments, [&](const SegmentId& id) { return id.epoch > context_.epoch; });
+  return segments;
+}
+
+std::vector<Piece> Archive::whole_cover(std::span<const SegmentId> segments, Step through) const {
+  std::vector<Piece> pieces = cover(segments, {0, through});
+  const Step end = pieces.empty() ? 0 : pieces.back().range.last;
+  if (end < through) throw Damage(folder_, fmt::format("the spikes after step {} are missing", end));
+  return pieces;
+}
+
+std::span<const Piece> Archive::worth_merging(std::span<const SegmentId> segments,
+                                              std::span<const Piece> pieces) {
+  std::span<const Piece> worth;
+  std::uint64_t total = 0;
+  for (std::size_t first = pieces.size(); first-- > 0;) {
+    const std::uint64_t bytes = std::max(bytes_of(segments[pieces[first].segment]), least_counted_bytes);
+    if (bytes >= final_segment_bytes) break;
+    total += bytes;
+    if (total >= growth * bytes && pieces.size() - first >= growth) worth = pieces.subspan(first);
+  }
+  return worth;
+}
+
+std::uint64_t Archive::bytes_of(const SegmentId& segment) {
+  std::uint64_t& bytes = sizes_[segment];
+  if (bytes == 0) bytes = SealedFile(context_.disk, folder_ / segment.name(), FileKind::segment).body_end();
+  return bytes;
+}
+
+void Archive::merge(std::span<const SegmentId> segments, std::span<const Piece> pieces) const {
+  SegmentWriter merged = begin_segment({pieces.front().range.after, pieces.back().range.last});
+  BlockEncoder encoder;
+  for (const Piece& piece : pieces) {
+    SegmentReader segment(context_.disk, folder_, segments[piece.segment]);
+    for (auto spikes = segment.next(piece.range); !spikes.empty(); spikes = segment.next(piece.range)) {
+      encoder.add(spikes);
+      merged.append(encoder.take());
+    }
+  }
+  encoder.flush();
+  merged.append(encoder.take());
+  merged.finish();
+}
+
+void Archive::remove_needless(std::span<const SegmentId> segments, Step through) {
+  std::vector<bool> needed(segments.size());
+  for (const Piece& piece : whole_cover(segments, through)) needed[piece.segment] = true;
+  for (std::size_t i = 0; i < segments.size(); ++i) {
+    if (needed[i] || segments[i].range.last > through) continue;
+    context_.disk.remove(folder_ / segments[i].name());
+    sizes_.erase(segments[i]);
+  }
+}
+
+void Archive::remove_damaged(Step through) const {
+  for (const Path name : context_.disk.list(folder_)) {
+    if (name.extension() != damaged_suffix) continue;
+    const std::optional<SegmentId> id = SegmentId::parse(name.stem().string());
+    if (id && id->epoch < context_.epoch && id->range.last <= through) context_.disk.remove(folder_ / name);
+  }
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,42 @@
+// The whole record in one keeper's folder, kept in few files.
+#pragma once
+
+#include <map>
+
+#include "checkpoint/context.hpp"
+#include "checkpoint/segment.hpp"
+
+namespace spikemux::checkpoint {
+
+inline constexpr std::string_view damaged_suffix = ".damaged";
+
+class Archive {
+ public:
+  explicit Archive(const Context& context) : context_(context), folder_(record_in(context.folder)) {}
+
+  SegmentWriter begin_segment(StepRange range) const {
+    return {context_.disk, folder_, {range, context_.epoch}, context_.model};
+  }
+
+  /// Merges small segments and removes needless ones, among the steps up to `through`. Throws Damage if it
+  /// lacks one of those steps.
+  void tidy(Step through);
+
+ private:
+  std::vector<SegmentId> list_segments() const;
+  std::vector<Piece> whole_cover(std::span<const SegmentId> segments, Step through) const;
+  std::span<const Piece> worth_merging(std::span<const SegmentId> segments, std::span<const Piece> pieces);
+  std::uint64_t bytes_of(const SegmentId& segment);
+  void merge(std::span<const SegmentId> segments, std::span<const Piece> pieces) const;
+  void remove_needless(std::span<const SegmentId> segments, Step through);
+  void remove_damaged(Step through) const;
+
+  const Context& context_;
+  Path folder_;
+  std::map<SegmentId, std::uint64_t> sizes_;
+};
+
+/// Reads on in `range`, and gives about `bytes` of blocks. Empty at the end.
+Bytes read_blocks(SegmentReader& segment, StepRange range, std::size_t bytes);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,125 @@
+#include "checkpoint/commit.hpp"
+
+#include <deque>
+
+#include "checkpoint/collectives.hpp"
+#include "checkpoint/mark.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+CheckpointId id_at(const Context& context, Step step) {
+  return {step, context.communicator.size(), context.epoch};
+}
+
+Outflow outflow_of(File& file, Rank to) {
+  return {to, [&file, size = file.size(), offset = std::uint64_t{0}]() mutable {
+            Bytes chunk(std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
+            if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
+              throw DiskError("a checkpoint's file shrank while it was being copied");
+            }
+            offset += chunk.size();
+            return chunk;
+          }};
+}
+
+Inflow inflow_to(File& file, Rank from) {
+  return {from, [&file, offset = std::uint64_t{0}](ByteView chunk) mutable {
+            file.write(offset, chunk);
+            offset += chunk.size();
+          }};
+}
+
+void exchange_copies(const Context& context, const CheckpointId& id, File& own, Rank holder) {
+  std::deque<NewFile> copies;
+  std::vector<Inflow> inflows;
+  for (const Rank rank : context.copied_ranks()) {
+    copies.emplace_back(context.disk, context.folder_of(id) / PartName{rank, true}.name());
+    inflows.push_back(inflow_to(copies.back().file(), rank));
+  }
+  stream(context.communicator, Channel::checkpoint, outflow_of(own, holder), std::move(inflows));
+  for (NewFile& copy : copies) copy.publish();
+}
+
+/// A later epoch's files are never touched: this process may have been paused and replaced.
+template <class Name>
+std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) {
+  std::vector<Name> names = parse_all<Name>(context.disk.list(folder));
+  std::erase_if(names, [&](const Name& name) { return name.epoch >= context.epoch; });
+  return names;
+}
+
+}  // namespace
+
+std::unique_ptr<PartWriter> begin_part(const Context& context, Step step) {
+  const Path folder = context.folder_of(id_at(context, step));
+  context.disk.make_folder(folder);
+  return std::make_unique<PartWriter>(context.disk, folder / PartName{context.rank()}.name(),
+                                      context.placement, context.rank());
+}
+
+CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail_range, ByteView tail,
+                        const Counts& counts) {
+  const CheckpointId id = id_at(context, tail_range.last);
+  part.seal({.checkpoint = id,
+             .part = context.rank(),
+             .tail_after = tail_range.after,
+             .model = context.model,
+             .placement = context.placement.digest(),
+             .sources = context.placement.sources()},
+            counts, tail);
+  part.output().publish();
+  if (const auto holder = context.copy_holder()) exchange_copies(context, id, part.output().file(), *holder);
+  context.disk.sync_folder(context.folder_of(id));
+  if (context.leads()) context.disk.sync_folder(checkpoints_in(context.folder));
+  return id;
+}
+
+void declare_saved(const Context& context, Mark mark) {
+  context.communicator.barrier(Channel::checkpoint);
+  if (!context.keeps_record()) mark.held = 0;
+  if (context.leads()) put_mark(context.disk, context.folder, mark);
+  context.communicator.barrier(Channel::checkpoint);
+}
+
+void remove_own_files(const Context& context, const CheckpointId& id) {
+  const Path folder = context.folder_of(id);
+  context.disk.remove(folder / PartName{context.rank()}.name());
+  for (const Rank rank : context.copied_ranks()) context.disk.remove(folder / PartName{rank, true}.name());
+  context.disk.remove(folder);  // the last process to get here succeeds
+}
+
+void remove_earlier_checkpoints(const Context& context,
+                                const std::function<bool(const CheckpointId&)>& outdated) {
+  if (!context.leads()) return;
+  for (const auto& id : of_earlier_epochs<CheckpointId>(context, checkpoints_in(context.folder))) {
+    if (!outdated(id)) continue;
+    const Path folder = context.folder_of(id);
+    for (const std::string& name : context.disk.list(folder)) context.disk.remove(folder / name);
+    context.disk.remove(folder);
+  }
+}
+
+void remove_unfinished_files(const Context& context) {
+  if (!context.leads()) return;
+  Disk& disk = context.disk;
+  const Path checkpoints = checkpoints_in(context.folder);
+  for (const Probe& probe : of_earlier_epochs<Probe>(context, checkpoints)) {
+    disk.remove(checkpoints / probe.name());
+  }
+  for (const auto& id : of_earlier_epochs<CheckpointId>(context, checkpoints)) {
+    const Path folder = context.folder_of(id);
+    for (const Path name : disk.list(folder)) {
+      if (name.extension() == unfinished_suffix) disk.remove(folder / name);
+    }
+    disk.remove(folder);
+  }
+  for (const Path name : disk.list(record_in(context.folder))) {
+    const std::optional<SegmentId> id = SegmentId::parse(name.stem().string());
+    if (name.extension() == unfinished_suffix && id && id->epoch < context.epoch) {
+      disk.remove(record_in(context.folder) / name);
+    }
+  }
+}
+
+}  // namespace spikemux::checkpoint

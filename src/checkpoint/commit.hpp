@@ -1,0 +1,30 @@
+// The steps that turn a written part into a saved checkpoint. All are called by every process, and talk on
+// Channel::checkpoint.
+#pragma once
+
+#include "checkpoint/context.hpp"
+#include "checkpoint/part.hpp"
+
+namespace spikemux::checkpoint {
+
+std::unique_ptr<PartWriter> begin_part(const Context& context, Step step);
+
+/// Seals the part, and makes it durable here and on the next site. `tail` ends at the checkpoint's step.
+CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail_range, ByteView tail,
+                        const Counts& counts);
+
+/// Waits until all processes have stored their parts, and then until every site has the mark.
+/// `mark.held` is what the keepers of the record hold.
+void declare_saved(const Context& context, Mark mark);
+
+/// Removes this process's files of a checkpoint of this epoch.
+void remove_own_files(const Context& context, const CheckpointId& id);
+
+/// Removes the checkpoints of earlier epochs for which `outdated` is true.
+void remove_earlier_checkpoints(const Context& context,
+                                const std::function<bool(const CheckpointId&)>& outdated);
+
+/// Removes what earlier epochs began to write and never finished.
+void remove_unfinished_files(const Context& context);
+
+}  // namespace spikemux::checkpoint

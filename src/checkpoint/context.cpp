@@ -1,0 +1,87 @@
+#include "checkpoint/context.hpp"
+
+#include <algorithm>
+
+#include "checkpoint/collectives.hpp"
+#include "checkpoint/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+struct Sighting {
+  Machine by = 0;
+  Machine of = 0;  ///< The first machine whose probe it sees, if that is not its own.
+};
+
+Machine first_machine_seen(Disk& disk, const Path& folder, const Probe& own) {
+  // Asking by name spares a thousand machines on one file system from listing a thousand probes each.
+  if (disk.open(folder / Probe{own.epoch, 0}.name())) return 0;
+  Machine first = own.machine;
+  for (const Probe& probe : parse_all<Probe>(disk.list(folder))) {
+    if (probe.epoch == own.epoch) first = std::min(first, probe.machine);
+  }
+  return first;
+}
+
+Machines group_by_sightings(const Machines& machines, const std::vector<Sighting>& sightings) {
+  std::vector<std::optional<Machine>> joins(machines.count());
+  for (const Sighting& sighting : sightings) joins.at(sighting.by) = sighting.of;
+  std::vector<std::string> names;
+  std::vector<Machine> site_of_machine;
+  for (Machine machine = 0; machine < machines.count(); ++machine) {
+    site_of_machine.push_back(joins[machine] ? site_of_machine.at(*joins[machine]) : names.size());
+    if (!joins[machine]) names.push_back(machines.name(machine));
+  }
+  std::vector<Machine> site_of_rank(machines.processes());
+  for (Rank rank = 0; rank < machines.processes(); ++rank) {
+    site_of_rank[rank] = site_of_machine[machines.of(rank)];
+  }
+  return {std::move(names), std::move(site_of_rank)};
+}
+
+std::size_t position_in(std::span<const Rank> ranks, Rank rank) {
+  return std::lower_bound(ranks.begin(), ranks.end(), rank) - ranks.begin();
+}
+
+}  // namespace
+
+Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch) {
+  const Machines& machines = communicator.machines();
+  const Probe probe{epoch, machines.of(communicator.rank())};
+  const bool probes = machines.ranks_on(probe.machine).front() == communicator.rank();
+  if (probes) {
+    for (const Path& path : {folder, checkpoints_in(folder), record_in(folder)})
+      make_durable_folder(disk, path);
+  }
+  if (machines.count() == 1) return machines;
+
+  if (probes) disk.create(checkpoints_in(folder) / probe.name());
+  communicator.barrier(Channel::main);
+  std::vector<Sighting> sightings;
+  if (probes) {
+    const Machine first = first_machine_seen(disk, checkpoints_in(folder), probe);
+    if (first != probe.machine) sightings.push_back({probe.machine, first});
+  }
+  sightings = concatenate_all(communicator, sightings);
+  if (probes) disk.remove(checkpoints_in(folder) / probe.name());
+  return group_by_sightings(machines, sightings);
+}
+
+std::optional<Rank> Context::copy_holder() const {
+  if (sites.count() == 1) return {};
+  const std::span<const Rank> next = sites.ranks_on((site() + 1) % sites.count());
+  return next[position_in(sites.ranks_on(site()), rank()) % next.size()];
+}
+
+std::vector<Rank> Context::copied_ranks() const {
+  if (sites.count() == 1) return {};
+  const std::span<const Rank> here = sites.ranks_on(site());
+  const std::span<const Rank> previous = sites.ranks_on((site() + sites.count() - 1) % sites.count());
+  std::vector<Rank> ranks;
+  for (std::size_t i = position_in(here, rank()); i < previous.size(); i += here.size()) {
+    ranks.push_back(previous[i]);
+  }
+  return ranks;
+}
+
+}  // namespace spikemux::checkpoint

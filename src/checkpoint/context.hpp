@@ -1,0 +1,42 @@
+// What stays the same throughout an epoch, and who keeps which files in it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "checkpoint/names.hpp"
+#include "spikemux/placement.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Collective. A site is a group of machines that share the run's folder. Also makes that folder.
+Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch);
+
+struct Context {
+  Communicator& communicator;
+  Disk& disk;
+  Path folder;
+  Placement placement;
+  Epoch epoch = 0;
+  Digest model = 0;  ///< From Simulation::connect.
+  Machines sites;
+
+  Rank rank() const { return communicator.rank(); }
+  Machine site() const { return sites.of(rank()); }
+  Rank leader_of(Machine site) const { return sites.ranks_on(site).front(); }
+  /// The leader does what only one process should do in a folder.
+  bool leads() const { return leader_of(site()) == rank(); }
+
+  /// The leaders of the first two sites keep the whole record.
+  Machine keeper_sites() const { return std::min<Machine>(sites.count(), 2); }
+  bool keeps_record() const { return leads() && site() < keeper_sites(); }
+
+  /// The process on the next site that stores a copy of this one's part, if there are several sites.
+  std::optional<Rank> copy_holder() const;
+  /// The processes whose copy_holder() this one is.
+  std::vector<Rank> copied_ranks() const;
+
+  Path folder_of(const CheckpointId& id) const { return checkpoints_in(folder) / id.name(); }
+};
+
+}  // namespace spikemux::checkpoint

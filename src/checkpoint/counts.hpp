@@ -1,0 +1,34 @@
+// The numbers that add up over processes and across resumes.
+#pragma once
+
+#include <algorithm>
+
+#include "spikemux/run.hpp"
+
+namespace spikemux::checkpoint {
+
+/// One process's share, or the sum of several.
+struct Counts {
+  std::uint64_t recorded_spikes = 0;
+  Digest record_digest = 0;
+  Totals totals = {};
+
+  void add(const Counts& other) {
+    recorded_spikes += other.recorded_spikes;
+    record_digest += other.record_digest;
+    totals.resize(std::max(totals.size(), other.totals.size()));
+    for (std::size_t i = 0; i < other.totals.size(); ++i) totals[i] += other.totals[i];
+  }
+
+  void write(ByteWriter& output) const {
+    output.put(recorded_spikes);
+    output.put(record_digest);
+    output.array(totals);
+  }
+
+  static Counts read(ByteReader& input) {
+    return {input.get<std::uint64_t>(), input.get<Digest>(), input.array<std::uint64_t>()};
+  }
+};
+
+}  // namespace spikemux::checkpoint

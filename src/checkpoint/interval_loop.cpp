@@ -1,0 +1,161 @@
+#include "checkpoint/interval_loop.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "checkpoint/commit.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+using When = CheckpointPolicy::When;
+
+enum Vote : std::uint32_t {
+  vote_stop = 1,
+  vote_spill = 2,    // hand the recorded spikes to the background
+  vote_not_yet = 4,  // a veto, so that the process with the dearest checkpoints sets their pace
+};
+
+std::uint64_t period_steps_of(const RunOptions& options) {
+  const std::uint64_t interval = options.interval_steps;
+  return std::max<std::uint64_t>(1, (options.checkpoints.period + interval - 1) / interval) * interval;
+}
+
+/// Small enough for one process's memory, and in sum for the root of the tree that merges them.
+std::size_t spill_spikes_of(Rank processes) {
+  return std::clamp<std::size_t>((4 << 20) / processes, 4 << 10, 256 << 10);
+}
+
+}  // namespace
+
+IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
+                           const RunOptions& options, RunObserver& observer, Progress& progress)
+    : context_(context),
+      simulation_(simulation),
+      options_(options),
+      observer_(observer),
+      progress_(progress),
+      scheduler_(context.communicator.scheduler()),
+      first_step_(start.step()),
+      period_steps_(period_steps_of(options)),
+      spill_spikes_(spill_spikes_of(context.communicator.size())),
+      cadence_(scheduler_.now()),
+      step_(first_step_),
+      checkpoint_step_(first_step_),
+      saver_(context, start) {}
+
+Counts IntervalLoop::run() {
+  std::exception_ptr error;
+  try {
+    while (step_ < options_.last_step && advance()) {
+    }
+    return end();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  std::rethrow_exception(saver_.fail(error));
+}
+
+bool IntervalLoop::advance() {
+  const std::uint64_t boundary =
+      (step_ / options_.interval_steps + std::uint64_t{1}) * options_.interval_steps;
+  const Interval interval = {step_ + 1,
+                             static_cast<Step>(std::min<std::uint64_t>(boundary, options_.last_step))};
+  const Ballot tally = simulation_.advance(interval, cast_ballot(), record_);
+  step_ = interval.last;
+  observer_.on_interval(interval);
+  report_saved();
+  if ((tally.any & vote_stop) != 0 || step_ == options_.last_step) return false;
+
+  const bool saves = checkpoint_agreed(tally);
+  if (!saves && (tally.any & vote_spill) == 0) return true;
+  const TimePoint began = scheduler_.now();
+  if (saves) {
+    checkpoint();
+  } else {
+    saver_.submit(cut_record());
+  }
+  progress_.result.checkpoint += scheduler_.now() - began;
+  return true;
+}
+
+Ballot IntervalLoop::cast_ballot() {
+  Ballot ballot;
+  if (observer_.stop_requested()) progress_.stop_requested = true;
+  if (progress_.stop_requested) ballot.any |= vote_stop;
+  if (record_.size() >= spill_spikes_) ballot.any |= vote_spill;
+  if (options_.checkpoints.when == When::automatic) {
+    const bool still_saving = progress_.result.last_saved_step < checkpoint_step_;
+    if (still_saving || !cadence_.due(scheduler_.now())) ballot.any |= vote_not_yet;
+  }
+  return ballot;
+}
+
+bool IntervalLoop::checkpoint_agreed(const Ballot& tally) const {
+  if (options_.checkpoints.when == When::automatic) return (tally.any & vote_not_yet) == 0;
+  return options_.checkpoints.when == When::periodic && step_ % period_steps_ == 0;
+}
+
+void IntervalLoop::checkpoint() {
+  Job job = cut_record();
+  add_state(job);
+  const std::uint64_t copied_bytes = context_.copy_holder() ? job.part->item_bytes() : 0;
+  cadence_.on_checkpoint(checkpoint_time_, scheduler_.now() - checkpoint_time_, copied_bytes);
+  saver_.submit(std::move(job));
+}
+
+Counts IntervalLoop::end() {
+  RunResult& result = progress_.result;
+  const bool advanced = step_ > first_step_;
+  if (advanced) simulation_.close();
+  const TimePoint closed = scheduler_.now();
+  result.simulate = closed - *progress_.first_interval;
+  result.last_step = step_;
+  result.finished = step_ == options_.last_step;
+
+  Job job = cut_record();
+  job.ends_run = true;
+  if (advanced && (options_.checkpoints.when != When::never || !result.finished)) {
+    add_state(job);
+  } else if (advanced) {
+    job.totals = simulation_.totals();
+  }
+  saver_.submit(std::move(job));
+  Counts counts = saver_.finish();
+  report_saved();
+  const TimePoint now = scheduler_.now();
+  result.final_save = now - closed;
+  if (result.last_saved_step < step_) {
+    result.longest_unsaved = std::max(result.longest_unsaved, now - progress_.unsaved_since);
+  }
+  return counts;
+}
+
+Job IntervalLoop::cut_record() {
+  Job job{.step = step_, .spikes = std::exchange(record_, {})};
+  record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
+  return job;
+}
+
+/// One checkpoint at a time is under way, which bounds the disk space.
+void IntervalLoop::add_state(Job& job) {
+  saver_.await_saved(checkpoint_step_);
+  report_saved();
+  checkpoint_step_ = step_;
+  checkpoint_time_ = scheduler_.now();
+  job.part = begin_part(context_, step_);
+  simulation_.save(*job.part);
+  job.totals = simulation_.totals();
+}
+
+void IntervalLoop::report_saved() {
+  RunResult& result = progress_.result;
+  const Step saved = saver_.saved_step();
+  if (saved == result.last_saved_step) return;
+  result.last_saved_step = saved;
+  result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - progress_.unsaved_since);
+  progress_.unsaved_since = checkpoint_time_;
+  observer_.on_saved(saved);
+}
+
+}  // namespace spikemux::checkpoint

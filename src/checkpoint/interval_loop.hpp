@@ -1,0 +1,53 @@
+// Simulates from an epoch's starting point to the end of the run, or of the epoch.
+#pragma once
+
+#include "checkpoint/cadence.hpp"
+#include "checkpoint/saver.hpp"
+
+namespace spikemux::checkpoint {
+
+/// What one call of run() has seen, over all its epochs.
+struct Progress {
+  RunResult result;
+  std::optional<TimePoint> first_interval;
+  TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
+  bool stop_requested = false;
+};
+
+class IntervalLoop {
+ public:
+  IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
+               const RunOptions& options, RunObserver& observer, Progress& progress);
+
+  /// Collective. Returns this process's share once the last step, or that of a stop, is saved.
+  Counts run();
+
+ private:
+  /// False if the processes agreed to stop.
+  bool advance();
+  Ballot cast_ballot();
+  bool checkpoint_agreed(const Ballot& tally) const;
+  void checkpoint();
+  Counts end();
+  Job cut_record();
+  void add_state(Job& job);
+  void report_saved();
+
+  const Context& context_;
+  Simulation& simulation_;
+  const RunOptions& options_;
+  RunObserver& observer_;
+  Progress& progress_;
+  Scheduler& scheduler_;
+  const Step first_step_;
+  const std::uint64_t period_steps_;
+  const std::size_t spill_spikes_;
+  Cadence cadence_;
+  Step step_;
+  std::vector<Spike> record_;
+  Step checkpoint_step_;  // of the latest one begun
+  TimePoint checkpoint_time_;
+  Saver saver_;
+};
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,161 @@
+#include "checkpoint/part.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <limits>
+#include <thread>
+#include <utility>
+
+namespace spikemux::checkpoint {
+namespace {
+
+static_assert(sizeof(PartHeader) == 48 && sizeof(ItemEntry) == 24, "stored without padding");
+
+constexpr std::size_t batch_bytes = 256 << 10;
+constexpr std::size_t scan_bytes = 256 << 10;
+constexpr SourceId no_source = std::numeric_limits<SourceId>::max();
+
+}  // namespace
+
+PartWriter::PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank)
+    : output_(disk, path),
+      placement_(std::move(placement)),
+      rank_(rank),
+      index_(placement_.count_on(rank), {.id = no_source}) {}
+
+void PartWriter::add(SourceId id, ByteView item) {
+  if (item.size() > std::numeric_limits<std::uint32_t>::max()) {
+    throw InputError(fmt::format("the state of source {} takes more than 4 GiB", id));
+  }
+  ItemEntry& entry = claim_entry(id);
+  entry.size = static_cast<std::uint32_t>(item.size());
+  entry.checksum = checksum(item, id);
+  Batch* const batch = item.size() < batch_bytes / 2 ? take_batch() : nullptr;
+  if (batch == nullptr) {
+    entry.offset = append(item);
+    return;
+  }
+  entry.offset = batch->bytes.size();
+  batch->entries.push_back(&entry);
+  batch->bytes.insert(batch->bytes.end(), item.begin(), item.end());
+  if (batch->bytes.size() >= batch_bytes) flush(*batch);
+  batch->taken.store(false, std::memory_order_release);
+}
+
+ItemEntry& PartWriter::claim_entry(SourceId id) {
+  if (id >= placement_.sources() || placement_.rank_of(id) != rank_) {
+    throw UsageError(fmt::format("rank {} saves an item for source {}, which is not its own", rank_, id));
+  }
+  ItemEntry& entry = index_[placement_.index_of(id)];
+  if (std::exchange(entry.id, id) != no_source) throw UsageError(fmt::format("source {} is saved twice", id));
+  return entry;
+}
+
+/// Each thread tends to get the same batch, and none ever waits for one.
+PartWriter::Batch* PartWriter::take_batch() {
+  const std::size_t home = mix(std::hash<std::thread::id>()(std::this_thread::get_id()));
+  for (std::size_t i = 0; i < batches_.size(); ++i) {
+    Batch& batch = batches_[(home + i) % batches_.size()];
+    if (!batch.taken.exchange(true, std::memory_order_acquire)) return &batch;
+  }
+  return nullptr;
+}
+
+void PartWriter::flush(Batch& batch) {
+  const std::uint64_t offset = append(batch.bytes);
+  for (ItemEntry* entry : batch.entries) entry->offset += offset;
+  batch.entries.clear();
+  batch.bytes.clear();
+}
+
+std::uint64_t PartWriter::append(ByteView bytes) {
+  const std::uint64_t offset = end_.fetch_add(bytes.size());
+  if (!bytes.empty()) output_.file().write(offset, bytes);
+  return offset;
+}
+
+void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView tail) {
+  for (std::uint32_t i = 0; i < index_.size(); ++i) {
+    if (index_[i].id != no_source) continue;
+    throw UsageError(fmt::format("no item was saved for source {}", placement_.source_at(rank_, i)));
+  }
+  for (Batch& batch : batches_) {
+    flush(batch);
+    batch.bytes.shrink_to_fit();
+  }
+  Bytes description;
+  ByteWriter output(description);
+  output.put(header);
+  counts.write(output);
+  output.array(index_);
+  output.array(tail);
+  output_.seal(FileKind::part, end_, description);
+}
+
+PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKind::part) {
+  naming_damage(path, [&] {
+    const Bytes description = file_.read_description();
+    ByteReader input(description);
+    header_ = input.get<PartHeader>();
+    counts_ = Counts::read(input);
+    index_ = input.array<ItemEntry>();
+    tail_ = input.array<std::byte>();
+    check_index();
+  });
+}
+
+void PartReader::check_index() const {
+  std::uint64_t least_id = 0;
+  std::uint64_t bytes = body_offset;
+  for (const ItemEntry& entry : index_) {
+    const bool inside = entry.offset <= file_.body_end() && entry.size <= file_.body_end() - entry.offset;
+    if (!inside || entry.id < least_id || entry.id >= header_.sources)
+      throw FormatError("its index is wrong");
+    least_id = entry.id + std::uint64_t{1};
+    bytes += entry.size;
+  }
+  if (bytes != file_.body_end()) throw FormatError("its items do not fill it");
+}
+
+void PartReader::check_item(const ItemEntry& entry, ByteView item) const {
+  if (checksum(item, entry.id) != entry.checksum) {
+    throw Damage(file_.path(), fmt::format("the state of source {} has a wrong checksum", entry.id));
+  }
+}
+
+void PartReader::read(SourceId id, Bytes& item) {
+  const auto entry =
+      std::partition_point(index_.begin(), index_.end(), [id](const ItemEntry& e) { return e.id < id; });
+  if (entry == index_.end() || entry->id != id) {
+    throw UsageError(fmt::format("rank {} loads source {}, which is not its own", header_.part, id));
+  }
+  file_.read(entry->offset, entry->size, item);
+  check_item(*entry, item);
+}
+
+void PartReader::verify() const {
+  for (Scan scan(*this); !scan.done();) scan.next();
+}
+
+PartReader::Scan::Scan(const PartReader& part, double start) : part_(part), entries_(part.index_) {
+  std::sort(entries_.begin(), entries_.end(), [](const ItemEntry& a, const ItemEntry& b) {
+    return std::pair(a.offset, a.id) < std::pair(b.offset, b.id);
+  });
+  const auto first = static_cast<std::ptrdiff_t>(start * static_cast<double>(entries_.size()));
+  std::rotate(entries_.begin(), entries_.begin() + first, entries_.end());
+}
+
+std::pair<SourceId, ByteView> PartReader::Scan::next() {
+  const ItemEntry& entry = entries_[next_++];
+  if (entry.offset < window_offset_ || entry.offset + entry.size > window_offset_ + window_.size()) {
+    window_offset_ = entry.offset;
+    const std::uint64_t ahead = std::min<std::uint64_t>(scan_bytes, part_.file_.body_end() - entry.offset);
+    part_.file_.read(entry.offset, std::max<std::uint64_t>(entry.size, ahead), window_);
+  }
+  const ByteView item = ByteView(window_).subspan(entry.offset - window_offset_, entry.size);
+  part_.check_item(entry, item);
+  return {entry.id, item};
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,104 @@
+// One process's file of a checkpoint: its items, its counts, and its spikes that no segment holds yet.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+
+#include "checkpoint/counts.hpp"
+#include "checkpoint/names.hpp"
+#include "checkpoint/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+
+struct PartHeader {
+  CheckpointId checkpoint;
+  Rank part = 0;
+  Step tail_after = 0;  ///< The part holds its spikes after this step, and relies on segments for the others.
+  Digest model = 0;
+  Digest placement = 0;
+  std::uint64_t sources = 0;  ///< In all parts.
+};
+
+struct ItemEntry {
+  SourceId id = 0;
+  std::uint32_t size = 0;
+  std::uint64_t offset = 0;
+  Digest checksum = 0;
+};
+
+/// Items go straight into the file: large ones one by one, small ones in batches.
+class PartWriter final : public ItemWriter {
+ public:
+  PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank);
+
+  void add(SourceId id, ByteView item) override;
+  /// After the last add(). `tail` holds blocks of spikes.
+  void seal(const PartHeader& header, const Counts& counts, ByteView tail);
+
+  std::uint64_t item_bytes() const { return end_ - body_offset; }
+  NewFile& output() { return output_; }
+
+ private:
+  struct alignas(64) Batch {
+    std::atomic<bool> taken = false;
+    Bytes bytes;
+    std::vector<ItemEntry*> entries;
+  };
+
+  ItemEntry& claim_entry(SourceId id);
+  Batch* take_batch();
+  void flush(Batch& batch);
+  std::uint64_t append(ByteView bytes);
+
+  NewFile output_;
+  Placement placement_;
+  Rank rank_;
+  std::vector<ItemEntry> index_;
+  std::atomic<std::uint64_t> end_ = body_offset;
+  std::array<Batch, 64> batches_;
+};
+
+/// Throws Damage.
+class PartReader final : public ItemReader {
+ public:
+  PartReader(Disk& disk, const Path& path);
+
+  const PartHeader& header() const { return header_; }
+  const Counts& counts() const { return counts_; }
+  const Bytes& tail() const { return tail_; }
+  const SealedFile& file() const { return file_; }
+
+  void read(SourceId id, Bytes& item) override;
+
+  /// Gives each item once, checked, in few large reads.
+  class Scan {
+   public:
+    /// Starts at `start` (0 to 1) of the way through the file, and wraps around.
+    explicit Scan(const PartReader& part, double start = 0);
+    bool done() const { return next_ == entries_.size(); }
+    /// The item is valid until the next call.
+    std::pair<SourceId, ByteView> next();
+
+   private:
+    const PartReader& part_;
+    std::vector<ItemEntry> entries_;
+    std::size_t next_ = 0;
+    Bytes window_;
+    std::uint64_t window_offset_ = 0;
+  };
+
+  void verify() const;
+
+ private:
+  void check_index() const;
+  void check_item(const ItemEntry& entry, ByteView item) const;
+
+  SealedFile file_;
+  PartHeader header_;
+  Counts counts_;
+  std::vector<ItemEntry> index_;  // by ascending id
+  Bytes tail_;
+};
+
+}  // namespace spikemux::checkpoint

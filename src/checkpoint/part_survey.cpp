@@ -1,0 +1,182 @@
+#include "checkpoint/part_survey.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <tuple>
+
+#include "checkpoint/collectives.hpp"
+#include "checkpoint/part.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+struct PartFile {
+  Rank part = 0;
+  bool adopted = false;  ///< From a subfolder, which the user may take away again.
+  Path path = {};
+  PartHeader header = {};
+};
+
+/// What all disks together hold of one part.
+struct Holding {
+  static constexpr std::uint32_t none = std::numeric_limits<std::uint32_t>::max();
+  std::uint32_t supplier = none;  ///< 0 if the part is at hand for the rank that wrote it, else 1 + a rank.
+  Machine first_site = none;
+  Machine last_site = 0;
+  Step tail_after = 0;
+
+  void merge(const Holding& other) {
+    supplier = std::min(supplier, other.supplier);
+    first_site = std::min(first_site, other.first_site);
+    last_site = std::max(last_site, other.last_site);
+    tail_after = std::max(tail_after, other.tail_after);
+  }
+};
+
+/// The rank of the same number if it is on this site, so that it will load what it has checked.
+Rank examiner_of(const Context& context, Rank part) {
+  if (part < context.communicator.size() && context.sites.of(part) == context.site()) return part;
+  const std::span<const Rank> ranks = context.sites.ranks_on(context.site());
+  return ranks[part % ranks.size()];
+}
+
+std::vector<Parcel> list_for_examiners(const Context& context, const CheckpointId& id) {
+  std::map<Rank, Bytes> lists;
+  for (const Path& run_folder : run_folders_in(context.disk, context.folder)) {
+    const Path folder = checkpoints_in(run_folder) / id.name();
+    for (const PartName& name : parse_all<PartName>(context.disk.list(folder))) {
+      if (name.part >= id.parts) continue;
+      ByteWriter output(lists[examiner_of(context, name.part)]);
+      output.put(name.part);
+      output.varint(run_folder != context.folder ? 1 : 0);
+      // Relative, since machines may have mounted a shared folder in different places.
+      output.array((folder / name.name()).lexically_relative(context.folder).string());
+    }
+  }
+  std::vector<Parcel> parcels;
+  parcels.reserve(lists.size());
+  for (auto& [rank, bytes] : lists) parcels.push_back({rank, std::move(bytes)});
+  return parcels;
+}
+
+/// One process of each site lists the files, and shares them out.
+std::vector<PartFile> files_to_examine(const Context& context, const CheckpointId& id) {
+  std::vector<Parcel> lists = context.leads() ? list_for_examiners(context, id) : std::vector<Parcel>();
+  std::vector<PartFile> files;
+  for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
+    for (ByteReader input(parcel.bytes); !input.empty();) {
+      files.push_back({input.get<Rank>(), input.varint() != 0, context.folder / input.text()});
+    }
+  }
+  return files;
+}
+
+/// False for a file of some other run that happens to lie in a subfolder.
+bool read_header(const Context& context, const CheckpointId& id, PartFile& file) {
+  file.header = PartReader(context.disk, file.path).header();
+  if (file.header.checkpoint != id || file.header.part != file.part) {
+    throw Damage(file.path, "it holds another part than its name says");
+  }
+  const bool fits = file.header.model == context.model && file.header.sources == context.placement.sources();
+  if (!fits && !file.adopted) refuse_other_model(file.path);
+  return fits;
+}
+
+bool verify_and_sync(const Context& context, const PartFile& file) {
+  const PartReader part(context.disk, file.path);
+  part.verify();
+  if (!file.adopted) {
+    part.file().sync();
+    context.disk.sync_folder(file.path.parent_path());
+  }
+  return true;
+}
+
+template <class Check>
+void keep_passing(std::vector<PartFile>& files, RunObserver& observer, const Check& check) {
+  std::vector<PartFile> passed;
+  for (PartFile& file : files) {
+    try {
+      if (check(file)) passed.push_back(file);
+    } catch (const Damage& damage) {
+      observer.on_notice(damage.what());
+    }
+  }
+  files = std::move(passed);
+}
+
+Holding holding_of(const Context& context, const PartFile& file) {
+  const bool at_hand = !file.adopted && file.part == context.rank() &&
+                       file.header.checkpoint.parts == context.communicator.size() &&
+                       file.header.placement == context.placement.digest();
+  return {.supplier = at_hand ? 0 : 1 + context.rank(),
+          .first_site = file.adopted ? Holding::none : context.site(),
+          .last_site = file.adopted ? 0 : context.site(),
+          .tail_after = file.header.tail_after};
+}
+
+PartSurvey tally(const Context& context, const CheckpointId& id, const std::vector<PartFile>& files) {
+  std::vector<Holding> holdings(id.parts);
+  for (const PartFile& file : files) holdings[file.part].merge(holding_of(context, file));
+  holdings = reduce_lists(context.communicator, Channel::main, holdings, [](auto& total, const auto& other) {
+    for (std::size_t part = 0; part < total.size(); ++part) total[part].merge(other.at(part));
+  });
+
+  PartSurvey survey;
+  survey.in_place = true;
+  for (Rank part = 0; part < id.parts; ++part) {
+    const Holding& holding = holdings[part];
+    if (holding.supplier == Holding::none) survey.missing.push_back(part);
+    survey.needs_record_through = std::max(survey.needs_record_through, holding.tail_after);
+    const bool safe = context.sites.count() == 1 || holding.first_site < holding.last_site;
+    survey.in_place = survey.in_place && holding.supplier == 0 && safe;
+  }
+  for (const PartFile& file : files) {
+    std::uint32_t& supplier = holdings[file.part].supplier;
+    if (supplier != holding_of(context, file).supplier) continue;
+    survey.supplied.push_back(file.path);
+    supplier = Holding::none;  // this process may have several files of the part
+  }
+  return survey;
+}
+
+void sort_newest_first(std::vector<CheckpointId>& ids) {
+  std::sort(ids.begin(), ids.end(), [](const CheckpointId& a, const CheckpointId& b) {
+    return std::tie(a.step, a.epoch, a.parts) > std::tie(b.step, b.epoch, b.parts);
+  });
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+}
+
+}  // namespace
+
+std::vector<CheckpointId> list_checkpoints(const Context& context) {
+  std::vector<CheckpointId> ids;
+  if (context.leads()) {
+    for (const Path& run_folder : run_folders_in(context.disk, context.folder)) {
+      for (const auto& id : parse_all<CheckpointId>(context.disk.list(checkpoints_in(run_folder)))) {
+        if (id.epoch < context.epoch) ids.push_back(id);
+      }
+    }
+    context.disk.sync_folder(checkpoints_in(context.folder));
+  }
+  sort_newest_first(ids);
+  return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
+    total.insert(total.end(), other.begin(), other.end());
+    sort_newest_first(total);
+  });
+}
+
+PartSurvey survey_parts(const Context& context, const CheckpointId& id, const std::set<Path>& distrusted,
+                        RunObserver& observer) {
+  std::vector<PartFile> files = files_to_examine(context, id);
+  // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
+  keep_passing(files, observer, [&](PartFile& file) {
+    return !distrusted.contains(file.path) && read_header(context, id, file);
+  });
+  if (PartSurvey survey = tally(context, id, files); !survey.missing.empty()) return survey;
+  keep_passing(files, observer, [&](const PartFile& file) { return verify_and_sync(context, file); });
+  return tally(context, id, files);
+}
+
+}  // namespace spikemux::checkpoint

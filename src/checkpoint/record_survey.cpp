@@ -1,0 +1,96 @@
+#include "checkpoint/record_survey.hpp"
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "checkpoint/collectives.hpp"
+
+namespace spikemux::checkpoint {
+
+RecordSurvey::RecordSurvey(const Context& context, RunObserver& observer) : context_(context) {
+  if (context.leads()) run_folders_ = run_folders_in(context.disk, context.folder);
+  for (std::uint32_t i = 0; i < run_folders_.size(); ++i) examine_folder(i, observer);
+  found_ = concatenate_all(context.communicator, found_);
+  std::sort(found_.begin(), found_.end());
+  for (const Found& found : found_) ids_.push_back(found.id);
+}
+
+void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observer) {
+  const Path folder = record_in(run_folders_[run_folder]);
+  std::set<SegmentId> seen;
+  // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
+  for (bool vanished = true; std::exchange(vanished, false);) {
+    for (const SegmentId& id : parse_all<SegmentId>(context_.disk.list(folder))) {
+      if (id.epoch >= context_.epoch || !seen.insert(id).second) continue;
+      try {
+        examine({id, run_folder, context_.site()});
+      } catch (const Damage& damage) {
+        if (!context_.disk.open(damage.file)) {
+          vanished = true;
+          continue;
+        }
+        observer.on_notice(damage.what());
+        if (run_folder == 0) damaged_.push_back(damage.file);
+      }
+    }
+  }
+}
+
+void RecordSurvey::examine(const Found& segment) {
+  const bool own = segment.run_folder == 0;
+  SegmentReader reader(context_.disk, record_in(run_folders_[segment.run_folder]), segment.id);
+  if (reader.model() != context_.model) {
+    if (own) refuse_other_model(reader.file().path());
+    return;
+  }
+  reader.verify();
+  if (own) reader.file().sync();
+  found_.push_back(segment);
+}
+
+void RecordSurvey::restore(const Archive& archive, Step through) const {
+  for (const Path& file : damaged_) context_.disk.rename(file, Path(file) += damaged_suffix);
+  if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
+  for (Machine site = 0; site < context_.keeper_sites(); ++site) {
+    for (const StepRange gap : gaps_on(site, through)) {
+      for (const Piece& piece : cover(ids_, gap)) copy_piece(archive, piece, context_.leader_of(site));
+    }
+  }
+}
+
+std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
+  std::vector<StepRange> gaps;
+  Step held = 0;
+  for (const Found& found : found_) {
+    if (found.site != site || found.run_folder != 0 || found.id.range.after >= through) continue;
+    if (found.id.range.after > held) gaps.push_back({held, found.id.range.after});
+    held = std::max(held, found.id.range.last);
+  }
+  if (held < through) gaps.push_back({held, through});
+  return gaps;
+}
+
+void RecordSurvey::copy_piece(const Archive& archive, const Piece& piece, Rank keeper) const {
+  const Found& source = found_[piece.segment];
+  const Rank supplier = context_.leader_of(source.site);
+  std::optional<SegmentReader> reader;
+  if (context_.rank() == supplier) {
+    reader.emplace(context_.disk, record_in(run_folders_[source.run_folder]), source.id);
+  }
+  const auto next_chunk = [&] { return read_blocks(*reader, piece.range, stream_chunk_bytes); };
+  if (context_.rank() != keeper) {
+    if (reader) stream(context_.communicator, Channel::record, Outflow{keeper, next_chunk}, {});
+    return;
+  }
+  SegmentWriter copy = archive.begin_segment(piece.range);
+  if (reader) {
+    for (Bytes chunk = next_chunk(); !chunk.empty(); chunk = next_chunk()) copy.append(chunk);
+  } else {
+    const Inflow inflow{supplier, [&](ByteView chunk) { copy.append(chunk); }};
+    stream(context_.communicator, Channel::record, {}, {inflow});
+  }
+  copy.finish();
+}
+
+}  // namespace spikemux::checkpoint

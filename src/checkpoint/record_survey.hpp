@@ -1,0 +1,40 @@
+// Which steps of the record the disks still hold intact, and getting them back to both keepers.
+#pragma once
+
+#include "checkpoint/archive.hpp"
+#include "spikemux/run.hpp"
+
+namespace spikemux::checkpoint {
+
+class RecordSurvey {
+ public:
+  /// Collective. Reads every segment, and changes nothing.
+  RecordSurvey(const Context& context, RunObserver& observer);
+
+  /// All steps up to this one are on some disk.
+  Step whole_through() const { return covered_through(ids_, {0, max_step}); }
+
+  /// Collective. Afterwards each keeper holds the steps up to `through`, and none holds a damaged segment.
+  void restore(const Archive& archive, Step through) const;
+
+ private:
+  struct Found {
+    SegmentId id;
+    std::uint32_t run_folder = 0;  ///< An index into the site's run_folders_.
+    Machine site = 0;
+    friend auto operator<=>(const Found&, const Found&) = default;
+  };
+
+  void examine_folder(std::uint32_t run_folder, RunObserver& observer);
+  void examine(const Found& segment);
+  std::vector<StepRange> gaps_on(Machine site, Step through) const;
+  void copy_piece(const Archive& archive, const Piece& piece, Rank keeper) const;
+
+  const Context& context_;
+  std::vector<Path> run_folders_;
+  std::vector<Path> damaged_;
+  std::vector<Found> found_;
+  std::vector<SegmentId> ids_;  // of found_
+};
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,30 @@
+// Starts an epoch from the best that the disks hold.
+#pragma once
+
+#include <set>
+
+#include "checkpoint/context.hpp"
+#include "checkpoint/counts.hpp"
+
+namespace spikemux::checkpoint {
+
+struct RecoveryOptions {
+  Step last_step = 0;
+  std::uint64_t recoveries = 0;  ///< As far as this process knows.
+  std::set<Path> distrusted;     ///< Files that failed when they were last read.
+};
+
+struct StartingPoint {
+  std::optional<CheckpointId> checkpoint;  ///< None at step 0.
+  Counts counts;                           ///< This process's share.
+  std::uint64_t recoveries = 0;
+
+  Step step() const { return checkpoint ? checkpoint->step : 0; }
+};
+
+/// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:
+/// it and the record up to its step are on two sites, if there are two.
+StartingPoint recover(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                      RunObserver& observer);
+
+}  // namespace spikemux::checkpoint

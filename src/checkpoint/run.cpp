@@ -1,0 +1,160 @@
+#include "spikemux/run.hpp"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "checkpoint/collectives.hpp"
+#include "checkpoint/failure.hpp"
+#include "checkpoint/interval_loop.hpp"
+
+namespace spikemux {
+
+using namespace checkpoint;
+
+namespace {
+
+void check_options(const RunOptions& options, const Communicator& communicator) {
+  if (options.folder.empty()) throw UsageError("a run needs a folder");
+  if (options.interval_steps == 0) throw UsageError("an interval has at least one step");
+  if (options.placement.processes() != communicator.size()) {
+    throw UsageError(fmt::format("the placement is for {} processes, and the run has {}",
+                                 options.placement.processes(), communicator.size()));
+  }
+  if (options.last_step > max_step) {
+    throw InputError(fmt::format("{} steps are more than {}", options.last_step, max_step));
+  }
+}
+
+Counts sum_over_processes(Communicator& communicator, const Counts& own) {
+  const auto encode = [](const Counts& counts) {
+    Bytes bytes;
+    ByteWriter output(bytes);
+    counts.write(output);
+    return bytes;
+  };
+  const auto decode = [](ByteView bytes) {
+    ByteReader input(bytes);
+    return Counts::read(input);
+  };
+  return decode(communicator.all_reduce(Channel::main, encode(own), [&](Bytes& total, ByteView part) {
+    Counts sum = decode(total);
+    sum.add(decode(part));
+    total = encode(sum);
+  }));
+}
+
+/// One call of run(): epoch after epoch, until one reaches the end.
+class Runner {
+ public:
+  Runner(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
+         RunObserver& observer)
+      : simulation_(simulation),
+        communicator_(communicator),
+        disk_(disk),
+        options_(options),
+        observer_(observer),
+        called_(communicator.scheduler().now()) {
+    recovery_.last_step = options.last_step;
+  }
+
+  RunResult run() {
+    for (;;) {
+      std::optional<Damage> damage;
+      try {
+        return run_epoch();
+      } catch (const EpochEnded&) {
+      } catch (const Damage& found) {
+        damage = found;
+      }
+      if (damage) distrust(*damage);
+      recovery_.recoveries = progress_.result.recoveries + 1;
+      observer_.on_rollback();
+    }
+  }
+
+ private:
+  /// A disk that spoils every file written to it must not make the run go round in circles.
+  static constexpr int max_damages_without_progress = 8;
+
+  RunResult run_epoch() {
+    const Context context = join();
+    const StartingPoint start = recover(context, simulation_, recovery_, observer_);
+    announce(start);
+    const Counts own = IntervalLoop(context, start, simulation_, options_, observer_, progress_).run();
+    Counts counts = sum_over_processes(communicator_, own);
+    RunResult result = progress_.result;
+    result.recorded_spikes = counts.recorded_spikes;
+    result.record_digest = counts.record_digest;
+    result.totals = std::move(counts.totals);
+    return result;
+  }
+
+  Context join() {
+    const Machines& machines = communicator_.machines();
+    const bool first_here =
+        machines.ranks_on(machines.of(communicator_.rank())).front() == communicator_.rank();
+    const Epoch epoch = communicator_.join(first_here ? newest_epoch_in(disk_, options_.folder) : 0);
+    const Digest model = simulation_.connect();
+    return {communicator_,
+            disk_,
+            options_.folder,
+            options_.placement,
+            epoch,
+            model,
+            find_sites(communicator_, disk_, options_.folder, epoch)};
+  }
+
+  void announce(const StartingPoint& start) {
+    RunResult& result = progress_.result;
+    progress_.unsaved_since = communicator_.scheduler().now();
+    if (!progress_.first_interval) {
+      progress_.first_interval = progress_.unsaved_since;
+      result.first_step = start.step();
+      result.start = progress_.unsaved_since - called_;
+    }
+    result.recoveries = start.recoveries;
+    result.last_saved_step = start.step();
+    observer_.on_start(start.step());
+    if (start.checkpoint) observer_.on_saved(start.step());
+  }
+
+  void distrust(const Damage& damage) {
+    const Step saved = progress_.result.last_saved_step;
+    damages_ = saved > std::exchange(saved_at_damage_, saved) ? 1 : damages_ + 1;
+    if (damages_ > max_damages_without_progress) {
+      throw DiskError(fmt::format("the disk keeps spoiling files; the last: {}", damage.what()));
+    }
+    observer_.on_notice(damage.what());
+    recovery_.distrusted.insert(damage.file);
+    communicator_.end_epoch();
+  }
+
+  Simulation& simulation_;
+  Communicator& communicator_;
+  Disk& disk_;
+  const RunOptions& options_;
+  RunObserver& observer_;
+  TimePoint called_;
+  RecoveryOptions recovery_;
+  Progress progress_;
+  int damages_ = 0;
+  Step saved_at_damage_ = 0;
+};
+
+}  // namespace
+
+RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
+              RunObserver& observer) {
+  std::exception_ptr error;
+  try {
+    check_options(options, communicator);
+    return Runner(simulation, communicator, disk, options, observer).run();
+  } catch (...) {
+    error = std::current_exception();
+  }
+  spread_failure(communicator, error);
+  std::rethrow_exception(error);
+}
+
+}  // namespace spikemux

@@ -1,0 +1,90 @@
+// Saves checkpoints and collects the record beside the simulation, in two background tasks.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <mutex>
+
+#include "checkpoint/archive.hpp"
+#include "checkpoint/part.hpp"
+#include "checkpoint/recovery.hpp"
+
+namespace spikemux::checkpoint {
+
+/// All processes submit the same jobs in the same order, each with its own data.
+struct Job {
+  Step step = 0;
+  std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
+  std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
+  Totals totals = {};                     ///< Since the epoch began.
+  bool ends_run = false;
+};
+
+/// Lives for one epoch. The waiting calls throw the first error of either task.
+class Saver {
+ public:
+  Saver(const Context& context, const StartingPoint& start);
+  /// The tasks must not be waiting for peers: call finish() or fail() first.
+  ~Saver();
+
+  /// Waits only if the disks or the network have fallen far behind.
+  void submit(Job job);
+  Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
+  void await_saved(Step step);
+  /// Waits for the job that ends the run, and returns this process's share.
+  Counts finish();
+  /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
+  std::exception_ptr fail(const std::exception_ptr& error);
+
+ private:
+  enum Waiter { simulation, committer, collector, waiter_count };
+
+  struct Batch {
+    Step last = 0;
+    std::shared_ptr<const Bytes> blocks;
+  };
+
+  struct Backlog {
+    StepRange range;
+    Bytes blocks;
+  };
+
+  std::unique_ptr<Task> spawn(void (Saver::*loop)());
+  void stop_tasks();
+  /// False if the tasks are told to stop.
+  template <class Ready>
+  bool await(Waiter waiter, const Ready& ready);
+  template <class Change>
+  void update(const Change& change);
+
+  void commit_jobs();
+  void add_to_backlog(Step step, std::vector<Spike> spikes);
+  void commit(Job& job);
+  void keep_two_newest(const CheckpointId& newest);
+  Backlog copy_backlog();
+  void collect_backlog();
+
+  const Context& context_;
+  const std::uint64_t recoveries_;
+  std::atomic<Step> saved_step_;
+  std::array<std::unique_ptr<Signal>, waiter_count> signals_;
+
+  // The committer's own.
+  Counts counts_;  // without this epoch's totals, until the run ends
+  Step packed_step_;
+  std::deque<CheckpointId> kept_;
+
+  std::mutex mutex_;  // for the fields below
+  std::deque<Job> jobs_;
+  std::deque<Batch> backlog_;  // packed, and not yet with the keepers
+  std::size_t backlog_bytes_ = 0;
+  Step collected_step_;
+  bool ended_ = false;
+  bool stopping_ = false;
+  std::exception_ptr error_;
+
+  std::vector<std::unique_ptr<Task>> tasks_;
+};
+
+}  // namespace spikemux::checkpoint
