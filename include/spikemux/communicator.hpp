@@ -53,6 +53,7 @@ struct Liveness {
   Step done_step = 0;             ///< The last step of the last interval that all processes received whole.
   std::vector<Rank> waiting_for;  ///< Empty unless blocked: the silent or slow ranks, or a cut link's ends.
   Duration waited{};
+  bool failed = false;  ///< Aborted, timed out or replaced: join() and every blocking call will throw why.
 };
 
 struct CommunicatorOptions {
@@ -92,6 +93,7 @@ class Communicator {
   /// Collective, and the last call of a run that ends in order: waits until no peer needs this one.
   void leave();
   /// Ends the run. Blocking calls throw PeerAborted from now on, here and on every process that hears of it.
+  /// Safe from any thread, also before join(). The destructor waits a little for peers to confirm.
   void abort(int code, const std::string& reason);
 
   /// Messages of any size. send blocks only while much is unacknowledged.

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "exchange/group/plan.hpp"
 #include "spikemux/ballot.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/placement.hpp"
@@ -23,7 +24,7 @@ class SpikeRouter {
   /// Does a little useful work while frames are under way. Returns false when it has none left.
   using IdleWork = std::function<bool()>;
 
-  SpikeRouter(Communicator& communicator, Placement placement);
+  SpikeRouter(Communicator& communicator, Placement placement, const group::Shape& shape = {});
   ~SpikeRouter();
 
   /// Once in every epoch, before exchange(). Bit s % 64 of wanted[s / 64] says that source s has targets
@@ -31,7 +32,7 @@ class SpikeRouter {
   void subscribe(std::span<const std::uint64_t> wanted);
 
   /// `fired` holds this process's spikes of the interval, in any order. `received` is replaced by all spikes
-  /// of wanted sources, its own included, in an order in which each source's steps ascend.
+  /// of wanted sources, its own included. Those of one source are adjacent, and their steps ascend.
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
                   std::vector<Spike>& received, const IdleWork& idle = {});
 

@@ -1,0 +1,126 @@
+#include "spikemux/communicator.hpp"
+
+#include <fmt/core.h>
+
+#include "exchange/group/member.hpp"
+#include "exchange/group/parcels.hpp"
+
+namespace spikemux {
+namespace {
+
+void check_peer(Rank peer, Rank size) {
+  if (peer >= size) throw UsageError(fmt::format("there is no rank {} among {} processes", peer, size));
+}
+
+}  // namespace
+
+Communicator::Communicator(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
+    : impl_(std::make_unique<Impl>(transport, scheduler, options)) {}
+
+Communicator::~Communicator() = default;
+
+Rank Communicator::rank() const { return impl_->rank(); }
+Rank Communicator::size() const { return impl_->layout().size(); }
+const Machines& Communicator::machines() const { return impl_->machines(); }
+Scheduler& Communicator::scheduler() const { return impl_->scheduler(); }
+Liveness Communicator::liveness() const { return impl_->liveness(); }
+Traffic Communicator::traffic() const { return impl_->traffic(); }
+void Communicator::end_epoch() { impl_->end_epoch(); }
+void Communicator::abort(int code, const std::string& reason) { impl_->abort(code, reason); }
+
+Epoch Communicator::join(Epoch newest_on_disk) {
+  while (true) {
+    try {
+      impl_->enter(newest_on_disk);
+      barrier(Channel::main);
+      return impl_->confirm_joined();
+    } catch (const EpochEnded&) {
+      // Somebody proposed a later one.
+    }
+  }
+}
+
+void Communicator::leave() {
+  try {
+    barrier(Channel::main);
+  } catch (const Fault&) {
+    if (!impl_->has_finished()) throw;  // else a peer got through the barrier first
+  }
+  impl_->finish();
+}
+
+void Communicator::send(Channel channel, Rank to, ByteView message) {
+  check_peer(to, size());
+  impl_->send(group::message_lane(channel), to, message);
+}
+
+Bytes Communicator::receive(Channel channel, Rank from) {
+  check_peer(from, size());
+  const group::Transfer sender{from, {}};
+  Bytes message;
+  impl_->receive(group::message_lane(channel), {&sender, 1}, {&message, 1});
+  return message;
+}
+
+Bytes Communicator::all_reduce(Channel channel, Bytes value, const Combine& combine) {
+  const group::Lane lane = group::collective_lane(channel);
+  if (size() == 1) impl_->check();
+  std::vector<Bytes> parts;
+  for (const group::Stage& stage : impl_->plan()) {
+    for (const group::Transfer& transfer : stage.sends) impl_->send(lane, transfer.peer, value);
+    if (stage.receives.empty()) continue;
+    parts.resize(stage.receives.size());
+    impl_->receive(lane, stage.receives, parts);
+    if (stage.from_above) {
+      value.swap(parts.front());
+    } else {
+      for (const Bytes& part : parts) combine(value, part);
+    }
+  }
+  return value;
+}
+
+void Communicator::barrier(Channel channel) {
+  all_reduce(channel, {}, [](Bytes&, ByteView) {});
+}
+
+std::vector<Bytes> Communicator::all_gather(Channel channel, Bytes value) {
+  Bytes entry;
+  ByteWriter writer(entry);
+  writer.varint(rank());
+  writer.array(std::exchange(value, {}));
+  const Bytes entries =
+      all_reduce(channel, std::move(entry), [](Bytes& total, ByteView part) { ByteWriter(total).raw(part); });
+
+  std::vector<Bytes> values(size());
+  for (ByteReader reader(entries); !reader.empty();) {
+    const std::uint64_t origin = reader.varint();
+    if (origin >= size()) throw FormatError("a gathered value names an unknown rank");
+    values[origin] = reader.array<std::byte>();
+  }
+  return values;
+}
+
+std::vector<Parcel> Communicator::all_to_all(Channel channel, std::vector<Parcel> parcels) {
+  std::vector<group::Addressed> travelling;
+  std::vector<bool> addressed(size());
+  for (const Parcel& parcel : parcels) {
+    check_peer(parcel.peer, size());
+    if (addressed[parcel.peer]) throw UsageError(fmt::format("two parcels are for rank {}", parcel.peer));
+    addressed[parcel.peer] = true;
+    travelling.push_back({rank(), parcel.peer, parcel.bytes});
+  }
+  group::Preamble none;
+  group::ParcelPost post(*impl_, group::collective_lane(channel), impl_->plan());
+  post.deliver(travelling, none);
+
+  std::vector<Parcel> arrived;
+  arrived.reserve(travelling.size());
+  for (const group::Addressed& parcel : travelling) {
+    arrived.push_back({parcel.from, Bytes(parcel.bytes.begin(), parcel.bytes.end())});
+  }
+  std::sort(arrived.begin(), arrived.end(), [](const Parcel& a, const Parcel& b) { return a.peer < b.peer; });
+  return arrived;
+}
+
+}  // namespace spikemux

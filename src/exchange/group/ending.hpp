@@ -1,0 +1,34 @@
+// Spreads how the run ended. The first verdict that a process makes or hears is the one it keeps.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "exchange/group/roster.hpp"
+
+namespace spikemux::group {
+
+class Ending {
+ public:
+  explicit Ending(Roster& roster) : roster_(roster) {}
+
+  const std::optional<Verdict>& verdict() const { return verdict_; }
+  /// Tells the neighbours and `others`. Does not wait for the `silent` to confirm it.
+  void declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent);
+  /// After declare(): `from` has a verdict too.
+  void on_verdict(Rank from, bool wants_reply);
+  void tell(Rank to, bool wants_reply = true);
+  void repeat();
+  /// Those that may not know yet.
+  const std::set<Rank>& unconfirmed() const { return unconfirmed_; }
+
+ private:
+  Roster& roster_;
+  std::optional<Verdict> verdict_;
+  std::set<Rank> unconfirmed_;
+};
+
+/// Such as "ranks 4-7 on node1, 9 on node2".
+std::string describe_ranks(const std::vector<Rank>& ascending, const Machines& machines);
+
+}  // namespace spikemux::group

@@ -1,0 +1,300 @@
+#include "exchange/group/member.hpp"
+
+#include <fmt/core.h>
+
+namespace spikemux::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Probe periods for which a running process lets a fragment wait for the ack that the next frame brings.
+constexpr unsigned ack_patience = 4;
+constexpr Duration longest_farewell = 5s;
+constexpr std::size_t max_reason_bytes = 16 << 10;
+
+}  // namespace
+
+Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
+    : transport_(transport),
+      scheduler_(scheduler),
+      options_(options),
+      layout_(transport.machines()),
+      plan_(layout_.routed(transport.rank())),
+      roster_(transport, scheduler, options.run, layout_.neighbours(transport.rank()), *this),
+      streams_(transport, roster_),
+      watch_(roster_, layout_, transport.machines(), options),
+      ending_(roster_),
+      pump_(transport, scheduler, *this) {
+  roster_.repeat_greetings();
+  if (layout_.size() > 1) pump_.start();
+}
+
+Member::~Member() { pump_.stop(); }
+
+void Member::enter(Epoch floor) {
+  const Pump::Lock lock = pump_.lock();
+  if (failure_) std::rethrow_exception(failure_);
+  if (ending_.verdict()) throw_verdict(*ending_.verdict());
+  pump_.poll();  // a neighbour's proposal saves one of our own
+  if (roster_.epoch() <= std::max(floor, entered_)) roster_.propose(floor);
+  entered_ = roster_.epoch();
+}
+
+Epoch Member::confirm_joined() {
+  const Pump::Lock lock = pump_.lock();
+  if (roster_.epoch() != entered_) throw EpochEnded("the epoch ended as it began");
+  roster_.confirm_joined();
+  return entered_;
+}
+
+void Member::end_epoch() {
+  const Pump::Lock lock = pump_.lock();
+  if (entered_ != 0 && roster_.epoch() == entered_ && !failure_ && !ending_.verdict()) roster_.propose();
+}
+
+void Member::finish() {
+  Pump::Lock lock = pump_.lock();
+  declare({Verdict::Cause::finished, rank(), 0, {}, {}});
+  const TimePoint deadline = scheduler_.now() + std::min(longest_farewell, options_.timeout);
+  while (!ending_.unconfirmed().empty() && !failure_ && scheduler_.now() < deadline) {
+    pump_.sleep(Channel::main, lock);
+  }
+}
+
+bool Member::has_finished() const {
+  const Pump::Lock lock = pump_.lock();
+  return ending_.verdict() && ending_.verdict()->cause == Verdict::Cause::finished;
+}
+
+void Member::abort(int code, const std::string& reason) {
+  const Pump::Lock lock = pump_.lock();
+  declare({Verdict::Cause::aborted, rank(), code, {}, reason.substr(0, max_reason_bytes)});
+}
+
+void Member::declare(Verdict verdict) {
+  ending_.declare(std::move(verdict), watch_.watched(), watch_.silent());
+  pump_.notify_all();
+}
+
+Epoch Member::check() const {
+  const Pump::Lock lock = pump_.lock();
+  throw_if_over();
+  return entered_;
+}
+
+void Member::throw_if_over() const {
+  if (failure_) std::rethrow_exception(failure_);
+  if (ending_.verdict()) throw_verdict(*ending_.verdict());
+  if (entered_ == 0) throw UsageError("the communicator is used before join()");
+  if (entered_ != roster_.epoch()) throw EpochEnded("the epoch ended because a process was replaced");
+}
+
+void Member::throw_verdict(const Verdict& verdict) const {
+  if (verdict.cause == Verdict::Cause::timed_out) throw PeerTimeout(verdict.reason, verdict.missing);
+  if (verdict.cause == Verdict::Cause::finished) throw Fault("the other processes have already left the run");
+  const std::string origin = describe_ranks({verdict.origin}, machines());
+  throw PeerAborted(fmt::format("{} ended the run: {}", origin, verdict.reason), verdict.origin,
+                    verdict.code);
+}
+
+template <class Ready>
+void Member::block(Pump::Lock& lock, const Wait& what, const IdleWork& idle, Ready ready) {
+  const Channel channel = channel_of(what.lane);
+  Wait& wait = waits_[index_of(channel)];
+  wait = {wait.count + 1, true, what.for_room, what.lane, what.peers};
+  try {
+    pump_.poll();
+    for (bool has_work = idle != nullptr; throw_if_over(), !ready();) {
+      if (has_work) {
+        lock.unlock();
+        has_work = idle();
+        lock.lock();
+        pump_.poll();
+      } else {
+        pump_.sleep(channel, lock);
+      }
+    }
+  } catch (const std::exception&) {
+    if (!lock.owns_lock()) lock.lock();
+    wait.blocked = false;
+    throw;
+  }
+  wait.blocked = false;
+}
+
+void Member::send(Lane lane, Rank to, ByteView message) {
+  for (bool done = false; !done;) {
+    Pump::Lock lock = pump_.lock();  // for each fragment, so that a long message holds no other task up
+    throw_if_over();
+    if (channel_of(lane) != Channel::main) pump_.hasten();
+    if (streams_.is_full(to, lane)) {
+      const Transfer peer{to, {}};
+      block(lock, {0, true, true, lane, {&peer, 1}}, {}, [&] { return !streams_.is_full(to, lane); });
+    }
+    done = streams_.push(to, lane, message);
+    pump_.on_return(channel_of(lane));
+  }
+}
+
+void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages,
+                     const IdleWork& idle) {
+  Pump::Lock lock = pump_.lock();
+  throw_if_over();
+  std::size_t arrived = 0;
+  const auto ready = [&] {
+    while (arrived < from.size() && streams_.has_message(from[arrived].peer, lane)) ++arrived;
+    return arrived == from.size();
+  };
+  if (ready()) {
+    ++waits_[index_of(channel_of(lane))].count;
+  } else {
+    if (channel_of(lane) != Channel::main) pump_.hasten();
+    block(lock, {0, true, false, lane, from}, idle, ready);
+  }
+  for (std::size_t i = 0; i < from.size(); ++i) streams_.take(from[i].peer, lane, messages[i]);
+  pump_.on_return(channel_of(lane));
+}
+
+void Member::set_done_step(Epoch epoch, Step step) {
+  const Pump::Lock lock = pump_.lock();
+  if (epoch == roster_.epoch()) watch_.set_done_step(step);
+}
+
+Liveness Member::liveness() const {
+  const Pump::Lock lock = pump_.lock();
+  Liveness liveness{roster_.joined(), watch_.done_step(), {}, {}, failure_ != nullptr};
+  if (ending_.verdict() && ending_.verdict()->cause != Verdict::Cause::finished) liveness.failed = true;
+  if (const auto& stall = watch_.stall()) {
+    const Wait& wait = waits_[index_of(stall->channel)];
+    if (wait.blocked && wait.count == stall->wait) {
+      liveness.waiting_for = watch_.culprits();
+      liveness.waited = watch_.waited();
+    }
+  }
+  return liveness;
+}
+
+Traffic Member::traffic() const {
+  const Pump::Lock lock = pump_.lock();
+  return streams_.traffic();
+}
+
+void Member::on_message(Rank from, ByteView bytes) {
+  if (failure_) return;
+  try {
+    if (const std::optional<Message> message = roster_.screen(from, bytes)) dispatch(from, *message);
+  } catch (const FormatError&) {
+    // Dropped like any other damaged message.
+  }
+}
+
+void Member::dispatch(Rank from, const Message& message) {
+  const Header& header = message.header;
+  const bool of_this_epoch = header.epoch == roster_.epoch();
+  if (header.kind == Kind::verdict) {
+    on_verdict(from, decode_verdict(message.payload, layout_.size()));
+  } else if (ending_.verdict()) {
+    if (header.kind == Kind::status) ending_.tell(from, false);
+  } else if (header.kind == Kind::status) {
+    const Status status = decode_status(message.payload, layout_.size());
+    watch_.on_status(from, status, of_this_epoch, blocked_channels());
+    if (status.wants_reply && status.blocked_channels != 0)
+      streams_.query(from);  // is it waiting for a lost one?
+  } else if (of_this_epoch) {
+    const Channel channel = channel_of(header.lane);
+    if (channel != Channel::main || header.kind == Kind::fragment) pump_.hasten();
+    if (streams_.on_message(from, message)) pump_.notify(channel);
+  }
+}
+
+void Member::on_verdict(Rank from, Verdict verdict) {
+  const bool was_over = ending_.verdict().has_value();
+  const bool wants_reply = verdict.wants_reply;
+  // The sender may be the one that is cut off, so what this process saw for itself comes first.
+  if (!was_over && verdict.cause == Verdict::Cause::timed_out && !watch_.silent().empty()) {
+    time_out({true, watch_.silent()});
+  }
+  declare(std::move(verdict));
+  ending_.on_verdict(from, wants_reply);
+}
+
+void Member::time_out(const Watch::Expiry& expiry) {
+  const std::string ranks = describe_ranks(expiry.ranks, machines());
+  const std::string what =
+      expiry.silent ? fmt::format("no answer from {} for {:g} s", ranks, to_seconds(options_.timeout))
+                    : fmt::format("no progress for {:g} s, waiting for {}",
+                                  to_seconds(options_.progress_timeout), ranks);
+  const std::string when = roster_.joined() == 0 || roster_.joined() != roster_.epoch()
+                               ? "while the processes were joining"
+                               : fmt::format("in the interval after step {}", watch_.done_step());
+  declare({Verdict::Cause::timed_out, rank(), 0, expiry.ranks, fmt::format("{}, {}", what, when)});
+}
+
+void Member::on_tick(Duration elapsed) {
+  if (failure_) return;
+  since_repeat_ += elapsed;
+  if (since_repeat_ >= Watch::probe_period) {
+    since_repeat_ = {};
+    roster_.repeat_greetings();
+    ending_.repeat();
+    if (!ending_.verdict()) streams_.query_overdue(watch_.stall() ? 0 : ack_patience);
+  }
+  if (ending_.verdict()) return;
+  const std::vector<Rank> unresponsive = watch_.stall() ? streams_.unresponsive() : std::vector<Rank>{};
+  if (const auto expiry = watch_.on_tick(elapsed, activities(), unresponsive)) time_out(*expiry);
+}
+
+Activities Member::activities() const {
+  Activities activities;
+  for (std::size_t i = 0; i < channel_count; ++i) {
+    const Wait& wait = waits_[i];
+    activities[i].waits = wait.count;
+    activities[i].blocked = wait.blocked;
+    if (!wait.blocked) continue;
+    for (const Transfer& transfer : wait.peers) {
+      if (wait.for_room || !streams_.has_message(transfer.peer, wait.lane)) {
+        activities[i].missing.push_back(transfer.peer);
+      }
+    }
+  }
+  return activities;
+}
+
+std::uint8_t Member::blocked_channels() const {
+  std::uint8_t bits = 0;
+  for (std::size_t i = 0; i < channel_count; ++i) bits |= waits_[i].blocked << i;
+  return bits;
+}
+
+void Member::on_failure(std::exception_ptr failure) {
+  if (!failure_) failure_ = std::move(failure);
+  pump_.notify_all();
+}
+
+bool Member::may_stop() const {
+  if (failure_ || !ending_.verdict()) return true;
+  const auto& neighbours = roster_.neighbours();
+  const auto is_flushed = [&](Rank peer) { return transport_.backlog(peer) == 0; };
+  const bool has_waited = ending_.verdict()->cause == Verdict::Cause::finished;
+  return (has_waited || ending_.unconfirmed().empty()) &&
+         std::all_of(neighbours.begin(), neighbours.end(), is_flushed);
+}
+
+void Member::on_new_epoch() {
+  streams_.reset();
+  watch_.set_done_step(0);
+  pump_.notify_all();
+}
+
+void Member::on_contact(Rank peer) {
+  if (ending_.verdict()) return ending_.tell(peer);
+  streams_.rewind(peer);
+  watch_.on_contact(peer);
+}
+
+void Member::on_dismissal(Rank by) {
+  on_failure(std::make_exception_ptr(Fault(fmt::format("another process has taken over rank {}, says {}",
+                                                       rank(), describe_ranks({by}, machines())))));
+}
+
+}  // namespace spikemux::group

@@ -1,0 +1,109 @@
+// One process as a member of the group: its parts joined under one lock, and the calls that block.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "exchange/group/ending.hpp"
+#include "exchange/group/plan.hpp"
+#include "exchange/group/pump.hpp"
+#include "exchange/group/streams.hpp"
+#include "exchange/group/watch.hpp"
+
+namespace spikemux::group {
+
+class Member : Pump::Client, Roster::Listener {
+ public:
+  /// Runs without the lock whenever a receive would block, until it returns false.
+  using IdleWork = std::function<bool()>;
+
+  Member(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options);
+  ~Member() override;
+
+  Rank rank() const { return roster_.rank(); }
+  const Machines& machines() const { return transport_.machines(); }
+  Scheduler& scheduler() const { return scheduler_; }
+  const CommunicatorOptions& options() const { return options_; }
+  const Layout& layout() const { return layout_; }
+  /// That of collectives.
+  const Plan& plan() const { return plan_; }
+
+  /// Makes all calls belong to an epoch that is later than `floor` and that this process has not joined.
+  void enter(Epoch floor);
+  /// After a barrier in the entered epoch. Returns that epoch.
+  Epoch confirm_joined();
+  void end_epoch();
+  /// After a barrier that showed that all are leaving. Returns when the neighbours know, or seem gone.
+  void finish();
+  bool has_finished() const;
+  void abort(int code, const std::string& reason);
+
+  /// Throws what any blocking call would. Returns the epoch.
+  Epoch check() const;
+  void send(Lane lane, Rank to, ByteView message);
+  /// Waits for one message from each transfer's peer, and replaces `messages` with them.
+  void receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages,
+               const IdleWork& idle = {});
+
+  /// Has no effect once `epoch` has ended.
+  void set_done_step(Epoch epoch, Step step);
+  Liveness liveness() const;
+  Traffic traffic() const;
+
+ private:
+  struct Wait {
+    std::uint64_t count = 0;
+    bool blocked = false;
+    bool for_room = false;  // to send, rather than for messages
+    Lane lane = 0;
+    std::span<const Transfer> peers;
+  };
+
+  template <class Ready>
+  void block(Pump::Lock& lock, const Wait& what, const IdleWork& idle, Ready ready);
+  void throw_if_over() const;
+  [[noreturn]] void throw_verdict(const Verdict& verdict) const;
+  void declare(Verdict verdict);
+  void time_out(const Watch::Expiry& expiry);
+  void dispatch(Rank from, const Message& message);
+  void on_verdict(Rank from, Verdict verdict);
+  Activities activities() const;
+  std::uint8_t blocked_channels() const;
+
+  void on_message(Rank from, ByteView bytes) override;
+  void on_link(Rank peer) override { roster_.on_link(peer); }
+  void after_poll() override { streams_.flush(); }
+  void on_tick(Duration elapsed) override;
+  void on_failure(std::exception_ptr failure) override;
+  bool is_congested() const override { return streams_.is_congested(); }
+  bool may_stop() const override;
+  void on_new_epoch() override;
+  void on_contact(Rank peer) override;
+  void on_dismissal(Rank by) override;
+
+  Transport& transport_;
+  Scheduler& scheduler_;
+  CommunicatorOptions options_;
+  Layout layout_;
+  Plan plan_;
+  Roster roster_;
+  Streams streams_;
+  Watch watch_;
+  Ending ending_;
+  Pump pump_;
+  std::array<Wait, channel_count> waits_;
+  Epoch entered_ = 0;
+  std::exception_ptr failure_;  // of this process alone
+  Duration since_repeat_{};
+};
+
+}  // namespace spikemux::group
+
+namespace spikemux {
+
+class Communicator::Impl final : public group::Member {
+ public:
+  using Member::Member;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,188 @@
+#include "exchange/group/roster.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace spikemux::group {
+namespace {
+
+/// An epoch is a counter above this many random bits.
+constexpr unsigned epoch_random_bits = 40;
+/// A greeting, a challenge, its answer and the confirmation.
+constexpr std::uint64_t handshake_replies = 3;
+constexpr std::size_t outcasts_per_rank = 16;
+/// Above all that streams leave with the transport, so only a peer that has long read nothing reaches it.
+constexpr std::size_t hopeless_backlog_bytes = 4 << 20;
+
+Header header_of(Kind kind) {
+  Header header;
+  header.kind = kind;
+  return header;
+}
+
+}  // namespace
+
+Roster::Roster(Transport& transport, Scheduler& scheduler, std::uint64_t run, std::vector<Rank> neighbours,
+               Listener& listener)
+    : transport_(transport),
+      scheduler_(scheduler),
+      listener_(listener),
+      run_(run),
+      rank_(transport.rank()),
+      incarnation_(std::max<Incarnation>(1, static_cast<Incarnation>(mix(scheduler.random())))),
+      neighbours_(std::move(neighbours)),
+      peers_(transport.machines().processes()) {}
+
+void Roster::propose(Epoch floor) {
+  const Epoch counter = (std::max(epoch_, floor) >> epoch_random_bits) + 1;
+  if (counter >> (64 - epoch_random_bits) != 0) throw Fault("the run has used up its epochs");
+  adopt(counter << epoch_random_bits | mix(scheduler_.random()) >> (64 - epoch_random_bits));
+}
+
+void Roster::adopt(Epoch epoch) {
+  epoch_ = epoch;
+  for (Peer& peer : peers_) peer.heard = false;
+  listener_.on_new_epoch();
+  for (const Rank neighbour : neighbours_) {
+    greet(neighbour, peers_[neighbour].incarnation, knows(neighbour) ? 0 : handshake_replies);
+  }
+}
+
+void Roster::confirm_joined() {
+  joined_ = epoch_;
+  // Any of them may have been replaced unseen. Meeting the successor must not end this epoch.
+  for (Rank rank = 0; rank < peers_.size(); ++rank) {
+    const bool is_neighbour = std::binary_search(neighbours_.begin(), neighbours_.end(), rank);
+    if (!peers_[rank].heard && !is_neighbour) peers_[rank] = {};
+  }
+}
+
+std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
+  if (from >= peers_.size() || from == rank_) return std::nullopt;
+  const std::optional<Message> message = unseal(bytes, run_, from, rank_);
+  if (!message) return std::nullopt;
+  const Header& header = message->header;
+  const bool from_known = header.from == peers_[from].incarnation;
+
+  if (!from_known && is_outcast(from, header.from)) {
+    if (header.kind != Kind::dismissal) transmit(from, header.from, header_of(Kind::dismissal), {});
+  } else if (header.kind == Kind::hello) {
+    on_hello(from, header, ByteReader(message->payload).get<Hello>());
+  } else if (!from_known || header.to != incarnation_) {
+    greet_once(from, header.from);
+  } else if (header.kind == Kind::dismissal) {
+    listener_.on_dismissal(from);
+  } else {
+    hear(from, header.epoch);
+    if (header.epoch < epoch_) greet_once(from, header.from);
+    return message;
+  }
+  return std::nullopt;
+}
+
+void Roster::hear(Rank from, Epoch epoch) {
+  if (epoch > epoch_) adopt(epoch);
+  if (epoch == epoch_) peers_[from].heard = true;
+}
+
+void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
+  Peer& peer = peers_[from];
+  const bool for_this_process = header.to == incarnation_;
+  const bool was_known = header.from == peer.incarnation;
+  if (for_this_process && !was_known) consider(from, header, hello);
+
+  const bool accepted = for_this_process && header.from == peer.incarnation;
+  if (accepted) {
+    peer.joined = std::max(peer.joined, hello.joined);
+    hear(from, header.epoch);
+  }
+  const bool in_touch = accepted && was_known && hello.holds == incarnation_;
+  const bool has_news = !in_touch || header.epoch < epoch_ || hello.replies_left == handshake_replies;
+  if (has_news && hello.replies_left > 0) {
+    greet(from, header.from, std::min(hello.replies_left, handshake_replies) - 1, hello.holds);
+  }
+  if (accepted && !in_touch) listener_.on_contact(from);
+}
+
+// Decides whether a stranger is now the process of rank `from`. Messages can be late and a paused process can
+// wake, so the last to speak need not be the newest.
+void Roster::consider(Rank from, const Header& header, const Hello& hello) {
+  Peer& peer = peers_[from];
+  const auto admit = [&](bool ends_epoch) {
+    peer = {header.from, false, false, hello.joined};
+    if (ends_epoch) propose(header.epoch);
+  };
+
+  if (peer.incarnation == 0) {
+    if (may_be_first(header, hello)) admit(false);
+  } else if (hello.joined == 0) {
+    // By naming the process that it replaces, a newcomer shows that it was alive after that one was admitted.
+    if (hello.replaces != peer.incarnation) return;
+    std::vector<Incarnation>& outcasts = outcasts_[from];
+    if (outcasts.size() == outcasts_per_rank) outcasts.erase(outcasts.begin());
+    outcasts.push_back(peer.incarnation);
+    admit(true);
+  } else if (hello.joined == epoch_) {  // an epoch has one member of each rank
+    admit(peer.heard);
+  } else if (joined_ == 0 && peer.joined != 0 && hello.joined > peer.joined) {
+    admit(true);
+  } else if (joined_ == epoch_ && peer.heard && hello.joined < joined_ && peer.joined > hello.joined) {
+    transmit(from, header.from, header_of(Kind::dismissal), {});
+  }
+}
+
+// A stranger that was a member of some epoch must share one with this process, or it has slept through it.
+bool Roster::may_be_first(const Header& header, const Hello& hello) const {
+  return joined_ == 0 || hello.joined == 0 || hello.joined == joined_ || hello.joined == epoch_ ||
+         header.epoch == epoch_;
+}
+
+bool Roster::is_outcast(Rank from, Incarnation incarnation) const {
+  const auto found = outcasts_.find(from);
+  return found != outcasts_.end() && std::count(found->second.begin(), found->second.end(), incarnation) > 0;
+}
+
+void Roster::post(Rank to, Header header, ByteView payload) {
+  if (knows(to)) {
+    transmit(to, peers_[to].incarnation, header, payload);
+  } else {
+    greet_once(to, 0);
+  }
+}
+
+void Roster::post(Rank to, Kind kind, ByteView payload) { post(to, header_of(kind), payload); }
+
+void Roster::on_link(Rank peer) {
+  if (peer >= peers_.size() || peer == rank_) return;
+  greet(peer, peers_[peer].incarnation, handshake_replies);
+  if (knows(peer)) listener_.on_contact(peer);
+}
+
+void Roster::repeat_greetings() {
+  for (Peer& peer : peers_) peer.greeted = false;
+  for (const Rank neighbour : neighbours_) {
+    if (!peers_[neighbour].heard) greet(neighbour, peers_[neighbour].incarnation, handshake_replies);
+  }
+}
+
+void Roster::greet_once(Rank to, Incarnation incarnation) {
+  if (!std::exchange(peers_[to].greeted, true)) greet(to, incarnation, handshake_replies);
+}
+
+void Roster::greet(Rank to, Incarnation incarnation, std::uint64_t replies, Incarnation replaces) {
+  const Hello hello{joined_, peers_[to].incarnation, replaces, replies};
+  transmit(to, incarnation, header_of(Kind::hello), bytes_of(hello));
+}
+
+void Roster::transmit(Rank to, Incarnation incarnation, Header header, ByteView payload) {
+  if (header.kind > Kind::last_fragment && transport_.backlog(to) > hopeless_backlog_bytes) return;
+  header.run = run_;
+  header.epoch = epoch_;
+  header.from = incarnation_;
+  header.to = incarnation;
+  const std::array parts{seal(header, payload, rank_, to), payload};
+  transport_.send(to, parts);
+}
+
+}  // namespace spikemux::group

@@ -1,0 +1,80 @@
+// Which start of each rank's process counts, and which epoch the group is in or trying to begin.
+//
+// The largest epoch that anyone has proposed floods along the neighbours, so there is no master. A process
+// proposes a new one when a peer that it knew is replaced.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "exchange/group/wire.hpp"
+
+namespace spikemux::group {
+
+class Roster {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_new_epoch() = 0;
+    /// `peer` can be sent to, and may have missed all that it has not acknowledged.
+    virtual void on_contact(Rank peer) = 0;
+    virtual void on_dismissal(Rank by) = 0;
+  };
+
+  Roster(Transport& transport, Scheduler& scheduler, std::uint64_t run, std::vector<Rank> neighbours,
+         Listener& listener);
+
+  Rank rank() const { return rank_; }
+  const std::vector<Rank>& neighbours() const { return neighbours_; }
+  Epoch epoch() const { return epoch_; }
+  /// The last epoch that all processes, this one among them, were known to have entered. 0 at first.
+  Epoch joined() const { return joined_; }
+  bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
+
+  /// Begins an epoch later than the present one and than `floor`.
+  void propose(Epoch floor = 0);
+  void confirm_joined();
+
+  /// Handles greetings, and returns any other message if it is whole, and from and for the right process.
+  /// Its epoch is then at most epoch().
+  std::optional<Message> screen(Rank from, ByteView bytes);
+  /// Sends to a known peer, or else greets it. Fills in the header's run, epoch and incarnations.
+  void post(Rank to, Header header, ByteView payload = {});
+  void post(Rank to, Kind kind, ByteView payload);
+  void on_link(Rank peer);
+  /// Greets again the neighbours that have not been heard in this epoch.
+  void repeat_greetings();
+
+ private:
+  struct Peer {
+    Incarnation incarnation = 0;
+    bool heard = false;    // in this epoch
+    bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
+    Epoch joined = 0;
+  };
+
+  void on_hello(Rank from, const Header& header, const Hello& hello);
+  void consider(Rank from, const Header& header, const Hello& hello);
+  bool may_be_first(const Header& header, const Hello& hello) const;
+  bool is_outcast(Rank from, Incarnation incarnation) const;
+  void hear(Rank from, Epoch epoch);
+  void adopt(Epoch epoch);
+  void greet_once(Rank to, Incarnation incarnation);
+  void greet(Rank to, Incarnation incarnation, std::uint64_t replies, Incarnation replaces = 0);
+  void transmit(Rank to, Incarnation incarnation, Header header, ByteView payload);
+
+  Transport& transport_;
+  Scheduler& scheduler_;
+  Listener& listener_;
+  std::uint64_t run_;
+  Rank rank_;
+  Incarnation incarnation_;
+  std::vector<Rank> neighbours_;
+  std::vector<Peer> peers_;
+  std::map<Rank, std::vector<Incarnation>> outcasts_;
+  Epoch epoch_ = 0;
+  Epoch joined_ = 0;
+};
+
+}  // namespace spikemux::group

@@ -1,0 +1,206 @@
+#include "exchange/group/streams.hpp"
+
+namespace spikemux::group {
+namespace {
+
+struct Pace {
+  std::size_t fragment_bytes;
+  std::size_t window_bytes;   // sent and not acknowledged
+  std::size_t backlog_bytes;  // left with the transport
+  std::size_t ack_bytes;      // received before an ack goes by itself
+};
+
+// Background channels share each link with spike frames, which queue behind whatever is under way.
+constexpr Pace foreground{256 << 10, 4 << 20, 1 << 20, 1 << 20};
+constexpr Pace background{64 << 10, 512 << 10, 0, 128 << 10};
+
+const Pace& pace_of(Lane lane) { return channel_of(lane) == Channel::main ? foreground : background; }
+
+/// What a fragment counts for in all limits. The excess bounds how many small ones are kept.
+std::size_t weight_of(ByteView fragment) { return fragment.size() + 1024; }
+
+bool is_after(Sequence a, Sequence b) { return static_cast<std::int32_t>(a - b) > 0; }
+
+}  // namespace
+
+Streams::Streams(Transport& transport, Roster& roster)
+    : transport_(transport), roster_(roster), peers_(transport.machines().processes()) {}
+
+Streams::Peer& Streams::add_peer(Rank rank) {
+  active_.push_back(rank);
+  peers_[rank] = std::make_unique<Peer>();
+  return *peers_[rank];
+}
+
+void Streams::reset() {
+  for (const Rank rank : active_) peers_[rank].reset();
+  active_.clear();
+  congested_.clear();
+}
+
+bool Streams::push(Rank to, Lane lane, ByteView& message) {
+  const ByteView fragment = message.first(std::min(message.size(), pace_of(lane).fragment_bytes));
+  message = message.subspan(fragment.size());
+  if (to == roster_.rank()) return append(peer(to).in[lane], fragment, message.empty());
+
+  Outgoing& out = peer(to).out[lane];
+  out.kept.push({pool_.copy_of(fragment), message.empty()});
+  out.kept_bytes += weight_of(fragment);
+  transmit(to, lane);
+  return message.empty();
+}
+
+void Streams::transmit(Rank to, Lane lane) {
+  Outgoing& out = peer(to).out[lane];
+  if (out.sent == out.kept.size()) return;
+  if (!roster_.knows(to)) return post(to, lane, Kind::query);  // becomes a greeting
+
+  const Pace& pace = pace_of(lane);
+  std::size_t backlog = transport_.backlog(to);
+  while (out.sent < out.kept.size() && out.sent_bytes < pace.window_bytes && backlog <= pace.backlog_bytes) {
+    const Fragment& fragment = out.kept[out.sent];
+    post(to, lane, fragment.is_last ? Kind::last_fragment : Kind::fragment, fragment.bytes);
+    ++out.sent;
+    out.sent_bytes += weight_of(fragment.bytes);
+    if (lane == spike_lane) {
+      ++traffic_.messages_sent;
+      traffic_.bytes_sent += header_bytes + fragment.bytes.size();
+    }
+    backlog = transport_.backlog(to);
+  }
+  if (backlog > 0 || out.sent < out.kept.size()) note_congestion(to);
+}
+
+void Streams::note_congestion(Rank to) {
+  if (!std::exchange(peer(to).congested, true)) congested_.push_back(to);
+}
+
+void Streams::flush() {
+  if (congested_.empty()) return;
+  flushing_.clear();
+  flushing_.swap(congested_);
+  for (const Rank to : flushing_) {
+    peer(to).congested = false;
+    transmit(to, spike_lane);
+    for (Lane lane = 0; lane < spike_lane; ++lane) transmit(to, lane);
+    if (transport_.backlog(to) > 0) note_congestion(to);
+  }
+}
+
+void Streams::post(Rank to, Lane lane, Kind kind, ByteView payload) {
+  Peer& state = peer(to);
+  Header header;
+  header.kind = kind;
+  header.lane = lane;
+  header.sequence = state.out[lane].first + static_cast<Sequence>(state.out[lane].sent);
+  header.expected = state.in[lane].expected;
+  state.in[lane].unacknowledged_bytes = 0;
+  roster_.post(to, header, payload);
+}
+
+void Streams::take(Rank from, Lane lane, Bytes& message) {
+  pool_.recycle(std::exchange(message, peers_[from]->in[lane].messages.pop()));
+}
+
+bool Streams::on_message(Rank from, const Message& message) {
+  const Header& header = message.header;
+  Outgoing& out = peer(from).out[header.lane];
+  const bool made_room = release(out, header.expected);
+  bool completed = false;
+
+  if (header.kind == Kind::gap && header.expected == out.first) {
+    out.sent = out.sent_bytes = 0;
+  } else if (header.kind == Kind::query) {
+    const bool lost = is_after(header.sequence, peer(from).in[header.lane].expected);
+    post(from, header.lane, lost ? Kind::gap : Kind::ack);
+  } else if (header.kind <= Kind::last_fragment) {
+    completed = on_fragment(from, message);
+  }
+  transmit(from, header.lane);
+  return completed || made_room;
+}
+
+// Drops the fragments before `expected`. Returns whether that ended the stream's being full.
+bool Streams::release(Outgoing& out, Sequence expected) {
+  if (expected - out.first > out.kept.size()) return false;
+  const bool was_full = out.kept_bytes > max_kept_bytes;
+  for (; out.first != expected; ++out.first) {
+    Fragment fragment = out.kept.pop();
+    out.kept_bytes -= weight_of(fragment.bytes);
+    if (out.sent > 0) {
+      --out.sent;
+      out.sent_bytes -= weight_of(fragment.bytes);
+    }
+    out.age = out.queries = 0;
+    pool_.recycle(std::move(fragment.bytes));
+  }
+  return was_full && out.kept_bytes <= max_kept_bytes;
+}
+
+bool Streams::on_fragment(Rank from, const Message& message) {
+  const Header& header = message.header;
+  Incoming& in = peer(from).in[header.lane];
+  if (is_after(header.sequence, in.expected)) {
+    if (!std::exchange(in.gap_reported, true)) post(from, header.lane, Kind::gap);
+    return false;
+  }
+  bool completed = false;
+  if (header.sequence == in.expected) {
+    ++in.expected;
+    in.gap_reported = false;
+    completed = append(in, message.payload, header.kind == Kind::last_fragment);
+  }
+  in.unacknowledged_bytes += weight_of(message.payload);  // duplicates fill the sender's window too
+  if (in.unacknowledged_bytes >= pace_of(header.lane).ack_bytes) post(from, header.lane, Kind::ack);
+  return completed;
+}
+
+bool Streams::append(Incoming& in, ByteView fragment, bool is_last) {
+  if (is_last && in.partial.empty()) {
+    in.messages.push(pool_.copy_of(fragment));
+    return true;
+  }
+  in.partial.insert(in.partial.end(), fragment.begin(), fragment.end());
+  if (is_last) in.messages.push(std::exchange(in.partial, {}));
+  return is_last;
+}
+
+void Streams::rewind(Rank to) {
+  if (!peers_[to]) return;
+  for (Lane lane = 0; lane < lane_count; ++lane) {
+    Outgoing& out = peers_[to]->out[lane];
+    out.sent = out.sent_bytes = 0;
+    peers_[to]->in[lane].gap_reported = false;
+    transmit(to, lane);
+  }
+}
+
+void Streams::query_overdue(unsigned patience) {
+  for (const Rank to : active_) {
+    for (Lane lane = 0; lane < lane_count; ++lane) {
+      Outgoing& out = peers_[to]->out[lane];
+      if (out.kept.empty() || ++out.age <= patience) continue;
+      ++out.queries;
+      post(to, lane, Kind::query);
+    }
+  }
+}
+
+void Streams::query(Rank to) {
+  if (!peers_[to]) return;
+  for (Lane lane = 0; lane < lane_count; ++lane) {
+    if (!peers_[to]->out[lane].kept.empty()) post(to, lane, Kind::query);
+  }
+}
+
+std::vector<Rank> Streams::unresponsive() const {
+  std::vector<Rank> ranks;
+  for (const Rank rank : active_) {
+    const auto& lanes = peers_[rank]->out;
+    const auto asked_twice = [](const Outgoing& out) { return out.queries > 1; };
+    if (std::any_of(lanes.begin(), lanes.end(), asked_twice)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+}  // namespace spikemux::group

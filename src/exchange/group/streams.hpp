@@ -1,0 +1,97 @@
+// Reliable, ordered messages of any size to and from each peer, on each lane, within one epoch.
+//
+// A fragment is kept until it is acknowledged, normally by the next one that comes the other way. It is sent
+// again only when the link was down or the peer reports a gap, so a slow peer never gets it twice.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "exchange/group/buffers.hpp"
+#include "exchange/group/roster.hpp"
+
+namespace spikemux::group {
+
+class Streams {
+ public:
+  Streams(Transport& transport, Roster& roster);
+
+  /// Queues the next fragment of `message`, and removes it from there. Returns whether it was the last.
+  bool push(Rank to, Lane lane, ByteView& message);
+  bool is_full(Rank to, Lane lane) { return peer(to).out[lane].kept_bytes > max_kept_bytes; }
+  bool has_message(Rank from, Lane lane) const {
+    return peers_[from] && !peers_[from]->in[lane].messages.empty();
+  }
+  /// Replaces `message`, whose memory is used again.
+  void take(Rank from, Lane lane, Bytes& message);
+
+  /// Returns whether a task that waits on the message's lane may now go on.
+  bool on_message(Rank from, const Message& message);
+  /// Sends all again that `to` has not acknowledged.
+  void rewind(Rank to);
+  /// Sends what had to wait for the transport.
+  void flush();
+  /// Whether bytes wait for the transport, or in it.
+  bool is_congested() const { return !congested_.empty(); }
+  /// Called a few times a second. Asks after fragments that have been unacknowledged for `patience` calls.
+  void query_overdue(unsigned patience);
+  void query(Rank to);
+  /// The peers that were asked in vain.
+  std::vector<Rank> unresponsive() const;
+  void reset();
+
+  Traffic traffic() const { return traffic_; }
+
+ private:
+  static constexpr std::size_t max_kept_bytes = 4 << 20;
+
+  struct Fragment {
+    Bytes bytes;
+    bool is_last = false;
+  };
+
+  struct Outgoing {
+    Fifo<Fragment> kept;
+    Sequence first = 0;    // of kept[0]
+    std::size_t sent = 0;  // how many of `kept`
+    std::size_t kept_bytes = 0;
+    std::size_t sent_bytes = 0;
+    unsigned age = 0;      // calls of query_overdue since the last acknowledgement
+    unsigned queries = 0;  // of those, the ones that asked
+  };
+
+  struct Incoming {
+    Fifo<Bytes> messages;
+    Bytes partial;
+    Sequence expected = 0;
+    std::size_t unacknowledged_bytes = 0;
+    bool gap_reported = false;
+  };
+
+  struct Peer {
+    std::array<Outgoing, lane_count> out;
+    std::array<Incoming, lane_count> in;
+    bool congested = false;
+  };
+
+  Peer& peer(Rank rank) { return peers_[rank] ? *peers_[rank] : add_peer(rank); }
+  Peer& add_peer(Rank rank);
+  void transmit(Rank to, Lane lane);
+  void note_congestion(Rank to);
+  void post(Rank to, Lane lane, Kind kind, ByteView payload = {});
+  bool release(Outgoing& out, Sequence expected);
+  bool on_fragment(Rank from, const Message& message);
+  bool append(Incoming& in, ByteView fragment, bool is_last);
+
+  Transport& transport_;
+  Roster& roster_;
+  std::vector<std::unique_ptr<Peer>> peers_;
+  std::vector<Rank> active_;  // those with a Peer
+  std::vector<Rank> congested_;
+  std::vector<Rank> flushing_;
+  BufferPool pool_;
+  Traffic traffic_;
+};
+
+}  // namespace spikemux::group

@@ -1,0 +1,230 @@
+#include "exchange/group/watch.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace spikemux::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration longest_tick = 200ms;
+constexpr Duration stalled_after = 200ms;
+constexpr Duration late_after = 250ms;
+constexpr Duration silent_after = 600ms;
+/// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
+constexpr Duration deadlocked_after = 3s;
+/// Bounds the links that one process opens to look behind late peers.
+constexpr std::size_t max_extra_peers = 64;
+constexpr std::size_t max_silent = 4096;
+constexpr std::size_t max_slow = 64;
+
+std::vector<Rank> keys_of(const std::map<Rank, Duration>& accused) {
+  std::vector<Rank> ranks;
+  ranks.reserve(accused.size());
+  for (const auto& entry : accused) ranks.push_back(entry.first);
+  return ranks;
+}
+
+bool has(const std::vector<Rank>& ranks, Rank rank) {
+  return std::find(ranks.begin(), ranks.end(), rank) != ranks.end();
+}
+
+void sort_unique(std::vector<Rank>& ranks) {
+  std::sort(ranks.begin(), ranks.end());
+  ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
+}
+
+}  // namespace
+
+Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
+             const CommunicatorOptions& options)
+    : roster_(roster),
+      layout_(layout),
+      machines_(machines),
+      timeout_(options.timeout),
+      progress_timeout_(options.progress_timeout),
+      // A renewal takes up to one period for each stage that it crosses.
+      accusations_last_(probe_period * static_cast<int>(layout.routed(0).size() + 3)) {}
+
+std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
+                                            const std::vector<Rank>& unresponsive) {
+  clock_ += std::min(elapsed, longest_tick);
+  find_stall(activities);
+  choose_watched(activities, unresponsive);
+  if (stall_) accuse();
+  forget_faded(silent_, max_silent);
+  forget_faded(slow_, max_slow);
+
+  std::uint8_t blocked_channels = 0;
+  for (std::size_t i = 0; i < channel_count; ++i) blocked_channels |= activities[i].blocked << i;
+  probe(blocked_channels);
+  return check_limits();
+}
+
+// A background channel's wait holds the run up only while the main channel stands still too.
+void Watch::find_stall(const Activities& activities) {
+  const bool was_stalled = std::exchange(stall_, std::nullopt).has_value();
+  for (std::size_t i = 0; i < channel_count; ++i) {
+    if (std::exchange(waits_seen_[i], activities[i].waits) != activities[i].waits) {
+      unchanged_since_[i] = clock_;
+    }
+    const Duration since = std::max(unchanged_since_[i], unchanged_since_[index_of(Channel::main)]);
+    if (!stall_ && activities[i].blocked && clock_ - since >= stalled_after) {
+      stall_ = Stall{static_cast<Channel>(i), activities[i].waits, since};
+      missing_ = activities[i].missing;
+    }
+  }
+  if (was_stalled && !stall_) {
+    silent_.clear();
+    slow_.clear();
+  }
+}
+
+void Watch::choose_watched(const Activities& activities, const std::vector<Rank>& unresponsive) {
+  std::vector<Rank> ranks;
+  const auto add = [&](const std::vector<Rank>& more) {
+    ranks.insert(ranks.end(), more.begin(), more.end());
+  };
+  for (std::size_t i = 0; i < channel_count; ++i) {
+    if (clock_ - unchanged_since_[i] >= stalled_after) add(activities[i].missing);
+  }
+  if (stall_) {
+    add(roster_.neighbours());
+    add(unresponsive);
+    sort_unique(ranks);
+    look_behind_late_peers(ranks);
+  }
+  ranks.erase(std::remove(ranks.begin(), ranks.end(), roster_.rank()), ranks.end());
+  sort_unique(ranks);
+  for (const Rank rank : watched_) {
+    if (!std::binary_search(ranks.begin(), ranks.end(), rank)) peers_[rank].unanswered_since.reset();
+  }
+  watched_ = std::move(ranks);
+}
+
+void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
+  // While a large run starts most peers are late, and searching across machines would only add links.
+  const bool across_machines = roster_.joined() != 0 || layout_.size() <= max_extra_peers;
+  const std::size_t limit = ranks.size() + max_extra_peers;
+  for (std::size_t i = 0; i < ranks.size() && ranks.size() < limit; ++i) {
+    const Rank late = ranks[i];
+    if (unanswered_for(late) < late_after) continue;
+    std::vector<Rank>& behind = peers_[late].neighbours;
+    if (behind.empty()) behind = layout_.neighbours(late);
+    for (const Rank rank : behind) {
+      const bool in_reach = across_machines || machines_.of(rank) == machines_.of(late);
+      if (in_reach && ranks.size() < limit && !has(ranks, rank)) ranks.push_back(rank);
+    }
+  }
+}
+
+Duration Watch::unanswered_for(Rank rank) { return clock_ - peers_[rank].unanswered_since.value_or(clock_); }
+
+void Watch::accuse() {
+  for (const Rank rank : watched_) {
+    if (unanswered_for(rank) >= std::min(silent_after, timeout_)) note(silent_, rank, clock_);
+  }
+  for (const Rank rank : missing_) {
+    const Peer& peer = peers_[rank];
+    const bool is_blocked = (peer.blocked_channels >> index_of(stall_->channel) & 1) != 0;
+    if (peer.answered && *peer.answered > stall_->since && !is_blocked) note(slow_, rank, *peer.answered);
+  }
+}
+
+void Watch::note(Accused& accused, Rank rank, Duration seen) {
+  if (clock_ - seen > accusations_last_) return;
+  const auto [entry, is_new] = accused.try_emplace(rank, seen);
+  entry->second = std::max(entry->second, seen);
+  // While processes build or load, the slow ones change all the time. That is not worth extra messages.
+  if (is_new && (&accused == &silent_ || accused.size() == 1)) has_news_ = true;
+}
+
+void Watch::forget_faded(Accused& accused, std::size_t limit) const {
+  std::erase_if(accused, [&](const auto& entry) { return clock_ - entry.second > accusations_last_; });
+  while (accused.size() > limit) accused.erase(std::prev(accused.end()));
+}
+
+Status Watch::make_status(std::uint8_t blocked_channels, bool wants_reply) {
+  const auto list = [&](const Accused& accused) {
+    std::vector<Accusation> accusations;
+    for (const auto& [rank, seen] : accused) {
+      // Time on the way is not measured. Counting some keeps two processes from renewing it for each other.
+      accusations.push_back({rank, static_cast<std::uint32_t>((clock_ - seen + 50ms) / 1ms)});
+    }
+    return accusations;
+  };
+  return {++stamp_, 0, done_step(), blocked_channels, wants_reply, list(silent_), list(slow_)};
+}
+
+void Watch::probe(std::uint8_t blocked_channels) {
+  const bool has_news = std::exchange(has_news_, false) && stall_;
+  std::optional<Status> status;
+  for (const Rank rank : watched_) {
+    Peer& peer = peers_[rank];
+    const auto is_recent = [&](std::optional<Duration> time) {
+      return time && clock_ - *time < probe_period;
+    };
+    if (!has_news && (is_recent(peer.probed) || is_recent(peer.answered))) continue;
+    if (!status) status = make_status(blocked_channels, true);
+    status->echo = peer.stamp;
+    roster_.post(rank, Kind::status, encode(*status));
+    peer.probed = clock_;
+    if (!peer.unanswered_since) peer.unanswered_since = clock_;
+  }
+}
+
+void Watch::on_contact(Rank peer) {
+  const auto found = peers_.find(peer);
+  if (found != peers_.end()) found->second.probed.reset();
+}
+
+void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels) {
+  Peer& peer = peers_[from];
+  peer.stamp = status.stamp;
+  if (status.echo > peer.echo && status.echo <= stamp_) {
+    peer.echo = status.echo;
+    peer.answered = clock_;
+    peer.unanswered_since.reset();
+  }
+  if (of_this_epoch && status.done_step > done_step()) {
+    set_done_step(status.done_step);
+    has_news_ = true;
+  }
+  // A peer that hears nobody accuses everybody.
+  if (peer.answered && clock_ - *peer.answered < silent_after) {
+    peer.blocked_channels = status.blocked_channels;
+    for (const Accusation& silent : status.silent) note(silent_, silent.rank, clock_ - silent.age_ms * 1ms);
+    for (const Accusation& slow : status.slow) note(slow_, slow.rank, clock_ - slow.age_ms * 1ms);
+  }
+  if (status.wants_reply) {
+    Status reply = make_status(blocked_channels, false);
+    reply.echo = status.stamp;
+    roster_.post(from, Kind::status, encode(reply));
+  }
+}
+
+std::optional<Watch::Expiry> Watch::check_limits() {
+  for (const Rank rank : watched_) {
+    if (unanswered_for(rank) < timeout_) continue;
+    note(silent_, rank, clock_);
+    return Expiry{true, silent()};
+  }
+  if (!stall_ || waited() < progress_timeout_) return std::nullopt;
+  const std::vector<Rank> ranks = culprits();
+  return Expiry{false, ranks.empty() ? missing_ : ranks};
+}
+
+std::vector<Rank> Watch::silent() const { return keys_of(silent_); }
+
+std::vector<Rank> Watch::watched() const { return watched_; }
+
+std::vector<Rank> Watch::culprits() const {
+  if (!silent_.empty()) return silent();  // those that look slow may only be waiting for these
+  if (!slow_.empty()) return keys_of(slow_);
+  std::vector<Rank> ranks = waited() >= deadlocked_after ? missing_ : std::vector<Rank>{};
+  sort_unique(ranks);
+  return ranks;
+}
+
+}  // namespace spikemux::group

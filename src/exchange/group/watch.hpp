@@ -1,0 +1,109 @@
+// Finds out whom the run is waiting for. It is silent until a task has been blocked for a while.
+//
+// A blocked process probes its neighbours and those it waits for. One that completes no round trip is silent,
+// and its own neighbours are then probed too: that finds the ranks behind it, and a way around it. One that
+// is waited for and answers, but is not blocked itself, is slow. Probes and replies spread these accusations,
+// which fade unless they are renewed, and the highest done step.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "exchange/group/plan.hpp"
+#include "exchange/group/roster.hpp"
+
+namespace spikemux::group {
+
+/// What one channel's task is doing.
+struct Activity {
+  std::uint64_t waits = 0;  ///< Begun so far.
+  bool blocked = false;
+  std::vector<Rank> missing;
+};
+
+using Activities = std::array<Activity, channel_count>;
+
+class Watch {
+ public:
+  static constexpr Duration probe_period = std::chrono::milliseconds(250);
+
+  /// A limit has passed.
+  struct Expiry {
+    bool silent = false;  ///< Otherwise there was no progress.
+    std::vector<Rank> ranks;
+  };
+
+  Watch(Roster& roster, const Layout& layout, const Machines& machines, const CommunicatorOptions& options);
+
+  /// `unresponsive` are peers that do not acknowledge what they were sent.
+  std::optional<Expiry> on_tick(Duration elapsed, const Activities& activities,
+                                const std::vector<Rank>& unresponsive);
+  void on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels);
+  void on_contact(Rank peer);
+
+  /// These two need no lock.
+  Step done_step() const { return done_step_.load(std::memory_order_relaxed); }
+  void set_done_step(Step step) { done_step_.store(step, std::memory_order_relaxed); }
+
+  /// The channel whose wait holds the run up, and which of its waits that is.
+  struct Stall {
+    Channel channel = Channel::main;
+    std::uint64_t wait = 0;
+    Duration since{};
+  };
+  const std::optional<Stall>& stall() const { return stall_; }
+  Duration waited() const { return stall_ ? clock_ - stall_->since : Duration{}; }
+  std::vector<Rank> culprits() const;
+  std::vector<Rank> silent() const;
+  std::vector<Rank> watched() const;
+
+ private:
+  struct Peer {
+    std::uint64_t stamp = 0;  // its last
+    std::uint64_t echo = 0;   // the newest of ours that came back
+    std::uint8_t blocked_channels = 0;
+    std::optional<Duration> answered;
+    std::optional<Duration> probed;
+    std::optional<Duration> unanswered_since;
+    std::vector<Rank> neighbours;  // once they were needed
+  };
+
+  /// When each rank was last seen to be at fault.
+  using Accused = std::map<Rank, Duration>;
+
+  void find_stall(const Activities& activities);
+  void choose_watched(const Activities& activities, const std::vector<Rank>& unresponsive);
+  void look_behind_late_peers(std::vector<Rank>& ranks);
+  void accuse();
+  void note(Accused& accused, Rank rank, Duration seen);
+  void forget_faded(Accused& accused, std::size_t limit) const;
+  void probe(std::uint8_t blocked_channels);
+  Status make_status(std::uint8_t blocked_channels, bool wants_reply);
+  std::optional<Expiry> check_limits();
+  Duration unanswered_for(Rank rank);
+
+  Roster& roster_;
+  const Layout& layout_;
+  const Machines& machines_;
+  Duration timeout_;
+  Duration progress_timeout_;
+  Duration accusations_last_;
+  std::atomic<Step> done_step_{0};
+
+  Duration clock_{};  // stands nearly still while this process is paused, so it blames nobody for that time
+  std::array<std::uint64_t, channel_count> waits_seen_{};
+  std::array<Duration, channel_count> unchanged_since_{};
+  std::optional<Stall> stall_;
+  std::vector<Rank> missing_;  // in the stall
+  std::vector<Rank> watched_;  // ascending
+  std::map<Rank, Peer> peers_;
+  Accused silent_;
+  Accused slow_;
+  std::uint64_t stamp_ = 0;
+  bool has_news_ = false;
+};
+
+}  // namespace spikemux::group

@@ -1,0 +1,111 @@
+// The messages that communicators send each other.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "spikemux/communicator.hpp"
+#include "spikemux/digest.hpp"
+
+namespace spikemux::group {
+
+inline constexpr std::uint8_t protocol_version = 1;
+
+/// One start of a rank's process. Random, and never 0, which stands for "unknown".
+using Incarnation = std::uint32_t;
+using Sequence = std::uint32_t;  ///< Wraps.
+
+/// An independent ordered stream to each peer: two for each channel, and one for spike frames.
+using Lane = std::uint8_t;
+inline constexpr std::size_t channel_count = 3;
+inline constexpr Lane spike_lane = 2 * channel_count;
+inline constexpr Lane lane_count = spike_lane + 1;
+
+constexpr std::size_t index_of(Channel channel) { return static_cast<std::size_t>(channel); }
+constexpr Lane message_lane(Channel channel) { return static_cast<Lane>(2 * index_of(channel)); }
+constexpr Lane collective_lane(Channel channel) { return message_lane(channel) + 1; }
+constexpr Channel channel_of(Lane lane) {
+  return lane == spike_lane ? Channel::main : static_cast<Channel>(lane / 2);
+}
+
+enum class Kind : std::uint8_t {
+  fragment,       ///< A piece of a message, but not its last.
+  last_fragment,  ///< The last or only piece.
+  query,          ///< Asks for an ack or a gap. `sequence` is the next that the sender will use.
+  ack,
+  gap,  ///< An ack which says that the next fragment was lost.
+  hello,
+  dismissal,  ///< The receiver has been replaced.
+  status,
+  verdict,
+};
+
+constexpr bool is_of_stream(Kind kind) { return kind <= Kind::gap; }
+
+struct Header {
+  Digest checksum = 0;  ///< Of both ranks and all that follows.
+  std::uint64_t run = 0;
+  Epoch epoch = 0;
+  Incarnation from = 0;
+  Incarnation to = 0;
+  Sequence sequence = 0;
+  Sequence expected = 0;  ///< Acknowledges all earlier fragments of the lane's opposite direction.
+  Kind kind = Kind::fragment;
+  Lane lane = 0;
+  std::uint8_t version = protocol_version;
+};
+
+inline constexpr std::size_t header_bytes = offsetof(Header, version) + 1;
+static_assert(header_bytes == 43);
+
+struct Message {
+  Header header;
+  ByteView payload;
+};
+
+/// Sets the checksum, and returns the bytes that go before the payload.
+ByteView seal(Header& header, ByteView payload, Rank from, Rank to);
+/// Nothing if the message is damaged, or belongs to another run, version or pair of ranks.
+std::optional<Message> unseal(ByteView bytes, std::uint64_t run, Rank from, Rank to);
+
+struct Hello {
+  Epoch joined = 0;          ///< The last epoch that the sender was a member of.
+  Incarnation holds = 0;     ///< Whom the sender takes for the receiver's rank.
+  Incarnation replaces = 0;  ///< The `holds` of the hello that this one answers.
+  std::uint64_t replies_left = 0;
+};
+
+struct Accusation {
+  Rank rank = 0;
+  std::uint32_t age_ms = 0;  ///< Since a process last saw it for itself.
+};
+
+struct Status {
+  std::uint64_t stamp = 0;
+  std::uint64_t echo = 0;  ///< The last stamp that the sender got from the receiver.
+  Step done_step = 0;
+  std::uint8_t blocked_channels = 0;  ///< A bit for each.
+  bool wants_reply = false;
+  std::vector<Accusation> silent;
+  std::vector<Accusation> slow;
+};
+
+/// How the run ended.
+struct Verdict {
+  enum class Cause : std::uint8_t { finished, aborted, timed_out };
+  Cause cause = Cause::finished;
+  Rank origin = 0;
+  std::int32_t code = 0;
+  std::vector<Rank> missing;
+  std::string reason;
+  bool wants_reply = false;
+};
+
+Bytes encode(const Status& status);
+Bytes encode(const Verdict& verdict);
+/// Both throw FormatError, also for a rank that is not below `size`.
+Status decode_status(ByteView bytes, Rank size);
+Verdict decode_verdict(ByteView bytes, Rank size);
+
+}  // namespace spikemux::group

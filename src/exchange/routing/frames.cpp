@@ -1,0 +1,158 @@
+#include "exchange/routing/frames.hpp"
+
+#include <fmt/core.h>
+
+namespace spikemux::routing {
+namespace {
+
+struct WireHead {
+  Interval interval;
+  Ballot tally;
+};
+static_assert(sizeof(WireHead) == 16);
+
+}  // namespace
+
+void FrameHead::write(ByteWriter& writer) const { writer.put(WireHead{interval_, tally_}); }
+
+void FrameHead::read(Rank from, ByteReader& reader) {
+  const auto head = reader.get<WireHead>();
+  if (head.interval != interval_) {
+    throw UsageError(fmt::format("rank {} exchanges steps {} to {}, but this process {} to {}", from,
+                                 head.interval.first, head.interval.last, interval_.first, interval_.last));
+  }
+  tally_.merge(head.tally);
+}
+
+Frames::Frames(const group::Layout& layout, Rank rank, Placement placement)
+    : layout_(layout),
+      rank_(rank),
+      own_(layout.position_of(rank)),
+      placement_(std::move(placement)),
+      round_robin_(placement_.digest() ==
+                   Placement::round_robin(placement_.sources(), layout.size()).digest()),
+      blocks_(layout.size()) {
+  if (placement_.processes() != layout.size()) {
+    throw UsageError(fmt::format("sources are placed on {} processes, but the run has {}",
+                                 placement_.processes(), layout.size()));
+  }
+  for (group::Position position = 0; position < layout.size(); ++position) {
+    sources_at_.push_back(placement_.count_on(layout.rank_at(position)));
+  }
+}
+
+void Frames::begin(Interval interval, std::span<const Spike> fired) {
+  group::shrink_after_burst(scratch_keys_);
+  group::shrink_after_burst(scratch_block_);
+  group::shrink_after_burst(frame_);
+  coder_ = KeyCoder(interval);
+  make_keys(interval, fired);
+  sort_keys(own_keys_, limit_at(own_), scratch_keys_);
+  if (layout_.size() > 1) write_block(own_keys_, limit_at(own_), own_block_);
+  group::shrink_after_burst(own_keys_);
+  group::shrink_after_burst(own_block_);
+  blocks_[own_] = own_block_;
+  packed_.clear();
+  if (!fired.empty()) packed_.push_back(own_);
+}
+
+void Frames::make_keys(Interval interval, std::span<const Spike> fired) {
+  const Rank size = layout_.size();
+  const std::uint64_t sources = placement_.sources();
+  own_keys_.resize(fired.size());
+  Key* key = own_keys_.data();
+  for (const Spike spike : fired) {
+    const SourceId source = spike.source;
+    if (source >= sources || (round_robin_ ? source % size : placement_.rank_of(source)) != rank_) {
+      throw UsageError(fmt::format("source {} fired on rank {}, where it does not live", source, rank_));
+    }
+    if (spike.step < interval.first || spike.step > interval.last) {
+      throw UsageError(fmt::format("source {} fired at step {}, outside the interval from {} to {}", source,
+                                   spike.step, interval.first, interval.last));
+    }
+    *key++ = coder_.key(round_robin_ ? source / size : placement_.index_of(source), spike.step);
+  }
+}
+
+ByteView Frames::write(const FrameHead& head, group::Arc origins, const Filter& filter) {
+  frame_.clear();
+  ByteWriter writer(frame_);
+  head.write(writer);
+  for (std::uint32_t i = 0; i < origins.count; ++i) {
+    const group::Position origin = layout_.at(origins, i);
+    writer.array(filter.empty() ? blocks_[origin] : select(origin, filter[i]));
+  }
+  return frame_;
+}
+
+ByteView Frames::select(group::Position origin, const SourceSet& set) {
+  if (set.is_all() || blocks_[origin].empty()) return blocks_[origin];
+  if (set.is_none()) return {};
+  const BlockReader reader(blocks_[origin], limit_at(origin));
+  scratch_keys_.resize(reader.count());
+  Key* end = scratch_keys_.data();
+  reader.for_each([&, coder = coder_](Key key) {
+    *end = key;
+    end += set.contains(coder.index(key));
+  });
+  const std::span kept(scratch_keys_.data(), end);
+  if (kept.size() == reader.count()) return blocks_[origin];
+  write_block(kept, limit_at(origin), scratch_block_);
+  return scratch_block_;
+}
+
+void Frames::read(const group::Transfer& transfer, ByteView frame, FrameHead& head) {
+  ByteReader reader(frame);
+  head.read(transfer.peer, reader);
+  for (std::uint32_t i = 0; i < transfer.origins.count; ++i) {
+    const group::Position origin = layout_.at(transfer.origins, i);
+    blocks_[origin] = reader.view();
+    if (!blocks_[origin].empty()) packed_.push_back(origin);
+  }
+  if (!reader.empty()) throw FormatError("a frame is longer than its blocks");
+}
+
+template <class ForEachKey>
+void Frames::append(group::Position origin, const SourceSet& wanted, std::size_t count,
+                    ForEachKey for_each_key, std::vector<Spike>& spikes) const {
+  const Rank rank = layout_.rank_at(origin);
+  const Rank size = layout_.size();
+  const KeyCoder coder = coder_;
+  spikes.resize(spikes.size() + count);
+  Spike* end = spikes.data() + spikes.size() - count;
+  if (round_robin_ && wanted.is_all()) {
+    for_each_key([&](Key key) {
+      const std::uint32_t index = coder.index(key);
+      *end++ = {coder.step(key, index), index * size + rank};
+    });
+    return;
+  }
+  for_each_key([&](Key key) {
+    const std::uint32_t index = coder.index(key);
+    *end = {coder.step(key, index), round_robin_ ? index * size + rank : placement_.source_at(rank, index)};
+    end += wanted.contains(index);
+  });
+  spikes.resize(end - spikes.data());
+}
+
+void Frames::unpack(const std::vector<SourceSet>& wanted, std::vector<Spike>& spikes) {
+  for (const group::Position origin : packed_) {
+    if (wanted[origin].is_none()) continue;
+    if (origin == own_) {
+      const auto for_each_key = [&](auto visit) { std::for_each(own_keys_.begin(), own_keys_.end(), visit); };
+      append(origin, wanted[origin], own_keys_.size(), for_each_key, spikes);
+    } else {
+      const BlockReader reader(blocks_[origin], limit_at(origin));
+      append(
+          origin, wanted[origin], reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
+    }
+  }
+  packed_.clear();
+}
+
+std::size_t Frames::buffer_bytes() const {
+  return (own_keys_.capacity() + scratch_keys_.capacity()) * sizeof(Key) + own_block_.capacity() +
+         scratch_block_.capacity() + frame_.capacity();
+}
+
+}  // namespace spikemux::routing

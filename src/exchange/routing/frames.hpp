@@ -1,0 +1,71 @@
+// The content of one interval's frames: this process's block and those that it received, from which it makes
+// the frames that it sends and the spikes that it delivers.
+//
+// A frame is a FrameHead and then, for each origin of its transfer in turn, a block with its length.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "exchange/group/parcels.hpp"
+#include "exchange/routing/block.hpp"
+#include "exchange/routing/subscriptions.hpp"
+#include "spikemux/ballot.hpp"
+
+namespace spikemux::routing {
+
+/// The interval, and the tally of all ballots seen so far.
+class FrameHead final : public group::Preamble {
+ public:
+  FrameHead(Interval interval, Ballot ballot) : interval_(interval), tally_(ballot) {}
+  void write(ByteWriter& writer) const override;
+  void read(Rank from, ByteReader& reader) override;
+  Ballot tally() const { return tally_; }
+
+ private:
+  Interval interval_;
+  Ballot tally_;
+};
+
+class Frames {
+ public:
+  Frames(const group::Layout& layout, Rank rank, Placement placement);
+
+  /// Starts an interval with this process's spikes.
+  void begin(Interval interval, std::span<const Spike> fired);
+  /// Valid until the next call.
+  ByteView write(const FrameHead& head, group::Arc origins, const Filter& filter);
+  /// `frame` must stay in place until the interval's last call.
+  void read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
+  /// Appends the spikes of `wanted` sources from all blocks that have come since the last call.
+  void unpack(const std::vector<SourceSet>& wanted, std::vector<Spike>& spikes);
+  bool has_packed() const { return !packed_.empty(); }
+
+  const Placement& placement() const { return placement_; }
+  std::size_t buffer_bytes() const;
+
+ private:
+  void make_keys(Interval interval, std::span<const Spike> fired);
+  ByteView select(group::Position origin, const SourceSet& set);
+  template <class ForEachKey>
+  void append(group::Position origin, const SourceSet& wanted, std::size_t count, ForEachKey for_each_key,
+              std::vector<Spike>& spikes) const;
+  Key limit_at(group::Position origin) const { return coder_.limit(sources_at_[origin]); }
+
+  const group::Layout& layout_;
+  Rank rank_;
+  group::Position own_;
+  Placement placement_;
+  bool round_robin_;
+  std::vector<std::uint32_t> sources_at_;  // by position
+  KeyCoder coder_{{1, 1}};
+  std::vector<Key> own_keys_;
+  Bytes own_block_;
+  std::vector<ByteView> blocks_;         // by position
+  std::vector<group::Position> packed_;  // origins with spikes that are not unpacked yet
+  std::vector<Key> scratch_keys_;
+  Bytes scratch_block_;
+  Bytes frame_;
+};
+
+}  // namespace spikemux::routing

@@ -1,0 +1,1 @@
+spikemux_add_test(protocol spikemux::exchange spikemux::transport)

@@ -1,0 +1,103 @@
+#include "exchange/group/plan.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "support/local_network.hpp"
+
+namespace spikemux::group {
+namespace {
+
+/// Plays all ranks' plans, and checks that each gets every origin once and sends only what it has.
+void check_plans(const Layout& layout, const std::vector<Plan>& plans) {
+  const Rank size = layout.size();
+  std::vector<std::vector<int>> copies(size, std::vector<int>(size));
+  std::vector<std::size_t> stage(size), sent(size);
+  std::map<std::pair<Rank, Rank>, Arc> under_way;
+  for (Rank rank = 0; rank < size; ++rank) copies[rank][layout.position_of(rank)] = 1;
+
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (Rank rank = 0; rank < size; ++rank) {
+      if (stage[rank] == plans[rank].size()) continue;
+      const Stage& now = plans[rank][stage[rank]];
+      if (sent[rank] == stage[rank]) {
+        for (const Transfer& send : now.sends) {
+          for (Rank i = 0; i < send.origins.count; ++i)
+            ASSERT_EQ(copies[rank][layout.at(send.origins, i)], 1);
+          ASSERT_TRUE(under_way.try_emplace({rank, send.peer}, send.origins).second);
+        }
+        ++sent[rank];
+        moved = true;
+      }
+      const auto arrived = [&](const Transfer& receive) { return under_way.contains({receive.peer, rank}); };
+      if (!std::all_of(now.receives.begin(), now.receives.end(), arrived)) continue;
+      for (const Transfer& receive : now.receives) {
+        ASSERT_EQ(under_way.extract({receive.peer, rank}).mapped(), receive.origins);
+        for (Rank i = 0; i < receive.origins.count; ++i) ++copies[rank][layout.at(receive.origins, i)];
+      }
+      ++stage[rank];
+      moved = true;
+    }
+  }
+  EXPECT_TRUE(under_way.empty());
+  for (Rank rank = 0; rank < size; ++rank) ASSERT_EQ(copies[rank], std::vector<int>(size, 1));
+}
+
+void check_routed(const Machines& machines, const Shape& shape = {}) {
+  SCOPED_TRACE(testing::Message() << machines.processes() << " on " << machines.count());
+  const Layout layout(machines);
+  std::vector<Plan> plans;
+  for (Rank rank = 0; rank < layout.size(); ++rank) plans.push_back(layout.routed(rank, shape));
+  check_plans(layout, plans);
+}
+
+std::size_t most_messages_between_machines(const Machines& machines) {
+  const Layout layout(machines);
+  std::vector<std::size_t> messages(machines.count());
+  for (Rank rank = 0; rank < layout.size(); ++rank) {
+    for (const Stage& stage : layout.routed(rank)) {
+      for (const Transfer& send : stage.sends) {
+        messages[machines.of(rank)] += machines.of(send.peer) != machines.of(rank);
+      }
+    }
+  }
+  return *std::max_element(messages.begin(), messages.end());
+}
+
+TEST(Plan, ReachesEveryoneOnceForAnyCount) {
+  for (Rank count = 1; count <= 70; ++count) {
+    check_routed(test::make_machines(count));
+    check_routed(test::make_machines(count), {.pool_on_one_machine = true});
+    check_routed(test::make_machines(count, count));
+    check_routed(test::make_machines(3 * count + 1, count));
+  }
+  check_routed(test::make_machines(1024));
+  check_routed(test::make_machines(600, 3));
+  check_routed(test::make_machines(997, 997));
+}
+
+TEST(Plan, ServesRanksThatAreDealtOutToMachines) {
+  std::vector<Machine> machine_of_rank(47);
+  for (Rank rank = 0; rank < 47; ++rank) machine_of_rank[rank] = rank % 5;
+  check_routed(Machines({"a", "b", "c", "d", "e"}, machine_of_rank));
+}
+
+TEST(Plan, DirectReachesEveryoneOnce) {
+  const Layout layout(test::make_machines(13, 4));
+  std::vector<Plan> plans;
+  for (Rank rank = 0; rank < layout.size(); ++rank) plans.push_back(layout.direct(rank));
+  check_plans(layout, plans);
+}
+
+TEST(Plan, MessagesGrowWithTheLogarithm) {
+  EXPECT_EQ(most_messages_between_machines(test::make_machines(256, 256)), 12);
+  EXPECT_EQ(most_messages_between_machines(test::make_machines(1024, 256)), 12);
+  EXPECT_LE(most_messages_between_machines(test::make_machines(4000, 1000)), 21);
+  for (Machine count = 2; count <= 256; ++count) {
+    EXPECT_LE(most_messages_between_machines(test::make_machines(count, count)), 21) << count;
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::group

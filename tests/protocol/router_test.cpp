@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "protocol/group.hpp"
+#include "protocol/workload.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Router : public testing::TestWithParam<std::tuple<Size, Routing>> {
+ protected:
+  static Rank processes() { return std::get<0>(GetParam()).processes; }
+
+  static void run(const std::function<void(Communicator&)>& body) {
+    const auto [size, routing] = GetParam();
+    run_group(make_machines(size.processes, size.machines), {.routing = routing}, body);
+  }
+
+  static void check(const Workload& work, Step intervals = 4) {
+    run([&](Communicator& group) {
+      SpikeRouter router(group, work.placement);
+      router.subscribe(work.wanted(group.rank()));
+      for (Step k = 0; k < intervals; ++k) {
+        EXPECT_TRUE(work.exchange(router, group.rank(), k));
+        EXPECT_EQ(group.liveness().done_step, work.interval(k).first - 1);
+      }
+      router.close();
+      EXPECT_EQ(group.liveness().done_step, work.interval(intervals - 1).last);
+    });
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Layouts, Router,
+                         testing::Combine(testing::Values(Size{1, 1}, Size{3, 1}, Size{11, 1}, Size{7, 7},
+                                                          Size{23, 2}, Size{19, 6}),
+                                          testing::Values(Routing::direct, Routing::routed)),
+                         [](const auto& info) {
+                           const bool direct = std::get<1>(info.param) == Routing::direct;
+                           return testing::PrintToString(std::get<0>(info.param)) +
+                                  (direct ? "_direct" : "_routed");
+                         });
+
+TEST_P(Router, DeliversExactlyWhatIsWanted) {
+  for (const unsigned percent : {0, 2, 50, 95, 100}) {
+    check({Placement::round_robin(5003, processes()), 15, 2000, percent});
+  }
+}
+
+TEST_P(Router, KeepsMultiplicitiesAndAnyIntervalLength) {
+  check({Placement::round_robin(2, processes()), 1, 600, 80});
+  check({Placement::round_robin(1000, processes()), 100'000, 300, 80});
+  check({Placement::round_robin(1000, processes()), 3, 0, 80});
+}
+
+TEST_P(Router, FollowsACustomPlacement) {
+  const auto rank_of = [](SourceId source) { return static_cast<Rank>(source / 100 * 2 % processes()); };
+  check({Placement::custom(1500, processes(), rank_of), 10, 1000, 40});
+}
+
+TEST_P(Router, TalliesBallotsAndDeliversAddressedFrames) {
+  run([](Communicator& group) {
+    const Rank rank = group.rank();
+    const Rank size = group.size();
+    const Workload work{Placement::round_robin(100, size)};
+    const Ballot cast{1U << rank, 100 - rank};
+    const Ballot tally{(1U << size) - 1, 101 - size};
+    SpikeRouter router(group, work.placement);
+    router.subscribe(work.wanted(rank));
+    std::vector<Spike> received;
+    EXPECT_EQ(router.exchange({1, 1}, {}, cast, received), tally);
+
+    std::vector<Bytes> outgoing;
+    std::vector<Bytes> incoming(1, pattern(0, 9));
+    for (Rank to = 0; to < size; ++to) outgoing.push_back(pattern(rank * 50 + to, (rank + to) % 3 * 70));
+    EXPECT_EQ(router.exchange_addressed({2, 2}, outgoing, cast, incoming), tally);
+    ASSERT_EQ(incoming.size(), size);
+    for (Rank from = 0; from < size; ++from) {
+      EXPECT_EQ(incoming[from], pattern(from * 50 + rank, (rank + from) % 3 * 70));
+    }
+  });
+}
+
+TEST(RouterTraffic, IsBackToNormalRightAfterABurst) {
+  run_group(make_machines(6, 3), {.routing = Routing::routed}, [](Communicator& group) {
+    const Workload quiet{Placement::round_robin(600'000, 6), 15, 60};
+    SpikeRouter router(group, quiet.placement);
+    router.subscribe(quiet.wanted(group.rank()));
+    std::vector<Spike> all;
+    for (SourceId source = group.rank(); source < 600'000; source += 6) all.push_back({20, source});
+
+    EXPECT_TRUE(quiet.exchange(router, group.rank(), 0));
+    const Traffic usual = group.traffic();
+    std::vector<Spike> received;
+    router.exchange(quiet.interval(1), all, {}, received);
+    EXPECT_EQ(received.size(), 600'000);
+    const Traffic before = group.traffic();
+    EXPECT_TRUE(quiet.exchange(router, group.rank(), 2));
+    EXPECT_EQ(group.traffic().messages_sent - before.messages_sent, usual.messages_sent);
+    EXPECT_LT(group.traffic().bytes_sent - before.bytes_sent, 2 * usual.bytes_sent);
+  });
+}
+
+TEST(RouterTraffic, LeavesOutWhatNobodyBeyondWants) {
+  for (const Routing routing : {Routing::direct, Routing::routed}) {
+    std::array<std::atomic<std::uint64_t>, 2> bytes{};
+    for (const unsigned sparse : {0, 1}) {
+      run_group(make_machines(16, 8), {.routing = routing}, [&](Communicator& group) {
+        const Workload work{Placement::round_robin(20'000, 16), 15, 20'000, sparse ? 1U : 100U};
+        SpikeRouter router(group, work.placement);
+        router.subscribe(work.wanted(group.rank()));
+        EXPECT_TRUE(work.exchange(router, group.rank(), 0));
+        bytes[sparse] += group.traffic().bytes_sent;
+      });
+    }
+    EXPECT_LT(bytes[1], bytes[0] / 6);
+  }
+}
+
+TEST(RouterIdleWork, RunsWhileAPeerIsLateAndStopsWhenDone) {
+  std::atomic<int> calls = 0;
+  run_group({2, 1}, [&](Communicator& group) {
+    const Workload work{Placement::round_robin(100, 2)};
+    SpikeRouter router(group, work.placement);
+    router.subscribe(work.wanted(group.rank()));
+    std::vector<Spike> received;
+    if (group.rank() == 0) {
+      router.exchange(work.interval(0), work.fired(0, 0), {}, received, [&] { return ++calls < 5; });
+    } else {
+      while (calls < 5) std::this_thread::sleep_for(1ms);
+      std::this_thread::sleep_for(20ms);
+      router.exchange(work.interval(0), work.fired(1, 0), {}, received);
+    }
+    EXPECT_TRUE(work.is_right(group.rank(), 0, received));
+  });
+  EXPECT_EQ(calls, 5);
+}
+
+TEST(RouterMisuse, GivesAUsageError) {
+  run_group({1, 1}, [](Communicator& group) {
+    EXPECT_THROW(SpikeRouter(group, Placement::round_robin(10, 2)), UsageError);
+    SpikeRouter router(group, Placement::round_robin(100, 1));
+    std::vector<Spike> received;
+    EXPECT_THROW(router.exchange({1, 5}, {}, {}, received), UsageError);
+    EXPECT_THROW(router.subscribe(std::vector<std::uint64_t>(1)), UsageError);
+    router.subscribe(std::vector<std::uint64_t>(2));
+    EXPECT_THROW(router.exchange({1, 5}, std::vector<Spike>{{6, 0}}, {}, received), UsageError);
+    EXPECT_THROW(router.exchange({1, 5}, std::vector<Spike>{{5, 100}}, {}, received), UsageError);
+  });
+}
+
+TEST(RouterMisuse, DifferentPlacementsAreRefused) {
+  const auto body = [](Communicator& group) {
+    SpikeRouter router(group, Placement::round_robin(100 + group.rank(), 2));
+    router.subscribe(std::vector<std::uint64_t>(2));
+  };
+  EXPECT_THAT(
+      [&] {
+        run_group({2, 1}, body);
+      },
+      testing::ThrowsMessage<Error>(testing::HasSubstr("place their sources differently")));
+}
+
+}  // namespace
+}  // namespace spikemux::test
