@@ -65,7 +65,7 @@ struct Extremes {
   T least_or_zero() const { return std::min(least, most); }
 };
 
-NeuronRange range_of(Extremes<SourceId> ids) {
+NeuronRange neurons_within(Extremes<SourceId> ids) {
   return ids.least > ids.most ? NeuronRange{} : NeuronRange{ids.least, ids.most - ids.least + 1};
 }
 
@@ -87,8 +87,8 @@ void survey_edges(const Model& model, Projection& projection) {
       if (edge.weight != 0) weights.add(std::abs(edge.weight));
     }
   });
-  projection.sources = range_of(sources);
-  projection.targets = range_of(targets);
+  projection.sources = neurons_within(sources);
+  projection.targets = neurons_within(targets);
   file.min_delay = delays.least_or_zero();
   file.max_delay = delays.most;
   file.smallest_weight = weights.least_or_zero();

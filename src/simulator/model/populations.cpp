@@ -4,6 +4,7 @@
 
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
+#include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -83,10 +84,10 @@ NeuronValue read_value(const Field& field, Form form, std::uint32_t neurons, dou
   return values;
 }
 
-Span span_at(const NeuronValue& value, std::size_t index) {
+ValueRange range_at(const NeuronValue& value, std::size_t index) {
   if (const auto* values = std::get_if<std::vector<double>>(&value))
     return {(*values)[index], (*values)[index]};
-  return span_of(std::get<Distribution>(value));
+  return range_of(std::get<Distribution>(value));
 }
 
 void check_reset_below_threshold(const Table& params, const Population& population) {
@@ -95,8 +96,8 @@ void check_reset_below_threshold(const Table& params, const Population& populati
   const bool listed = !std::holds_alternative<Distribution>(reset) ||  //
                       !std::holds_alternative<Distribution>(threshold);
   for (std::size_t index = 0; index < (listed ? population.neurons.size : 1); ++index) {
-    const double reset_mv = span_at(reset, index).lowest;
-    const double threshold_mv = span_at(threshold, index).highest;
+    const double reset_mv = range_at(reset, index).low;
+    const double threshold_mv = range_at(threshold, index).high;
     if (reset_mv < threshold_mv) continue;
     params.get(params.find("V_reset") ? "V_reset" : "V_th")
         .refuse(fmt::format("V_reset ({} mV) must be below V_th ({} mV){}", reset_mv, threshold_mv,

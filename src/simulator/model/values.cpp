@@ -6,6 +6,7 @@
 #include <numbers>
 
 #include "simulator/model/limits.hpp"
+#include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -17,10 +18,6 @@ constexpr Named<Kind> kinds[] = {
 
 /// Bounds that keep less would cost more than 10,000 draws a value.
 constexpr double least_kept_share = 1e-4;
-/// In standard deviations: more than 64 random bits can give.
-constexpr double farthest_draw = 10;
-/// A tail of delays beyond the limit that is rarer than this is drawn again, not refused.
-constexpr double negligible_share = 1e-9;
 
 /// The share below `value`, before bounds and scale.
 double unbounded_share_below(const Distribution& d, double value) {
@@ -32,10 +29,6 @@ double unbounded_share_below(const Distribution& d, double value) {
 
 double kept_share(const Distribution& d) {
   return unbounded_share_below(d, std::nextafter(d.max, infinity)) - unbounded_share_below(d, d.min);
-}
-
-Span scaled(double from, double to, double scale) {
-  return {std::min(from * scale, to * scale), std::max(from * scale, to * scale)};
 }
 
 void read_bounds(const Table& table, Distribution& d) {
@@ -66,20 +59,10 @@ Distribution read_distribution_table(const Table& table) {
 
 }  // namespace
 
-Span span_of(const Distribution& d) {
-  if (d.kind == Kind::constant) return {d.mean, d.mean};
-  if (d.kind == Kind::uniform) return scaled(d.min, d.max, d.scale);
-  const auto draw_at = [&](double deviations) {
-    const double normal = d.mean + deviations * d.std;
-    return std::clamp(d.kind == Kind::lognormal ? std::exp(normal) : normal, d.min, d.max);
-  };
-  return scaled(draw_at(-farthest_draw), draw_at(farthest_draw), d.scale);
-}
-
 double share_below(const Distribution& d, double value) {
-  const Span span = span_of(d);
-  if (value <= span.lowest) return 0;
-  if (value > span.highest) return 1;
+  const ValueRange range = range_of(d);
+  if (value <= range.low) return 0;
+  if (value > range.high) return 1;
   const double share =
       (unbounded_share_below(d, value / d.scale) - unbounded_share_below(d, d.min)) / kept_share(d);
   return d.scale > 0 ? share : 1 - share;
@@ -89,11 +72,11 @@ Distribution read_distribution(const Field& field) {
   if (field.node().is_number()) return Distribution::constant(field.number());
   if (!field.node().is_table()) field.must_be("a number or a distribution");
   const Distribution d = read_distribution_table(field.table());
-  const Span span = span_of(d);
-  if (!std::isfinite(span.highest - span.lowest)) {
+  const ValueRange range = range_of(d);
+  if (!std::isfinite(range.low) || !std::isfinite(range.high)) {
     field.refuse(fmt::format("the distribution of {} reaches infinite values", field.key()));
   }
-  if (d.kind == Kind::uniform && d.min == d.max) return Distribution::constant(span.lowest);
+  if (d.kind == Kind::uniform && d.min == d.max) return Distribution::constant(range.low);
   if (kept_share(d) < least_kept_share) {
     field.refuse(fmt::format("min and max of {} keep {:.2g} of the draws, and must keep at least {}{}",
                              field.key(), kept_share(d), least_kept_share,
@@ -104,16 +87,16 @@ Distribution read_distribution(const Field& field) {
 
 Distribution read_weight(const Field& field) {
   const Distribution d = read_distribution(field);
-  const Span span = span_of(d);
+  const ValueRange range = range_of(d);
   const double largest =
-      std::max(span.lowest, span.highest, [](double a, double b) { return std::abs(a) < std::abs(b); });
+      std::max(range.low, range.high, [](double a, double b) { return std::abs(a) < std::abs(b); });
   if (is_valid_weight(largest)) return d;
   field.refuse(describe_bad_weight(largest) +
                (d.kind == Kind::constant ? "" : "; that is the largest that this distribution can give"));
 }
 
 Distribution read_delay(const Field& field, double step_ms) {
-  Distribution d = read_distribution(field);
+  const Distribution d = read_distribution(field);
   const auto require_valid = [&](double delay_ms, std::string_view advice) {
     if (is_valid_delay(delay_in_steps(delay_ms, step_ms))) return;
     field.refuse(describe_bad_delay(delay_ms, step_ms).append(advice));
@@ -127,11 +110,7 @@ Distribution read_delay(const Field& field, double step_ms) {
     field.refuse(fmt::format("a distribution of delays needs a min, such as one step: min = {}", step_ms));
   }
   require_valid(d.min * d.scale, "; the distribution's min allows it");
-  const double limit_ms = max_delay_steps * step_ms;
-  if (span_of(d).highest > limit_ms && 1 - share_below(d, limit_ms) < negligible_share) {
-    d.max = limit_ms / d.scale;
-  }
-  require_valid(span_of(d).highest, "; the distribution can give it, so set a lower max");
+  require_valid(range_of(d).high, "; the distribution can give it, so set a lower max");
   return d;
 }
 

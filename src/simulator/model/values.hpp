@@ -12,13 +12,6 @@ Distribution read_delay(const Field& field, double step_ms);
 /// A time on the grid, from 0 to max_step.
 Step read_time(const Field& field, double step_ms);
 
-struct Span {
-  double lowest = 0;
-  double highest = 0;
-};
-
-/// The values that draws can have, scale included. No generator reaches beyond it.
-Span span_of(const Distribution& distribution);
 /// The share of the draws that are less than `value`.
 double share_below(const Distribution& distribution, double value);
 /// The smallest delay that its `min` allows.

@@ -1,0 +1,1 @@
+spikemux_add_test(output spikemux::output spikemux::checkpoint)
