@@ -1,0 +1,222 @@
+#include "simulator/engine/engine.hpp"
+
+#include <algorithm>
+
+#include "simulator/engine/worker_state.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// In Ballot::any: some neuron's input passed the limit in this interval.
+constexpr std::uint32_t overflow_vote = 1U << 16;
+/// How often spike histories are trimmed. Each time costs a pass over the learning rows' traces.
+constexpr Step steps_between_trims = 2000;
+
+}  // namespace
+
+// An interval's spikes are delivered at the start of the next interval, in the same parallel region as its
+// update, so that workers meet only once per interval. save() and close() deliver them early.
+class Engine::Impl {
+ public:
+  Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
+      : model_(model),
+        communicator_(communicator),
+        workers_(workers),
+        audit_(options.audit),
+        network_(model, communicator, workers, options),
+        traces_(network_),
+        states_(workers.size()) {
+    if (std::any_of(model.synapse_types.begin(), model.synapse_types.end(), learns)) {
+      history_ = std::make_unique<SpikeHistory>(model, network_.share().neurons());
+    }
+    workers.run([&](Worker worker) {
+      states_[worker] = std::make_unique<WorkerState>(network_, worker, history_.get(), traces_, audit_);
+    });
+    traces_.reset_rows(workers);
+  }
+
+  Digest connect() {
+    network_.exchange().connect();
+    const Digest wiring = all_reduce(communicator_, Channel::main, {network_.digest()}, Reduction::sum)[0];
+    return mix(mix(model_.digest + numerics_version) + wiring);
+  }
+
+  void reset() {
+    if (changed_) {
+      workers_.run([&](Worker worker) { states_[worker]->reset(); });
+      traces_.clear();
+      traces_.reset_rows(workers_);
+    }
+    changed_ = false;
+    start_at(0);
+  }
+
+  void load(Step step, ItemReader& items) {
+    changed_ = true;
+    start_at(step);
+    // The others wait in restore_rows whatever happens here, so join them before giving up.
+    std::exception_ptr failure;
+    try {
+      workers_.run([&](Worker worker) { states_[worker]->load(step, items); });
+    } catch (const Error&) {
+      failure = std::current_exception();
+      traces_.clear();
+    }
+    traces_.restore_rows(communicator_, workers_);
+    if (failure) std::rethrow_exception(failure);
+  }
+
+  void save(ItemWriter& items) {
+    deliver_then([&](WorkerState& state) { state.save(step_, items); });
+  }
+
+  Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+    changed_ = true;
+    deliver_then([&](WorkerState& state) { state.update(interval); });
+    if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
+      trim_history(interval);
+    step_ = interval.last;
+
+    fired_.clear();
+    Spike overflow;
+    for (const auto& state : states_) {
+      fired_.insert(fired_.end(), state->fired().begin(), state->fired().end());
+      overflow = first_overflow(overflow, state->overflow());
+    }
+    if (overflow.step != 0) {
+      ballot.any |= overflow_vote;
+      fired_.clear();
+    }
+    std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
+                 [&](Spike spike) { return is_recorded(spike.source); });
+
+    const Ballot tally = network_.exchange().exchange(interval, fired_, ballot, draw_ahead_);
+    if ((tally.any & overflow_vote) != 0) fail_on(overflow);
+    undelivered_ = true;
+    return tally;
+  }
+
+  void close() {
+    deliver_then([](WorkerState&) {});
+    network_.exchange().close();
+  }
+
+  Totals totals() const {
+    Totals totals(total_count);
+    totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
+    for (const auto& state : states_) totals[total_delivery_digest] += state->delivery_digest();
+    if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = step_ - first_step_;
+    return totals;
+  }
+
+  EngineStats stats() const {
+    EngineStats stats{.synapses = network_.synapses(),
+                      .synapse_bytes = network_.bytes(),
+                      .neuron_bytes = network_.cells().bytes() + (history_ ? history_->bytes() : 0),
+                      .exchange = exchange_stats()};
+    for (const auto& state : states_) {
+      stats.neuron_bytes += state->bytes();
+      if (state->update_time() + state->deliver_time() < stats.update + stats.deliver) continue;
+      stats.update = state->update_time();
+      stats.deliver = state->deliver_time();
+    }
+    return stats;
+  }
+
+ private:
+  ExchangeStats exchange_stats() const { return network_.exchange().stats(); }
+
+  void start_at(Step step) {
+    first_step_ = step_ = step;
+    undelivered_ = false;
+    deliveries_at_start_ = exchange_stats().deliveries;
+  }
+
+  template <class Job>
+  void deliver_then(Job job) {
+    workers_.run([this, &job](Worker worker) {
+      if (undelivered_) states_[worker]->deliver();
+      job(*states_[worker]);
+    });
+    undelivered_ = false;
+  }
+
+  bool is_recorded(SourceId neuron) const {
+    const auto after =
+        std::partition_point(model_.populations.begin(), model_.populations.end(),
+                             [&](const Population& each) { return each.neurons.first <= neuron; });
+    return neuron - after[-1].neurons.first < after[-1].recorded;
+  }
+
+  /// A source's next spike goes through its targets' spikes since its last one, unless its trace is zero.
+  void trim_history(Interval undelivered) {
+    std::vector<Step> oldest(workers_.size());
+    workers_.run([&](Worker worker) {
+      Step step = undelivered.first;
+      for (SynapseStore& store : network_.stores()) {
+        if (!learns(store.type())) continue;
+        const std::span<const SourceTrace> traces = store.traces();
+        const std::size_t end = traces.size() * (worker + 1) / oldest.size();
+        for (std::size_t row = traces.size() * worker / oldest.size(); row < end; ++row) {
+          if (traces[row].first != 0) step = std::min(step, traces[row].last_step);
+        }
+      }
+      oldest[worker] = step;
+    });
+    const Step needed = *std::min_element(oldest.begin(), oldest.end());
+    const Step delay = network_.geometry().max_delay;
+    if (needed <= delay) return;
+    workers_.run([&](Worker worker) {
+      const Share& share = network_.share();
+      for (std::uint32_t at = share.first_position(worker); at < share.first_position(worker + 1); ++at) {
+        history_->forget_before(at, needed - delay);
+      }
+    });
+  }
+
+  /// All processes name the first overflow of any, so that the message is the same on every layout.
+  [[noreturn]] void fail_on(Spike own) {
+    const std::uint64_t key = own.step == 0 ? ~std::uint64_t{0} : std::uint64_t{own.step} << 32 | own.source;
+    const std::uint64_t first = all_reduce(communicator_, Channel::main, {key}, Reduction::min)[0];
+    throw InputError(
+        overflow_message(model_, {static_cast<Step>(first >> 32), static_cast<SourceId>(first)}));
+  }
+
+  const Model& model_;
+  Communicator& communicator_;
+  Workers& workers_;
+  bool audit_;
+  Network network_;
+  SourceTraces traces_;
+  std::unique_ptr<SpikeHistory> history_;
+  std::vector<std::unique_ptr<WorkerState>> states_;
+  bool undelivered_ = false;
+
+  // Worker 0 changes these every interval, so they keep clear of what the others read.
+  alignas(64) std::vector<Spike> fired_;
+  Step step_ = 0;
+  Step first_step_ = 0;
+  bool changed_ = false;  // since step 0
+  std::uint64_t deliveries_at_start_ = 0;
+  // With more workers, the others would only wait for worker 0's share to be drawn.
+  std::function<bool()> draw_ahead_ = [this] {
+    return states_.size() == 1 && states_[0]->draw_ahead({step_ + 1, step_ + model_.interval_steps});
+  };
+};
+
+Engine::Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
+    : impl_(std::make_unique<Impl>(model, communicator, workers, options)) {}
+Engine::~Engine() = default;
+
+Digest Engine::connect() { return impl_->connect(); }
+void Engine::reset() { impl_->reset(); }
+void Engine::load(Step step, ItemReader& items) { impl_->load(step, items); }
+void Engine::save(ItemWriter& items) { impl_->save(items); }
+Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  return impl_->advance(interval, ballot, record);
+}
+void Engine::close() { impl_->close(); }
+Totals Engine::totals() const { return impl_->totals(); }
+EngineStats Engine::stats() const { return impl_->stats(); }
+
+}  // namespace spikemux::sim

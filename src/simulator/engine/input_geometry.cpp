@@ -1,0 +1,65 @@
+#include "simulator/engine/input_geometry.hpp"
+
+#include <fmt/core.h>
+
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr Step longest_window = 64;
+constexpr std::uint32_t cells_per_block = 32768;  // 256 KiB, before padding
+constexpr std::uint32_t cells_per_line = 8;
+
+unsigned bits_for(std::uint32_t values) { return std::bit_width(std::max(values, 1U) - 1); }
+
+std::uint32_t divide_up(std::uint32_t a, std::uint32_t b) { return (a + b - 1) / b; }
+
+Step window_for(Step interval_steps) {
+  Step window = std::min(interval_steps, longest_window);
+  while (interval_steps % window != 0) --window;
+  return window;
+}
+
+}  // namespace
+
+InputGeometry::InputGeometry(std::uint32_t neurons_per_worker, Worker owners, Step interval_steps,
+                             Step longest_delay)
+    : min_delay(interval_steps),
+      max_delay(std::max(longest_delay, interval_steps)),
+      window_steps(window_for(interval_steps)),
+      windows(divide_up(max_delay, window_steps)),
+      tile_bits(std::min(bits_for(neurons_per_worker), bits_for(cells_per_block / 2 / window_steps + 1) - 1)),
+      tiles(divide_up(neurons_per_worker, tile_size())),
+      // The extra line may be read past the end, and keeps the rows of a block out of each other's cache
+      // sets.
+      sign_cells((divide_up(std::min(neurons_per_worker, tile_size()), cells_per_line) + 1) * cells_per_line),
+      index_bits(bits_for(neurons_per_worker)),
+      owner_shift(index_bits + bits_for(max_delay - min_delay + 1)),
+      address_bytes(std::max(2U, divide_up(owner_shift + bits_for(owners), 8))) {
+  if (owner_shift >= 32 || address_bytes > 4 || ring_cells() > std::numeric_limits<Cell>::max()) {
+    throw InputError(
+        fmt::format("{} neurons for each worker with delays of up to {} steps are too many: "
+                    "use more processes",
+                    neurons_per_worker, max_delay));
+  }
+}
+
+CellTable::CellTable(const InputGeometry& geometry)
+    : first_{.tile_starts = nullptr,
+             .address_mask = (1U << geometry.owner_shift) - 1,
+             .tile_mask = geometry.tile_size() - 1,
+             .tile_bits = geometry.tile_bits,
+             .sign_cells = geometry.sign_cells},
+      ring_steps_(geometry.ring_steps()),
+      step_shift_(geometry.index_bits - geometry.tile_bits) {
+  starts_.resize(std::size_t{2} * ring_steps_ << step_shift_);
+  for (Step step = 0; step < 2 * ring_steps_; ++step) {
+    for (std::uint32_t tile = 0; tile < geometry.tiles; ++tile) {
+      starts_[(std::size_t{step} << step_shift_) + tile] =
+          geometry.cell_of(step + geometry.min_delay, tile << geometry.tile_bits);
+    }
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,36 @@
+// Learning weights, which lie by source in memory, as each target neuron's list.
+//
+// A list's order is one that no layout changes: by synapse type, then by source, then as the wiring draws
+// them.
+#pragma once
+
+#include <functional>
+
+#include "simulator/engine/network.hpp"
+
+namespace spikemux::sim {
+
+struct Connection {
+  SynapseType type = 0;
+  SourceId source = 0;
+  Step delay = 0;
+  double weight = 0;
+};
+
+/// All connections onto a neuron, in that order, with their initial weights.
+std::vector<Connection> connections_onto(const Wiring& wiring, SourceId neuron);
+
+/// Reads the list that a checkpoint's item begins with, which must be as long as `weights`.
+void read_weight_list(ByteReader& in, std::span<double> weights);
+
+/// Gets a neuron's position in the share and its list.
+using WeightList = std::function<void(std::uint32_t position, std::span<double> weights)>;
+
+/// Both go through all of a worker's neurons in order, holding only a fraction of the lists at a time.
+void read_learned_weights(Network& network, Worker worker, const WeightList& take);
+void write_learned_weights(Network& network, Worker worker, const WeightList& fill);
+
+/// The most memory that those take on a worker with so many learning synapses.
+double weight_list_bytes(double synapses);
+
+}  // namespace spikemux::sim

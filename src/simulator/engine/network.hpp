@@ -1,0 +1,75 @@
+// The synapses that end in one process, built from the model's wiring into the exchange's slots.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/engine.hpp"
+#include "simulator/engine/input_geometry.hpp"
+#include "simulator/engine/share.hpp"
+#include "simulator/engine/synapse_store.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+
+ExchangeOptions exchange_options(const Model& model, const Placement& placement,
+                                 const EngineOptions& options);
+/// No connection has a longer delay.
+Step delay_bound(const Model& model);
+
+class Network {
+ public:
+  Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
+
+  const Model& model() const { return model_; }
+  const Share& share() const { return share_; }
+  const InputGrid& grid() const { return grid_; }
+  const Wiring& wiring() const { return wiring_; }
+  Exchange& exchange() { return exchange_; }
+  const Exchange& exchange() const { return exchange_; }
+  const InputGeometry& geometry() const { return *geometry_; }
+  const CellTable& cells() const { return *cells_; }
+  std::span<SynapseStore> stores() { return stores_; }
+
+  /// The position in the share of the target at `address`, for a synapse that `reader` reads.
+  std::uint32_t target_position(Worker reader, std::uint32_t address) const {
+    return share_.first_position(hands_over_ ? geometry_->owner(address) : reader) +
+           geometry_->index(address);
+  }
+  /// The same for many addresses, with their delays.
+  void unpack(Worker reader, std::span<const std::uint32_t> addresses, std::uint32_t* positions,
+              Step* delays) const;
+  /// The number of learning synapses onto the neuron at a position.
+  std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
+  /// Calls visit(type, row) for the rows that `worker` is to look after, of the types that `select` picks.
+  /// All workers together see each row once.
+  void for_own_rows(Worker worker, bool (*select)(const SynapseTypeSpec&),
+                    const std::function<void(SynapseType, const Row&)>& visit) const;
+
+  /// This process's term of the wiring's digest.
+  Digest digest() const { return digest_; }
+  std::uint64_t synapses() const;
+  std::uint64_t bytes() const;
+
+ private:
+  /// Returns the longest delay.
+  Step count_connections(Workers& workers);
+  /// Returns the thread's term of the digest.
+  Digest place_connections(Thread thread);
+
+  const Model& model_;
+  Placement placement_;
+  Share share_;
+  InputGrid grid_;
+  Wiring wiring_;
+  Exchange exchange_;
+  bool hands_over_ = false;
+  std::optional<InputGeometry> geometry_;
+  std::optional<CellTable> cells_;
+  std::vector<SynapseStore> stores_;
+  std::vector<std::uint32_t> learning_onto_;
+  Digest digest_ = 0;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,159 @@
+#include "simulator/engine/plan.hpp"
+
+#include <cmath>
+#include <map>
+#include <tuple>
+
+#include "simulator/engine/learned_weights.hpp"
+#include "simulator/engine/pending_input.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// The program, its libraries and its connections, and each worker's stack and scratch space.
+constexpr double process_bytes = 10e6;
+constexpr double worker_bytes = 0.5e6;
+/// A spike history reaches back to the last spike of the most silent source, which no plan can know.
+constexpr double history_s = 2;
+
+/// A type, and a range of sources.
+using Group = std::tuple<SynapseType, SourceId, std::uint32_t>;
+
+/// The chance that a projection leads from one of its sources to none of `parts` equal parts of its targets.
+double miss_chance(const Projection& projection, double connections, double parts) {
+  const double reached_parts = std::min<double>(parts, projection.targets.size);
+  const double per_part = connections / projection.sources.size / reached_parts;
+  const double targets = projection.targets.size / reached_parts;
+  double miss = 0;
+  if (projection.rule == Rule::one_to_one) {
+    miss = 1 - per_part;
+  } else if (projection.rule == Rule::from_file) {
+    miss = std::exp(-per_part);
+  } else {
+    const bool repeats = projection.allow_multapses && (projection.rule == Rule::fixed_indegree ||
+                                                        projection.rule == Rule::fixed_total_number);
+    miss = repeats ? std::exp(-per_part) : std::pow(std::max(0.0, 1 - per_part / targets), targets);
+  }
+  return 1 - (1 - miss) * reached_parts / parts;
+}
+
+/// The entries that all processes get if every neuron fires once.
+double entries_of_all_sources(const Model& model, Rank processes, const EngineOptions& options) {
+  const bool off = options.compression == Compression::off;
+  const double parts = static_cast<double>(processes) * (off ? options.threads : 1);
+  std::map<Group, double> misses;
+  for (const Projection& projection : model.projections) {
+    const double connections = bounds_of(model, projection).expected_connections;
+    if (connections == 0) continue;
+    const Group group{off ? projection.type : 0, projection.sources.first, projection.sources.size};
+    misses.try_emplace(group, 1).first->second *= miss_chance(projection, connections, parts);
+  }
+  double entries = 0;
+  for (const auto& [group, miss] : misses) entries += std::get<2>(group) * (1 - miss) * parts;
+  return entries;
+}
+
+double mean_delay_steps(const Model& model, const Projection& projection) {
+  const Distribution& delay = projection.delay_ms;
+  const ProjectionBounds bounds = bounds_of(model, projection);
+  if (projection.rule == Rule::from_file || delay.kind == Distribution::Kind::uniform) {
+    return (bounds.min_delay + bounds.max_delay) / 2.0;
+  }
+  const double ms = delay.kind == Distribution::Kind::lognormal
+                        ? std::exp(delay.mean + delay.std * delay.std / 2)
+                        : delay.mean;
+  return std::clamp<double>(ms * delay.scale / model.step_ms, bounds.min_delay, bounds.max_delay);
+}
+
+/// What one process's synapses add up to.
+struct Census {
+  std::vector<FanOut> fan_outs;
+  std::vector<SynapseType> types;  // of each fan-out
+  double synapses = 0;
+  double learning = 0;
+  double from_files = 0;
+  double delay_steps = 0;  // summed over synapses
+
+  Census(const Model& model, Rank processes) {
+    std::map<Group, double> groups;
+    for (const Projection& projection : model.projections) {
+      const double connections = bounds_of(model, projection).expected_connections / processes;
+      if (connections == 0) continue;
+      groups[{projection.type, projection.sources.first, projection.sources.size}] += connections;
+      synapses += connections;
+      if (learns(model.synapse_types[projection.type])) learning += connections;
+      if (projection.rule == Rule::from_file) from_files += connections;
+      delay_steps += connections * mean_delay_steps(model, projection);
+    }
+    for (const auto& [group, connections] : groups) {
+      fan_outs.push_back({.sources = static_cast<double>(std::get<2>(group)), .connections = connections});
+      types.push_back(std::get<0>(group));
+    }
+  }
+};
+
+/// Rice-coded gaps between a sender's spikes take about this much.
+double bytes_per_entry(double spikes_per_step, Compression compression) {
+  if (compression == Compression::off) return sizeof(std::uint64_t);
+  return spikes_per_step > 0 ? (std::max(0.0, -std::log2(spikes_per_step)) + 1.5) / 8 : 0;
+}
+
+}  // namespace
+
+Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz) {
+  const Placement placement = Placement::round_robin(model.neurons(), processes);
+  const double neurons = placement.count_on(0);
+  const double spikes_per_step = rate_hz * model.step_ms / 1000;
+  const double firing_share = spikes_per_step * model.interval_steps;
+  const Census census(model, processes);
+  const auto forecast = [&](std::span<const FanOut> fan_outs, const ExchangeOptions& settings, double share) {
+    return Exchange::predict(settings, workers, fan_outs, share);
+  };
+  ExchangeOptions settings = exchange_options(model, placement, options);
+  const ExchangeForecast exchange = forecast(census.fan_outs, settings, firing_share);
+  const double burst_exchange_bytes =
+      forecast(census.fan_outs, settings, std::max(1.0, firing_share)).buffer_bytes;
+  settings.sharing = exchange.sharing;
+
+  const InputGeometry geometry(Share::largest(placement.count_on(0), options.threads, workers),
+                               exchange.sharing == Sharing::by_source ? workers : 1, model.interval_steps,
+                               delay_bound(model));
+  const PendingInput::Form form = PendingInput::form_for(geometry, InputGrid(model));
+  const auto input_bytes = [&](double deliveries) {
+    return workers * PendingInput::predict_bytes(geometry, form, deliveries / workers);
+  };
+  const double pending = census.delay_steps * spikes_per_step;
+
+  Plan result{.synapses = census.synapses * processes,
+              .table_bytes = exchange.table_bytes,
+              .buffer_bytes = exchange.buffer_bytes};
+  for (std::size_t i = 0; i < census.fan_outs.size(); ++i) {
+    const SynapseTypeSpec& type = model.synapse_types[census.types[i]];
+    const double rows = has_trace(type) ? forecast({&census.fan_outs[i], 1}, settings, 0).rows : 0;
+    result.synapse_bytes +=
+        SynapseStore::predict_bytes(type, census.fan_outs[i].connections, rows, geometry.address_bytes);
+  }
+  const double histories = census.learning > 0 ? neurons : 0;
+  result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
+                        input_bytes(pending) + histories * SpikeHistory::predict_bytes(rate_hz * history_s);
+  result.burst_buffer_bytes =
+      burst_exchange_bytes + input_bytes(census.synapses + pending) - input_bytes(pending);
+
+  const double while_running =
+      result.buffer_bytes + result.neuron_bytes + workers * weight_list_bytes(census.learning / workers);
+  constexpr double edge_bytes = 12;
+  result.peak_rss = process_bytes + workers * worker_bytes + census.from_files * edge_bytes +
+                    result.synapse_bytes + result.table_bytes + std::max(exchange.setup_bytes, while_running);
+
+  const double cells = 2 * neurons * geometry.max_delay;
+  const double stored_sums = cells * -std::expm1(-pending / cells);
+  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_sums * (sizeof(double) + 2) +
+                            census.learning * sizeof(double) +
+                            histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
+
+  result.entries = firing_share * entries_of_all_sources(model, processes, options);
+  result.entry_bytes = result.entries * bytes_per_entry(spikes_per_step, options.compression);
+  return result;
+}
+
+}  // namespace spikemux::sim

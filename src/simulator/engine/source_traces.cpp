@@ -1,0 +1,115 @@
+#include "simulator/engine/source_traces.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace spikemux::sim {
+namespace {
+
+void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out) {
+  out.varint(type);
+  out.varint(trace.last_step);
+  out.put(trace.first);
+  out.put(trace.second);
+}
+
+SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
+  const std::uint64_t type = in.varint();
+  if (type >= model.synapse_types.size()) throw FormatError("a stored trace has an unknown synapse type");
+  trace.last_step = static_cast<Step>(in.varint());
+  trace.first = in.get<double>();
+  trace.second = in.get<double>();
+  return static_cast<SynapseType>(type);
+}
+
+}  // namespace
+
+SourceTraces::SourceTraces(Network& network) : network_(network) {
+  std::map<SynapseType, NeuronRange> covers;
+  for (const Projection& projection : network.model().projections) {
+    if (!has_trace(network.model().synapse_types[projection.type])) continue;
+    const NeuronRange more = projection.sources;
+    NeuronRange& cover = covers.try_emplace(projection.type, more).first->second;
+    const SourceId first = std::min(cover.first, more.first);
+    cover = {first, std::max(cover.first + cover.size, more.first + more.size) - first};
+  }
+  for (const auto& [type, sources] : covers) types_.push_back({type, sources});
+  if (any()) entries_.resize(network.share().neurons().size());
+}
+
+void SourceTraces::add(std::uint32_t position, Step step) {
+  const Model& model = network_.model();
+  std::vector<Entry>& entries = entries_[position];
+  if (entries.empty()) {
+    for (const auto& [type, sources] : types_) {
+      if (!sources.contains(network_.share().neurons()[position])) continue;
+      entries.push_back({type, initial_trace(model.synapse_types[type])});
+    }
+  }
+  for (Entry& entry : entries)
+    advance_trace(model.synapse_types[entry.type], model.step_ms, step, entry.trace);
+}
+
+void SourceTraces::save(std::uint32_t position, ByteWriter& out) const {
+  if (!any()) return;
+  out.varint(entries_[position].size());
+  for (const Entry& entry : entries_[position]) write_trace(entry.type, entry.trace, out);
+}
+
+void SourceTraces::load(std::uint32_t position, ByteReader& in) {
+  if (!any()) return;
+  entries_[position].resize(in.count(2 * sizeof(double)));
+  for (Entry& entry : entries_[position]) entry.type = read_trace(network_.model(), in, entry.trace);
+}
+
+void SourceTraces::clear() {
+  for (std::vector<Entry>& entries : entries_) entries.clear();
+}
+
+void SourceTraces::reset_rows(Workers& workers) {
+  if (!any()) return;
+  workers.run([&](Worker worker) {
+    network_.for_own_rows(worker, has_trace, [&](SynapseType type, const Row& row) {
+      SynapseStore& store = network_.stores()[type];
+      store.traces()[row.id] = initial_trace(store.type());
+    });
+  });
+}
+
+void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
+  if (!any()) return;
+  Bytes own;
+  ByteWriter out(own);
+  for (std::uint32_t position = 0; position < entries_.size(); ++position) {
+    for (const Entry& entry : entries_[position]) {
+      out.put(network_.share().neurons()[position]);
+      write_trace(entry.type, entry.trace, out);
+    }
+  }
+
+  using Known = std::pair<SourceId, SourceTrace>;
+  std::vector<std::vector<Known>> by_type(network_.stores().size());
+  for (const Bytes& theirs : communicator.all_gather(Channel::main, std::move(own))) {
+    for (ByteReader in(theirs); !in.empty();) {
+      Known known{in.get<SourceId>(), {}};
+      const SynapseType type = read_trace(network_.model(), in, known.second);
+      by_type[type].push_back(known);
+    }
+  }
+  for (std::vector<Known>& known : by_type) {
+    std::sort(known.begin(), known.end(), [](const Known& a, const Known& b) { return a.first < b.first; });
+  }
+
+  reset_rows(workers);
+  workers.run([&](Worker worker) {
+    network_.for_own_rows(worker, has_trace, [&](SynapseType type, const Row& row) {
+      const std::vector<Known>& known = by_type[type];
+      const auto found = std::partition_point(known.begin(), known.end(),
+                                              [&](const Known& entry) { return entry.first < row.source; });
+      if (found != known.end() && found->first == row.source)
+        network_.stores()[type].traces()[row.id] = found->second;
+    });
+  });
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,75 @@
+// The synapses of one type, in the exchange's slot order.
+#pragma once
+
+#include <cstring>
+
+#include "simulator/dynamics/synapses.hpp"
+#include "spikemux/exchange.hpp"
+#include "spikemux/large_array.hpp"
+
+namespace spikemux::sim {
+
+inline bool learns(const SynapseTypeSpec& type) { return std::holds_alternative<StdpSynapse>(type.model); }
+inline bool has_trace(const SynapseTypeSpec& type) {
+  return !std::holds_alternative<StaticSynapse>(type.model);
+}
+
+/// A synapse is a packed record: a float32 weight, then 2 to 4 address bytes (see InputGeometry). A weight
+/// that learns is a double in an array of its own instead. A static weight is stored as its effective value.
+class SynapseStore {
+ public:
+  SynapseStore(const SynapseTypeSpec& type, Slot slots, std::uint32_t rows, unsigned address_bytes)
+      : type_(type),
+        address_at_(learns(type) ? 0 : sizeof(float)),
+        record_bytes_(address_at_ + address_bytes),
+        records_(slots * record_bytes_ +
+                 sizeof(std::uint32_t)),  // so that the last address can be read whole
+        learned_(learns(type) ? slots : 0),
+        traces_(has_trace(type) ? rows : 0) {}
+
+  static double predict_bytes(const SynapseTypeSpec& type, double slots, double rows,
+                              unsigned address_bytes) {
+    const std::size_t weight_bytes = learns(type) ? sizeof(double) : sizeof(float);
+    return slots * static_cast<double>(address_bytes + weight_bytes) +
+           (has_trace(type) ? rows * sizeof(SourceTrace) : 0);
+  }
+
+  const SynapseTypeSpec& type() const { return type_; }
+  std::size_t bytes() const { return records_.bytes() + learned_.bytes() + traces_.bytes(); }
+
+  std::size_t record_bytes() const { return record_bytes_; }
+  const std::byte* record(Slot slot) const { return records_.data() + slot * record_bytes_; }
+
+  static float weight_in(const std::byte* record) { return read<float>(record); }
+  /// The bits above the address belong to the next record.
+  static std::uint32_t address_after_weight(const std::byte* record) {
+    return read<std::uint32_t>(record + sizeof(float));
+  }
+  /// A row's addresses and, unless they learn, its weights.
+  void get(const Row& row, std::uint32_t* addresses, float* weights) const;
+
+  double* learned(Slot slot) { return learned_.data() + slot; }
+  const double* learned(Slot slot) const { return learned_.data() + slot; }
+  std::span<SourceTrace> traces() { return traces_; }
+
+  /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
+  void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
+           std::span<const float> weights);
+
+ private:
+  template <class T>
+  static T read(const std::byte* at) {
+    T value;
+    std::memcpy(&value, at, sizeof value);
+    return value;
+  }
+
+  const SynapseTypeSpec& type_;
+  std::size_t address_at_;
+  std::size_t record_bytes_;
+  LargeArray<std::byte> records_;
+  LargeArray<double> learned_;
+  LargeArray<SourceTrace> traces_;  // by row
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,132 @@
+#include "simulator/engine/worker_state.hpp"
+
+#include "simulator/engine/delivery_visitor.hpp"
+#include "simulator/engine/learned_weights.hpp"
+
+namespace spikemux::sim {
+
+using Clock = std::chrono::steady_clock;
+
+WorkerState::WorkerState(Network& network, Worker worker, SpikeHistory* history, SourceTraces& traces,
+                         bool audit)
+    : network_(network),
+      worker_(worker),
+      history_(history),
+      traces_(traces),
+      input_(network.geometry(), network.grid(), PendingInput::form_for(network.geometry(), network.grid())),
+      transmitter_(network, worker, history, audit) {
+  const std::span<const SourceId> neurons = network.share().of_worker(worker);
+  const std::size_t tile_size = network.geometry().tile_size();
+  for (std::size_t first = 0; first < neurons.size(); first += tile_size) {
+    tiles_.emplace_back(network.model(), neurons.subspan(first, std::min(tile_size, neurons.size() - first)));
+  }
+}
+
+template <PendingInput::Form form>
+void WorkerState::deliver_as() {
+  DeliveryVisitor<form> visitor(network_, transmitter_, input_);
+  network_.exchange().deliver(worker_, visitor);
+}
+
+void WorkerState::deliver() {
+  using enum PendingInput::Form;
+  const TimePoint start = Clock::now();
+  switch (input_.form()) {
+    case summed:
+      deliver_as<summed>();
+      break;
+    case queued:
+      deliver_as<queued>();
+      break;
+    case wide:
+      deliver_as<wide>();
+      break;
+  }
+  deliver_time_ += Clock::now() - start;
+}
+
+void WorkerState::update(Interval interval) {
+  const TimePoint start = Clock::now();
+  const Step window = network_.geometry().window_steps;
+  fired_.clear();
+  overflow_ = {};
+  drawing_tile_ = 0;
+  for (std::uint32_t tile = 0; tile < tiles_.size(); ++tile) {
+    for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
+      part = {part.last + 1, std::min(interval.last, (part.last / window + 1) * window)};
+      overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input_.take(part, tile), fired_));
+    }
+  }
+  if (traces_.any()) remember_spikes();
+  update_time_ += Clock::now() - start;
+}
+
+void WorkerState::remember_spikes() {
+  for (const Spike spike : fired_) {
+    const std::uint32_t position = network_.share().position_of(spike.source);
+    traces_.add(position, spike.step);
+    if (network_.learning_onto(position) > 0) history_->add(position, spike.step);
+  }
+}
+
+bool WorkerState::draw_ahead(Interval interval) {
+  if (drawing_tile_ == tiles_.size()) return false;
+  if (!tiles_[drawing_tile_].draw_ahead(interval)) ++drawing_tile_;
+  return true;
+}
+
+void WorkerState::save(Step step, ItemWriter& items) {
+  input_.settle();
+  Bytes item;
+  read_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
+    const std::uint32_t index = position - network_.share().first_position(worker_);
+    item.clear();
+    ByteWriter out(item);
+    out.array(weights);
+    tile_of(index).save(in_tile(index), out);
+    input_.save(step, index, out);
+    traces_.save(position, out);
+    if (!weights.empty()) history_->save(position, out);
+    items.add(network_.share().neurons()[position], item);
+  });
+}
+
+void WorkerState::load(Step step, ItemReader& items) {
+  input_.clear();
+  transmitter_.clear_digest();
+  Bytes item;
+  write_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
+    const std::uint32_t index = position - network_.share().first_position(worker_);
+    items.read(network_.share().neurons()[position], item);
+    ByteReader in(item);
+    read_weight_list(in, weights);
+    tile_of(index).load(in_tile(index), in);
+    input_.load(step, index, in);
+    traces_.load(position, in);
+    if (!weights.empty()) history_->load(position, in);
+    if (!in.empty()) throw FormatError("a neuron's stored state is too long");
+  });
+}
+
+void WorkerState::reset() {
+  input_.clear();
+  transmitter_.clear_digest();
+  for (NeuronGroup& tile : tiles_) tile.reset();
+  write_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
+    if (weights.empty()) return;
+    history_->clear(position);
+    auto weight = weights.begin();
+    for (const Connection& connection :
+         connections_onto(network_.wiring(), network_.share().neurons()[position])) {
+      if (learns(network_.model().synapse_types[connection.type])) *weight++ = connection.weight;
+    }
+  });
+}
+
+std::size_t WorkerState::bytes() const {
+  std::size_t sum = input_.bytes();
+  for (const NeuronGroup& tile : tiles_) sum += tile.bytes();
+  return sum;
+}
+
+}  // namespace spikemux::sim
