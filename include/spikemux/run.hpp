@@ -27,6 +27,7 @@ class ItemReader {
  public:
   virtual ~ItemReader() = default;
   /// The item of one of this process's sources. In any order, from any worker at the same time.
+  /// If it throws, let the exception leave load(): the run then falls back to another file.
   virtual void read(SourceId id, Bytes& item) = 0;
 };
 
@@ -38,16 +39,17 @@ class Simulation {
  public:
   virtual ~Simulation() = default;
   /// Collective, at the start of every epoch. Returns a digest, equal on every process and layout, of all
-  /// that stored state depends on. A checkpoint with another one is refused.
+  /// that stored state and the record depend on. A checkpoint with another one is refused.
   virtual Digest connect() = 0;
   /// Goes to step 0.
   virtual void reset() = 0;
   /// Collective: goes to the state that save() gave after `step`, on this layout or another.
   virtual void load(Step step, ItemReader& items) = 0;
-  /// The state after the last interval advanced.
+  /// The state after the last interval advanced: one item for each of this process's sources.
   virtual void save(ItemWriter& items) = 0;
   /// Collective: simulates the interval, passes `ballot` to its one exchange and returns the tally.
-  /// Appends this process's spikes for the record to `record`, in any order.
+  /// Appends this process's spikes for the record to `record`, in any order. Bits 16 to 31 of Ballot::any
+  /// are the host's.
   virtual Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) = 0;
   /// Collective: completes the last interval, and makes the exchange's closing round.
   virtual void close() = 0;
@@ -68,6 +70,7 @@ class RunObserver {
   /// All processes go on after `step`: at the start, and after every recovery.
   virtual void on_start(Step /*step*/) {}
   virtual void on_interval(Interval /*interval*/) {}
+  /// Also right after on_start, unless nothing is saved yet.
   virtual void on_saved(Step /*step*/) {}
   /// The epoch ended, and the run is going back to a checkpoint.
   virtual void on_rollback() {}
@@ -78,7 +81,9 @@ class RunObserver {
 };
 
 struct RunOptions {
-  Path folder;  ///< The run uses `checkpoints` and `record` in it, and goes on from what they hold.
+  /// The run uses `checkpoints` and `record` in it, and goes on from what they hold. The processes of one
+  /// machine must name the same folder.
+  Path folder;
   Placement placement;
   Step interval_steps = 1;
   Step last_step = 0;
@@ -99,7 +104,7 @@ struct RunResult {
   Duration simulate{};    ///< From there to the end of the closing round.
   Duration checkpoint{};  ///< The part of `simulate` that checkpoints held the simulation up.
   Duration final_save{};
-  Duration longest_unsaved{};
+  Duration longest_unsaved{};  ///< The most work that a crash could have cost.
 };
 
 /// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole

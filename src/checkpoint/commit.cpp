@@ -115,8 +115,10 @@ void remove_unfinished_files(const Context& context) {
     disk.remove(folder);
   }
   for (const Path name : disk.list(record_in(context.folder))) {
-    const std::optional<SegmentId> id = SegmentId::parse(name.stem().string());
-    if (name.extension() == unfinished_suffix && id && id->epoch < context.epoch) {
+    if (name.extension() != unfinished_suffix) continue;
+    const std::optional<SegmentId> segment = SegmentId::parse(name.stem().string());
+    const std::optional<SummaryId> summary = SummaryId::parse(name.stem().string());
+    if ((segment && segment->epoch < context.epoch) || (summary && summary->epoch < context.epoch)) {
       disk.remove(record_in(context.folder) / name);
     }
   }

@@ -20,13 +20,17 @@ struct Counts {
     for (std::size_t i = 0; i < other.totals.size(); ++i) totals[i] += other.totals[i];
   }
 
-  void write(ByteWriter& output) const {
+  Bytes to_bytes() const {
+    Bytes bytes;
+    ByteWriter output(bytes);
     output.put(recorded_spikes);
     output.put(record_digest);
     output.array(totals);
+    return bytes;
   }
 
-  static Counts read(ByteReader& input) {
+  static Counts from_bytes(ByteView bytes) {
+    ByteReader input(bytes);
     return {input.get<std::uint64_t>(), input.get<Digest>(), input.array<std::uint64_t>()};
   }
 };

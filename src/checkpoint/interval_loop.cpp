@@ -36,12 +36,12 @@ IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, S
       observer_(observer),
       progress_(progress),
       scheduler_(context.communicator.scheduler()),
-      first_step_(start.step()),
+      first_step_(start.step),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
       cadence_(scheduler_.now()),
       step_(first_step_),
-      checkpoint_step_(first_step_),
+      checkpoint_step_(start.saved),
       saver_(context, start) {}
 
 Counts IntervalLoop::run() {

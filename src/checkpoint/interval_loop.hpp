@@ -19,7 +19,7 @@ class IntervalLoop {
   IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
                const RunOptions& options, RunObserver& observer, Progress& progress);
 
-  /// Collective. Returns this process's share once the last step, or that of a stop, is saved.
+  /// Collective. Returns the whole run's counts once the last step, or that of a stop, is saved.
   Counts run();
 
  private:

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <tuple>
 
 namespace spikemux::checkpoint {
 namespace {
@@ -87,6 +88,13 @@ std::optional<Mark> Mark::parse(std::string_view name) {
       Mark{numbers[3], narrow(numbers[0]), narrow(numbers[1]), name.ends_with(".ended"), numbers[2]}, name);
 }
 
+std::string SummaryId::name() const { return fmt::format("step{:010}-epoch{}.summary", step, epoch); }
+
+std::optional<SummaryId> SummaryId::parse(std::string_view name) {
+  const auto numbers = numbers_in<2>(name);
+  return if_named(SummaryId{narrow(numbers[0]), numbers[1]}, name);
+}
+
 std::string Probe::name() const { return fmt::format("machine{}-epoch{}.probe", machine, epoch); }
 
 std::optional<Probe> Probe::parse(std::string_view name) {
@@ -98,6 +106,22 @@ std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder) {
   std::vector<Path> found = {run_folder};
   add_run_folders(disk, run_folder, 2, found);
   return found;
+}
+
+std::vector<CheckpointId> checkpoints_at(Disk& disk, const Path& run_folder) {
+  std::vector<CheckpointId> ids;
+  for (const Path& folder : run_folders_in(disk, run_folder)) {
+    for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(folder)))) ids.push_back(id);
+  }
+  sort_newest_first(ids);
+  return ids;
+}
+
+void sort_newest_first(std::vector<CheckpointId>& ids) {
+  std::sort(ids.begin(), ids.end(), [](const CheckpointId& a, const CheckpointId& b) {
+    return std::tie(a.step, a.epoch, a.parts) > std::tie(b.step, b.epoch, b.parts);
+  });
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 }
 
 Epoch newest_epoch_in(Disk& disk, const Path& run_folder) {

@@ -58,6 +58,15 @@ struct Mark {
   friend auto operator<=>(const Mark&, const Mark&) = default;
 };
 
+/// A file beside the segments with the counts of a run that ended at `step`.
+struct SummaryId {
+  Step step = 0;
+  Epoch epoch = 0;
+
+  std::string name() const;
+  static std::optional<SummaryId> parse(std::string_view name);
+};
+
 /// An empty file that lets machines see whether they share a folder.
 struct Probe {
   Epoch epoch = 0;
@@ -79,6 +88,11 @@ std::vector<T> parse_all(const std::vector<std::string>& names) {
 
 /// The run's folder, and then the folders up to two levels below it that look like copies of one.
 std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder);
+
+/// The checkpoints that have a folder in any of those, newest first.
+std::vector<CheckpointId> checkpoints_at(Disk& disk, const Path& run_folder);
+/// Also drops repeats.
+void sort_newest_first(std::vector<CheckpointId>& ids);
 
 /// The latest epoch that any name in those folders holds.
 Epoch newest_epoch_in(Disk& disk, const Path& run_folder);

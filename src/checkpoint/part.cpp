@@ -16,7 +16,18 @@ constexpr std::size_t batch_bytes = 256 << 10;
 constexpr std::size_t scan_bytes = 256 << 10;
 constexpr SourceId no_source = std::numeric_limits<SourceId>::max();
 
+void check_item(const SealedFile& file, const ItemEntry& entry, ByteView item) {
+  if (checksum(item, entry.id) != entry.checksum) {
+    throw Damage(file.path(), fmt::format("the state of source {} has a wrong checksum", entry.id));
+  }
+}
+
 }  // namespace
+
+void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item) {
+  file.read(entry.offset, entry.size, item);
+  check_item(file, entry, item);
+}
 
 PartWriter::PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank)
     : output_(disk, path),
@@ -87,7 +98,7 @@ void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView t
   Bytes description;
   ByteWriter output(description);
   output.put(header);
-  counts.write(output);
+  output.array(counts.to_bytes());
   output.array(index_);
   output.array(tail);
   output_.seal(FileKind::part, end_, description);
@@ -98,7 +109,7 @@ PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKin
     const Bytes description = file_.read_description();
     ByteReader input(description);
     header_ = input.get<PartHeader>();
-    counts_ = Counts::read(input);
+    counts_ = Counts::from_bytes(input.view());
     index_ = input.array<ItemEntry>();
     tail_ = input.array<std::byte>();
     check_index();
@@ -118,20 +129,13 @@ void PartReader::check_index() const {
   if (bytes != file_.body_end()) throw FormatError("its items do not fill it");
 }
 
-void PartReader::check_item(const ItemEntry& entry, ByteView item) const {
-  if (checksum(item, entry.id) != entry.checksum) {
-    throw Damage(file_.path(), fmt::format("the state of source {} has a wrong checksum", entry.id));
-  }
-}
-
 void PartReader::read(SourceId id, Bytes& item) {
   const auto entry =
       std::partition_point(index_.begin(), index_.end(), [id](const ItemEntry& e) { return e.id < id; });
   if (entry == index_.end() || entry->id != id) {
     throw UsageError(fmt::format("rank {} loads source {}, which is not its own", header_.part, id));
   }
-  file_.read(entry->offset, entry->size, item);
-  check_item(*entry, item);
+  read_item(file_, *entry, item);
 }
 
 void PartReader::verify() const {
@@ -154,7 +158,7 @@ std::pair<SourceId, ByteView> PartReader::Scan::next() {
     part_.file_.read(entry.offset, std::max<std::uint64_t>(entry.size, ahead), window_);
   }
   const ByteView item = ByteView(window_).subspan(entry.offset - window_offset_, entry.size);
-  part_.check_item(entry, item);
+  check_item(part_.file_, entry, item);
   return {entry.id, item};
 }
 

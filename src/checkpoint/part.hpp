@@ -27,6 +27,9 @@ struct ItemEntry {
   Digest checksum = 0;
 };
 
+/// Throws Damage.
+void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item);
+
 /// Items go straight into the file: large ones one by one, small ones in batches.
 class PartWriter final : public ItemWriter {
  public:
@@ -66,6 +69,7 @@ class PartReader final : public ItemReader {
 
   const PartHeader& header() const { return header_; }
   const Counts& counts() const { return counts_; }
+  const std::vector<ItemEntry>& index() const { return index_; }
   const Bytes& tail() const { return tail_; }
   const SealedFile& file() const { return file_; }
 
@@ -92,7 +96,6 @@ class PartReader final : public ItemReader {
 
  private:
   void check_index() const;
-  void check_item(const ItemEntry& entry, ByteView item) const;
 
   SealedFile file_;
   PartHeader header_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 #include <map>
-#include <tuple>
 
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/part.hpp"
@@ -141,26 +140,15 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   return survey;
 }
 
-void sort_newest_first(std::vector<CheckpointId>& ids) {
-  std::sort(ids.begin(), ids.end(), [](const CheckpointId& a, const CheckpointId& b) {
-    return std::tie(a.step, a.epoch, a.parts) > std::tie(b.step, b.epoch, b.parts);
-  });
-  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
-}
-
 }  // namespace
 
 std::vector<CheckpointId> list_checkpoints(const Context& context) {
   std::vector<CheckpointId> ids;
   if (context.leads()) {
-    for (const Path& run_folder : run_folders_in(context.disk, context.folder)) {
-      for (const auto& id : parse_all<CheckpointId>(context.disk.list(checkpoints_in(run_folder)))) {
-        if (id.epoch < context.epoch) ids.push_back(id);
-      }
-    }
+    ids = checkpoints_at(context.disk, context.folder);
+    std::erase_if(ids, [&](const CheckpointId& id) { return id.epoch >= context.epoch; });
     context.disk.sync_folder(checkpoints_in(context.folder));
   }
-  sort_newest_first(ids);
   return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
     total.insert(total.end(), other.begin(), other.end());
     sort_newest_first(total);

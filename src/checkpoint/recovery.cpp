@@ -11,6 +11,7 @@
 #include "checkpoint/part_survey.hpp"
 #include "checkpoint/record_survey.hpp"
 #include "checkpoint/rewrite.hpp"
+#include "checkpoint/summary.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -66,24 +67,48 @@ Choice choose_checkpoint(const Context& context, const RecoveryOptions& options,
   return choice;
 }
 
-/// Gets the record up to the checkpoint to both keepers: first from segments, then from the parts' tails.
-void restore_record(const Context& context, const RecordSurvey& record, const Choice& choice) {
-  const Step step = choice.id ? choice.id->step : 0;
+/// Gets the record up to `step` to both keepers: first from segments, then from the tails of `parts`.
+void restore_record(const Context& context, const RecordSurvey& record, Step step,
+                    std::span<const Path> parts) {
+  remove_unfinished_files(context);
   const StepRange only_in_tails = {std::min(record.whole_through(), step), step};
   Archive archive(context);
   record.restore(archive, only_in_tails.after);
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
-    for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
+    for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());
     collect_record(context, archive, only_in_tails, tails);
   }
   if (context.keeps_record()) archive.tidy(step);
 }
 
-Counts load(const Context& context, Simulation& simulation, Step step, const Path& file) {
-  PartReader part(context.disk, file);
+StartingPoint start_from(const Context& context, Simulation& simulation, const RecordSurvey& record,
+                         const Choice& choice) {
+  const Step step = choice.id ? choice.id->step : 0;
+  restore_record(context, record, step, choice.parts.supplied);
+  if (!choice.id) {
+    simulation.reset();
+    return {};
+  }
+  const bool in_place = choice.parts.in_place;
+  const CheckpointId id = in_place ? *choice.id : rewrite_checkpoint(context, step, choice.parts.supplied);
+  PartReader part(context.disk, in_place ? choice.parts.supplied.at(0)
+                                         : context.folder_of(id) / PartName{context.rank()}.name());
   simulation.load(step, part);
-  return part.counts();
+  return {.step = step, .saved = step, .checkpoint = id, .counts = part.counts()};
+}
+
+StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                         Step saved, RunObserver& observer) {
+  const RecordSurvey record(context, observer);
+  if (!options.needs_final_state && record.whole_through() >= options.last_step) {
+    if (const std::optional<Counts> counts = find_summary(context, options.last_step)) {
+      restore_record(context, record, options.last_step, {});
+      return {.step = options.last_step, .saved = saved, .counts = context.rank() == 0 ? *counts : Counts()};
+    }
+  }
+  return start_from(context, simulation, record,
+                    choose_checkpoint(context, options, saved, record.whole_through(), observer));
 }
 
 }  // namespace
@@ -95,28 +120,15 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
     throw InputError(fmt::format("the run is saved up to step {}, and cannot end at step {}", mark.saved,
                                  options.last_step));
   }
-  const RecordSurvey record(context, observer);
-  const Choice choice = choose_checkpoint(context, options, mark.saved, record.whole_through(), observer);
+  StartingPoint start = find_start(context, simulation, options, mark.saved, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
-
-  StartingPoint start{
-      choice.id, {}, all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0]};
-  const Step step = start.step();
-  remove_unfinished_files(context);
-  restore_record(context, record, choice);
-  if (!choice.id) {
-    simulation.reset();
-  } else if (choice.parts.in_place) {
-    start.counts = load(context, simulation, step, choice.parts.supplied.at(0));
-  } else {
-    start.checkpoint = rewrite_checkpoint(context, step, choice.parts.supplied);
-    start.counts = load(context, simulation, step,
-                        context.folder_of(*start.checkpoint) / PartName{context.rank()}.name());
-  }
-  declare_saved(context,
-                {.epoch = context.epoch, .saved = step, .held = step, .recoveries = start.recoveries});
-  remove_earlier_checkpoints(
-      context, [&](const CheckpointId& id) { return id.step == step && id != start.checkpoint; });
+  start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
+  declare_saved(
+      context,
+      {.epoch = context.epoch, .saved = start.saved, .held = start.step, .recoveries = start.recoveries});
+  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+    return start.checkpoint && id.step == start.step && id != *start.checkpoint;
+  });
   return start;
 }
 

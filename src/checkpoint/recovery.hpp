@@ -10,16 +10,17 @@ namespace spikemux::checkpoint {
 
 struct RecoveryOptions {
   Step last_step = 0;
+  bool needs_final_state = true;
   std::uint64_t recoveries = 0;  ///< As far as this process knows.
   std::set<Path> distrusted;     ///< Files that failed when they were last read.
 };
 
 struct StartingPoint {
-  std::optional<CheckpointId> checkpoint;  ///< None at step 0.
-  Counts counts;                           ///< This process's share.
+  Step step = 0;
+  Step saved = 0;  ///< Below `step` only for a run that has finished without a checkpoint.
+  std::optional<CheckpointId> checkpoint = {};
+  Counts counts = {};  ///< This process's share.
   std::uint64_t recoveries = 0;
-
-  Step step() const { return checkpoint ? checkpoint->step : 0; }
 };
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:

@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "checkpoint/collectives.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/interval_loop.hpp"
 
@@ -26,24 +25,6 @@ void check_options(const RunOptions& options, const Communicator& communicator) 
   }
 }
 
-Counts sum_over_processes(Communicator& communicator, const Counts& own) {
-  const auto encode = [](const Counts& counts) {
-    Bytes bytes;
-    ByteWriter output(bytes);
-    counts.write(output);
-    return bytes;
-  };
-  const auto decode = [](ByteView bytes) {
-    ByteReader input(bytes);
-    return Counts::read(input);
-  };
-  return decode(communicator.all_reduce(Channel::main, encode(own), [&](Bytes& total, ByteView part) {
-    Counts sum = decode(total);
-    sum.add(decode(part));
-    total = encode(sum);
-  }));
-}
-
 /// One call of run(): epoch after epoch, until one reaches the end.
 class Runner {
  public:
@@ -56,6 +37,7 @@ class Runner {
         observer_(observer),
         called_(communicator.scheduler().now()) {
     recovery_.last_step = options.last_step;
+    recovery_.needs_final_state = options.checkpoints.when != CheckpointPolicy::When::never;
   }
 
   RunResult run() {
@@ -81,8 +63,7 @@ class Runner {
     const Context context = join();
     const StartingPoint start = recover(context, simulation_, recovery_, observer_);
     announce(start);
-    const Counts own = IntervalLoop(context, start, simulation_, options_, observer_, progress_).run();
-    Counts counts = sum_over_processes(communicator_, own);
+    Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, progress_).run();
     RunResult result = progress_.result;
     result.recorded_spikes = counts.recorded_spikes;
     result.record_digest = counts.record_digest;
@@ -110,13 +91,13 @@ class Runner {
     progress_.unsaved_since = communicator_.scheduler().now();
     if (!progress_.first_interval) {
       progress_.first_interval = progress_.unsaved_since;
-      result.first_step = start.step();
+      result.first_step = start.step;
       result.start = progress_.unsaved_since - called_;
     }
     result.recoveries = start.recoveries;
-    result.last_saved_step = start.step();
-    observer_.on_start(start.step());
-    if (start.checkpoint) observer_.on_saved(start.step());
+    result.last_saved_step = start.saved;
+    observer_.on_start(start.step);
+    if (start.saved > 0) observer_.on_saved(start.saved);
   }
 
   void distrust(const Damage& damage) {

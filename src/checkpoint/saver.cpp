@@ -5,12 +5,22 @@
 #include "checkpoint/collect.hpp"
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
+#include "checkpoint/summary.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
 
 constexpr std::size_t max_queued_jobs = 32;
 constexpr std::size_t max_backlog_bytes = 32 << 20;
+
+Counts sum_over_processes(Communicator& communicator, const Counts& own) {
+  const auto add = [](Bytes& total, ByteView part) {
+    Counts sum = Counts::from_bytes(total);
+    sum.add(Counts::from_bytes(part));
+    total = sum.to_bytes();
+  };
+  return Counts::from_bytes(communicator.all_reduce(Channel::checkpoint, own.to_bytes(), add));
+}
 
 }  // namespace
 
@@ -36,10 +46,10 @@ void Saver::update(const Change& change) {
 Saver::Saver(const Context& context, const StartingPoint& start)
     : context_(context),
       recoveries_(start.recoveries),
-      saved_step_(start.step()),
+      saved_step_(start.saved),
       counts_(start.counts),
-      packed_step_(start.step()),
-      collected_step_(start.step()) {
+      packed_step_(start.step),
+      collected_step_(start.step) {
   if (start.checkpoint) kept_.push_back(*start.checkpoint);
   for (auto& signal : signals_) signal = context.communicator.scheduler().make_signal();
 }
@@ -138,8 +148,11 @@ void Saver::commit(Job& job) {
     return !needs_record || collected_step_ == job.step;
   };
   if (!await(committer, has_record)) return;
+  if (job.ends_run) {
+    counts_ = sum_over_processes(context_.communicator, counts);
+    if (mark.saved < job.step && context_.keeps_record()) put_summary(context_, job.step, counts_);
+  }
   declare_saved(context_, mark);
-  if (job.ends_run) counts_ = counts;
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     ended_ = job.ends_run;

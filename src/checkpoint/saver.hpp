@@ -32,7 +32,7 @@ class Saver {
   void submit(Job job);
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
   void await_saved(Step step);
-  /// Waits for the job that ends the run, and returns this process's share.
+  /// Waits for the job that ends the run, and returns the whole run's counts.
   Counts finish();
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& error);
@@ -71,7 +71,7 @@ class Saver {
   std::array<std::unique_ptr<Signal>, waiter_count> signals_;
 
   // The committer's own.
-  Counts counts_;  // without this epoch's totals, until the run ends
+  Counts counts_;  // this process's, without this epoch's totals; at the end the whole run's
   Step packed_step_;
   std::deque<CheckpointId> kept_;
 

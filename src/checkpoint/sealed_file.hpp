@@ -13,7 +13,7 @@ inline constexpr std::uint32_t format_version = 1;
 inline constexpr std::uint64_t body_offset = 24;
 inline constexpr std::string_view unfinished_suffix = ".tmp";
 
-enum class FileKind : std::uint32_t { part = 1, segment = 2 };
+enum class FileKind : std::uint32_t { part = 1, segment = 2, summary = 3 };
 
 /// A stored file is missing, unreadable or not what was written.
 struct Damage : FormatError {

@@ -1,0 +1,20 @@
+// Reads a checkpoint outside a run, such as to export learned weights.
+#pragma once
+
+#include <memory>
+
+#include "spikemux/run.hpp"
+
+namespace spikemux {
+
+struct StoredCheckpoint {
+  Step step = 0;
+  Digest model = 0;                   ///< What Simulation::connect gave.
+  std::unique_ptr<ItemReader> items;  ///< Reads any source's. Throws FormatError on damage.
+};
+
+/// The newest saved checkpoint that `folder` and its subfolders hold whole. Throws InputError if there is
+/// none.
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
+
+}  // namespace spikemux

@@ -1,0 +1,50 @@
+#include "checkpoint/summary.hpp"
+
+#include "checkpoint/sealed_file.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// Empty if this site has none that is intact.
+Bytes read_summary(const Context& context, Step step) {
+  const Path folder = record_in(context.folder);
+  for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
+    if (id.step != step) continue;
+    try {
+      const Bytes bytes = SealedFile(context.disk, folder / id.name(), FileKind::summary).read_description();
+      ByteReader input(bytes);
+      if (input.get<Digest>() != context.model || input.get<Step>() != step) continue;
+      return {input.rest().begin(), input.rest().end()};
+    } catch (const FormatError&) {  // the run can compute it again
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void put_summary(const Context& context, Step step, const Counts& counts) {
+  const Path folder = record_in(context.folder);
+  Bytes description;
+  ByteWriter output(description);
+  output.put(context.model);
+  output.put(step);
+  output.raw(counts.to_bytes());
+  NewFile file(context.disk, folder / SummaryId{step, context.epoch}.name());
+  file.seal(FileKind::summary, body_offset, description);
+  file.publish();
+  for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
+    if (id.epoch < context.epoch) context.disk.remove(folder / id.name());
+  }
+}
+
+std::optional<Counts> find_summary(const Context& context, Step step) {
+  const Bytes found =
+      context.communicator.all_reduce(Channel::main, context.leads() ? read_summary(context, step) : Bytes(),
+                                      [](Bytes& total, ByteView other) {
+                                        if (total.empty()) total.assign(other.begin(), other.end());
+                                      });
+  return found.empty() ? std::nullopt : std::optional(Counts::from_bytes(found));
+}
+
+}  // namespace spikemux::checkpoint
