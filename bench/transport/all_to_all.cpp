@@ -48,11 +48,12 @@ class OverTransport : Receiver {
 };
 
 /// The alternative to the transport's own event loop, at its best: no framing, no second thread, and writes
-/// that block, so only for messages that fit a socket's buffer.
+/// that block, so only for messages that fit a socket's buffer. As `asio` it reads while it waits. As
+/// `asio-wait` it waits for readiness and reads afterwards, as Transport's wait and poll require.
 class OverAsio {
  public:
   OverAsio(const Settings& settings, const test::Loopback& loopback, Rank rank)
-      : bytes_(settings.bytes), received_bytes_(settings.processes) {
+      : waits_apart_(settings.way == "asio-wait"), bytes_(settings.bytes), received_bytes_(settings.processes) {
     for (Rank peer = 0; peer < settings.processes; ++peer) sockets_.emplace_back(context_);
     for (Rank peer = 0; peer < rank; ++peer) {
       sockets_[peer].connect({asio::ip::address_v4::loopback(), loopback.port(peer).number()});
@@ -83,15 +84,20 @@ class OverAsio {
   }
 
   void read(Rank peer) {
-    sockets_[peer].async_read_some(asio::buffer(scratch_),
-                                   [this, peer](asio::error_code error, std::size_t size) {
-                                     received_bytes_[peer] += size;
-                                     if (!error) read(peer);
-                                   });
+    const auto on_read = [this, peer](asio::error_code error, std::size_t size) {
+      received_bytes_[peer] += size;
+      if (!error) read(peer);
+    };
+    if (!waits_apart_) return sockets_[peer].async_read_some(asio::buffer(scratch_), on_read);
+    sockets_[peer].async_wait(asio::socket_base::wait_read, [this, peer, on_read](asio::error_code error) {
+      const std::size_t size = sockets_[peer].read_some(asio::buffer(scratch_), error);
+      on_read(error, size);
+    });
   }
 
   asio::io_context context_{1};
   std::vector<asio::ip::tcp::socket> sockets_;
+  bool waits_apart_;
   std::size_t bytes_;
   std::vector<std::size_t> received_bytes_;
   Bytes scratch_ = Bytes(256 << 10);
@@ -113,13 +119,13 @@ void run_rank(const Settings& settings, const test::Loopback& loopback, Rank ran
   if (rank != 0) return;
   const double first_us = round_us[0];
   std::sort(round_us.begin(), round_us.end());
-  fmt::print("{}: beyond compute, median {:.2f} us, p99 {:.1f} us, first round {:.0f} us", settings.way,
-             round_us[round_us.size() / 2], round_us[round_us.size() * 99 / 100], first_us);
+  fmt::print("{}: beyond compute, median {:.2f} us, p99 {:.1f} us, longest {:.0f} us, first round {:.0f} us", settings.way,
+             round_us[round_us.size() / 2], round_us[round_us.size() * 99 / 100], round_us.back(), first_us);
 }
 
 int run(const Settings& settings) {
   const test::Loopback loopback(test::make_machines(settings.processes));
-  const bool over_asio = settings.way == "asio";
+  const bool over_asio = settings.way.starts_with("asio");
   for (Rank rank = 0; over_asio && rank < settings.processes; ++rank) {
     listen(Descriptor(loopback.port(rank).duplicate()).get(), SOMAXCONN);
   }
@@ -144,7 +150,7 @@ int run(const Settings& settings) {
 int main(int argc, char** argv) {
   spikemux::Settings settings;
   CLI::App app("Times an all-to-all exchange between processes of this machine");
-  app.add_option("--way", settings.way)->check(CLI::IsMember({"shm", "tcp", "asio"}));
+  app.add_option("--way", settings.way)->check(CLI::IsMember({"shm", "tcp", "asio", "asio-wait"}));
   app.add_option("--processes", settings.processes)->check(CLI::Range(2, 4096));
   app.add_option("--bytes", settings.bytes)->check(CLI::Range(1, 1 << 20));
   app.add_option("--rounds", settings.rounds)->check(CLI::PositiveNumber);

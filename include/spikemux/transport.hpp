@@ -36,7 +36,7 @@ class Transport {
   virtual void send(Rank to, std::span<const ByteView> parts) = 0;
   /// The bytes for `to` that the transport still holds.
   virtual std::size_t backlog(Rank to) const = 0;
-  /// Does all that can be done without blocking.
+  /// Does all that can be done without blocking. A message may need it in order to leave.
   virtual void poll(Receiver& receiver) = 0;
   /// Blocks until poll may have something to do, wake is called, or `limit` passes. With `spin`, it first
   /// busy-waits for a short while, if that pays on this transport and machine.

@@ -78,7 +78,9 @@ SharedLink::SharedLink(Rank own_rank, Rank peer, PolledSocket socket, Mapping ri
 
 std::size_t SharedLink::write(std::span<const ByteView> parts) {
   const std::size_t written = writer_.write(parts);
-  if (written > 0) ring_doorbell();
+  if (written == 0) return 0;
+  ring_doorbell();
+  may_owe_doorbell_.store(true, std::memory_order_relaxed);
   return written;
 }
 
@@ -93,6 +95,7 @@ bool SharedLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) 
 
 bool SharedLink::serve_rings(Receiver& receiver) {
   flush();
+  if (may_owe_doorbell_.load() && may_owe_doorbell_.exchange(false)) ring_doorbell();  // a full barrier
   // A lap at most, so that one busy peer cannot keep the others waiting.
   for (std::size_t read = 0; read < reader_.capacity();) {
     const std::optional<ByteView> chunk = reader_.peek();

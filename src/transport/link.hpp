@@ -96,7 +96,7 @@ class SharedLink final : public Link {
 
   bool serve_socket(Receiver& receiver, std::span<std::byte> scratch) override;
   /// Safe from any thread.
-  bool has_work() const { return reader_.has_chunk() || writer_.can_resume(); }
+  bool has_work() const { return reader_.has_chunk() || writer_.can_resume() || may_owe_doorbell_.load(); }
   void prefetch() const { reader_.prefetch(); }
   /// False if the rings were damaged.
   bool serve_rings(Receiver& receiver);
@@ -109,6 +109,9 @@ class SharedLink final : public Link {
   RingReader reader_;
   RingWriter writer_;
   SleepFlag peer_asleep_;
+  /// A write does not wait for its store to reach the peer's core, so that the writes to many peers overlap.
+  /// It may thus miss a peer that falls asleep at that instant; the next poll looks again.
+  std::atomic<bool> may_owe_doorbell_ = false;
 };
 
 }  // namespace spikemux

@@ -36,7 +36,7 @@ void RingWriter::publish(std::size_t chunk_size) {
   const std::uint64_t next = position_ + footprint(chunk_size);
   // The reader looks there next, and the last lap's payload may happen to read as a header.
   if (announced_size(next) != 0) header(next).store(0, std::memory_order_relaxed);
-  header(position_).store(lap_mark(position_) | static_cast<Header>(chunk_size));
+  header(position_).store(lap_mark(position_) | static_cast<Header>(chunk_size), std::memory_order_release);
   position_ = next;
   __builtin_prefetch(at(next + line_bytes));
   __builtin_prefetch(at(next + 2 * line_bytes));
