@@ -1,0 +1,217 @@
+// Runs with ended epochs, lost or damaged disks, and folders that must be refused.
+#include <map>
+
+#include "checkpoint/sealed_file.hpp"
+#include "checkpoint/toy_run.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Faults : public ToyRun {
+ protected:
+  void spoil_all(Machine machine) const {
+    for (const char* extension : {".state", ".spikes"}) {
+      for (const Path& file : files_in(folder(machine), extension)) spoil(file);
+    }
+  }
+
+  /// Runs until rank 0 fails after `step`.
+  void crash_at(Step step, Rank processes, Machine machines) {
+    after_interval = [step](Communicator& communicator, Step now) {
+      if (communicator.rank() == 0 && now == step) throw Fault("a test's crash");
+    };
+    EXPECT_EQ(run_all(processes, machines, max_step)[0].error, "a test's crash");
+    after_interval = [](Communicator&, Step) {};
+  }
+
+  std::map<Path, std::uintmax_t> contents() const {
+    std::map<Path, std::uintmax_t> sizes;
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(scratch.path())) {
+      sizes[entry.path()] = entry.is_directory() ? 0 : entry.file_size();
+    }
+    return sizes;
+  }
+
+  void expect_refusal(Step last_step, const std::string& cause) {
+    const auto before = contents();
+    for (const Outcome& outcome : run_all(4, 2, last_step)) {
+      EXPECT_EQ(outcome.status, 2);
+      EXPECT_THAT(outcome.error, HasSubstr(cause));
+    }
+    EXPECT_EQ(contents(), before);
+  }
+};
+
+TEST_F(Faults, AnEndedEpochRollsBackToASavedStep) {
+  std::vector<Step> pending = {95, 50, 10};
+  after_interval = [&](Communicator& communicator, Step step) {
+    if (communicator.rank() != 1 || pending.empty() || step != pending.back()) return;
+    pending.pop_back();
+    communicator.end_epoch();
+  };
+  const Outcome outcome = finish(4, 2, 130);
+  EXPECT_THAT(outcome.starts, ElementsAre(0, 0, testing::AnyOf(20, 40), testing::AnyOf(60, 80)));
+  EXPECT_EQ(outcome.result.recoveries, 3U);
+  EXPECT_EQ(finish(2, 2, 150).result.recoveries, 3U);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+  EXPECT_THAT(files_in(scratch.path(), ".tmp"), IsEmpty());
+}
+
+TEST_F(Faults, ARestartAfterAnUncleanEndCountsAsARecovery) {
+  crash_at(65, 4, 2);
+  const Outcome outcome = finish(4, 2, 100);
+  EXPECT_GE(outcome.result.first_step, 40U);
+  EXPECT_EQ(outcome.result.recoveries, 1U);
+}
+
+TEST_F(Faults, OneDiskAfterAnotherMayBeLost) {
+  finish(7, 3, 110);
+  for (const Machine machine : {0, 1, 2, 1, 0}) {
+    std::filesystem::remove_all(folder(machine));
+    const Outcome outcome = finish(7, 3, 110);
+    EXPECT_EQ(outcome.result.first_step, 110U);
+    EXPECT_EQ(outcome.notices, "");
+  }
+}
+
+TEST_F(Faults, OneDiskAfterAnotherMayBeDamaged) {
+  finish(4, 2, 110);
+  for (const Machine machine : {0, 1, 0}) {
+    spoil_all(machine);
+    EXPECT_EQ(finish(4, 2, 110).result.first_step, 110U);
+  }
+  EXPECT_THAT(files_in(scratch.path(), ".damaged"), IsEmpty());
+}
+
+TEST_F(Faults, ADiskMayComeBackOld) {
+  finish(6, 3, 40);
+  std::filesystem::copy(folder(0), scratch.path() / "old", std::filesystem::copy_options::recursive);
+  finish(6, 3, 140);
+  std::filesystem::remove_all(folder(0));
+  std::filesystem::rename(scratch.path() / "old", folder(0));
+  EXPECT_EQ(finish(6, 3, 160).result.first_step, 140U);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+}
+
+TEST_F(Faults, ACheckpointIsSavedWhileTheRecordLagsAndCarriesItsTail) {
+  std::atomic<bool> stalled = true;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (!stalled || operation != "create" || path.stem().extension() != ".spikes") return;
+    while (last_saved_step(disk, folder(2)) < 60) scheduler.sleep(std::chrono::milliseconds(1));
+    throw DiskError("the record's disk fails");
+  };
+  EXPECT_EQ(run_all(6, 3, 75)[0].status, 3);
+  stalled = false;
+  EXPECT_THAT(files_in(scratch.path(), ".spikes"), IsEmpty());
+  std::filesystem::remove_all(folder(1));
+  EXPECT_GE(finish(4, 3, 100).result.first_step, 60U);
+}
+
+TEST_F(Faults, ADamagedNewestCheckpointFallsBackToTheOlder) {
+  finish(3, 1, 50);
+  spoil(checkpoints().back() / "part1.state");
+  const Outcome outcome = finish(3, 1, 70);
+  EXPECT_EQ(outcome.result.first_step, 40U);
+  EXPECT_THAT(outcome.notices, HasSubstr("step 50 is lost: no disk holds an intact state of rank 1 of 3"));
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+}
+
+TEST_F(Faults, DamageFoundOnlyWhileLoadingFallsBackToo) {
+  for (const Machine machines : {1, 2}) {
+    folder_of = [machines](Machine machine) { return 10 * machines + machine; };
+    finish(2, machines, 50);
+    Path victim = checkpoints().back() / "part0.state";
+    before_load = [&](Rank rank) {
+      if (rank == 0 && !victim.empty()) flip_bit(std::exchange(victim, {}), checkpoint::body_offset);
+    };
+    const Outcome outcome = finish(2, machines, 70);
+    EXPECT_THAT(outcome.starts, ElementsAre(machines == 1 ? 40 : 50));
+    EXPECT_THAT(outcome.notices, HasSubstr("part0.state is damaged"));
+  }
+}
+
+TEST_F(Faults, DamageFoundWhileCompactingIsMendedFromTheOtherKeeper) {
+  policy.period = 1;
+  finish(2, 2, 5);
+  bool spoiled = false;
+  after_interval = [&](Communicator& communicator, Step) {
+    if (communicator.rank() != 0 || std::exchange(spoiled, true)) return;
+    spoil(files_in(folder(), ".spikes").at(0));
+  };
+  EXPECT_THAT(finish(2, 2, 1000).notices, HasSubstr(".spikes is damaged"));
+}
+
+TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
+  finish(4, 4, 100);
+  std::filesystem::rename(folder(2), scratch.path() / "away2");
+  std::filesystem::rename(folder(3), scratch.path() / "away3");
+  wants_stop = [](Rank, Step step) { return step == 40; };
+  const Outcome outcome = run_all(4, 4, 100)[0];
+  EXPECT_THAT(outcome.notices, HasSubstr("rank 2 of 4; recomputing from the start"));
+  EXPECT_EQ(last_saved_step(disk, folder()), 45U);
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 45).record);
+
+  std::filesystem::rename(scratch.path() / "away2", folder(3) / "found");
+  EXPECT_EQ(finish(4, 4, 120).result.first_step, 100U);
+}
+
+TEST_F(Faults, ALostRecordIsRecomputed) {
+  finish(2, 1, 200);
+  spoil(files_in(folder(), ".spikes").at(0));
+  const Outcome outcome = finish(2, 1, 200);
+  EXPECT_THAT(outcome.notices, HasSubstr("no disk holds the intact record after step 0"));
+  EXPECT_EQ(outcome.result.first_step, 0U);
+}
+
+TEST_F(Faults, AFailureOfAnyDiskOperationStopsTheRunWithoutAFalseSave) {
+  for (int failing = 1, status = 3; status != 0; failing += 3) {
+    folder_of = [failing](Machine machine) { return 10 * failing + machine; };
+    std::atomic<int> operations = 0;
+    before_disk = [&](std::string_view, const Path&) {
+      if (++operations == failing) throw DiskError("No space left on device");
+    };
+    Step reported = 0;
+    status = 0;
+    for (const Outcome& outcome : run_all(3, 2, 45)) {
+      if (!outcome.saved.empty()) reported = std::max(reported, outcome.saved.back());
+      if (operations < failing) continue;
+      EXPECT_EQ(status = outcome.status, 3);
+      EXPECT_THAT(outcome.error, HasSubstr("No space left"));
+    }
+    before_disk = [](std::string_view, const Path&) {};
+    std::filesystem::remove_all(folder(failing % 2));
+    EXPECT_GE(finish(3, 2, 45).result.first_step, reported);
+  }
+}
+
+TEST_F(Faults, AnotherModelIsRefused) {
+  finish(4, 2, 50);
+  model.seed = 2;
+  expect_refusal(100, "another model");
+}
+
+TEST_F(Faults, AnEndBeforeTheSavedStepIsRefused) {
+  finish(4, 2, 50);
+  expect_refusal(45, "saved up to step 50");
+}
+
+TEST_F(Faults, ALaterFormatIsRefused) {
+  finish(4, 2, 50);
+  Bytes prefix;
+  ByteWriter output(prefix);
+  output.raw(text_bytes("spikemux"));
+  output.put(checkpoint::format_version + 1);
+  output.put(checkpoint::FileKind::part);
+  output.put(checksum(prefix));
+  std::fstream(checkpoints(1).back() / "part3.state", std::ios::in | std::ios::out | std::ios::binary)
+      .write(reinterpret_cast<const char*>(prefix.data()), static_cast<std::streamsize>(prefix.size()));
+  expect_refusal(100, "format version 2");
+}
+
+}  // namespace
+}  // namespace spikemux::test

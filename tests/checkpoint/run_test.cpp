@@ -1,0 +1,202 @@
+// Runs without faults.
+#include <thread>
+
+#include "checkpoint/toy_run.hpp"
+#include "spikemux/stored_checkpoint.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+using Running = ToyRun;
+
+TEST_F(Running, SavesEveryPeriodAndAtTheEndAndKeepsTheTwoNewest) {
+  policy.period = 18;
+  const Outcome outcome = finish(3, 1, 73);
+  EXPECT_THAT(outcome.saved, ElementsAre(20, 40, 60, 73));
+  EXPECT_EQ(outcome.result.recoveries, 0U);
+  EXPECT_EQ(outcome.notices, "");
+  EXPECT_EQ(last_saved_step(disk, folder()), 73U);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+  EXPECT_THAT(files_in(folder(), ".state"), SizeIs(6));
+}
+
+TEST_F(Running, CopiesPartsAndTheRecordBetweenLocalDisks) {
+  finish(7, 3, 50);
+  EXPECT_THAT(files_in(scratch.path(), ".state"), SizeIs(2 * 2 * 7));
+  EXPECT_EQ(read_record(folder(1)), read_record(folder(0)));
+  EXPECT_EQ(last_saved_step(disk, folder(2)), 50U);
+}
+
+TEST_F(Running, MakesNoCopiesInASharedFolder) {
+  folder_of = [](Machine) { return 0; };
+  finish(6, 3, 50);
+  EXPECT_THAT(files_in(scratch.path(), ".state"), SizeIs(2 * 6));
+  EXPECT_THAT(files_in(scratch.path(), ".probe"), IsEmpty());
+}
+
+TEST_F(Running, TreatsMachinesThatShareAFolderAsOneDisk) {
+  folder_of = [](Machine machine) { return machine == 0 ? 0 : 1; };
+  finish(5, 4, 50);
+  std::filesystem::remove_all(folder(1));
+  EXPECT_EQ(finish(5, 4, 70).result.first_step, 50U);
+}
+
+TEST_F(Running, WorksWithFewerSourcesThanProcessesAndWithoutSpikes) {
+  model.sources = 2;
+  model.fires_one_in = ~std::uint64_t{0};
+  finish(5, 2, 30);
+  EXPECT_EQ(finish(4, 2, 60).result.first_step, 30U);
+}
+
+TEST_F(Running, WorksWithoutAnyStep) { EXPECT_THAT(finish(2, 2, 0).intervals, IsEmpty()); }
+
+TEST_F(Running, MergesTheRecordOverSeveralLevels) { finish(70, 9, 45); }
+
+TEST_F(Running, ExtendsARaggedEndWithAShortInterval) {
+  finish(2, 1, 23);
+  const Outcome outcome = finish(2, 1, 32);
+  EXPECT_THAT(outcome.intervals, ElementsAre(Interval{24, 25}, Interval{26, 30}, Interval{31, 32}));
+  EXPECT_EQ(outcome.result.recoveries, 0U);
+}
+
+TEST_F(Running, OnlyCompletesTheEndingOfAFinishedRun) {
+  finish(4, 2, 50);
+  const std::vector<Path> files = files_in(scratch.path(), ".state");
+  const Outcome outcome = finish(4, 2, 50);
+  EXPECT_THAT(outcome.intervals, IsEmpty());
+  EXPECT_EQ(outcome.result.last_saved_step, 50U);
+  EXPECT_EQ(files_in(scratch.path(), ".state"), files);
+}
+
+TEST_F(Running, StopsAllAtOneBoundaryAndSavesEvenWithoutCheckpoints) {
+  policy.when = When::never;
+  wants_stop = [](Rank rank, Step step) { return rank == 2 && step == 25; };
+  for (const Outcome& outcome : run_all(4, 2, 100)) {
+    EXPECT_FALSE(outcome.result.finished);
+    EXPECT_EQ(outcome.result.last_step, 30U);
+    EXPECT_THAT(outcome.saved, ElementsAre(30));
+  }
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 30).record);
+  EXPECT_EQ(finish(3, 2, 100).result.first_step, 30U);
+}
+
+TEST_F(Running, SpillsTheRecordWithoutCheckpointsAndShowsItOnlyAtTheEnd) {
+  policy.when = When::never;
+  model.sources = 2000;
+  model.fires_one_in = 1;
+  after_interval = [&](Communicator& communicator, Step step) {
+    if (communicator.rank() != 0 || step != 500) return;
+    while (files_in(folder() / "record", ".spikes").empty()) std::this_thread::yield();
+    EXPECT_THAT(read_record(folder()), IsEmpty());
+  };
+  EXPECT_THAT(finish(2, 2, 600).saved, IsEmpty());
+  EXPECT_THAT(files_in(scratch.path(), ".state"), IsEmpty());
+}
+
+TEST_F(Running, OnlyCompletesTheEndingOfAFinishedRunWithoutCheckpoints) {
+  policy.when = When::never;
+  finish(4, 2, 50);
+  std::filesystem::remove_all(folder(0));
+  EXPECT_THAT(finish(3, 2, 50).intervals, IsEmpty());
+  EXPECT_EQ(finish(3, 2, 70).result.first_step, 0U);
+}
+
+TEST_F(Running, KeepsFewFilesAndAReadableRecordWhenSavingEveryInterval) {
+  policy.period = 1;
+  const Expected expected = simulate_plainly(model, 2000);
+  std::jthread reader([&](const std::stop_token& stop) {
+    for (std::size_t seen = 0; !stop.stop_requested();) {
+      const Step saved = last_saved_step(disk, folder());
+      RecordReader record(disk, folder());
+      EXPECT_GE(record.last_step(), saved);
+      EXPECT_LE(record.last_step(), last_saved_step(disk, folder()));
+      const std::vector<Spike> spikes = read_rest(record);
+      const auto end = std::upper_bound(expected.record.begin(), expected.record.end(),
+                                        Spike{record.last_step(), max_sources});
+      ASSERT_TRUE(std::equal(spikes.begin(), spikes.end(), expected.record.begin(), end));
+      EXPECT_GE(spikes.size(), std::exchange(seen, spikes.size()));
+    }
+  });
+  EXPECT_THAT(finish(3, 1, 2000).saved, SizeIs(400));
+  EXPECT_LT(disk.list(folder() / "record").size(), 25U);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+}
+
+TEST_F(Running, SavesAutomaticallyEveryTenSecondsUnlessThatIsDear) {
+  using namespace std::chrono_literals;
+  policy.when = When::automatic;
+  std::atomic<Duration> cost = Duration(0);
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation == "create" && path.filename() == "part0.state.tmp") scheduler.skip(cost);
+  };
+  after_interval = [&](Communicator&, Step step) {
+    // Each interval takes a second, which is ample for a save.
+    const std::vector<Path> begun = checkpoints();
+    const auto newest = begun.empty() ? 0 : std::stoul(begun.back().filename().string().substr(4));
+    while (last_saved_step(disk, folder()) < newest) std::this_thread::yield();
+    std::this_thread::sleep_for(1ms);
+    scheduler.skip(1s);
+    if (step == 1500) cost = 60s;
+  };
+  const std::vector<Step> saved = finish(1, 1, 5000).saved;
+  const auto cheap = std::count_if(saved.begin(), saved.end(), [](Step step) { return step <= 1500; });
+  EXPECT_THAT(cheap, testing::AllOf(testing::Ge(28), testing::Le(40)));
+  EXPECT_THAT(saved.size() - cheap, testing::AllOf(testing::Ge(4), testing::Le(6)));
+}
+
+TEST_F(Running, ResumesOnAnyLayout) {
+  model.largest_item_words = 30'000;
+  finish(4, 2, 30);
+  EXPECT_EQ(finish(7, 3, 60).result.first_step, 30U);
+  placement_for = [&](Rank processes) {
+    return Placement::custom(model.sources, processes, [&](SourceId id) { return id / 20 % processes; });
+  };
+  EXPECT_EQ(finish(7, 3, 90).result.first_step, 60U);
+  EXPECT_EQ(finish(2, 2, 120).result.first_step, 90U);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+}
+
+TEST_F(Running, FindsDepartedMachinesFilesWhereverTheyWereCopied) {
+  using std::filesystem::copy_options;
+  finish(8, 4, 50);
+  std::filesystem::copy(folder(1), folder(3), copy_options::recursive | copy_options::overwrite_existing);
+  std::filesystem::create_directory(folder(3) / "others");
+  std::filesystem::rename(folder(0), folder(3) / "others" / "first");
+  folder_of = [](Machine) { return 3; };
+  const Outcome outcome = finish(3, 1, 50);
+  EXPECT_EQ(outcome.result.first_step, 50U);
+  EXPECT_EQ(outcome.notices, "");
+  EXPECT_THAT(files_in(folder() / "others", ".state"), SizeIs(8));
+  std::filesystem::remove_all(folder() / "others");
+  EXPECT_EQ(finish(3, 1, 80).result.first_step, 50U);
+}
+
+TEST_F(Running, LeavesACheckpointThatCanBeReadOnceAllPartsAreTogether) {
+  finish(6, 3, 50);
+  EXPECT_THROW(open_checkpoint(disk, folder()), InputError);
+  std::filesystem::rename(folder(1), folder() / "second");
+  const StoredCheckpoint stored = open_checkpoint(disk, folder());
+  EXPECT_EQ(stored.step, 50U);
+  Toy toy(model, placement_for(1), nullptr);
+  toy.load(stored.step, *stored.items);
+  std::vector<Spike> spikes;
+  toy.advance({51, 55}, {}, spikes);
+  EXPECT_EQ(spikes.size(), simulate_plainly(model, 55).record.size() - read_record(folder()).size());
+}
+
+TEST_F(Running, IgnoresAnotherRunInASubfolder) {
+  finish(2, 1, 80);
+  folder_of = [](Machine) { return 1; };
+  std::filesystem::create_directory(folder());
+  std::filesystem::rename(scratch.path() / "0", folder() / "earlier");
+  model.seed = 2;
+  EXPECT_EQ(finish(2, 1, 100).result.first_step, 0U);
+  EXPECT_EQ(RecordReader(disk, folder() / "earlier").last_step(), 80U);
+}
+
+}  // namespace
+}  // namespace spikemux::test

@@ -1,0 +1,121 @@
+// A small host whose state and spikes depend on every earlier step.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+
+#include "spikemux/run.hpp"
+
+namespace spikemux::test {
+
+struct ToyModel {
+  std::uint64_t sources = 101;
+  std::uint64_t seed = 1;
+  std::uint64_t fires_one_in = 8;
+  std::size_t largest_item_words = 40;
+  Step interval_steps = 5;
+};
+
+class Toy final : public Simulation {
+ public:
+  /// Without a communicator it is the only process.
+  Toy(const ToyModel& model, Placement placement, Communicator* communicator)
+      : model_(model),
+        placement_(std::move(placement)),
+        communicator_(communicator),
+        rank_(communicator != nullptr ? communicator->rank() : 0),
+        states_(placement_.count_on(rank_)) {}
+
+  std::function<void()> before_load = [] {};
+
+  Digest connect() override { return mix(model_.seed); }
+
+  void reset() override {
+    for (std::uint32_t i = 0; i < states_.size(); ++i) states_[i] = mix(model_.seed + source(i));
+    totals_ = {0, 0};
+  }
+
+  void load(Step /*step*/, ItemReader& items) override {
+    before_load();
+    Bytes item;
+    for (std::uint32_t i = 0; i < states_.size(); ++i) {
+      items.read(source(i), item);
+      states_[i] = ByteReader(item).get<std::uint64_t>();
+      if (item != item_of(i)) throw Error("an item came back changed");
+    }
+    totals_ = {0, 0};
+  }
+
+  void save(ItemWriter& items) override {
+    for (std::uint32_t i = states_.size(); i-- > 0;) items.add(source(i), item_of(i));
+  }
+
+  Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
+    for (std::uint32_t i = 0; i < states_.size(); ++i) {
+      for (Step step = interval.first; step <= interval.last; ++step) {
+        states_[i] = mix(states_[i] + step);
+        if (states_[i] % model_.fires_one_in != 0) continue;
+        record.push_back({step, source(i)});
+        totals_[0] += 1;
+        totals_[1] += states_[i];
+      }
+    }
+    return exchange(ballot);
+  }
+
+  void close() override { exchange({}); }
+  Totals totals() const override { return totals_; }
+
+ private:
+  SourceId source(std::uint32_t index) const { return placement_.source_at(rank_, index); }
+
+  Bytes item_of(std::uint32_t index) const {
+    Bytes item;
+    const std::size_t words = 1 + mix(source(index)) % model_.largest_item_words;
+    for (std::size_t word = 0; word < words; ++word) ByteWriter(item).put(states_[index] + word);
+    return item;
+  }
+
+  Ballot exchange(Ballot ballot) {
+    if (communicator_ == nullptr) return ballot;
+    const auto encode = [](const Ballot& value) {
+      return Bytes(bytes_of(value).begin(), bytes_of(value).end());
+    };
+    const Bytes tally =
+        communicator_->all_reduce(Channel::main, encode(ballot), [&](Bytes& total, ByteView part) {
+          auto merged = ByteReader(total).get<Ballot>();
+          merged.merge(ByteReader(part).get<Ballot>());
+          total = encode(merged);
+        });
+    return ByteReader(tally).get<Ballot>();
+  }
+
+  ToyModel model_;
+  Placement placement_;
+  Communicator* communicator_;
+  Rank rank_;
+  std::vector<std::uint64_t> states_;
+  Totals totals_;
+};
+
+struct Expected {
+  std::vector<Spike> record;
+  Digest record_digest = 0;
+  Totals totals;
+};
+
+/// Straight through on one process, without run().
+inline Expected simulate_plainly(const ToyModel& model, Step last_step) {
+  Toy toy(model, Placement::round_robin(model.sources, 1), nullptr);
+  toy.reset();
+  Expected expected;
+  for (Step step = 0; step < last_step; step += model.interval_steps) {
+    toy.advance({step + 1, std::min(step + model.interval_steps, last_step)}, {}, expected.record);
+  }
+  std::sort(expected.record.begin(), expected.record.end());
+  for (const Spike spike : expected.record) expected.record_digest += digest_of(spike);
+  expected.totals = toy.totals();
+  return expected;
+}
+
+}  // namespace spikemux::test

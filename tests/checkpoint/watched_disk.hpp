@@ -1,0 +1,59 @@
+// The system's disk, with a hook before every operation that makes or changes a file.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux::test {
+
+class WatchedDisk final : public Disk {
+ public:
+  using Hook = std::function<void(std::string_view operation, const Path& path)>;
+  explicit WatchedDisk(Hook hook) : hook_(std::move(hook)) {}
+
+  std::unique_ptr<File> create(const Path& file) override {
+    hook_("create", file);
+    return std::make_unique<WatchedFile>(disk_->create(file), file, hook_);
+  }
+  void rename(const Path& from, const Path& to) override {
+    hook_("rename", from);
+    disk_->rename(from, to);
+  }
+  void sync_folder(const Path& folder) override { hook_("sync_folder", folder); }
+
+  std::unique_ptr<File> open(const Path& file) override { return disk_->open(file); }
+  void make_folder(const Path& folder) override { disk_->make_folder(folder); }
+  std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+  bool is_folder(const Path& path) override { return disk_->is_folder(path); }
+  void remove(const Path& path) override { disk_->remove(path); }
+
+ private:
+  /// Syncs are left out: these tests cut no power, and should not depend on the speed of the disk.
+  class WatchedFile final : public File {
+   public:
+    WatchedFile(std::unique_ptr<File> file, Path path, const Hook& hook)
+        : file_(std::move(file)), path_(std::move(path)), hook_(hook) {}
+
+    std::uint64_t size() override { return file_->size(); }
+    std::size_t read(std::uint64_t offset, std::span<std::byte> into) override {
+      return file_->read(offset, into);
+    }
+    void write(std::uint64_t offset, ByteView bytes) override {
+      hook_("write", path_);
+      file_->write(offset, bytes);
+    }
+    void sync() override { hook_("sync", path_); }
+
+   private:
+    std::unique_ptr<File> file_;
+    Path path_;
+    const Hook& hook_;
+  };
+
+  std::unique_ptr<Disk> disk_ = make_system_disk();
+  Hook hook_;
+};
+
+}  // namespace spikemux::test
