@@ -120,6 +120,8 @@ class Exchange {
   /// `idle` is called while frames are under way, until it returns false.
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot = {},
                   const std::function<bool()>& idle = {});
+  /// That of the last exchange().
+  Interval interval() const;
 
   /// Called by all workers at the same time, once after each exchange(). The visitor has
   ///

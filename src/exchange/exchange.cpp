@@ -114,6 +114,7 @@ class Exchange::Impl {
   std::optional<detail::Handover> handover;
   std::vector<Reader> readers;  // by worker
   std::uint64_t exchanges = 0;
+  Interval interval;
   bool anything_arrived = false;
   ExchangeStats stats;
 };
@@ -205,9 +206,12 @@ Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballo
   self.stats.entries += entries;
   self.anything_arrived = entries > 0;
   if (self.handover) self.handover->prepare();
+  self.interval = interval;
   ++self.exchanges;
   return tally;
 }
+
+Interval Exchange::interval() const { return impl_->interval; }
 
 detail::Handover* Exchange::begin_delivery(Worker worker) {
   Impl& self = *impl_;

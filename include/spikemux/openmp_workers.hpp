@@ -1,0 +1,52 @@
+// Lends a host's OpenMP threads to the library. Only the host needs to be compiled with OpenMP.
+#pragma once
+
+#include <omp.h>
+
+#include <exception>
+#include <string>
+#include <vector>
+
+#include "spikemux/errors.hpp"
+#include "spikemux/workers.hpp"
+
+namespace spikemux {
+
+/// Worker w is OpenMP's thread w, in the library's parallel regions and in the host's own of the same size.
+class OpenMpWorkers final : public Workers {
+ public:
+  explicit OpenMpWorkers(Worker size = static_cast<Worker>(omp_get_max_threads())) : size_(size) {
+    if (size == 0) throw UsageError("OpenMpWorkers needs at least one worker");
+  }
+
+  Worker size() const override { return size_; }
+
+  void run(const std::function<void(Worker)>& job) override {
+    std::vector<std::exception_ptr> errors(size_);
+#pragma omp parallel num_threads(size_)
+    {
+      const auto worker = static_cast<Worker>(omp_get_thread_num());
+      try {
+        // Workers wait for each other, so a smaller team would hang.
+        if (static_cast<Worker>(omp_get_num_threads()) != size_) refuse_team();
+        job(worker);
+      } catch (...) {
+        errors[worker] = std::current_exception();
+      }
+    }
+    for (const std::exception_ptr& error : errors) {
+      if (error) std::rethrow_exception(error);
+    }
+  }
+
+ private:
+  [[noreturn]] void refuse_team() const {
+    throw UsageError("OpenMP gave " + std::to_string(omp_get_num_threads()) + " threads instead of " +
+                     std::to_string(size_) +
+                     ": call from outside a parallel region, and see OMP_DYNAMIC and OMP_THREAD_LIMIT");
+  }
+
+  Worker size_;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,108 @@
+#include "spikemux/dispatcher.hpp"
+
+#include <fmt/core.h>
+
+#include <tuple>
+
+namespace spikemux {
+
+/// Keeps an interval's rows for sorting. Shared rows go to the worker that sorts their part of the order.
+class Dispatcher::Collector {
+ public:
+  using Item = Pass;
+
+  Collector(const Exchange& exchange, std::vector<Pass>& passes)
+      : first_step_(exchange.interval().first),
+        sources_(exchange.options().placement.sources()),
+        keys_per_worker_(exchange.interval().steps() * sources_ / exchange.workers().size() + 1),
+        passes_(passes) {}
+
+  template <class Out>
+  void read(SynapseType type, std::span<const RowSpike> rows, Out& out) {
+    for (const RowSpike& row : rows) {
+      const std::uint64_t key = (row.step - first_step_) * sources_ + row.source;
+      out.send(Out::hands_over ? static_cast<Worker>(key / keys_per_worker_) : 0, {row, row.step, type, 1});
+    }
+  }
+
+  void apply(const Pass& pass) { passes_.push_back(pass); }
+
+  void sort() {
+    const auto key = [](const Pass& pass) {
+      return std::tuple(std::uint64_t{pass.step} << 32 | pass.row.source, pass.type, pass.row.first);
+    };
+    std::sort(passes_.begin(), passes_.end(), [&](const Pass& a, const Pass& b) { return key(a) < key(b); });
+    std::size_t kept = 0;
+    for (const Pass& pass : passes_) {
+      if (kept > 0 && key(passes_[kept - 1]) == key(pass)) {
+        ++passes_[kept - 1].repeats;
+      } else {
+        passes_[kept++] = pass;
+      }
+    }
+    passes_.resize(kept);
+  }
+
+ private:
+  Step first_step_;
+  std::uint64_t sources_;
+  std::uint64_t keys_per_worker_;
+  std::vector<Pass>& passes_;
+};
+
+Dispatcher::Dispatcher(Exchange& exchange, Order order)
+    : exchange_(exchange),
+      order_(order),
+      shared_rows_(exchange.sharing() == Sharing::by_source && exchange.workers().size() > 1),
+      types_(exchange.options().synapse_types),
+      passes_(exchange.workers().size()),
+      sorted_(exchange.workers().size()) {
+  if (!shared_rows_) return;
+  for (SynapseType type = 0; type < types_.size(); ++type) {
+    types_[type].owners = LargeArray<Owner>(exchange.slot_count(type));
+    if (passes_.size() > 256) types_[type].owners_high = LargeArray<Owner>(exchange.slot_count(type));
+  }
+}
+
+Dispatcher::TypeInfo& Dispatcher::type_at(SynapseType type) {
+  if (type < types_.size()) return types_[type];
+  throw UsageError(fmt::format("there is no synapse type {}: the exchange has {}", type, types_.size()));
+}
+
+void Dispatcher::place(Thread thread, SynapseType type, std::span<const SourceId> sources,
+                       std::span<Slot> slots) {
+  exchange_.place(thread, type, sources, slots);
+  if (!shared_rows_) return;
+  TypeInfo& info = types_[type];
+  const auto worker = static_cast<Worker>(thread % passes_.size());
+  for (const Slot slot : slots) info.owners[slot] = static_cast<Owner>(worker);
+  if (worker < 256) return;
+  for (const Slot slot : slots) info.owners_high[slot] = static_cast<Owner>(worker / 256);
+}
+
+void Dispatcher::collect(Worker worker) {
+  if (worker >= passes_.size()) {
+    throw UsageError(fmt::format("there is no worker {}: the exchange has {}", worker, passes_.size()));
+  }
+  passes_[worker].list.clear();
+  Collector collector(exchange_, passes_[worker].list);
+  try {
+    exchange_.deliver(worker, collector);
+  } catch (const UsageError&) {
+    throw;  // no delivery began, so nobody waits
+  } catch (...) {
+    if (shared_rows_) sorted_.arrive();
+    throw;
+  }
+  collector.sort();
+  if (shared_rows_) sorted_.arrive_and_wait();
+}
+
+std::size_t Dispatcher::bytes() const {
+  std::size_t total = 0;
+  for (const TypeInfo& info : types_) total += info.owners.bytes() + info.owners_high.bytes();
+  for (const Passes& part : passes_) total += part.list.capacity() * sizeof(Pass);
+  return total;
+}
+
+}  // namespace spikemux

@@ -1,0 +1,1 @@
+spikemux_add_test(exchange spikemux::exchange spikemux::transport)

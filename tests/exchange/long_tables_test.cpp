@@ -1,0 +1,44 @@
+// Slots beyond 2^32.
+#include <gtest/gtest.h>
+
+#include "exchange/tables/row_table.hpp"
+
+namespace spikemux::tables {
+namespace {
+
+TEST(LongTables, SlotsPass2To32) {
+  // Sources 0 to 299 and 1000, so a strip and listed rows, each with 2^25 connections.
+  std::vector<SourceId> sources(301, 1000);
+  for (SourceId source = 0; source < 300; ++source) sources[source] = source;
+  auto tally = std::make_unique<Tally>(2000, 1);
+  tally->add(0, sources);
+  tally->settle();
+  for (int doubling = 0; doubling < 25; ++doubling) {
+    auto twice = std::make_unique<Tally>(2000, 1);
+    twice->add(*tally);
+    twice->add(*tally);
+    twice->settle();
+    tally = std::move(twice);
+  }
+
+  const std::vector<CountedType> types{{0, tally.get()}, {1, tally.get()}};
+  RowTable table(types, {}, *make_thread_pool(1));
+  std::vector<Slot> slot_counts{0, 7};
+  std::vector<std::uint32_t> row_counts(2);
+  table.number(slot_counts, row_counts);
+  EXPECT_EQ(slot_counts, (std::vector<Slot>{Slot{301} << 25, (Slot{301} << 25) + 7}));
+
+  for (const Section& section : table.sections()) {
+    Slot next = section.type == 0 ? 0 : 7;
+    table.for_each_row(section, [&](const Row& row, bool) {
+      EXPECT_EQ(row.first, next);
+      EXPECT_EQ(row.count, 1U << 25);
+      EXPECT_EQ(table.search(section, row.source).first, next);
+      next += row.count;
+    });
+    EXPECT_EQ(next, slot_counts[section.type]);
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::tables
