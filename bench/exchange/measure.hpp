@@ -1,0 +1,35 @@
+// Times one process on a workload. The other ranks are threads that only send their spikes.
+#pragma once
+
+#include "spikemux/exchange.hpp"
+#include "workload.hpp"
+
+namespace spikemux::bench {
+
+/// How the host takes its deliveries.
+enum class Host { visitor, masked_rows, dispatcher, canonical, own_order };
+
+struct Setting {
+  Worker workers = 1;
+  Compression compression = Compression::automatic;
+  Sharing sharing = Sharing::automatic;
+  Host host = Host::visitor;
+};
+
+/// Times for each delivery are the median interval's, in nanoseconds of wall time x cores in use.
+struct Measurement {
+  Sharing sharing = Sharing::automatic;
+  double deliveries = 0;   ///< In an interval.
+  double frames_ns = 0;    ///< Encoding, relaying and decoding, on one core while the others wait.
+  double deliver_ns = 0;   ///< From the decoded spikes to the neurons' input.
+  double floor_ns = 0;     ///< Finding and reading the rows, and delivering nothing.
+  double build_ns = 0;     ///< For each connection, inside the library.
+  double setup_bytes = 0;  ///< The peak resident memory of the build, less the synapses.
+  double extra_bytes = 0;  ///< The dispatcher's or the masks'.
+  ExchangeStats stats;
+};
+
+/// Throws if the neurons' input is not what the connections and spikes imply.
+Measurement measure(const Workload& workload, const Setting& setting);
+
+}  // namespace spikemux::bench

@@ -1,0 +1,203 @@
+#include "process.hpp"
+
+#include <numeric>
+
+namespace spikemux::bench {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+struct Visitor {
+  using Item = Input;
+
+  template <class Out>
+  void read(SynapseType type, std::span<const RowSpike> rows, Out& out) {
+    stream_rows(synapses[type].data(), rows, [&](const RowSpike& row, std::span<const Synapse> part) {
+      const Ring shape = ring;
+      const Step step = row.step;
+      for (const Synapse synapse : part) out.send(synapse.owner, shape.input_of(synapse, step));
+    });
+  }
+  void apply(const Input& input) const { ring.add(input); }
+
+  const std::vector<LargeArray<Synapse>>& synapses;
+  Ring ring;
+};
+
+struct RowReader {
+  using Item = Input;
+
+  template <class Out>
+  void read(SynapseType type, std::span<const RowSpike> rows, Out&) {
+    std::int64_t sum = 0;
+    stream_rows(synapses[type].data(), rows, [&](const RowSpike&, std::span<const Synapse> part) {
+      for (const Synapse synapse : part) sum += synapse.weight;
+    });
+    sink = sum;
+  }
+  void apply(const Input&) const {}
+
+  const std::vector<LargeArray<Synapse>>& synapses;
+  volatile std::int64_t sink = 0;
+};
+
+}  // namespace
+
+ExchangeOptions options_for(const Workload& workload, const Setting& setting) {
+  return {Placement::round_robin(workload.sources, workload.processes),
+          workload.threads,
+          workload.types,
+          setting.compression,
+          setting.host == Host::masked_rows ? Sharing::by_source : setting.sharing,
+          workload.connections()};
+}
+
+Process::Process(const Workload& workload, const Setting& setting, Communicator& communicator)
+    : workload_(workload),
+      setting_(setting),
+      workers_(make_thread_pool(setting.workers)),
+      exchange_(communicator, *workers_, options_for(workload, setting)),
+      ring_width_((workload.threads + setting.workers - 1) / setting.workers * workload.targets_per_thread),
+      rings_(setting.workers) {
+  if (ring_width_ > 65536 || setting.workers > 256)
+    throw UsageError("too many targets or workers for 8-byte synapses");
+}
+
+Duration Process::for_each_batch(const std::function<void(const Batch&, std::span<Slot>)>& timed,
+                                 const std::function<void(const Batch&, std::span<Slot>)>& untimed) {
+  std::vector<Duration> times(setting_.workers);
+  workers_->run([&](Worker worker) {
+    std::vector<Slot> slots;
+    for (Thread thread = worker; thread < workload_.threads; thread += setting_.workers) {
+      workload_.for_each_batch(thread, [&](const Batch& batch) {
+        slots.resize(batch.sources.size());
+        const TimePoint start = Clock::now();
+        timed(batch, slots);
+        times[worker] += Clock::now() - start;
+        if (untimed) untimed(batch, slots);
+      });
+    }
+  });
+  return *std::max_element(times.begin(), times.end());
+}
+
+Duration Process::build() {
+  const auto time_of = [](const auto& work) {
+    const TimePoint start = Clock::now();
+    work();
+    return Clock::now() - start;
+  };
+  Duration time = for_each_batch(
+      [&](const Batch& batch, auto) { exchange_.count(batch.thread, batch.type, batch.sources); });
+  time += time_of([&] { exchange_.assign_slots(); });
+  allocate();
+  time += for_each_batch([&](const Batch& batch, auto slots) { place(batch, slots); },
+                         [&](const Batch& batch, auto slots) { store(batch, slots); });
+  time += time_of([&] { exchange_.finish(); });
+  if (setting_.host == Host::masked_rows) masked_rows_.emplace(exchange_, synapses_);
+  return time;
+}
+
+void Process::allocate() {
+  workers_->run([&](Worker worker) { rings_[worker] = LargeArray<std::int64_t>(ring_steps * ring_width_); });
+  if (setting_.host == Host::own_order) {
+    own_order_.emplace(exchange_);
+    synapses_.emplace_back(workload_.connections());
+    return;
+  }
+  if (setting_.host == Host::dispatcher) dispatcher_.emplace(exchange_);
+  if (setting_.host == Host::canonical) dispatcher_.emplace(exchange_, Order::canonical);
+  for (SynapseType type = 0; type < workload_.types; ++type) {
+    synapses_.emplace_back(exchange_.slot_count(type));
+    if (dispatcher_) dispatcher_->prefetch_from(type, synapses_.back().data());
+  }
+}
+
+void Process::place(const Batch& batch, std::span<Slot> slots) {
+  if (dispatcher_) return dispatcher_->place(batch.thread, batch.type, batch.sources, slots);
+  if (!own_order_) return exchange_.place(batch.thread, batch.type, batch.sources, slots);
+  std::iota(slots.begin(), slots.end(), batch.first);
+  own_order_->place(batch.thread, batch.type, batch.sources,
+                    std::vector<std::uint32_t>(slots.begin(), slots.end()));
+}
+
+void Process::store(const Batch& batch, std::span<Slot> slots) {
+  Synapse* synapses = synapses_[own_order_ ? 0 : batch.type].data();
+  const std::uint32_t first_target = batch.thread / setting_.workers * workload_.targets_per_thread;
+  for (std::size_t i = 0; i < slots.size(); ++i) {
+    if (i + 32 < slots.size()) prefetch_to_write(synapses + slots[i + 32]);
+    const Contact contact = workload_.contact(batch.first + i);
+    synapses[slots[i]] = {contact.weight, static_cast<std::uint16_t>(first_target + contact.target),
+                          static_cast<std::uint8_t>(contact.delay),
+                          static_cast<std::uint8_t>(batch.thread % setting_.workers)};
+  }
+}
+
+void Process::deliver(std::span<const Spike> spikes) {
+  workers_->run([&](Worker worker) {
+    const Ring ring = ring_of(worker);
+    const LargeArray<Synapse>* synapses = synapses_.data();
+    if (masked_rows_) {
+      masked_rows_->deliver(worker, spikes, ring);
+    } else if (dispatcher_) {
+      dispatcher_->deliver(worker, [=](SynapseType type, Slot slot, Step step) {
+        ring.add(ring.input_of(synapses[type][slot], step));
+      });
+    } else if (own_order_) {
+      own_order_->deliver(worker, [=](SynapseType, std::uint32_t index, Step step) {
+        ring.add(ring.input_of(synapses[0][index], step));
+      });
+    } else {
+      Visitor visitor{synapses_, ring};
+      exchange_.deliver(worker, visitor);
+    }
+  });
+}
+
+void Process::read_only() {
+  workers_->run([&](Worker worker) {
+    RowReader reader{synapses_};
+    exchange_.deliver(worker, reader);
+  });
+}
+
+Digest Process::consume(Interval interval) {
+  std::atomic<Digest> digest{0};
+  workers_->run([&](Worker worker) {
+    Digest sum = 0;
+    for (Step step = interval.first; step <= interval.last; ++step) {
+      std::int64_t* cell = &rings_[worker][step % ring_steps * ring_width_];
+      const std::uint64_t factor = step_factor(step);
+      for (Thread thread = worker; thread < workload_.threads; thread += setting_.workers) {
+        for (std::uint32_t target = 0; target < workload_.targets_per_thread; ++target, ++cell) {
+          sum += std::exchange(*cell, 0) * target_factor(thread, target) * factor;
+        }
+      }
+    }
+    digest += sum;
+  });
+  return digest;
+}
+
+Digest Process::expected_digest(const std::vector<std::uint64_t>& step_factors) {
+  std::array<std::uint64_t, longest_delay + 1> delay_factors{};
+  for (Step delay = 0; delay <= longest_delay; ++delay) delay_factors[delay] = step_factor(delay);
+  std::atomic<Digest> digest{0};
+  for_each_batch([&](const Batch& batch, auto) {
+    Digest sum = 0;
+    for (std::size_t i = 0; i < batch.sources.size(); ++i) {
+      const Contact contact = workload_.contact(batch.first + i);
+      sum += contact.weight * target_factor(batch.thread, contact.target) * delay_factors[contact.delay] *
+             step_factors[batch.sources[i]];
+    }
+    digest += sum;
+  });
+  return digest;
+}
+
+std::size_t Process::extra_bytes() const {
+  if (masked_rows_) return masked_rows_->bytes();
+  return dispatcher_ ? dispatcher_->bytes() : own_order_ ? own_order_->bytes() : 0;
+}
+
+}  // namespace spikemux::bench

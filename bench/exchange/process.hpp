@@ -1,0 +1,51 @@
+// The host program of the process under test.
+#pragma once
+
+#include <optional>
+
+#include "masked_rows.hpp"
+#include "measure.hpp"
+#include "spikemux/dispatcher.hpp"
+
+namespace spikemux::bench {
+
+ExchangeOptions options_for(const Workload& workload, const Setting& setting);
+
+class Process {
+ public:
+  Process(const Workload& workload, const Setting& setting, Communicator& communicator);
+
+  Exchange& exchange() { return exchange_; }
+  /// Returns the wall time spent inside the library.
+  Duration build();
+  /// `spikes` are those of all ranks. Only masked rows use them.
+  void deliver(std::span<const Spike> spikes);
+  void read_only();
+  /// Takes the input of these steps out of the rings, as neurons would, and returns its digest.
+  Digest consume(Interval interval);
+  /// `step_factors` holds, by source, the sum of step_factor over its spikes.
+  Digest expected_digest(const std::vector<std::uint64_t>& step_factors);
+  std::size_t extra_bytes() const;
+
+ private:
+  /// Returns the longest time that a worker spent in `timed`.
+  Duration for_each_batch(const std::function<void(const Batch&, std::span<Slot>)>& timed,
+                          const std::function<void(const Batch&, std::span<Slot>)>& untimed = {});
+  void allocate();
+  void place(const Batch& batch, std::span<Slot> slots);
+  void store(const Batch& batch, std::span<Slot> slots);
+  Ring ring_of(Worker worker) { return {rings_[worker].data(), ring_width_}; }
+
+  const Workload& workload_;
+  const Setting& setting_;
+  std::unique_ptr<Workers> workers_;
+  Exchange exchange_;
+  std::size_t ring_width_;
+  std::vector<LargeArray<std::int64_t>> rings_;  // by worker
+  std::vector<LargeArray<Synapse>> synapses_;    // by type and slot; or one array, in the host's own order
+  std::optional<Dispatcher> dispatcher_;
+  std::optional<OwnOrderDispatcher<>> own_order_;
+  std::optional<MaskedRows> masked_rows_;
+};
+
+}  // namespace spikemux::bench
