@@ -1,6 +1,7 @@
 #include "process.hpp"
 
 #include <numeric>
+#include <utility>
 
 namespace spikemux::bench {
 namespace {

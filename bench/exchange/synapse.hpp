@@ -40,7 +40,7 @@ template <class Use>
 void stream_rows(const Synapse* synapses, std::span<const RowSpike> rows, Use&& use) {
   constexpr std::size_t lines_ahead = 48;
   constexpr std::size_t per_line = 64 / sizeof(Synapse);
-  const auto lines_of = [](const Row& row) {
+  const auto lines_of = [&](const Row& row) {
     return std::min((row.first % per_line + row.count + per_line - 1) / per_line, lines_ahead);
   };
   std::size_t fetched_rows = 0;
