@@ -2,22 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <bit>
+#include <utility>
 
 namespace spikemux::routing {
 namespace {
 
-enum class Form : std::uint8_t { none, all, bits };
-
 constexpr group::Lane lane = group::collective_lane(Channel::main);
-
-std::size_t words_for(std::uint64_t bits) { return (bits + 63) / 64; }
-
-std::uint64_t count_bits(const std::vector<std::uint64_t>& words) {
-  std::uint64_t count = 0;
-  for (const std::uint64_t word : words) count += std::popcount(word);
-  return count;
-}
 
 std::vector<SourceSet> split_by_origin(std::span<const std::uint64_t> wanted, const Placement& placement,
                                        const group::Layout& layout) {
@@ -26,10 +16,11 @@ std::vector<SourceSet> split_by_origin(std::span<const std::uint64_t> wanted, co
   for (group::Position position = 0; position < layout.size(); ++position) {
     const Rank rank = layout.rank_at(position);
     const std::uint32_t sources = placement.count_on(rank);
-    std::vector<std::uint64_t> bits(words_for(sources));
+    SourceSet::Words bits = SourceSet::empty_bitmap(sources);
     for (std::uint32_t index = 0; index < sources; ++index) {
       const SourceId source = placement.source_at(rank, index);
-      bits[index / 64] |= (wanted[source / 64] >> source % 64 & 1) << index % 64;
+      bits[index / SourceSet::word_bits] |= (wanted[source / 64] >> source % 64 & 1)
+                                            << index % SourceSet::word_bits;
     }
     sets.emplace_back(std::move(bits), sources);
   }
@@ -91,6 +82,17 @@ class Negotiation {
     }
   }
 
+  /// Where the sender leaves out all that this process does not want, there is nothing to check on arrival.
+  void drop_redundant(std::vector<SourceSet>& wanted) const {
+    for (group::Position position = 0; position < wanted.size(); ++position) {
+      const bool is_own = position == layout_.position_of(member_.rank());
+      if (!is_own && needed_[position] == wanted[position] &&
+          !wanted[position].covers(whole_share_, sources_at(position))) {
+        wanted[position] = SourceSet::all();
+      }
+    }
+  }
+
  private:
   std::uint32_t sources_at(group::Position position) const {
     return placement_.count_on(layout_.rank_at(position));
@@ -123,8 +125,8 @@ class Negotiation {
   Filter grant(group::Arc origins, Filter filter) {
     for (std::uint32_t i = 0; i < origins.count; ++i) {
       const group::Position position = layout_.at(origins, i);
-      needed_[position].merge(filter[i], sources_at(position));
-      filter[i].round_up(sources_at(position), whole_share_);
+      needed_[position] = needed_[position].merged(filter[i], sources_at(position));
+      if (filter[i].covers(whole_share_, sources_at(position))) filter[i] = SourceSet::all();
     }
     if (std::all_of(filter.begin(), filter.end(), [](const SourceSet& set) { return set.is_all(); }))
       return {};
@@ -141,46 +143,6 @@ class Negotiation {
 
 }  // namespace
 
-SourceSet::SourceSet(std::vector<std::uint64_t> bits, std::uint32_t sources) {
-  const std::uint64_t count = count_bits(bits);
-  all_ = count == sources;
-  if (count != 0 && !all_) bits_ = std::move(bits);
-}
-
-SourceSet SourceSet::read(ByteReader& reader, std::uint32_t sources) {
-  const auto form = reader.get<Form>();
-  if (form != Form::bits) {
-    SourceSet set;
-    set.all_ = form == Form::all;
-    return set;
-  }
-  auto bits = reader.array<std::uint64_t>();
-  if (bits.size() != words_for(sources)) throw FormatError("a subscription has the wrong size");
-  return {std::move(bits), sources};
-}
-
-void SourceSet::write(ByteWriter& writer) const {
-  if (bits_.empty()) return writer.put(all_ ? Form::all : Form::none);
-  writer.put(Form::bits);
-  writer.array(bits_);
-}
-
-void SourceSet::merge(const SourceSet& other, std::uint32_t sources) {
-  if (is_all() || other.is_none()) return;
-  if (is_none() || other.is_all()) {
-    *this = SourceSet(other);
-    return;
-  }
-  for (std::size_t i = 0; i < bits_.size(); ++i) bits_[i] |= other.bits_[i];
-  round_up(sources, 1);
-}
-
-void SourceSet::round_up(std::uint32_t sources, double share) {
-  if (bits_.empty() || static_cast<double>(count_bits(bits_)) < share * sources) return;
-  *this = {};
-  all_ = true;
-}
-
 std::size_t Subscriptions::bytes() const {
   std::size_t total = 0;
   const auto add = [&](const std::vector<SourceSet>& sets) {
@@ -193,7 +155,7 @@ std::size_t Subscriptions::bytes() const {
 
 Subscriptions subscribe(group::Member& member, const group::Plan& plan, const Placement& placement,
                         std::span<const std::uint64_t> wanted, double whole_share) {
-  if (wanted.size() < words_for(placement.sources())) {
+  if (wanted.size() * 64 < placement.sources()) {
     throw UsageError(fmt::format("a subscription needs a bit for each of {} sources", placement.sources()));
   }
   Subscriptions result{split_by_origin(wanted, placement, member.layout()), {}};
@@ -206,6 +168,7 @@ Subscriptions subscribe(group::Member& member, const group::Plan& plan, const Pl
     understood[i] = negotiation.listen(plan[i], result.filters[i]);
   }
   for (std::size_t i = 0; i < plan.size(); ++i) negotiation.compare(plan[i], asked[i], understood[i]);
+  negotiation.drop_redundant(result.wanted);
   return result;
 }
 

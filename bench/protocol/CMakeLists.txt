@@ -1,0 +1,12 @@
+find_package(CLI11 REQUIRED)
+
+foreach(name bare_exchange bursts)
+  add_executable(bench_${name} ${name}.cpp processes.cpp)
+  spikemux_set_flags(bench_${name})
+  target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(bench_${name} PRIVATE spikemux::exchange spikemux::transport CLI11::CLI11 fmt::fmt)
+endforeach()
+
+add_executable(bench_blocks blocks.cpp)
+spikemux_set_flags(bench_blocks)
+target_link_libraries(bench_blocks PRIVATE spikemux::exchange benchmark::benchmark_main)
