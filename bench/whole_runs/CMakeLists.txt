@@ -1,0 +1,3 @@
+add_executable(bench_memory_bandwidth memory_bandwidth.cpp)
+spikemux_set_flags(bench_memory_bandwidth)
+target_link_libraries(bench_memory_bandwidth PRIVATE spikemux::base fmt::fmt)
