@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(spikemux ${sources})
+spikemux_set_flags(spikemux)
+target_compile_definitions(spikemux PRIVATE SPIKEMUX_VERSION="${PROJECT_VERSION}")
+target_link_libraries(spikemux PRIVATE spikemux::launch spikemux::output spikemux::numerics CLI11::CLI11 fmt::fmt)

@@ -1,0 +1,30 @@
+// The commands, each as a function from its parsed arguments to the exit status.
+#pragma once
+
+#include "launch/launch.hpp"
+#include "simulator/output/output.hpp"
+
+namespace spikemux::cli {
+
+/// Those of all commands. Each uses its own.
+struct Arguments {
+  launch::Request request;
+  Path second_folder;
+  Path output;
+  sim::SpikeFormat format = sim::SpikeFormat::text;
+  sim::SpikeFilter filter;
+  std::string synapse_type;
+  double rate_hz = 5;
+  bool json = false;
+};
+
+using Command = int (*)(const Arguments&);
+
+int compare(const Arguments& arguments);
+int spikes(const Arguments& arguments);
+int weights(const Arguments& arguments);
+int plot(const Arguments& arguments);
+int status(const Arguments& arguments);
+int plan(const Arguments& arguments);
+
+}  // namespace spikemux::cli

@@ -1,0 +1,223 @@
+// Reads the command line and calls the command.
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+
+#include "cli/commands.hpp"
+#include "launch/outcome.hpp"
+#include "launch/status/console.hpp"
+#include "launch/system/files.hpp"
+#include "simulator/numerics/vector_targets.hpp"
+
+namespace spikemux::cli {
+namespace {
+
+/// CLI11 would read 010 as octal, and let -1 wrap.
+template <class Whole>
+Whole whole_number(const char* option, const std::string& text) {
+  Whole number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error == std::errc() && end == text.data() + text.size()) return number;
+  throw InputError(fmt::format("{} must be a whole number from 0, not '{}'", option, text));
+}
+
+/// The last of a repeated option counts, so that scripts can append to a command.
+CLI::Option* add_text(CLI::App& app, const std::string& name, const std::string& value_name,
+                      const std::string& help, const std::function<void(const std::string&)>& take) {
+  return app.add_option_function<std::string>(name, take, help)->type_name(value_name)->take_last();
+}
+
+template <class Choice>
+void add_choice(CLI::App& app, const std::string& name, Choice& choice,
+                const std::vector<std::pair<std::string, Choice>>& words, const std::string& help) {
+  std::string all;
+  for (const auto& word : words) all += (all.empty() ? "" : "|") + word.first;
+  add_text(app, name, all, help, [=, &choice](const std::string& text) {
+    const auto found =
+        std::find_if(words.begin(), words.end(), [&](const auto& word) { return word.first == text; });
+    if (found == words.end())
+      throw InputError(fmt::format("{} must be one of {}, not '{}'", name, all, text));
+    choice = found->second;
+  });
+}
+
+class CommandLine {
+ public:
+  CommandLine() {
+    app_.set_version_flag("--version", "spikemux " SPIKEMUX_VERSION);
+    app_.require_subcommand(0, 1);
+    app_.footer("Exit status: 0 finished, 2 bad input, 3 stopped and resumable, 1 anything else.");
+    add_simulating_commands();
+    add_reading_commands();
+    add_plan();
+  }
+
+  int run(int count, char** words) {
+    request_.program = launch::shell_word(words[0]);
+    try {
+      app_.parse(count, words);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? launch::exit_finished : launch::exit_bad_input;
+    }
+    if (command_ != nullptr) return command_(arguments_);
+    fmt::print(stderr, "{}", app_.help());
+    return launch::exit_bad_input;
+  }
+
+ private:
+  void add_simulating_commands() {
+    const Command simulate = [](const Arguments& arguments) { return launch::simulate(arguments.request); };
+    CLI::App& run = add_command("run", "Simulate a model", simulate);
+    add_model(run);
+    add_out(run);
+    add_options(run);
+    add_hosts(run);
+    run.add_flag("--resume", request_.resume_if_started,
+                 "If DIR already holds a run of this model, go on with it");
+
+    CLI::App& resume = add_command(
+        "resume", "Go on from the last saved interval, with the earlier options unless new ones are given",
+        simulate);
+    add_folder(resume);
+    add_options(resume);
+    add_hosts(resume);
+
+    CLI::App& reference =
+        add_command("reference", "Simulate a model uncompressed, on one process and one thread",
+                    [](const Arguments& arguments) { return launch::simulate_reference(arguments.request); });
+    add_model(reference);
+    add_out(reference);
+    add_options(reference, {"duration", "audit"});
+  }
+
+  void add_reading_commands() {
+    CLI::App& comparing = add_command("compare", "Compare two records; exits 1 if they differ", compare);
+    add_folder(comparing);
+    add_path(comparing, "OTHER", "", arguments_.second_folder, "Another run's folder")->required();
+
+    CLI::App& exporting = add_command("spikes", "Print or export the record", spikes);
+    add_folder(exporting);
+    using enum sim::SpikeFormat;
+    add_choice(exporting, "--format", arguments_.format,
+               {{"text", text}, {"nest", nest}, {"gdf", gdf}, {"sonata", sonata}, {"binary", binary}},
+               "The default, text, is one line of ID STEP for each spike");
+    add_path(exporting, "--output", "FILE", arguments_.output, "Default: standard output");
+    add_filter(exporting);
+
+    CLI::App& weighing =
+        add_command("weights", "Export one synapse type's weights at the last saved step, as CSV", weights);
+    add_folder(weighing);
+    weighing.add_option("--synapse-type", arguments_.synapse_type)->type_name("NAME")->required();
+    add_path(weighing, "--output", "FILE", arguments_.output, "Default: standard output");
+
+    CLI::App& plotting =
+        add_command("plot", "Draw a raster, the populations' rates and where the time went", plot);
+    add_folder(plotting);
+    add_path(plotting, "--output", "FILE", arguments_.output, "Ends in .png, .svg or .pdf")->required();
+    add_filter(plotting);
+
+    CLI::App& watching = add_command("status", "Show a run's state, without disturbing it", status);
+    add_folder(watching);
+    watching.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_plan() {
+    CLI::App& planning =
+        add_command("plan", "Predict memory and traffic, without building the network", plan);
+    add_model(planning);
+    add_options(planning, {"processes", "threads", "compression", "sharing", "workers"});
+    planning.add_option("--rate", arguments_.rate_hz, "Mean firing rate (default: 5)")->type_name("HZ");
+    planning.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  CLI::App& add_command(const char* name, const char* help, Command command) {
+    return *app_.add_subcommand(name, help)->callback([this, command] { command_ = command; });
+  }
+
+  static CLI::Option* add_path(CLI::App& app, const char* name, const char* value_name, Path& path,
+                               const char* help) {
+    return add_text(app, name, value_name, help, [&path](const std::string& text) { path = text; });
+  }
+
+  void add_folder(CLI::App& app) {
+    add_path(app, "DIR", "", request_.folder, "The run's folder")->required();
+  }
+
+  void add_out(CLI::App& app) {
+    add_path(app, "--out", "DIR", request_.folder, "The folder for the record, checkpoints and report")
+        ->required();
+  }
+
+  void add_model(CLI::App& app) {
+    add_text(app, "MODEL", "", "A model file", [this](const std::string& text) {
+      request_.model_file = text;
+    })->required();
+    add_text(app, "--seed", "N", "In place of the model's", [this](const std::string& text) {
+      request_.overrides.seed = whole_number<std::uint64_t>("--seed", text);
+    });
+    app.add_option("--set", request_.overrides.assignments,
+                   "Override a value, such as population.E.params.I_e=10")
+        ->type_name("KEY=VALUE")
+        ->allow_extra_args(false);
+  }
+
+  /// All of a run's options, or only those named.
+  void add_options(CLI::App& app, std::initializer_list<std::string_view> only = {}) {
+    for (const launch::OptionSpec& spec : launch::option_specs()) {
+      if (only.size() > 0 && std::find(only.begin(), only.end(), spec.name) == only.end()) continue;
+      const std::string name = fmt::format("--{}", spec.name);
+      const auto set = [this, &spec](const std::string& text) { request_.options[spec.name] = text; };
+      if (spec.value_name == nullptr) {
+        app.add_flag_callback(
+            name, [set] { set("on"); }, spec.help);
+      } else {
+        const std::string fallback =
+            spec.fallback == nullptr ? "" : fmt::format(" (default: {})", spec.fallback);
+        add_text(app, name, spec.value_name, spec.help + fallback, set);
+      }
+    }
+  }
+
+  void add_hosts(CLI::App& app) {
+    add_text(app, "--hosts", "HOST[:PORT],...", "The machines, each of which runs this command",
+             [this](const std::string& text) { request_.seat.hosts = text; });
+    add_text(app, "--host-index", "I", "This machine's position in --hosts, from 0",
+             [this](const std::string& text) {
+               request_.seat.index = whole_number<Machine>("--host-index", text);
+             });
+    add_path(app, "--secret-file", "FILE", request_.seat.secret_file,
+             "The same random text on every machine");
+    using enum launch::TransportChoice;
+    add_choice(app, "--transport", request_.transport, {{"tcp", tcp}, {"mpi", mpi}},
+               "Default: mpi where mpirun or srun offers it, else tcp");
+  }
+
+  void add_filter(CLI::App& app) {
+    sim::SpikeFilter& filter = arguments_.filter;
+    add_text(app, "--population", "NAME", "Only this one",
+             [&filter](const std::string& text) { filter.population = text; });
+    app.add_option("--from", filter.from_ms, "The first time to include")->type_name("MS");
+    app.add_option("--to", filter.to_ms, "The last time to include")->type_name("MS");
+  }
+
+  CLI::App app_{"Simulates spiking networks on many processes, with the same spikes on every layout.",
+                "spikemux"};
+  Arguments arguments_;
+  launch::Request& request_ = arguments_.request;
+  Command command_ = nullptr;
+};
+
+}  // namespace
+}  // namespace spikemux::cli
+
+int main(int count, char** words) try {
+  spikemux::sim::use_vector_target_from_environment();
+  const int exit_status = spikemux::cli::CommandLine().run(count, words);
+  if (std::fflush(stdout) != 0) throw spikemux::Error("cannot write to standard output");
+  return exit_status;
+} catch (const std::exception& error) {
+  const spikemux::launch::Outcome outcome = spikemux::launch::outcome_of(error);
+  spikemux::launch::say(outcome.message);
+  return outcome.exit_status;
+}

@@ -1,0 +1,72 @@
+// The command that predicts a run.
+#include "simulator/engine/plan.hpp"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.hpp"
+#include "launch/outcome.hpp"
+
+#include "launch/status/console.hpp"
+#include "launch/system/cores.hpp"
+#include "launch/system/limits.hpp"
+
+namespace spikemux::cli {
+namespace {
+
+void print_json(const sim::Model& model, const sim::Plan& plan, double rate_hz) {
+  const auto whole = [](double value) { return std::llround(std::min(value, 9e18)); };
+  const nlohmann::ordered_json json = {
+      {"neurons", model.neurons()},
+      {"synapses", whole(plan.synapses)},
+      {"interval_steps", model.interval_steps},
+      {"rate_hz", rate_hz},
+      {"memory_bytes",
+       {{"synapses", whole(plan.synapse_bytes)},
+        {"tables", whole(plan.table_bytes)},
+        {"buffers", whole(plan.buffer_bytes)},
+        {"neurons", whole(plan.neuron_bytes)},
+        {"peak_rss", whole(plan.peak_rss)}}},
+      {"burst_buffer_bytes", whole(plan.burst_buffer_bytes)},
+      {"checkpoint_bytes", whole(plan.checkpoint_bytes)},
+      {"entries_per_interval", plan.entries},
+      {"bytes_per_interval", plan.entry_bytes},
+  };
+  fmt::print("{}\n", json.dump(2));
+}
+
+void print_text(const sim::Model& model, const sim::Plan& plan, double rate_hz) {
+  const auto row = [](std::string_view name, double bytes) {
+    fmt::print("  {:<24}{:>10}\n", name, launch::size_text(bytes));
+  };
+  fmt::print("{} neurons, {:.4g} synapses\n\nThe largest process:\n", model.neurons(), plan.synapses);
+  row("synapses", plan.synapse_bytes);
+  row("tables", plan.table_bytes);
+  row("buffers", plan.buffer_bytes);
+  row("neurons", plan.neuron_bytes);
+  row("peak memory", plan.peak_rss);
+  row("buffers in a full burst", plan.burst_buffer_bytes);
+  row("checkpoint", plan.checkpoint_bytes);
+  fmt::print("\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
+             model.interval_steps * model.step_ms, rate_hz, "entries", plan.entries);
+  row("their bytes", plan.entry_bytes);
+}
+
+}  // namespace
+
+int plan(const Arguments& arguments) {
+  const launch::Request& request = arguments.request;
+  if (!std::isfinite(arguments.rate_hz) || arguments.rate_hz < 0)
+    throw InputError("--rate must be 0 Hz or more");
+  const launch::Settings settings = launch::settings_from(request.options);
+  const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
+  const Worker workers =
+      launch::workers_for(settings.engine.threads, launch::usable_core_count(), settings.workers);
+  const sim::Plan plan = sim::plan(model, settings.processes, workers, settings.engine, arguments.rate_hz);
+  (arguments.json ? print_json : print_text)(model, plan, arguments.rate_hz);
+  return launch::exit_finished;
+}
+
+}  // namespace spikemux::cli

@@ -1,0 +1,96 @@
+// The commands that read a run's folder.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.hpp"
+#include "launch/folder/model_copy.hpp"
+#include "launch/outcome.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/run_status.hpp"
+#include "simulator/engine/weights.hpp"
+#include "simulator/model/names.hpp"
+
+namespace spikemux::cli {
+namespace {
+
+launch::Manifest manifest_of(const Path& folder) {
+  auto manifest = launch::read_manifest(folder);
+  if (!manifest) throw InputError(fmt::format("{} holds no run", folder.string()));
+  return std::move(*manifest);
+}
+
+SynapseType synapse_type_named(const sim::Model& model, const std::string& name) {
+  sim::Names names;
+  for (const sim::SynapseTypeSpec& type : model.synapse_types) names.push_back(type.name);
+  const auto found = std::find(names.begin(), names.end(), name);
+  if (found == names.end()) throw InputError(sim::describe_unknown("synapse type", name, names));
+  return static_cast<SynapseType>(found - names.begin());
+}
+
+void note_if_unfinished(const Path& folder, Step last_held) {
+  const auto ending = launch::read_ending(folder);
+  const bool finished = ending && ending->state == launch::State::finished;
+  if (finished && last_held >= ending->last_step) return;
+  launch::say(fmt::format(
+      "{}; this is the record up to step {}",
+      finished ? "the whole record is on the machine with host index 0" : "the run has not finished",
+      last_held));
+}
+
+}  // namespace
+
+int compare(const Arguments& arguments) {
+  for (const Path& folder : {arguments.request.folder, arguments.second_folder}) manifest_of(folder);
+  const sim::Comparison comparison = sim::compare_runs(arguments.request.folder, arguments.second_folder);
+  fmt::print("{}\n", comparison.summary);
+  return comparison.equal ? launch::exit_finished : launch::exit_other;
+}
+
+int spikes(const Arguments& arguments) {
+  const Path& folder = arguments.request.folder;
+  manifest_of(folder);
+  note_if_unfinished(folder,
+                     sim::export_spikes(folder, arguments.format, arguments.filter, arguments.output));
+  return launch::exit_finished;
+}
+
+int plot(const Arguments& arguments) {
+  const Path& folder = arguments.request.folder;
+  manifest_of(folder);
+  note_if_unfinished(folder, sim::plot_run(folder, arguments.filter, arguments.output));
+  return launch::exit_finished;
+}
+
+int weights(const Arguments& arguments) {
+  const Path& folder = arguments.request.folder;
+  const sim::Model model = launch::load_model_copy(folder, manifest_of(folder));
+  const SynapseType type = synapse_type_named(model, arguments.synapse_type);
+  Step step = 0;
+  sim::export_weights(model.step_ms, arguments.output,
+                      [&](const sim::WeightRow& row) { (void)row; (void)type; throw Error("weights cannot be exported yet"); });
+  if (step > 0 && step < model.last_step) {
+    launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
+  }
+  return launch::exit_finished;
+}
+
+int status(const Arguments& arguments) {
+  const launch::RunStatus run = launch::read_run_status(arguments.request.folder);
+  if (arguments.json) {
+    const nlohmann::ordered_json json = {{"state", name_of(run.state)},
+                                         {"done_step", run.done_step},
+                                         {"last_saved_step", run.last_saved_step},
+                                         {"waiting_for", run.waiting_for},
+                                         {"pids", run.pids}};
+    fmt::print("{}\n", json.dump());
+    return launch::exit_finished;
+  }
+  fmt::print("state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
+             run.done_step, run.last_saved_step);
+  if (!run.waiting_for.empty()) fmt::print("waiting for      {}\n", launch::name_ranks(run.waiting_for));
+  if (!run.pids.empty()) fmt::print("pids             {}\n", fmt::join(run.pids, " "));
+  return launch::exit_finished;
+}
+
+}  // namespace spikemux::cli

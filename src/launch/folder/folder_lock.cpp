@@ -1,0 +1,88 @@
+// Each lock is one byte of the file, which stays empty: the door, one byte for each member, and far behind
+// them one for each possible command, which its members hold together.
+#include "launch/folder/folder_lock.hpp"
+
+#include <fmt/core.h>
+
+#include <thread>
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr LockRange door{0, 1};
+constexpr std::int64_t first_member = 1;
+constexpr std::int64_t first_command = std::int64_t{1} << 20;
+
+/// The processes of a command that was just killed need a moment to go.
+constexpr Duration wait_for_dying = 2s;
+/// The member inside may be copying large edge files.
+constexpr Duration wait_at_door = 5min;
+
+Path lock_file(const Path& folder) { return folder / "lock"; }
+
+bool keep_trying(Duration limit, const std::function<bool()>& attempt) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  for (Duration pause = 200us; !attempt(); pause = std::min<Duration>(2 * pause, 50ms)) {
+    if (std::chrono::steady_clock::now() > deadline) return false;
+    std::this_thread::sleep_for(pause);
+  }
+  return true;
+}
+
+Descriptor open_lock_file(const Path& folder) try {
+  const auto disk = make_system_disk();
+  if (!disk->is_folder(folder)) {
+    disk->make_folder(folder);
+    disk->sync_folder(folder / "..");
+  }
+  return open_or_create(lock_file(folder));
+} catch (const DiskError& error) {
+  throw InputError(error.what());
+}
+
+}  // namespace
+
+FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
+                       const std::function<void(bool)>& on_entry)
+    : folder_(folder), file_(open_lock_file(folder)) {
+  bool entered = false;
+  keep_trying(wait_for_dying, [&] {
+    exclusively([&] {
+      entered = try_enter(command, member);
+      if (entered) on_entry(alone());
+    });
+    return entered;
+  });
+  if (!entered) {
+    throw InputError(fmt::format("{0} is in use by a run that is still going on; see: spikemux status {0}",
+                                 folder.string()));
+  }
+}
+
+void FolderLock::exclusively(const std::function<void()>& change) {
+  if (!keep_trying(wait_at_door, [&] { return try_lock(file_, door, LockMode::exclusive); })) {
+    throw Fault(fmt::format("another process has been setting up {} for too long", folder_.string()));
+  }
+  const auto leave = [](const Descriptor* file) { unlock(*file, door); };
+  const std::unique_ptr<const Descriptor, decltype(leave)> inside(&file_, leave);
+  change();
+}
+
+bool FolderLock::alone() const { return !locked_by_another(file_, {first_member, 0}); }
+
+bool FolderLock::was_used(const Path& folder) {
+  std::error_code ignored;
+  return std::filesystem::exists(lock_file(folder), ignored);
+}
+
+bool FolderLock::try_enter(Digest command, Rank member) {
+  const std::int64_t ours = first_command + 1 + static_cast<std::int64_t>(command >> 8);
+  const bool another_command = locked_by_another(file_, {first_command, ours - first_command}) ||
+                               locked_by_another(file_, {ours + 1, 0});
+  return !another_command && try_lock(file_, {first_member + member, 1}, LockMode::exclusive) &&
+         try_lock(file_, {ours, 1}, LockMode::shared);
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,35 @@
+// DIR/lock: lets the members of one command share a folder, and keeps every other command out.
+#pragma once
+
+#include <functional>
+
+#include "launch/system/descriptor.hpp"
+#include "spikemux/digest.hpp"
+
+namespace spikemux::launch {
+
+/// Held until this process and all that it forked are gone.
+class FolderLock {
+ public:
+  /// Makes the folder if it is missing. `command` is equal for all members, and `member` differs. `on_entry`
+  /// runs before another member can enter, and is told whether this is the only one.
+  /// Throws InputError if the folder is in use by another command, or by the same member of this one.
+  FolderLock(const Path& folder, Digest command, Rank member,
+             const std::function<void(bool alone)>& on_entry);
+
+  /// Runs `change` while no other member enters or changes the folder.
+  void exclusively(const std::function<void()>& change);
+  /// Meaningful inside exclusively().
+  bool alone() const;
+
+  /// Whether a command has ever locked `folder`.
+  static bool was_used(const Path& folder);
+
+ private:
+  bool try_enter(Digest command, Rank member);
+
+  Path folder_;
+  Descriptor file_;
+};
+
+}  // namespace spikemux::launch

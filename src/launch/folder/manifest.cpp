@@ -1,0 +1,82 @@
+#include "launch/folder/manifest.hpp"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "launch/system/files.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using Json = nlohmann::ordered_json;
+constexpr int format_version = 1;
+
+Path manifest_file(const Path& folder) { return folder / "run.json"; }
+
+Digest from_hex(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
+
+StoredFile stored_file_from(const Json& json) {
+  StoredFile file{json.at("name"), json.at("size"), from_hex(json.at("checksum"))};
+  if (file.name.find('/') != std::string::npos) throw FormatError("a file lies outside the model's folder");
+  return file;
+}
+
+}  // namespace
+
+std::string to_text(const Manifest& manifest) {
+  Json files = Json::array();
+  for (const StoredFile& file : manifest.files) {
+    files.push_back({{"name", file.name}, {"size", file.size}, {"checksum", hex(file.checksum)}});
+  }
+  const Json json = {{"format", format_version},       {"run", hex(manifest.run)},
+                     {"revision", manifest.revision},  {"model_digest", hex(manifest.model)},
+                     {"options", manifest.options},    {"model_files", files},
+                     {"reference", manifest.reference}};
+  return json.dump(2) + "\n";
+}
+
+Manifest manifest_from(std::string_view text) try {
+  const Json json = Json::parse(text);
+  if (json.at("format") != format_version) {
+    throw FormatError(fmt::format("it has format {}, not {}", json.at("format").dump(), format_version));
+  }
+  Manifest manifest{from_hex(json.at("run")),
+                    json.at("revision"),
+                    from_hex(json.at("model_digest")),
+                    normalised(json.at("options")),
+                    {},
+                    json.at("reference")};
+  for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
+  return manifest;
+} catch (const std::exception& error) {
+  throw FormatError(error.what());
+}
+
+bool has_manifest(const Path& folder) {
+  std::error_code ignored;
+  return std::filesystem::exists(manifest_file(folder), ignored);
+}
+
+std::optional<Manifest> read_manifest(const Path& folder) try {
+  const auto text = read_file(manifest_file(folder));
+  if (!text) return {};
+  return manifest_from(*text);
+} catch (const FormatError& error) {
+  throw FormatError(fmt::format("{} cannot be read: {}", manifest_file(folder).string(), error.what()));
+}
+
+void write_manifest(const Path& folder, const Manifest& manifest) {
+  const std::string text = to_text(manifest);
+  if (read_file(manifest_file(folder)) != text) replace_file(manifest_file(folder), text);
+}
+
+void remove_manifest(const Path& folder) { make_system_disk()->remove(manifest_file(folder)); }
+
+Digest agreement_digest(const Manifest& manifest) {
+  return checksum(text_bytes(to_text({manifest.run, 0, manifest.model, common_part(manifest.options), {}})));
+}
+
+std::string hex(Digest digest) { return fmt::format("{:016x}", digest); }
+
+}  // namespace spikemux::launch

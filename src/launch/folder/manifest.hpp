@@ -1,0 +1,45 @@
+// DIR/run.json: which run a folder holds, its options, and the files of its copy of the model.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/options.hpp"
+
+namespace spikemux::launch {
+
+struct StoredFile {
+  std::string name;
+  std::uint64_t size = 0;
+  Digest checksum = 0;
+  friend bool operator==(const StoredFile&, const StoredFile&) = default;
+};
+
+struct Manifest {
+  std::uint64_t run = 0;       ///< 0 until all machines have met.
+  std::uint64_t revision = 0;  ///< Raised whenever an option changes that all must agree on.
+  Digest model = 0;
+  Options options = {};
+  std::vector<StoredFile> files =
+      {};  ///< This folder's: another machine may spell the same model differently.
+  bool reference = false;
+  friend bool operator==(const Manifest&, const Manifest&) = default;
+};
+
+std::string to_text(const Manifest& manifest);
+/// Throws FormatError.
+Manifest manifest_from(std::string_view text);
+
+bool has_manifest(const Path& folder);
+/// Empty if there is none. Throws FormatError if it is damaged.
+std::optional<Manifest> read_manifest(const Path& folder);
+void write_manifest(const Path& folder, const Manifest& manifest);
+void remove_manifest(const Path& folder);
+
+/// Of all that the ranks of a run must agree on.
+Digest agreement_digest(const Manifest& manifest);
+
+std::string hex(Digest digest);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,36 @@
+// DIR/model: the run's own copy of the model file and its edge files.
+#pragma once
+
+#include "launch/folder/manifest.hpp"
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::launch {
+
+Path model_folder(const Path& folder);
+
+/// Says which of `files` is missing or changed in `copy`. Empty if none is.
+std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
+
+/// The model of the run in `folder`, with the duration in the manifest. Throws InputError if it is another.
+sim::Model load_model_copy(const Path& folder, const Manifest& manifest);
+
+/// A copy that is being written. It takes the place of DIR/model only when it is whole.
+class ModelDraft {
+ public:
+  /// Processes that write at the same time need different numbers.
+  ModelDraft(const Path& folder, Rank writer);
+  ModelDraft(const ModelDraft&) = delete;
+  ModelDraft& operator=(const ModelDraft&) = delete;
+  ~ModelDraft();
+
+  const Path& path() const { return path_; }
+  std::vector<StoredFile> copy_from(const Path& model_file, const sim::ModelOverrides& overrides);
+  /// Syncs the files and puts them in place.
+  void install();
+
+ private:
+  Path folder_;
+  Path path_;
+};
+
+}  // namespace spikemux::launch

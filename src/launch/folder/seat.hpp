@@ -1,0 +1,26 @@
+// DIR/machine-N.json: a machine's place among the hosts of a run, kept for `resume`.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "spikemux/disk.hpp"
+#include "spikemux/machines.hpp"
+
+namespace spikemux::launch {
+
+/// As on the command line. Without hosts, the run is on this machine alone.
+struct Seat {
+  std::string hosts;
+  std::optional<Machine> index;
+  Path secret_file;
+};
+
+/// `given`, completed with what the folder remembers. If nothing is given, a folder that several machines
+/// wrote, or that other machines' folders were copied into, goes on alone.
+Seat recall_seat(const Path& folder, Seat given);
+
+/// Also forgets the seats of other lists of hosts.
+void remember_seat(const Path& folder, const Seat& seat);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,22 @@
+#include "launch/launch.hpp"
+
+#include "launch/start/launcher.hpp"
+#include "launch/start/task.hpp"
+#include "launch/system/signals.hpp"
+
+namespace spikemux::launch {
+
+int simulate(Request request) {
+  hold_signals();
+  allow_many_descriptors();
+  const TaskEnvironment task = read_task_environment();
+  if (request.transport == TransportChoice::mpi && !request.seat.hosts.empty()) {
+    throw InputError("--hosts is for TCP; with --transport mpi, mpirun or srun places the ranks");
+  }
+  // A single task, or one for each machine with --hosts, is a launcher like any other.
+  const bool is_rank =
+      request.transport == TransportChoice::mpi || (task.size > 1 && request.seat.hosts.empty());
+  return is_rank ? run_as_task(std::move(request), task) : run_as_launcher(std::move(request));
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,150 @@
+#include "launch/options.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <cmath>
+
+namespace spikemux::launch {
+namespace {
+
+constexpr std::array<OptionSpec, 11> specs{{
+    {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
+    {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
+    {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
+    {"duration", "MS", nullptr, "Model time to simulate, counted from step 0"},
+    {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
+    {"audit", nullptr, "off", "Compute a digest of every delivery"},
+    {"routing", "auto|direct|routed", "auto",
+     "Send frames straight to each process, or forward them in stages"},
+    {"sharing", "auto|by-target|by-source", "auto", "Which worker reads a synapse when its source fires"},
+    {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
+    {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
+    {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
+}};
+
+std::optional<double> as_number(const std::string& text) {
+  double number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size() || !std::isfinite(number)) return {};
+  return number;
+}
+
+/// One option's value, read as whatever it should be.
+class Value {
+ public:
+  Value(const Options& options, const char* name) : name_(name), text_(options.at(name)) {}
+
+  bool is(std::string_view word) const { return text_ == word; }
+
+  std::uint32_t count(std::uint32_t most) const {
+    const auto number = as_number(text_);
+    if (number && *number >= 1 && *number <= most && *number == std::floor(*number)) {
+      return static_cast<std::uint32_t>(*number);
+    }
+    refuse(fmt::format("a whole number from 1 to {}", most));
+  }
+
+  double number(std::string_view expected, double least) const {
+    const auto number = as_number(text_);
+    if (!number || *number < least) refuse(expected);
+    return *number;
+  }
+
+  Duration seconds() const {
+    constexpr double ten_years_s = 3e8;  // far from where sums of times would overflow
+    const std::chrono::duration<double> span(std::min(number("a positive number", 1e-9), ten_years_s));
+    return std::chrono::duration_cast<Duration>(span);
+  }
+
+  /// The enumerator whose position is that of the value in `words`.
+  template <class Choice>
+  Choice choice(std::initializer_list<std::string_view> words) const {
+    const auto* found = std::find(words.begin(), words.end(), text_);
+    if (found == words.end()) refuse(fmt::format("one of {}", fmt::join(words, ", ")));
+    return static_cast<Choice>(found - words.begin());
+  }
+
+ private:
+  [[noreturn]] void refuse(std::string_view expected) const {
+    throw InputError(fmt::format("--{} must be {}, not '{}'", name_, expected, text_));
+  }
+
+  const char* name_;
+  const std::string& text_;
+};
+
+}  // namespace
+
+std::span<const OptionSpec> option_specs() { return specs; }
+
+Settings settings_from(const Options& options) {
+  const Options all = completed(options);
+  const auto value = [&](const char* name) { return Value(all, name); };
+  Settings settings;
+  if (all.contains("processes")) settings.processes = value("processes").count(max_processes);
+  if (all.contains("threads")) settings.engine.threads = value("threads").count(max_threads);
+  if (all.contains("duration")) settings.duration_ms = value("duration").number("a time of 0 ms or more", 0);
+  settings.engine.compression = value("compression").choice<Compression>({"auto", "on", "off"});
+  settings.engine.sharing = value("sharing").choice<Sharing>({"auto", "by-target", "by-source"});
+  settings.engine.audit = value("audit").choice<bool>({"off", "on"});
+  settings.routing = value("routing").choice<Routing>({"auto", "direct", "routed"});
+  if (const Value every = value("checkpoint-every"); every.is("never")) {
+    settings.checkpoint_when = CheckpointPolicy::When::never;
+  } else if (!every.is("auto")) {
+    settings.checkpoint_when = CheckpointPolicy::When::periodic;
+    settings.checkpoint_every_ms = every.number("auto, never or a positive time in ms", 1e-9);
+  }
+  if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
+  settings.timeout = value("timeout").seconds();
+  settings.progress_timeout = value("progress-timeout").seconds();
+  return settings;
+}
+
+Options normalised(Options options) {
+  settings_from(options);
+  for (auto& [name, text] : options) {
+    if (const auto number = as_number(text)) text = number_text(*number);
+  }
+  return options;
+}
+
+Options changed(const Options& base, Options changes) {
+  changes.insert(base.begin(), base.end());
+  return changes;
+}
+
+Options completed(Options options) {
+  for (const OptionSpec& spec : specs) {
+    if (spec.fallback != nullptr) options.emplace(spec.name, spec.fallback);
+  }
+  return options;
+}
+
+Options common_part(Options options) {
+  for (const OptionSpec& spec : specs) {
+    if (spec.per_machine) options.erase(spec.name);
+  }
+  return options;
+}
+
+std::string disagreement(const Options& wanted, const Options& theirs) {
+  std::vector<std::string> differences;
+  for (const auto& [name, text] : common_part(wanted)) {
+    const auto other = theirs.find(name);
+    if (other == theirs.end() || other->second == text) continue;
+    differences.push_back(fmt::format("--{} is {} here and {} there", name, text, other->second));
+  }
+  return fmt::to_string(fmt::join(differences, ", "));
+}
+
+std::string number_text(double number) { return fmt::format("{:.15g}", number); }
+
+CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
+  const double steps = std::ceil(settings.checkpoint_every_ms / step_ms - 1e-6);
+  return {settings.checkpoint_when, static_cast<Step>(std::clamp<double>(steps, 1, max_step))};
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,32 @@
+// How a rank or a whole command ended.
+#pragma once
+
+#include <exception>
+#include <string>
+
+#include "launch/status/report_file.hpp"
+
+namespace spikemux::launch {
+
+inline constexpr int exit_finished = 0;
+inline constexpr int exit_other = 1;
+inline constexpr int exit_bad_input = 2;
+inline constexpr int exit_resumable = 3;
+
+struct Outcome {
+  int exit_status = exit_finished;
+  State state = State::finished;
+  std::string message;
+  bool first_hand = true;  ///< False if this process only heard of another one's failure.
+  bool in_order = false;   ///< All ranks ended together, with a report.
+};
+
+/// The user asked for a stop, and there was no way to save first.
+struct Interrupted : Fault {
+  explicit Interrupted(const std::string& when);
+};
+
+Outcome outcome_of(const std::exception& error);
+Outcome outcome_of(const Ending& ending);
+
+}  // namespace spikemux::launch

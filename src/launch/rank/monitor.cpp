@@ -1,0 +1,107 @@
+#include "launch/rank/monitor.hpp"
+
+#include <csignal>
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration refresh_period = 100ms;
+/// Nothing is lost by stopping during the build, so only a short one is seen through.
+constexpr Duration patience_while_building = 2s;
+/// Saving needs all ranks. SIGINT and SIGTERM do not wait the whole timeout for a missing one.
+constexpr Duration patience_while_waiting = 10s;
+
+}  // namespace
+
+Monitor::Monitor(Communicator& communicator, StatusFile& status, Progress progress, EndNow end_now)
+    : communicator_(communicator), status_(status), progress_(progress), end_now_(std::move(end_now)) {
+  if (const auto signal = signals_.wait(0s)) note_signal(*signal);
+  thread_ = std::jthread([this](const std::stop_token& end) {
+    while (!end.stop_requested()) watch();
+  });
+}
+
+Monitor::~Monitor() {
+  thread_.request_stop();
+  signals_.wake();
+  thread_.join();
+  refresh_status();
+}
+
+void Monitor::on_start(Step step) {
+  started_ = true;
+  on_saved(step);
+  interval_began_ = Clock::now();
+}
+
+void Monitor::on_interval(Interval /*interval*/) {
+  const TimePoint now = Clock::now();
+  interval_times_.add(now - std::exchange(interval_began_, now));
+}
+
+void Monitor::on_saved(Step step) { saved_step_ = std::max(saved_step_.load(), step); }
+
+void Monitor::on_notice(const std::string& text) { say(text); }
+
+void Monitor::watch() {
+  const Liveness liveness = refresh_status();
+  progress_.update(status_.status(), liveness.waited, Clock::now());
+  give_up_if_stuck(liveness);
+  give_up_if_failed(liveness);
+  if (const auto signal = signals_.wait(refresh_period)) note_signal(*signal);
+}
+
+void Monitor::note_signal(int number) {
+  if (!stop_requested_.exchange(true)) stop_requested_at_ = Clock::now();
+  stop_is_urgent_ |= number != SIGUSR1;
+}
+
+Liveness Monitor::refresh_status() {
+  ProcessStatus& status = status_.status();
+  status.state = started_ ? State::running : State::building;
+  Liveness liveness = communicator_.liveness();
+  status.epoch = liveness.epoch;
+  status.done_step = liveness.done_step;
+  status.last_saved_step = std::max(status.last_saved_step, saved_step_.load());
+  status.waiting_for = liveness.waiting_for;
+  std::sort(status.waiting_for.begin(), status.waiting_for.end());
+  status_.publish();
+  return liveness;
+}
+
+void Monitor::give_up_if_stuck(const Liveness& liveness) {
+  if (!stop_requested_) return;
+  const Duration asked = Clock::now() - stop_requested_at_;
+  std::string when;
+  if (!started_ && asked > patience_while_building) {
+    when = "while building";
+  } else if (stop_is_urgent_ && !liveness.waiting_for.empty() &&
+             std::min(asked, liveness.waited) > patience_while_waiting) {
+    when = "while waiting for " + name_ranks(status_.status().waiting_for, communicator_.machines());
+  } else {
+    return;
+  }
+  const Outcome outcome = outcome_of(Interrupted(when));
+  communicator_.abort(outcome.exit_status, outcome.message);
+  end_with(outcome);
+}
+
+/// A build makes no call that would tell it that the run is over.
+void Monitor::give_up_if_failed(const Liveness& liveness) {
+  if (!liveness.failed || !building_) return;
+  try {
+    communicator_.join();
+  } catch (const std::exception& why) {
+    if (building_) end_with(outcome_of(why));
+  }
+}
+
+void Monitor::end_with(const Outcome& outcome) {
+  status_.publish(outcome.state);
+  end_now_(outcome);
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,60 @@
+// Watches a rank from a thread of its own: keeps its status file fresh, informs the user and takes signals.
+// An interval pays for one clock reading and one flag.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "launch/outcome.hpp"
+#include "launch/rank/histogram.hpp"
+#include "launch/status/progress.hpp"
+#include "launch/system/signals.hpp"
+
+namespace spikemux::launch {
+
+class Monitor final : public RunObserver {
+ public:
+  /// Ends the process, whose main thread may be busy building or blocked.
+  using EndNow = std::function<void(const Outcome&)>;
+
+  /// Nobody else may use `status` while the monitor exists.
+  Monitor(Communicator& communicator, StatusFile& status, Progress progress, EndNow end_now);
+  ~Monitor() override;
+
+  /// Also when the build has failed.
+  void on_built() { building_ = false; }
+  void on_start(Step step) override;
+  void on_interval(Interval interval) override;
+  void on_saved(Step step) override;
+  void on_notice(const std::string& text) override;
+  bool stop_requested() override { return stop_requested_.load(std::memory_order_relaxed); }
+
+  const Histogram& interval_times() const { return interval_times_; }
+
+ private:
+  void watch();
+  void note_signal(int number);
+  Liveness refresh_status();
+  void give_up_if_stuck(const Liveness& liveness);
+  void give_up_if_failed(const Liveness& liveness);
+  void end_with(const Outcome& outcome);
+
+  Communicator& communicator_;
+  StatusFile& status_;
+  Progress progress_;
+  EndNow end_now_;
+  SignalQueue signals_;
+  TimePoint stop_requested_at_;
+  bool stop_is_urgent_ = false;
+
+  Histogram interval_times_;
+  TimePoint interval_began_;
+
+  std::atomic<bool> building_{true};
+  std::atomic<bool> started_{false};
+  std::atomic<bool> stop_requested_{false};
+  std::atomic<Step> saved_step_{0};
+  std::jthread thread_;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,103 @@
+#include "launch/rank/rank.hpp"
+
+#include "launch/rank/report.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// `again` only repeated the ending of `first`, whose times are the ones worth telling.
+RunResult with_times_of(const RunResult& first, RunResult again) {
+  again.first_step = first.first_step;
+  again.start = first.start;
+  again.simulate += first.simulate;
+  again.checkpoint += first.checkpoint;
+  again.final_save += first.final_save;
+  again.longest_unsaved = std::max(again.longest_unsaved, first.longest_unsaved);
+  return again;
+}
+
+class RankRun {
+ public:
+  RankRun(const Job& job, const RankContext& context)
+      : job_(job),
+        context_(context),
+        communicator_(context.transport, *scheduler_,
+                      {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
+                       job.settings.progress_timeout}),
+        monitor_(communicator_, context.status,
+                 Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
+                 context.end_now) {}
+
+  Outcome run() {
+    try {
+      build();
+      while (!simulate_and_leave()) continue;
+    } catch (const std::exception& error) {
+      // Once the report is there, all results are safe, and only the farewell failed.
+      if (!ending_) return fail(error);
+    }
+    return outcome_of(*ending_);
+  }
+
+ private:
+  void build() {
+    const TimePoint began = scheduler_->now();
+    workers_ = make_thread_pool(context_.cores.workers(),
+                                [&](Worker worker) { context_.cores.bind(context_.core_share, worker); });
+    engine_.emplace(job_.model, communicator_, *workers_, job_.settings.engine);
+    monitor_.on_built();
+    build_time_ = scheduler_->now() - began;
+  }
+
+  /// False if a process was replaced during the last steps. Its successor starts with run(), so all must.
+  bool simulate_and_leave() try {
+    const RunOptions options{job_.folder, Placement::round_robin(job_.model.neurons(), communicator_.size()),
+                             job_.model.interval_steps, job_.model.last_step,
+                             checkpoint_policy(job_.settings, job_.model.step_ms)};
+    const RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
+    result_ = result_ ? with_times_of(*result_, result) : result;
+    const Report report = gather_report(communicator_, job_.model, job_.manifest.options,
+                                        {*result_, build_time_, engine_->stats(), monitor_.interval_times(),
+                                         workers_->size(), context_.cores.bound()});
+    if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+      write_report(job_.folder, report);
+    communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
+    ending_ = ending_of(report);
+    communicator_.leave();
+    return true;
+  } catch (const EpochEnded&) {
+    return false;
+  }
+
+  Outcome fail(const std::exception& error) {
+    monitor_.on_built();
+    Outcome outcome = outcome_of(error);
+    if (outcome.first_hand) communicator_.abort(outcome.exit_status, outcome.message);
+    if (const auto* timeout = dynamic_cast<const PeerTimeout*>(&error)) {  // every rank gets this one
+      outcome.first_hand = speaks_for_machine(communicator_.rank(), communicator_.machines(), timeout->ranks);
+    }
+    return outcome;
+  }
+
+  const Job& job_;
+  const RankContext& context_;
+  std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
+  std::unique_ptr<Disk> disk_ = make_system_disk();
+  Communicator communicator_;  // before the build, so that it answers peers meanwhile
+  Monitor monitor_;
+  std::unique_ptr<Workers> workers_;
+  std::optional<sim::Engine> engine_;
+  Duration build_time_{};
+  std::optional<RunResult> result_;
+  std::optional<Ending> ending_;
+};
+
+}  // namespace
+
+Outcome run_rank(const Job& job, const RankContext& context) {
+  Outcome outcome = RankRun(job, context).run();
+  context.status.publish(outcome.state);
+  return outcome;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,30 @@
+// One process of a run, from building its share of the network to writing the report.
+#pragma once
+
+#include "launch/folder/manifest.hpp"
+#include "launch/rank/monitor.hpp"
+#include "launch/system/cores.hpp"
+
+namespace spikemux::launch {
+
+/// What all ranks on a machine are to do.
+struct Job {
+  Path folder;
+  Manifest manifest;
+  Settings settings;
+  sim::Model model;
+};
+
+struct RankContext {
+  Transport& transport;
+  StatusFile& status;
+  const Cores& cores;
+  Rank core_share = 0;  ///< Which of the ranks that `cores` provides for this is.
+  bool shows_progress = false;
+  Monitor::EndNow end_now;
+};
+
+/// An error ends the run on all processes, and becomes the outcome.
+Outcome run_rank(const Job& job, const RankContext& context);
+
+}  // namespace spikemux::launch

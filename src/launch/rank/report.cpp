@@ -1,0 +1,133 @@
+#include "launch/rank/report.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "launch/system/limits.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using Figures = std::map<std::string, std::uint64_t>;
+
+constexpr std::array phases{"update", "exchange", "wait", "deliver", "checkpoint"};
+
+Figures figures_of(const Measurements& own, Traffic traffic) {
+  const auto ns = [](Duration duration) { return static_cast<std::uint64_t>(duration.count()); };
+  const ExchangeStats& exchange = own.engine.exchange;
+  return {
+      {"build", ns(own.build)},
+      {"start", ns(own.result.start)},
+      {"simulate", ns(own.result.simulate)},
+      {"final_save", ns(own.result.final_save)},
+      {"longest_unsaved", ns(own.result.longest_unsaved)},
+      {"update", ns(own.engine.update)},
+      {"exchange", ns(exchange.busy)},
+      {"wait", ns(exchange.waiting)},
+      {"deliver", ns(own.engine.deliver)},
+      {"checkpoint", ns(own.result.checkpoint)},
+      {"compute", ns(own.engine.update + own.engine.deliver)},
+      {"p50", ns(own.interval_times.quantile(0.5))},
+      {"p99", ns(own.interval_times.quantile(0.99))},
+      {"max", ns(own.interval_times.max())},
+      {"intervals", own.interval_times.count()},
+      {"steps", own.result.last_step - own.result.first_step},
+      {"workers", own.workers},
+      {"bound", own.bound ? 1 : 0},
+      {"synapses", own.engine.synapses},
+      {"entries", exchange.entries},
+      {"bytes", traffic.bytes_sent},
+      {"messages", traffic.messages_sent},
+      {"synapse_bytes", own.engine.synapse_bytes},
+      {"table_bytes", exchange.table_bytes},
+      {"buffer_bytes", exchange.buffer_bytes},
+      {"neuron_bytes", own.engine.neuron_bytes},
+      {"peak_rss", peak_rss_bytes()},
+      {"plain", exchange.plain_sources},
+      {"sparse", exchange.sparse_sources},
+      {"dense", exchange.dense_sources},
+      {"row_bytes", exchange.row_bytes},
+      {"saved_bytes", exchange.saved_bytes},
+  };
+}
+
+Figures reduced(Communicator& communicator, Figures figures, Reduction reduction) {
+  std::vector<std::uint64_t> values;
+  for (const auto& figure : figures) values.push_back(figure.second);
+  values = all_reduce(communicator, Channel::main, values, reduction);
+  auto value = values.begin();
+  for (auto& figure : figures) figure.second = *value++;
+  return figures;
+}
+
+std::uint64_t messages_of_busiest_host(Communicator& communicator, std::uint64_t own) {
+  std::vector<std::uint64_t> by_host(communicator.machines().count());
+  by_host[communicator.machines().of(communicator.rank())] = own;
+  by_host = all_reduce(communicator, Channel::main, by_host, Reduction::sum);
+  return *std::max_element(by_host.begin(), by_host.end());
+}
+
+/// A restarted process has seen only part of the command, so its span counts as little as its times.
+RunResult slowest(RunResult result, const Figures& most) {
+  result.first_step = result.last_step - static_cast<Step>(most.at("steps"));
+  result.start = Duration(most.at("start"));
+  result.simulate = Duration(most.at("simulate"));
+  result.final_save = Duration(most.at("final_save"));
+  result.longest_unsaved = Duration(most.at("longest_unsaved"));
+  return result;
+}
+
+double ratio(std::uint64_t part, std::uint64_t whole) {
+  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
+
+void add_times(Report& report, const Figures& sum, const Figures& most, Rank processes) {
+  const auto seconds = [](std::uint64_t ns) { return to_seconds(Duration(ns)); };
+  for (const char* phase : phases) report["phase_s"][phase] = seconds(most.at(phase));
+  for (const char* phase : phases) report["mean_phase_s"][phase] = seconds(sum.at(phase) / processes);
+  report["compute_s"] = seconds(most.at("compute"));
+  for (const char* quantile : {"p50", "p99", "max"}) {
+    report["interval_ms"][quantile] = ratio(most.at(quantile), 1'000'000);
+  }
+}
+
+void add_memory(Report& report, const Figures& sum, const Figures& most) {
+  report["memory_bytes"] = {{"synapses", most.at("synapse_bytes")},
+                            {"tables", most.at("table_bytes")},
+                            {"buffers", most.at("buffer_bytes")},
+                            {"neurons", most.at("neuron_bytes")},
+                            {"peak_rss", most.at("peak_rss")}};
+  report["total_peak_rss_bytes"] = sum.at("peak_rss");
+  for (const char* figure : {"plain", "sparse", "dense", "row_bytes", "saved_bytes"}) {
+    report["sources"][figure] = sum.at(figure);
+  }
+}
+
+}  // namespace
+
+Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
+                     const Measurements& own) {
+  const Figures figures = figures_of(own, communicator.traffic());
+  const Figures sum = reduced(communicator, figures, Reduction::sum);
+  const Figures most = reduced(communicator, figures, Reduction::max);
+  const std::uint64_t busiest_host = messages_of_busiest_host(communicator, figures.at("messages"));
+
+  Report report =
+      common_report(model, slowest(own.result, most), sum.at("synapses"), Duration(most.at("build")));
+  add_times(report, sum, most, communicator.size());
+  report["entries_sent"] = sum.at("entries");
+  report["bytes_sent"] = sum.at("bytes");
+  report["messages_sent"] = sum.at("messages");
+  report["messages_per_host_and_interval"] = ratio(busiest_host, most.at("intervals"));
+  report["resend_rounds"] = 0;  // frames carry their length, so no buffer is ever full
+  add_memory(report, sum, most);
+  report["layout"] = {{"hosts", communicator.machines().count()},
+                      {"processes", communicator.size()},
+                      {"threads", settings_from(options).engine.threads},
+                      {"workers", most.at("workers")},
+                      {"bound", sum.at("bound") == communicator.size()}};
+  report["options"] = options;
+  return report;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,24 @@
+// Puts the figures of all processes together into the run's report.
+#pragma once
+
+#include "launch/options.hpp"
+#include "launch/rank/histogram.hpp"
+#include "launch/status/report_file.hpp"
+
+namespace spikemux::launch {
+
+/// One process's.
+struct Measurements {
+  RunResult result;
+  Duration build{};
+  sim::EngineStats engine;
+  const Histogram& interval_times;
+  Worker workers = 1;
+  bool bound = false;
+};
+
+/// Collective.
+Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
+                     const Measurements& own);
+
+}  // namespace spikemux::launch

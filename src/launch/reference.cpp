@@ -1,0 +1,79 @@
+// Runs the reference into a folder that reads like any other run's.
+#include "simulator/reference/reference.hpp"
+
+#include <fmt/core.h>
+
+#include "launch/start/hosts.hpp"
+#include "launch/start/session.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/limits.hpp"
+#include "launch/system/secret.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// Keeps the status file and the progress line going from a thread of its own.
+class ReferenceWatch {
+ public:
+  ReferenceWatch(const sim::Model& model, StatusFile& status)
+      : progress_(model, machines_, 0, true), thread_([this, &status] {
+          do {
+            status.status().done_step = done_step_;
+            status.publish(status.status().done_step == 0 ? State::building : State::running);
+            progress_.update(status.status(), {}, std::chrono::steady_clock::now());
+          } while (!end_->wait(std::chrono::milliseconds(100)));
+        }) {}
+  ~ReferenceWatch() { end_->notify(); }
+
+  void on_step(Step step) { done_step_.store(step, std::memory_order_relaxed); }
+
+ private:
+  Machines machines_ = Hosts("").machines(1);
+  Progress progress_;
+  std::atomic<Step> done_step_{0};
+  std::unique_ptr<Signal> end_ = make_system_scheduler()->make_signal();
+  std::jthread thread_;
+};
+
+Report reference_report(const Job& job, StatusFile& status) {
+  const auto disk = make_system_disk();
+  RecordWriter record(*disk, job.folder);
+  ReferenceWatch watch(job.model, status);
+  RunResult result;
+  const bool audit = job.settings.engine.audit;
+  const auto reference = sim::run_reference(job.model, audit, [&](Step step, std::span<const Spike> spikes) {
+    record.add(spikes);
+    result.recorded_spikes += spikes.size();
+    for (const Spike spike : spikes) result.record_digest += digest_of(spike);
+    watch.on_step(step);
+  });
+  record.finish(job.model.last_step);
+
+  result.finished = true;
+  result.last_step = result.last_saved_step = job.model.last_step;
+  result.simulate = reference.simulate;
+  result.totals.resize(sim::total_count);
+  result.totals[sim::total_synaptic_events] = reference.synaptic_events;
+  result.totals[sim::total_delivery_digest] = reference.delivery_digest;
+  result.totals[sim::total_unaudited_steps] = audit ? 0 : 1;
+  Report report = common_report(job.model, result, reference.synapses, reference.build);
+  report["memory_bytes"] = {{"peak_rss", peak_rss_bytes()}};
+  return report;
+}
+
+}  // namespace
+
+int simulate_reference(Request request) {
+  request.options.emplace("threads", "1");
+  const std::string resume = fmt::format("{} resume {}", request.program, shell_word(request.folder));
+  Session session(std::move(request), {.role = Role::rank, .command = random_id(), .resume_command = resume},
+                  true);
+  session.agree(nullptr);
+  const Report report = reference_report(session.job(), session.status());
+  write_report(session.job().folder, report);
+  session.tell(outcome_of(ending_of(report)));
+  return exit_finished;
+}
+
+}  // namespace spikemux::launch

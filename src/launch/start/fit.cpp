@@ -1,0 +1,51 @@
+#include "launch/start/fit.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "launch/status/console.hpp"
+#include "launch/system/cores.hpp"
+#include "launch/system/limits.hpp"
+#include "simulator/engine/plan.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr std::uint64_t least_neurons_per_thread = 1000;
+constexpr double typical_rate_hz = 5;
+
+/// A launcher's ranks share its cores. A rank without one may be bound to cores of its own.
+unsigned cores_per_rank(Rank processes, const Group& group) {
+  const unsigned usable = usable_core_count();
+  const unsigned shared = group.role == Role::launcher ? usable : std::thread::hardware_concurrency();
+  return std::clamp(shared / group.ranks_here(processes), 1U, usable);
+}
+
+}  // namespace
+
+Thread default_threads(const sim::Model& model, Rank processes, const Group& group) {
+  const std::uint64_t worthwhile = model.neurons() / processes / least_neurons_per_thread;
+  const auto by_cores =
+      static_cast<Thread>(std::clamp<std::uint64_t>(worthwhile, 1, cores_per_rank(processes, group)));
+  return std::min(group.threads.value_or(by_cores), max_threads);
+}
+
+void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
+                  const Group& group) {
+  const Rank ranks = group.ranks_here(settings.processes);
+  const Worker workers =
+      workers_for(settings.engine.threads, cores_per_rank(settings.processes, group), settings.workers);
+  const sim::Plan plan = sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
+  const auto usable = static_cast<double>(usable_memory_bytes());
+  if (plan.peak_rss * ranks <= usable) return;
+  throw InputError(
+      fmt::format("{}: the model is too large for this machine's memory: its {} neurons and their synapses "
+                  "need about {} in "
+                  "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need",
+                  model_file.string(), model.neurons(), size_text(plan.peak_rss * ranks), ranks,
+                  settings.processes, size_text(usable)));
+}
+
+}  // namespace spikemux::launch

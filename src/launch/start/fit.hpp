@@ -1,0 +1,16 @@
+// Fits a run to this machine.
+#pragma once
+
+#include "launch/options.hpp"
+#include "launch/start/group.hpp"
+
+namespace spikemux::launch {
+
+/// The environment's number, or one for each core as long as each has enough neurons to pay for it.
+Thread default_threads(const sim::Model& model, Rank processes, const Group& group);
+
+/// Throws InputError if this machine's ranks cannot fit into its memory.
+void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
+                  const Group& group);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,81 @@
+// What the members of a command (its launchers, or its ranks under mpirun) tell each other before they run.
+//
+// Each talks to a few neighbours only, and passes on who it has heard of together with the newest manifest
+// among those. Once it has heard of all, it therefore knows the newest there is. Member 0 then settles the
+// manifest, and that spreads the same way; a member that joins a running run finds its neighbours settled.
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "launch/folder/manifest.hpp"
+#include "spikemux/transport.hpp"
+
+namespace spikemux::launch {
+
+/// Those at the distances 1, 4, 16, ... around the ring, both ways: ten of a thousand.
+std::vector<Rank> neighbours_of(Rank member, Rank members);
+
+class Gossip final : private Receiver {
+ public:
+  /// `held` is the manifest of this member's copy of the model, if it has an intact one.
+  Gossip(Transport& transport, Path folder, std::optional<Manifest> held);
+
+  /// Tells what is new, waits up to `limit`, and takes in what came. True if any of that was new.
+  bool turn(Duration limit);
+
+  std::vector<Rank> unheard() const;
+  const std::optional<Manifest>& newest() const { return view_.newest; }
+  /// The member that newest() came from.
+  Rank origin() const { return view_.origin; }
+  bool settled() const { return view_.settled; }
+  bool stop_requested() const { return view_.stop; }
+  /// The latest that a neighbour has told.
+  Step saved_step() const { return saved_step_; }
+  /// The neighbours that are not yet settled with a copy of the model.
+  std::vector<Rank> unready_neighbours() const;
+
+  void settle(Manifest manifest);
+  void hold(Manifest manifest);
+  void request_stop();
+  /// Tells the neighbours' users why this member will not take part.
+  void object(std::string reason);
+
+  /// The neighbours that have a copy of the newest manifest's model, with its files.
+  std::map<Rank, std::vector<StoredFile>> sources() const;
+  void ask_for_piece(Rank source, const std::string& name, std::uint64_t offset);
+  /// The answer to the last question, once.
+  std::optional<Bytes> take_piece() { return std::exchange(piece_, {}); }
+
+ private:
+  struct View {
+    std::vector<std::uint8_t> heard;  ///< A bit for each member.
+    std::optional<Manifest> newest;
+    Rank origin = 0;
+    bool settled = false;
+    bool stop = false;
+    std::optional<Manifest> held;
+    std::string objection;
+  };
+
+  void on_message(Rank from, ByteView message) override;
+  void on_link(Rank peer) override { tell(peer); }
+  void tell(Rank peer);
+  void tell_neighbours_if_changed();
+  void hear(Rank from, ByteReader message);
+  void merge(const View& theirs);
+  void give_piece(Rank to, ByteView question);
+  void send(Rank to, std::uint8_t kind, ByteView head, ByteView tail = {});
+
+  Transport& transport_;
+  Path folder_;
+  std::vector<Rank> neighbours_;
+  View view_;
+  bool changed_ = true;
+  std::map<Rank, View> their_views_;
+  Step saved_step_ = 0;
+  Bytes question_;
+  std::optional<Bytes> piece_;
+};
+
+}  // namespace spikemux::launch

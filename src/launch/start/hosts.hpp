@@ -1,0 +1,33 @@
+// The machines in --hosts, and their ports: PORT for the launcher, and PORT + 1 + i for its i-th rank.
+#pragma once
+
+#include <string_view>
+
+#include "launch/system/cores.hpp"
+#include "spikemux/tcp_transport.hpp"
+
+namespace spikemux::launch {
+
+inline constexpr std::uint16_t default_port = 7600;
+
+class Hosts {
+ public:
+  /// HOST[:PORT],... with an IPv6 address in brackets. An empty list is this machine alone.
+  explicit Hosts(std::string_view list);
+
+  Machine count() const { return static_cast<Machine>(names_.size()); }
+  const std::vector<Endpoint>& launcher_endpoints() const { return launchers_; }
+  Machines machines(Rank processes) const;
+  /// Throws InputError if ports overlap or run out.
+  std::vector<Endpoint> rank_endpoints(const Machines& machines) const;
+  /// Several hosts of the list may be one machine.
+  CoreSharers sharers(Machine own, Rank processes) const;
+
+ private:
+  std::vector<std::string> names_;
+  std::vector<Endpoint> launchers_;
+};
+
+std::string this_host_name();
+
+}  // namespace spikemux::launch

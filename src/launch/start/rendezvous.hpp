@@ -1,0 +1,35 @@
+// DIR/rendezvous: how ranks that srun started without MPI find each other, through a folder that they share.
+#pragma once
+
+#include <array>
+
+#include "launch/start/task_environment.hpp"
+#include "launch/system/listener.hpp"
+#include "spikemux/tcp_transport.hpp"
+
+namespace spikemux::launch {
+
+/// Before the first rank of a command enters.
+void clear_rendezvous(const Path& folder);
+
+/// Each rank leaves its host and ports that it holds in a private folder, and rank 0 a random secret too.
+class Rendezvous {
+ public:
+  /// Returns when all ranks have come.
+  Rendezvous(const Path& folder, const TaskEnvironment& task, Duration timeout);
+
+  /// Each stage has its own ports, since one rank may be in the run while another still agrees on it.
+  enum Stage : std::size_t { agreeing, running, stages };
+  /// Once for each stage.
+  std::unique_ptr<Transport> connect(Stage stage, Digest run, bool spin);
+
+ private:
+  Rank rank_;
+  std::array<Listener, stages> listeners_;
+  std::vector<std::string> host_names_;
+  std::vector<Machine> machine_of_rank_;
+  std::array<std::vector<Endpoint>, stages> endpoints_;
+  Bytes secret_;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,260 @@
+#include "launch/start/session.hpp"
+
+#include <fmt/core.h>
+
+#include "launch/start/fit.hpp"
+#include "launch/start/rendezvous.hpp"
+#include "launch/status/run_status.hpp"
+#include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
+#include "simulator/dynamics/neuron_group.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+bool is_there(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::exists(path, ignored);
+}
+
+/// Empty if there is none or it is damaged.
+std::optional<Manifest> readable_manifest(const Path& folder) try {
+  return read_manifest(folder);
+} catch (const FormatError&) {
+  return {};
+}
+
+}  // namespace
+
+Session::Session(Request request, Group group, bool reference)
+    : request_(std::move(request)), group_(std::move(group)), reference_(reference) {
+  job_.folder = request_.folder;
+  if (job_.folder.empty()) throw InputError("the run's folder needs a name");
+  request_.options = normalised(request_.options);
+  new_run_ = request_.model_file && !(request_.resume_if_started && has_manifest(job_.folder));
+  new_run_ ? check_new_run() : check_resumption();
+  lock_.emplace(job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); });
+  inspect_folder();
+}
+
+void Session::check_new_run() {
+  refuse_if_taken(group_.members == 1);
+
+  Options& options = request_.options;
+  request_.overrides.duration_ms = settings_from(options).duration_ms;
+  const sim::Model model = sim::load_model(*request_.model_file, request_.overrides);
+  requested_model_ = model.digest;
+  options.emplace("duration", number_text(model.last_step * model.step_ms));
+  options.emplace("processes", std::to_string(group_.members));
+  options = completed(options);
+  defaults_["threads"] = std::to_string(default_threads(model, settings_from(options).processes, group_));
+  check_memory(model, *request_.model_file, settings_from(changed(defaults_, options)), group_);
+  sim::check_neurons(model);
+}
+
+void Session::check_resumption() {
+  if (request_.model_file)
+    requested_model_ = sim::load_model(*request_.model_file, request_.overrides).digest;
+  if (request_.options.contains("processes")) group_.ranks_here(settings_from(request_.options).processes);
+  if (group_.members == 1 && !has_manifest(job_.folder)) {
+    throw InputError(fmt::format("{} holds no run to resume", job_.folder.string()));
+  }
+}
+
+void Session::refuse_if_taken(bool alone) const {
+  const Path& folder = job_.folder;
+  // Another member may just have filled the folder. It cannot have started the run without this one.
+  const auto awaits_members = [&] {
+    return !alone && readable_manifest(folder).value_or(Manifest{.run = 1}).run == 0;
+  };
+  if ((has_manifest(folder) && !awaits_members()) || is_there(folder / "checkpoints") ||
+      is_there(folder / "record")) {
+    throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
+                                 folder.string(), group_.resume_command));
+  }
+  if (is_there(model_folder(folder)) && !FolderLock::was_used(folder)) {
+    throw InputError(fmt::format("{} is in the way of the run's copy of the model; choose another --out",
+                                 model_folder(folder).string()));
+  }
+}
+
+void Session::enter(bool alone) {
+  if (new_run_ && !(request_.resume_if_started && has_manifest(job_.folder))) refuse_if_taken(alone);
+  const std::uint64_t launcher = group_.role == Role::launcher ? random_id() : 0;
+  status_.emplace(job_.folder,
+                  ProcessStatus{.role = group_.role, .index = group_.member, .launcher = launcher});
+  if (alone) {
+    status_->supersede_others();
+    clear_rendezvous(job_.folder);
+  }
+  if (new_run_ && !has_manifest(job_.folder)) create_run();
+}
+
+void Session::create_run() {
+  ModelDraft draft(job_.folder, group_.member);
+  const Manifest manifest{.model = *requested_model_,
+                          .options = changed(defaults_, request_.options),
+                          .files = draft.copy_from(*request_.model_file, request_.overrides),
+                          .reference = reference_};
+  draft.install();
+  write_manifest(job_.folder, manifest);
+}
+
+void Session::inspect_folder() {
+  const std::string folder = job_.folder.string();
+  try {
+    stored_ = read_manifest(job_.folder);
+    damage_ = stored_ ? find_damage(model_folder(job_.folder), stored_->files) : folder + " holds no run";
+  } catch (const FormatError& error) {
+    damage_ = error.what();
+  }
+  if (!stored_) return;
+  if (stored_->reference && !new_run_)
+    throw InputError(folder + " holds a reference, which cannot be resumed");
+  if (requested_model_ && requested_model_ != stored_->model) {
+    throw InputError(fmt::format("{} holds a run of another model or seed than {}", folder,
+                                 request_.model_file->string()));
+  }
+  const std::string difference = disagreement(request_.options, stored_->options);
+  if (new_run_ && !difference.empty()) {
+    throw InputError(fmt::format("another machine has set up {} with other options: {}", folder, difference));
+  }
+}
+
+Duration Session::timeout() const {
+  return settings_from(changed(stored_ ? stored_->options : Options(), request_.options)).timeout;
+}
+
+void Session::agree(Transport* transport) try {
+  if (transport != nullptr) return meet(*transport);
+  if (!damage_.empty())
+    throw InputError(damage_ + "; a run goes on only with the model that it started with");
+  adopt(decide(*stored_));
+} catch (const InputError&) {
+  if (new_run_) take_back_new_run();
+  throw;
+}
+
+/// So that the corrected command finds the folder free.
+void Session::take_back_new_run() {
+  lock_->exclusively([&] {
+    const auto stored = readable_manifest(job_.folder);
+    if (lock_->alone() && stored && stored->run == 0) remove_manifest(job_.folder);
+  });
+}
+
+void Session::meet(Transport& transport) {
+  Meeting meeting(transport, job_.folder, damage_.empty() ? stored_ : std::nullopt, *status_, timeout(),
+                  [this](const auto& members, const auto& manifest) { return ranks_of(members, manifest); });
+  Gossip& gossip = meeting.gossip();
+  meeting.wait_for_all();
+  if (!gossip.newest()) {
+    meeting.linger();
+    throw InputError(damage_ + ", and no other machine has an intact copy of the model");
+  }
+  try {
+    check_agreement(*gossip.newest(), meeting.name_of(gossip.origin()), gossip.settled());
+    if (!gossip.settled()) gossip.settle(decide(*gossip.newest()));
+    Step& saved_step = status_->status().last_saved_step;
+    saved_step = std::max(saved_step, gossip.saved_step());
+    gossip.turn({});  // the others need not wait while this one loads the model
+    if (!damage_.empty()) fetch_model(meeting, *gossip.newest());
+    adopt(*gossip.newest());
+  } catch (const InputError& error) {
+    gossip.object(error.what());
+    meeting.linger();
+    throw;
+  }
+  if (group_.role == Role::rank) meeting.wait_for_neighbours();
+  status_->publish(State::building);
+}
+
+Manifest Session::decide(Manifest newest) const {
+  Options options = changed(newest.options, request_.options);
+  if (!request_.options.contains("processes") && settings_from(options).processes < group_.members) {
+    options["processes"] = std::to_string(group_.members);
+  }
+  if (common_part(options) != common_part(newest.options)) ++newest.revision;
+  newest.options = std::move(options);
+  if (newest.run == 0) newest.run = random_id();
+  return newest;
+}
+
+void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
+  const std::string folder = job_.folder.string();
+  if (stored_ && stored_->model != theirs.model) {
+    throw InputError(fmt::format("this machine and {} have different models or seeds (digests {} and {})",
+                                 whose, hex(stored_->model), hex(theirs.model)));
+  }
+  if (stored_ && stored_->run != 0 && stored_->run != theirs.run) {
+    throw InputError(fmt::format("{} holds another run than the folder on {}", folder, whose));
+  }
+  if (const std::string difference = disagreement(request_.options, theirs.options);
+      settled && !difference.empty()) {
+    throw InputError(fmt::format("this machine and {} disagree: {}", whose, difference));
+  }
+}
+
+void Session::fetch_model(Meeting& meeting, const Manifest& agreed) {
+  say(damage_ + "; getting the model and the options from the other machines");
+  ModelDraft draft(job_.folder, group_.member);
+  Manifest manifest = agreed;
+  manifest.files = meeting.fetch_model(draft);
+  lock_->exclusively([&] {
+    const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
+    if (shared && find_damage(model_folder(job_.folder), shared->files).empty()) {
+      manifest.files = shared->files;
+      return;
+    }
+    draft.install();
+    write_manifest(job_.folder, manifest);
+  });
+  stored_ = manifest;
+  meeting.gossip().hold(manifest);
+  meeting.gossip().turn({});
+}
+
+void Session::adopt(Manifest agreed) {
+  const Options own = changed(stored_->options, request_.options);
+  agreed.options = changed(own, common_part(agreed.options));
+  agreed.files = stored_->files;
+  job_.manifest = agreed;
+  job_.settings = settings_from(agreed.options);
+  job_.model = load_model_copy(job_.folder, agreed);
+  check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
+  if (const Step saved = last_saved_step(*make_system_disk(), job_.folder); saved > job_.model.last_step) {
+    throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
+                                 agreed.options.at("duration"), saved * job_.model.step_ms));
+  }
+  lock_->exclusively([&] {
+    write_manifest(job_.folder, agreed);
+    remember_seat(job_.folder, request_.seat);
+    remove_report(job_.folder);
+  });
+}
+
+std::vector<Rank> Session::ranks_of(const std::vector<Rank>& members, const Manifest& manifest) const {
+  if (group_.role == Role::rank) return members;
+  const Rank processes = settings_from(changed(manifest.options, request_.options)).processes;
+  const Machines machines =
+      Machines::in_blocks(std::vector<std::string>(group_.members), std::max(processes, group_.members));
+  std::vector<Rank> ranks;
+  for (const Rank member : members) {
+    ranks.insert(ranks.end(), machines.ranks_on(member).begin(), machines.ranks_on(member).end());
+  }
+  return ranks;
+}
+
+void Session::tell(const Outcome& outcome) const {
+  say(outcome.message);
+  if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
+  const Step saved = read_run_status(job_.folder).last_saved_step;
+  const bool has_model = !job_.model.populations.empty();
+  say(saved == 0  ? std::string("nothing is saved yet")
+      : has_model ? "the last saved is " + name_interval(job_.model, saved)
+                  : fmt::format("the last saved step is {}", saved));
+  say("to go on: " + group_.resume_command);
+}
+
+}  // namespace spikemux::launch

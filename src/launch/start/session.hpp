@@ -1,0 +1,58 @@
+// One member's hold on a run's folder: from checking the request to the job that its ranks are to do.
+#pragma once
+
+#include "launch/folder/folder_lock.hpp"
+#include "launch/launch.hpp"
+#include "launch/rank/rank.hpp"
+#include "launch/start/group.hpp"
+#include "launch/start/meeting.hpp"
+
+namespace spikemux::launch {
+
+class Session {
+ public:
+  /// Checks all that this member can check alone, and only then locks the folder and, for a new run, fills
+  /// it.
+  Session(Request request, Group group, bool reference = false);
+
+  /// Settles the job with the other members. `transport` joins them, and is null if there are none.
+  void agree(Transport* transport);
+
+  const Job& job() const { return job_; }
+  StatusFile& status() { return *status_; }
+  /// The one in the request, or else the one in the folder.
+  Duration timeout() const;
+
+  /// Tells the user of `outcome`, and how to go on from it.
+  void tell(const Outcome& outcome) const;
+
+ private:
+  void check_new_run();
+  void check_resumption();
+  void refuse_if_taken(bool alone) const;
+  void enter(bool alone);
+  void create_run();
+  void inspect_folder();
+  void take_back_new_run();
+
+  void meet(Transport& transport);
+  Manifest decide(Manifest newest) const;
+  void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
+  void fetch_model(Meeting& meeting, const Manifest& agreed);
+  void adopt(Manifest agreed);
+  std::vector<Rank> ranks_of(const std::vector<Rank>& members, const Manifest& manifest) const;
+
+  Request request_;
+  Group group_;
+  bool reference_;
+  bool new_run_ = false;
+  Job job_;
+  std::optional<Digest> requested_model_;
+  Options defaults_;                ///< For a new run: what the machines need not have chosen alike.
+  std::optional<Manifest> stored_;  ///< As the folder has it.
+  std::string damage_;              ///< Why the folder cannot give the model, if it cannot.
+  std::optional<FolderLock> lock_;
+  std::optional<StatusFile> status_;
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,215 @@
+#include "launch/start/supervisor.hpp"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+
+#include "launch/start/crash_count.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+/// How long the other ranks get after the first has ended. Those that are left are paused, or deep in a
+/// build.
+constexpr Duration grace = 3s;
+/// Some programs send one Ctrl-C twice: to the process, and to its group.
+constexpr Duration second_interrupt_after = 1s;
+
+/// Where ranks leave their outcomes: in shared memory, since the failure may be that of the disk.
+class Mailboxes {
+ public:
+  explicit Mailboxes(std::size_t count) : bytes_(count * sizeof(Box)) {
+    void* memory = mmap(nullptr, bytes_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (memory == MAP_FAILED) throw std::bad_alloc();
+    boxes_ = static_cast<Box*>(memory);
+  }
+  Mailboxes(const Mailboxes&) = delete;
+  ~Mailboxes() { munmap(boxes_, bytes_); }
+
+  void put(Rank position, const Outcome& outcome) {
+    Box& box = boxes_[position] = {true, outcome.exit_status, outcome.state, outcome.first_hand, {}};
+    outcome.message.copy(box.message.data(), box.message.size() - 1);
+  }
+
+  std::optional<Outcome> take(Rank position) {
+    Box& box = boxes_[position];
+    if (!std::exchange(box.filled, false)) return {};
+    return Outcome{box.exit_status, box.state, box.message.data(), box.first_hand};
+  }
+
+ private:
+  struct Box {
+    bool filled;
+    int exit_status;
+    State state;
+    bool first_hand;
+    std::array<char, 4000> message;
+  };
+
+  std::size_t bytes_;
+  Box* boxes_;
+};
+
+/// `body` must end the child.
+pid_t fork_child(const std::function<void()>& body) {
+  const pid_t parent = getpid();
+  const pid_t child = checked(fork(), "start a process");
+  if (child != 0) return child;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() == parent) body();
+  _exit(exit_other);
+}
+
+class Supervisor {
+ public:
+  explicit Supervisor(const Crew& crew)
+      : crew_(crew),
+        ranks_(crew.machines.ranks_on(crew.machine)),
+        mailboxes_(ranks_.size()),
+        crashes_(ranks_.size()) {}
+
+  Supervisor(const Supervisor&) = delete;
+  ~Supervisor() {
+    stop_helper();
+    signal_ranks(SIGKILL);
+    for (const auto& child : positions_) waitpid(child.first, nullptr, 0);
+  }
+
+  Outcome run() {
+    if (crew_.helper) start_helper();
+    for (Rank position = 0; position < ranks_.size(); ++position) start_rank(position);
+    while (!positions_.empty() && Clock::now() < deadline_) {
+      const auto signal = signals_.wait(std::min<Duration>(deadline_ - Clock::now(), 1h));
+      if (signal == SIGCHLD) {
+        reap();
+      } else if (signal) {
+        pass_on(*signal);
+      }
+    }
+    // With the report written, whatever went wrong afterwards came too late to matter.
+    const auto ending = read_ending(crew_.folder);
+    const bool too_late = ending && (!outcome_ || outcome_->exit_status == exit_resumable);
+    return too_late ? outcome_of(*ending) : outcome_.value();
+  }
+
+ private:
+  void start_rank(Rank position) {
+    const Monitor::EndNow end_now = [this, position](const Outcome& outcome) {
+      mailboxes_.put(position, outcome);
+      _exit(outcome.exit_status);
+    };
+    const pid_t pid = fork_child([&] {
+      try {
+        end_now(crew_.rank(position, end_now));
+      } catch (const std::exception& error) {
+        end_now(outcome_of(error));
+      }
+    });
+    positions_[pid] = position;
+    if (stop_signal_ != 0) kill(pid, stop_signal_);
+  }
+
+  void start_helper() {
+    helper_ = fork_child([&] {
+      try {
+        crew_.helper();
+      } catch (const std::exception& error) {
+        say(fmt::format("no machine can rejoin through this one: {}", error.what()));
+      }
+    });
+  }
+
+  void stop_helper() {
+    if (helper_ == 0) return;
+    kill(helper_, SIGKILL);
+    waitpid(std::exchange(helper_, 0), nullptr, 0);
+  }
+
+  void signal_ranks(int signal) const {
+    for (const auto& child : positions_) kill(child.first, signal);
+  }
+
+  void pass_on(int signal) {
+    if (signal == SIGINT && first_interrupt_ && Clock::now() - *first_interrupt_ > second_interrupt_after) {
+      return end_with(outcome_of(Interrupted("at once, without saving")), 0s);
+    }
+    if (signal == SIGINT && !first_interrupt_) first_interrupt_ = Clock::now();
+    if (stop_signal_ == 0)
+      say(signal == SIGINT ? "saving and stopping; Ctrl-C again stops at once" : "saving and stopping");
+    signal_ranks(stop_signal_ = signal);
+  }
+
+  void reap() {
+    int status = 0;
+    for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
+      if (pid == helper_) {
+        helper_ = 0;
+        if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) start_helper();
+      } else if (const auto child = positions_.extract(pid)) {
+        WIFEXITED(status) ? on_exit(child.mapped(), WEXITSTATUS(status))
+                          : on_death(child.mapped(), WTERMSIG(status));
+      }
+    }
+  }
+
+  void on_exit(Rank position, int exit_status) {
+    const auto outcome = mailboxes_.take(position);
+    if (outcome && outcome->exit_status == exit_status) return end_with(*outcome, grace);
+    outcome_.reset();  // a sanitizer's verdict must not hide behind another rank's success
+    end_with({exit_other, State::failed, fmt::format("{} ended with status {}", name(position), exit_status)},
+             grace);
+  }
+
+  void on_death(Rank position, int signal) {
+    if (outcome_) return;
+    const ProcessStatus last =
+        read_process_status(crew_.folder, Role::rank, ranks_[position]).value_or(ProcessStatus());
+    const Step saved = std::max(last.last_saved_step, last_saved_step(*make_system_disk(), crew_.folder));
+    const std::string death = fmt::format("{} died ({})", name(position), strsignal(signal));
+    if (!crashes_[position].note(signal, last.done_step, saved)) {
+      return end_with(
+          outcome_of(Fault(fmt::format("{} after step {}; giving up after {} deaths with nothing new saved",
+                                       death, last.done_step, crashes_[position].deaths()))),
+          0s);
+    }
+    say(death + "; starting it again");
+    start_rank(position);
+    // The others may have left already, and then nobody would answer the new one.
+    if (read_ending(crew_.folder)) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);
+  }
+
+  void end_with(const Outcome& outcome, Duration wait) {
+    if (!outcome_ || (outcome.first_hand && !outcome_->first_hand)) outcome_ = outcome;
+    deadline_ = std::min(deadline_, Clock::now() + wait);
+    stop_helper();
+  }
+
+  std::string name(Rank position) const { return name_ranks(ranks_.subspan(position, 1), crew_.machines); }
+
+  const Crew& crew_;
+  std::span<const Rank> ranks_;
+  SignalQueue signals_{SignalQueue::Children::reported};
+  Mailboxes mailboxes_;
+  std::vector<CrashCount> crashes_;
+  std::map<pid_t, Rank> positions_;
+  pid_t helper_ = 0;
+  int stop_signal_ = 0;
+  std::optional<TimePoint> first_interrupt_;
+  std::optional<Outcome> outcome_;
+  TimePoint deadline_ = TimePoint::max();
+};
+
+}  // namespace
+
+Outcome supervise(const Crew& crew) { return Supervisor(crew).run(); }
+
+}  // namespace spikemux::launch

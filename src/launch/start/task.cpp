@@ -1,0 +1,148 @@
+#include "launch/start/task.hpp"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include "launch/start/rendezvous.hpp"
+#include "launch/start/session.hpp"
+#include "launch/system/files.hpp"
+#include "spikemux/mpi_session.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+#ifdef SPIKEMUX_HAVE_MPI
+constexpr bool built_with_mpi = true;
+using Mpi = MpiSession;
+#else
+constexpr bool built_with_mpi = false;
+struct Mpi {
+  Mpi() { throw InputError("--transport mpi: this spikemux was built without MPI"); }
+  Rank rank() const { return 0; }
+  Rank size() const { return 0; }
+  std::unique_ptr<Transport> make_transport() const { return nullptr; }
+  void abort(int /*exit_status*/) const {}
+};
+#endif
+
+/// mpirun ends the whole job as soon as one rank fails, so those with nothing to say let the others speak.
+void let_others_speak() { std::this_thread::sleep_for(std::chrono::seconds(1)); }
+
+class StartedRank {
+ public:
+  StartedRank(Request request, TaskEnvironment task) : request_(std::move(request)), task_(std::move(task)) {}
+
+  int run() {
+    try {
+      prepare();
+    } catch (const std::exception& error) {
+      if (task_.rank != 0) let_others_speak();  // most likely, all have the same to say
+      return fail(outcome_of(error));
+    }
+    const Outcome outcome = simulate();
+    if (!outcome.in_order) return fail(outcome);
+    if (task_.rank == 0) session_->tell(outcome);
+    return outcome.exit_status;
+  }
+
+ private:
+  void prepare() {
+    if (request_.transport == TransportChoice::mpi ||
+        (request_.transport == TransportChoice::automatic && task_.offers_mpi && built_with_mpi)) {
+      join_mpi();
+    }
+    take_processes_from_environment();
+    session_.emplace(request_, group());
+    if (!mpi_) rendezvous_.emplace(request_.folder, task_, session_->timeout());
+    session_->agree(task_.size == 1 ? nullptr : connect(Rendezvous::agreeing, 0, false).get());
+  }
+
+  void join_mpi() {
+    mpi_.emplace();
+    if (task_.size > 1 && mpi_->size() != task_.size) {
+      throw InputError(fmt::format(
+          "{} tasks were started, but MPI counts {}: start them with the mpirun of the MPI that spikemux was "
+          "built with, or add --transport tcp",
+          task_.size, mpi_->size()));
+    }
+    task_.rank = mpi_->rank();
+    task_.size = mpi_->size();
+  }
+
+  void take_processes_from_environment() {
+    const auto [processes, is_new] = request_.options.emplace("processes", std::to_string(task_.size));
+    if (is_new || settings_from(request_.options).processes == task_.size) return;
+    throw InputError(
+        fmt::format("--processes is {}, but each started process is one rank here, and there are {}; "
+                    "give the number to mpirun or srun",
+                    processes->second, task_.size));
+  }
+
+  Group group() const {
+    const std::string resume =
+        fmt::format("{}{} resume {}{}", task_.starter, request_.program, shell_word(request_.folder),
+                    task_.offers_mpi && !mpi_ ? " --transport tcp" : "");
+    return {Role::rank,
+            task_.rank,
+            task_.size,
+            mix(task_.size),
+            resume,
+            task_.threads,
+            [here = task_.size_here](Rank) { return here; }};
+  }
+
+  std::unique_ptr<Transport> connect(Rendezvous::Stage stage, Digest run, bool spin) {
+    return mpi_ ? mpi_->make_transport() : rendezvous_->connect(stage, run, spin);
+  }
+
+  /// The ranks on this machine that were given the same cores. By now all have written their status.
+  CoreSharers core_sharers() {
+    const ProcessStatus& own = session_->status().status();
+    CoreSharers sharers;
+    for (const ProcessStatus& other : read_process_statuses(request_.folder)) {
+      if (!other.alive || other.index == own.index || other.boot != own.boot || other.binding != own.binding)
+        continue;
+      ++sharers.total;
+      if (other.index < own.index) ++sharers.first;
+    }
+    return sharers;
+  }
+
+  Outcome simulate() try {
+    const Job& job = session_->job();
+    const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
+    const auto transport = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
+    const auto end_now = [this](const Outcome& outcome) { _exit(fail(outcome)); };
+    return run_rank(job, {*transport, session_->status(), cores, 0, task_.rank == 0, end_now});
+  } catch (const std::exception& error) {
+    return outcome_of(error);
+  }
+
+  int fail(const Outcome& outcome) {
+    if (session_) session_->status().publish(outcome.state);
+    if (!outcome.first_hand) {
+      let_others_speak();
+    } else if (session_) {
+      session_->tell(outcome);
+    } else {
+      say(outcome.message);
+    }
+    if (mpi_) mpi_->abort(outcome.exit_status);  // an orderly end would wait for a paused rank without limit
+    return outcome.exit_status;
+  }
+
+  Request request_;
+  TaskEnvironment task_;
+  std::optional<Mpi> mpi_;
+  std::optional<Session> session_;
+  std::optional<Rendezvous> rendezvous_;
+};
+
+}  // namespace
+
+int run_as_task(Request request, TaskEnvironment task) {
+  request.seat = {};
+  return StartedRank(std::move(request), std::move(task)).run();
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,56 @@
+#include "launch/start/task_environment.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+
+#include "launch/start/hosts.hpp"
+
+namespace spikemux::launch {
+
+TaskEnvironment read_task_environment(const Variables& variable) {
+  const auto number = [&](const char* name) -> std::optional<std::uint32_t> {
+    const char* text = variable(name);
+    std::uint32_t value = 0;
+    if (text == nullptr || std::from_chars(text, text + std::strlen(text), value).ec != std::errc())
+      return {};
+    return value;
+  };
+  TaskEnvironment task;
+  const auto take = [&](const char* rank, const char* size) {
+    if (!number(rank) || number(rank) >= number(size)) return false;
+    task.rank = *number(rank);
+    task.size = *number(size);
+    return true;
+  };
+
+  // mpirun inside a job inherits Slurm's variables, and so does a shell from `srun --pty`.
+  const bool by_open_mpi = take("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE");
+  const bool by_hydra = !by_open_mpi && number("MPI_LOCALNRANKS") && take("PMI_RANK", "PMI_SIZE");
+  if (by_open_mpi || by_hydra) {
+    task.size_here = number(by_hydra ? "MPI_LOCALNRANKS" : "OMPI_COMM_WORLD_LOCAL_SIZE").value_or(1);
+    task.one_machine = task.size_here == task.size;
+    task.offers_mpi = true;
+    task.starter = fmt::format("mpirun -n {} ", task.size);
+  } else if (variable("SLURM_PTY_PORT") == nullptr && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
+    const Rank nodes = std::max(number("SLURM_STEP_NUM_NODES").value_or(task.size), 1U);
+    task.size_here = task.size / nodes;
+    task.one_machine = nodes == 1;
+    task.offers_mpi = variable("PMI_RANK") != nullptr || variable("PMIX_RANK") != nullptr;
+    task.starter = "srun ";
+  } else if (take("PMI_RANK", "PMI_SIZE")) {
+    task.one_machine = false;
+    task.offers_mpi = true;
+    task.starter = fmt::format("mpiexec -n {} ", task.size);
+  }
+  task.size_here = std::max(task.size_here, 1U);
+  for (const char* name : {"OMP_NUM_THREADS", "SLURM_CPUS_PER_TASK"}) {
+    if (number(name) > 0U) task.threads = number(name);
+  }
+  task.host = this_host_name();
+  return task;
+}
+
+}  // namespace spikemux::launch

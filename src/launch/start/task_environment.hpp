@@ -1,0 +1,27 @@
+// What mpirun or srun tell a process that they started.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "spikemux/types.hpp"
+
+namespace spikemux::launch {
+
+struct TaskEnvironment {
+  Rank rank = 0;
+  Rank size = 1;
+  Rank size_here = 1;  ///< Tasks on this machine; an even share if that is not told.
+  bool one_machine = true;
+  bool offers_mpi = false;
+  std::optional<Thread> threads;
+  std::string host;
+  std::string starter;  ///< What to put before a command to start it like this one.
+};
+
+using Variables = std::function<const char*(const char* name)>;
+
+TaskEnvironment read_task_environment(const Variables& variable = std::getenv);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,74 @@
+#include "launch/status/progress.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace spikemux::launch {
+
+std::string name_interval(const sim::Model& model, Step step) {
+  const Step before = (step - 1) / model.interval_steps;
+  const Step first = before * model.interval_steps + 1;
+  const Step last = std::max(step, std::min(first + model.interval_steps - 1, model.last_step));
+  return fmt::format("interval {} (steps {}-{}, until {:.10g} ms)", before + 1, first, last,
+                     last * model.step_ms);
+}
+
+bool speaks_for_machine(Rank rank, const Machines& machines, const std::vector<Rank>& awaited) {
+  const auto here = machines.ranks_on(machines.of(rank));
+  const auto is_free = [&](Rank other) {
+    return std::find(awaited.begin(), awaited.end(), other) == awaited.end();
+  };
+  const auto first_free = std::find_if(here.begin(), here.end(), is_free);
+  return rank == (first_free == here.end() ? here.front() : *first_free);
+}
+
+Progress::Progress(const sim::Model& model, const Machines& machines, Rank rank, bool shows_line)
+    : model_(model), machines_(machines), rank_(rank), shows_line_(shows_line) {}
+
+void Progress::update(const ProcessStatus& status, Duration waited, TimePoint now) {
+  if (!began_) began_ = now;
+  tell_of_waiting(status, waited);
+  if (status.state != State::running) {
+    speed_from_.reset();
+  } else if (!speed_from_ || status.done_step <= speed_from_->step) {
+    speed_from_ = {now, status.done_step};
+  }
+  if (!shows_line_ || now == began_) return;
+  if (on_terminal_) {
+    show_in_place(line(status, now));
+  } else if (status.waiting_for.empty() && next_line_.due(now - *began_)) {
+    say(line(status, now));
+  }
+}
+
+std::string Progress::line(const ProcessStatus& status, TimePoint now) const {
+  if (status.state == State::building) {
+    return fmt::format("building the network, {} so far", time_text(now - began_.value_or(now)));
+  }
+  std::string text = fmt::format("{:.10g} of {:.10g} ms", status.done_step * model_.step_ms,
+                                 model_.last_step * model_.step_ms);
+  const std::string saved = fmt::format(", saved until {:.10g} ms", status.last_saved_step * model_.step_ms);
+  if (!speed_from_ || status.done_step <= speed_from_->step) return text + saved;
+  const auto per_step =
+      std::chrono::duration<double>(now - speed_from_->time) / (status.done_step - speed_from_->step);
+  const auto left = std::chrono::duration_cast<Duration>(per_step * (model_.last_step - status.done_step));
+  return fmt::format("{}, real-time factor {:.3g}{}, {} left", text, per_step.count() * 1000 / model_.step_ms,
+                     saved, time_text(left));
+}
+
+void Progress::tell_of_waiting(const ProcessStatus& status, Duration waited) {
+  if (status.waiting_for.empty()) {
+    if (next_complaint_.reset()) say("the wait is over");
+    return;
+  }
+  if (!speaks_for_machine(rank_, machines_, status.waiting_for) || !next_complaint_.due(waited)) return;
+  const std::string where = status.state == State::building ? "before the first interval"
+                            : status.done_step >= model_.last_step
+                                ? "after the last interval"
+                                : "at " + name_interval(model_, status.done_step + 1);
+  say(fmt::format("waiting for {} {}, {} so far", name_ranks(status.waiting_for, machines_), where,
+                  time_text(waited)));
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,46 @@
+// Tells the user how far a run is, and whom it is waiting for.
+#pragma once
+
+#include <optional>
+
+#include "launch/status/console.hpp"
+#include "launch/status/status_file.hpp"
+#include "simulator/model/model.hpp"
+
+namespace spikemux::launch {
+
+/// Such as "interval 7 (steps 91-105, until 10.5 ms)", for the one that holds `step`.
+std::string name_interval(const sim::Model& model, Step step);
+
+/// Whether `rank` is the first on its machine that is not among the `awaited`, who may be unable to speak.
+bool speaks_for_machine(Rank rank, const Machines& machines, const std::vector<Rank>& awaited);
+
+/// Every rank has one, but only one on each machine speaks.
+class Progress {
+ public:
+  Progress(const sim::Model& model, const Machines& machines, Rank rank, bool shows_line);
+
+  /// Call several times a second.
+  void update(const ProcessStatus& status, Duration waited, TimePoint now);
+  std::string line(const ProcessStatus& status, TimePoint now) const;
+
+ private:
+  void tell_of_waiting(const ProcessStatus& status, Duration waited);
+
+  struct Mark {
+    TimePoint time;
+    Step step = 0;
+  };
+
+  const sim::Model& model_;
+  const Machines& machines_;
+  Rank rank_;
+  bool shows_line_;
+  bool on_terminal_ = console_is_terminal();
+  std::optional<TimePoint> began_;
+  std::optional<Mark> speed_from_;  ///< Since the last start, rollback or long wait.
+  Reminder next_line_{std::chrono::seconds(5)};
+  Reminder next_complaint_{std::chrono::seconds(1)};
+};
+
+}  // namespace spikemux::launch

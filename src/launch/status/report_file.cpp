@@ -1,0 +1,82 @@
+#include "launch/status/report_file.hpp"
+
+#include <fmt/core.h>
+
+#include "launch/folder/manifest.hpp"
+#include "launch/system/files.hpp"
+#include "simulator/numerics/vector_targets.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr int format_version = 1;
+
+Path report_file(const Path& folder) { return folder / "report.json"; }
+
+}  // namespace
+
+Report common_report(const sim::Model& model, const RunResult& result, std::uint64_t synapses,
+                     Duration build) {
+  const double simulated_s = (result.last_step - result.first_step) * model.step_ms / 1000;
+  Report report = {
+      {"format", format_version},
+      {"version", SPIKEMUX_VERSION},
+      {"state", name_of(result.finished ? State::finished : State::stopped)},
+      {"seed", model.seed},
+      {"model_digest", hex(model.digest)},
+      {"vector_target", sim::active_vector_target()},
+      {"step_ms", model.step_ms},
+      {"interval_steps", model.interval_steps},
+      {"first_step", result.first_step},
+      {"last_step", result.last_step},
+      {"last_saved_step", result.last_saved_step},
+      {"recoveries", result.recoveries},
+      {"neurons", model.neurons()},
+      {"synapses", synapses},
+      {"spikes", result.recorded_spikes},
+      {"intervals", (result.last_step + model.interval_steps - 1) / model.interval_steps},
+      {"synaptic_events", result.totals.at(sim::total_synaptic_events)},
+      {"record_digest", hex(result.record_digest)},
+  };
+  if (result.totals.at(sim::total_unaudited_steps) == 0) {
+    report["delivery_digest"] = hex(result.totals.at(sim::total_delivery_digest));
+  }
+  report["build_s"] = to_seconds(build);
+  report["start_s"] = to_seconds(result.start);
+  report["simulate_s"] = to_seconds(result.simulate);
+  report["final_save_s"] = to_seconds(result.final_save);
+  report["longest_unsaved_s"] = to_seconds(result.longest_unsaved);
+  report["real_time_factor"] = simulated_s > 0 ? to_seconds(result.simulate) / simulated_s : 0.0;
+  return report;
+}
+
+void write_report(const Path& folder, const Report& report) {
+  replace_file(report_file(folder), report.dump(2) + "\n");
+}
+
+void remove_report(const Path& folder) {
+  std::error_code ignored;
+  if (std::filesystem::remove(report_file(folder), ignored)) make_system_disk()->sync_folder(folder);
+}
+
+Ending ending_of(const Report& report) {
+  const bool finished = report.at("state") == name_of(State::finished);
+  Ending ending{
+      finished ? State::finished : State::stopped, report.at("last_step"), report.at("last_saved_step"), {}};
+  ending.summary = fmt::format(
+      "{} at {:.10g} ms with {} spikes; built in {:.3g} s, simulated in {:.3g} s, real-time factor {:.3g}",
+      finished ? "finished" : "stopped on request", ending.last_step * report.at("step_ms").get<double>(),
+      report.at("spikes").get<std::uint64_t>(), report.at("build_s").get<double>(),
+      report.at("simulate_s").get<double>(), report.at("real_time_factor").get<double>());
+  return ending;
+}
+
+std::optional<Ending> read_ending(const Path& folder) try {
+  const auto text = read_file(report_file(folder));
+  if (!text) return {};
+  return ending_of(Report::parse(*text));
+} catch (const Report::exception&) {
+  return {};
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,33 @@
+// DIR/report.json. It exists only while the folder's latest command has ended in order.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "launch/status/status_file.hpp"
+#include "simulator/model/model.hpp"
+#include "spikemux/run.hpp"
+
+namespace spikemux::launch {
+
+using Report = nlohmann::ordered_json;
+
+/// What the reports of a run and of the reference share. `result` has the slowest process's times.
+Report common_report(const sim::Model& model, const RunResult& result, std::uint64_t synapses,
+                     Duration build);
+
+void write_report(const Path& folder, const Report& report);
+void remove_report(const Path& folder);
+
+struct Ending {
+  State state = State::finished;
+  Step last_step = 0;
+  Step last_saved_step = 0;
+  std::string summary;  ///< A line for the user.
+};
+
+Ending ending_of(const Report& report);
+/// Empty if there is no readable report.
+std::optional<Ending> read_ending(const Path& folder);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,119 @@
+#include "launch/status/run_status.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <set>
+
+#include "launch/folder/manifest.hpp"
+#include "launch/status/report_file.hpp"
+#include "launch/system/files.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Statuses = std::vector<ProcessStatus>;
+
+bool is_stopped(int pid) {
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  const std::size_t name_end = stat.rfind(") ");
+  return name_end != std::string::npos && (stat[name_end + 2] == 'T' || stat[name_end + 2] == 't');
+}
+
+/// A rank writes ten times a second. Another machine's writes arrive later, and by another clock.
+bool is_paused(const ProcessStatus& rank, Digest boot) {
+  const Duration silence = calendar_time() - rank.written;
+  if (rank.boot != boot) return silence > 15s;
+  return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
+}
+
+/// The processes of the commands that are going on, launchers first and ranks in order. A launcher vouches
+/// for its ranks, also for one that it is about to restart, and takes them along when it dies.
+Statuses current_of(Statuses statuses) {
+  std::set<std::uint64_t> launchers;
+  for (const ProcessStatus& status : statuses) {
+    if (status.role == Role::launcher && status.alive && !has_ended(status.state)) {
+      launchers.insert(status.launcher);
+    }
+  }
+  std::erase_if(statuses, [&](const ProcessStatus& status) {
+    return status.launcher == 0 ? !status.alive : !launchers.contains(status.launcher);
+  });
+  std::sort(statuses.begin(), statuses.end(), [](const ProcessStatus& a, const ProcessStatus& b) {
+    return std::pair(a.role, a.index) < std::pair(b.role, b.index);
+  });
+  return statuses;
+}
+
+bool any_in(const Statuses& statuses, State state) {
+  return std::any_of(statuses.begin(), statuses.end(), [&](const auto& one) { return one.state == state; });
+}
+
+/// Whether only launchers are left, with nothing more to do than to see their ranks off.
+bool is_over(const Statuses& current, bool reported) {
+  bool a_rank_ended = false;
+  for (const ProcessStatus& status : current) {
+    if (status.role == Role::launcher && status.state != State::running) return false;
+    if (status.role == Role::rank && status.alive && !has_ended(status.state)) return false;
+    a_rank_ended |= has_ended(status.state);
+  }
+  return current.empty() || a_rank_ended || reported;
+}
+
+void describe_live_run(const Statuses& current, RunStatus& run) {
+  const Digest boot = this_boot();
+  std::set<Rank> awaited;
+  std::set<Rank> builders;
+  bool started = false;
+  for (const ProcessStatus& status : current) {
+    const bool is_rank = status.role == Role::rank;
+    if (is_rank && status.boot == boot) run.pids.push_back(status.pid);
+    if (has_ended(status.state)) continue;
+    if (is_rank && (!status.alive || is_paused(status, boot))) {
+      awaited.insert(status.index);
+      continue;
+    }
+    awaited.insert(status.waiting_for.begin(), status.waiting_for.end());
+    if (is_rank && status.state == State::building) builders.insert(status.index);
+    started |= is_rank && status.state == State::running;
+  }
+  // That some ranks take longer to build than others is no stop.
+  if (!started && std::includes(builders.begin(), builders.end(), awaited.begin(), awaited.end()))
+    awaited.clear();
+  run.waiting_for.assign(awaited.begin(), awaited.end());
+  const bool waiting = !awaited.empty() || any_in(current, State::waiting);
+  run.state = waiting ? State::waiting : started ? State::running : State::building;
+}
+
+}  // namespace
+
+RunStatus read_run_status(const Path& folder) {
+  const bool is_folder = make_system_disk()->is_folder(folder);
+  const Statuses all = is_folder ? read_process_statuses(folder) : Statuses();
+  if (all.empty() && !has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
+  const std::optional<Ending> ending = read_ending(folder);
+
+  RunStatus run;
+  run.last_saved_step = last_saved_step(*make_system_disk(), folder);
+  if (ending) run.last_saved_step = std::max(run.last_saved_step, ending->last_saved_step);
+  std::pair<Epoch, Step> newest;
+  for (const ProcessStatus& status : all) {
+    run.last_saved_step = std::max(run.last_saved_step, status.last_saved_step);
+    newest = std::max(newest, {status.epoch, status.done_step});
+  }
+  run.done_step = std::max(newest.second, run.last_saved_step);
+
+  if (const Statuses current = current_of(all); !is_over(current, ending.has_value())) {
+    describe_live_run(current, run);
+  } else if (ending) {
+    run.state = ending->state;
+    run.done_step = std::max(run.done_step, ending->last_step);
+  } else {
+    run.state = any_in(all, State::stopped) ? State::stopped : State::failed;
+  }
+  return run;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,19 @@
+// The state of a run, put together from what its folder shows. Reading it never disturbs the run.
+#pragma once
+
+#include "launch/status/status_file.hpp"
+
+namespace spikemux::launch {
+
+struct RunStatus {
+  State state = State::failed;
+  Step done_step = 0;
+  Step last_saved_step = 0;
+  std::vector<Rank> waiting_for;
+  std::vector<int> pids;  ///< Of this machine's ranks, in rank order.
+};
+
+/// Throws InputError if the folder holds no run.
+RunStatus read_run_status(const Path& folder);
+
+}  // namespace spikemux::launch

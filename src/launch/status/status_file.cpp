@@ -1,0 +1,143 @@
+#include "launch/status/status_file.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <thread>
+
+#include "launch/system/files.hpp"
+#include "launch/system/limits.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t format_version = 1;
+constexpr LockRange sign_of_life{0, 1};
+
+Path status_folder(const Path& folder) { return folder / "status"; }
+
+Path path_of(const Path& folder, Role role, std::uint32_t index) {
+  return status_folder(folder) / fmt::format("{}-{}", role == Role::rank ? "rank" : "launcher", index);
+}
+
+/// Calls `visit` with each stored field of a fixed size.
+template <class Status, class Visit>
+void for_each_field(Status& status, Visit visit) {
+  const auto each = [&](auto&... field) { (visit(field), ...); };
+  each(status.role, status.index, status.launcher, status.state, status.epoch, status.done_step,
+       status.last_saved_step, status.pid, status.boot, status.binding, status.written);
+}
+
+Bytes encode(const ProcessStatus& status) {
+  Bytes body;
+  body.reserve(128);
+  ByteWriter fields(body);
+  fields.put(format_version);
+  for_each_field(status, [&](const auto& field) { fields.put(field); });
+  fields.array(status.waiting_for);
+  Bytes whole;
+  ByteWriter(whole).put(checksum(body));
+  ByteWriter(whole).array(body);
+  return whole;
+}
+
+std::optional<ProcessStatus> decode(ByteView bytes) try {
+  ByteReader whole(bytes);
+  const auto expected = whole.get<Digest>();
+  ByteReader fields(whole.view());
+  if (checksum(fields.rest()) != expected || fields.get<std::uint32_t>() != format_version) return {};
+  ProcessStatus status;
+  for_each_field(status, [&]<class Field>(Field& field) { field = fields.get<Field>(); });
+  status.waiting_for = fields.array<Rank>();
+  return status;
+} catch (const FormatError&) {
+  return {};
+}
+
+std::optional<ProcessStatus> read_status_file(const Path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return {};
+  // The lock first: what a process wrote before it ended is then sure to be read.
+  const bool alive = locked_by_another(file, sign_of_life);
+  for (int attempt = 0; attempt < (alive ? 20 : 3); ++attempt) {  // a read can meet a write halfway
+    Bytes bytes(std::clamp<off_t>(lseek(file.get(), 0, SEEK_END), 0, 1 << 20));
+    bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), bytes.size(), 0), 0));
+    if (auto status = decode(bytes)) {
+      status->alive = alive;
+      return status;
+    }
+    if (alive) std::this_thread::sleep_for(1ms);
+  }
+  return {};
+}
+
+}  // namespace
+
+const char* name_of(State state) {
+  constexpr std::array names{"building", "running", "waiting", "stopped", "failed", "finished"};
+  return names.at(static_cast<std::size_t>(state));
+}
+
+StatusFile::StatusFile(const Path& folder, ProcessStatus status)
+    : folder_(folder), status_(std::move(status)) {
+  const Path path = path_of(folder, status_.role, status_.index);
+  if (const auto earlier = read_status_file(path)) {
+    status_.last_saved_step = std::max(status_.last_saved_step, earlier->last_saved_step);
+  }
+  status_.pid = getpid();
+  status_.boot = this_boot();
+  const std::vector<unsigned> cores = allowed_cores();
+  status_.binding = checksum(std::as_bytes(std::span(cores)));
+  make_system_disk()->make_folder(status_folder(folder));
+  file_ = open_or_create(path);
+  publish();  // before the lock, or the last process's words would pass for this one's
+  try_lock(file_, sign_of_life, LockMode::shared);
+}
+
+void StatusFile::publish() {
+  status_.written = calendar_time();
+  const Bytes bytes = encode(status_);
+  if (pwrite(file_.get(), bytes.data(), bytes.size(), 0) < 0 || status_.written - flushed_ < 1s) return;
+  flushed_ = status_.written;
+  const Descriptor closed_at_once(dup(file_.get()));  // a network file system sends its writes at any close
+}
+
+void StatusFile::publish(State state) {
+  status_.state = state;
+  if (state != State::waiting) status_.waiting_for.clear();
+  publish();
+}
+
+void StatusFile::supersede_others() {
+  for (const ProcessStatus& other : read_process_statuses(folder_)) {
+    status_.last_saved_step = std::max(status_.last_saved_step, other.last_saved_step);
+  }
+  publish();
+  const auto disk = make_system_disk();
+  for (const std::string& name : disk->list(status_folder(folder_))) {
+    const Path path = status_folder(folder_) / name;
+    if (path != path_of(folder_, status_.role, status_.index)) disk->remove(path);
+  }
+}
+
+std::optional<ProcessStatus> read_process_status(const Path& folder, Role role, std::uint32_t index) {
+  return read_status_file(path_of(folder, role, index));
+}
+
+std::vector<ProcessStatus> read_process_statuses(const Path& folder) {
+  std::vector<ProcessStatus> statuses;
+  for (const std::string& name : make_system_disk()->list(status_folder(folder))) {
+    if (auto status = read_status_file(status_folder(folder) / name)) statuses.push_back(std::move(*status));
+  }
+  return statuses;
+}
+
+Digest this_boot() { return checksum(text_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""))); }
+
+Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+}  // namespace spikemux::launch

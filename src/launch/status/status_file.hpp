@@ -1,0 +1,67 @@
+// DIR/status: one small file for each launcher and rank, which it keeps up to date and locked while it lives.
+// The lock, not the pid, says that it is alive: that stays true after a reboot and on a shared folder.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "launch/system/descriptor.hpp"
+#include "spikemux/communicator.hpp"
+#include "spikemux/digest.hpp"
+
+namespace spikemux::launch {
+
+enum class State : std::uint8_t { building, running, waiting, stopped, failed, finished };
+const char* name_of(State state);
+inline bool has_ended(State state) { return state >= State::stopped; }
+
+enum class Role : std::uint8_t { launcher, rank };
+
+struct ProcessStatus {
+  Role role = Role::rank;
+  std::uint32_t index = 0;        ///< The rank, or a launcher's machine.
+  std::uint64_t launcher = 0;     ///< Equal for a launcher and its ranks; 0 for a rank without one.
+  State state = State::building;  ///< A launcher is `running` once it has started its ranks.
+  Epoch epoch = 0;
+  Step done_step = 0;
+  Step last_saved_step = 0;
+  std::vector<Rank> waiting_for = {};
+
+  // Filled in by StatusFile.
+  std::int32_t pid = 0;
+  Digest boot = 0;     ///< Which machine the pid is valid on, and since when.
+  Digest binding = 0;  ///< Of the cores that it was started on.
+  Duration written{};  ///< By the system's calendar clock.
+  bool alive = false;
+};
+
+class StatusFile {
+ public:
+  /// Takes over from the last process in this role, and keeps its saved step.
+  StatusFile(const Path& folder, ProcessStatus status);
+
+  ProcessStatus& status() { return status_; }
+  /// Never fails: a run must not end because it cannot be watched.
+  void publish();
+  void publish(State state);
+  /// For a forked child, which must not keep its parent's file locked.
+  void close() { file_ = {}; }
+
+  /// Removes all other files, and keeps their latest saved step. No other process may be alive.
+  void supersede_others();
+
+ private:
+  Path folder_;
+  Descriptor file_;
+  ProcessStatus status_;
+  Duration flushed_{};
+};
+
+std::optional<ProcessStatus> read_process_status(const Path& folder, Role role, std::uint32_t index);
+std::vector<ProcessStatus> read_process_statuses(const Path& folder);
+
+Digest this_boot();
+Duration calendar_time();
+
+}  // namespace spikemux::launch

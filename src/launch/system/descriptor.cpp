@@ -1,0 +1,71 @@
+#include "launch/system/descriptor.hpp"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace spikemux::launch {
+namespace {
+
+constexpr std::string_view locking =
+    "lock a file in the run's folder, whose file system must have fcntl locks";
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+struct flock request_for(LockRange range, short type) {
+  struct flock request {};
+  request.l_type = type;
+  request.l_whence = SEEK_SET;
+  request.l_start = range.first;
+  request.l_len = range.length;
+  return request;
+}
+
+}  // namespace
+
+Descriptor::~Descriptor() {
+  if (number_ >= 0) close(number_);
+}
+
+int checked(int result, std::string_view action) {
+  if (result < 0) throw Error(fmt::format("cannot {}: {}", action, last_error()));
+  return result;
+}
+
+Descriptor open_or_create(const Path& file) {
+  Descriptor opened(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  if (!opened) throw DiskError(fmt::format("cannot open {}: {}", file.string(), last_error()));
+  return opened;
+}
+
+bool try_lock(const Descriptor& file, LockRange range, LockMode mode) {
+  struct flock request = request_for(range, mode == LockMode::shared ? F_RDLCK : F_WRLCK);
+  const int result = fcntl(file.get(), F_OFD_SETLK, &request);
+  if (result < 0 && (errno == EAGAIN || errno == EACCES)) return false;
+  checked(result, locking);
+  return true;
+}
+
+void unlock(const Descriptor& file, LockRange range) {
+  struct flock request = request_for(range, F_UNLCK);
+  fcntl(file.get(), F_OFD_SETLK, &request);
+}
+
+bool locked_by_another(const Descriptor& file, LockRange range) {
+  struct flock request = request_for(range, F_WRLCK);
+  checked(fcntl(file.get(), F_OFD_GETLK, &request), locking);
+  return request.l_type != F_UNLCK;
+}
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,50 @@
+// An owned file descriptor, and locks that end with their holder, however it dies.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux::launch {
+
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
+  Descriptor& operator=(Descriptor other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  int get() const { return number_; }
+  int release() { return std::exchange(number_, -1); }
+  explicit operator bool() const { return number_ >= 0; }
+
+ private:
+  int number_ = -1;
+};
+
+/// Returns a system call's result, or throws an Error that says "cannot `action`" and why.
+int checked(int result, std::string_view action);
+
+/// For reading and writing.
+Descriptor open_or_create(const Path& file);
+
+/// Locks belong to the opened file, so a forked child shares them. A length of 0 has no end.
+struct LockRange {
+  std::int64_t first = 0;
+  std::int64_t length = 1;
+};
+enum class LockMode { shared, exclusive };
+
+bool try_lock(const Descriptor& file, LockRange range, LockMode mode);
+void unlock(const Descriptor& file, LockRange range);
+bool locked_by_another(const Descriptor& file, LockRange range);
+
+/// Raises the limit on open files as far as allowed: the usual 1,024 is too few for a large run.
+void allow_many_descriptors();
+
+}  // namespace spikemux::launch

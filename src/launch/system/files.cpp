@@ -1,0 +1,48 @@
+#include "launch/system/files.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cctype>
+#include <fstream>
+#include <sstream>
+
+#include "launch/system/secret.hpp"
+
+namespace spikemux::launch {
+
+std::optional<std::string> read_file(const Path& file) {
+  const std::ifstream stream(file, std::ios::binary);
+  if (!stream) return {};
+  std::ostringstream text;
+  text << stream.rdbuf();
+  return std::move(text).str();
+}
+
+void replace_file(const Path& file, std::string_view text) {
+  const auto disk = make_system_disk();
+  const Path draft = fmt::format("{}.{:x}.tmp", file.string(), random_id());
+  try {
+    const auto opened = disk->create(draft);
+    opened->write(0, text_bytes(text));
+    opened->sync();
+    disk->rename(draft, file);
+  } catch (const DiskError&) {
+    disk->remove(draft);
+    throw;
+  }
+  disk->sync_folder(file.parent_path());
+}
+
+std::string shell_word(const Path& path) {
+  const std::string& text = path.native();
+  const auto is_plain = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || std::string_view("/._-+=:,@").find(letter) != std::string_view::npos;
+  };
+  if (std::all_of(text.begin(), text.end(), is_plain)) return text;
+  std::string quoted = "'";
+  for (const char letter : text) quoted += letter == '\'' ? std::string("'\\''") : std::string(1, letter);
+  return quoted + "'";
+}
+
+}  // namespace spikemux::launch

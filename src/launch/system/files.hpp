@@ -1,0 +1,21 @@
+// Small files, read whole and replaced whole.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux::launch {
+
+/// Empty if the file cannot be opened.
+std::optional<std::string> read_file(const Path& file);
+
+/// Readers, and a machine that loses power, see the old text or the new. Several processes may do it at once.
+void replace_file(const Path& file, std::string_view text);
+
+/// For a message: the path as a shell needs it.
+std::string shell_word(const Path& path);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,18 @@
+// A listening socket on a port that the system picks, so that no other program can take it meanwhile.
+#pragma once
+
+#include "launch/system/descriptor.hpp"
+
+namespace spikemux::launch {
+
+struct Listener {
+  Descriptor socket;
+  std::uint16_t port = 0;
+};
+
+enum class Reach { loopback, network };
+inline constexpr const char* loopback_address = "127.0.0.1";
+
+Listener listen_on_free_port(Reach reach);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,16 @@
+// The run's secret, and ids from the system's randomness.
+#pragma once
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux::launch {
+
+/// Never 0.
+std::uint64_t random_id();
+
+Bytes random_secret();
+
+/// The file's bytes, without the white space at their end.
+Bytes read_secret(const Path& file);
+
+}  // namespace spikemux::launch

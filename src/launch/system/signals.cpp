@@ -1,0 +1,52 @@
+#include "launch/system/signals.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/signalfd.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+
+namespace spikemux::launch {
+namespace {
+
+sigset_t stop_signals() {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int number : {SIGINT, SIGTERM, SIGUSR1}) sigaddset(&set, number);
+  return set;
+}
+
+}  // namespace
+
+void hold_signals() {
+  const sigset_t set = stop_signals();
+  pthread_sigmask(SIG_BLOCK, &set, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+}
+
+SignalQueue::SignalQueue(Children children) {
+  sigset_t set = stop_signals();
+  if (children == Children::reported) {
+    std::signal(SIGCHLD, SIG_DFL);  // if the parent left it ignored, children would vanish without a status
+    sigaddset(&set, SIGCHLD);
+    pthread_sigmask(SIG_BLOCK, &set, nullptr);
+  }
+  signals_ = Descriptor(checked(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC), "wait for signals"));
+  wakeup_ = Descriptor(checked(eventfd(0, EFD_CLOEXEC), "wait for signals"));
+}
+
+std::optional<int> SignalQueue::wait(Duration limit) {
+  std::array<pollfd, 2> sources{{{signals_.get(), POLLIN, 0}, {wakeup_.get(), POLLIN, 0}}};
+  poll(sources.data(), sources.size(),
+       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(limit).count()));
+  signalfd_siginfo info{};
+  if (read(signals_.get(), &info, sizeof info) != sizeof info) return {};
+  return static_cast<int>(info.ssi_signo);
+}
+
+void SignalQueue::wake() { eventfd_write(wakeup_.get(), 1); }
+
+}  // namespace spikemux::launch

@@ -1,0 +1,30 @@
+// Signals as events to wait for. There are no handlers, so no call is ever interrupted.
+#pragma once
+
+#include <optional>
+
+#include "launch/system/descriptor.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::launch {
+
+/// Keeps SIGINT, SIGTERM and SIGUSR1 for a SignalQueue, here and in the threads and children started later.
+/// A closed pipe or a file past its size limit then fails the write instead of ending the process.
+void hold_signals();
+
+class SignalQueue {
+ public:
+  enum class Children { ignored, reported };
+  explicit SignalQueue(Children children = Children::ignored);
+
+  /// The next signal, or nothing if `limit` passed or wake was called.
+  std::optional<int> wait(Duration limit);
+  /// Ends this and every later wait. Safe from any thread.
+  void wake();
+
+ private:
+  Descriptor signals_;
+  Descriptor wakeup_;
+};
+
+}  // namespace spikemux::launch
