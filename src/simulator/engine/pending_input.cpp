@@ -106,9 +106,10 @@ InputRows PendingInput::take(Interval steps, std::uint32_t tile) {
   const std::uint32_t row_cells = 2 * geometry_.sign_cells;
   double* sums = ring_block(block);
   if (form_ == Form::queued) {
-    if (steps.steps() == geometry_.window_steps && in_ring_[block] == 0) sums = scratch_.data();
+    // A part of a window leaves input in the block's other rows: its own, or that of the ring's next turn.
+    const bool partial = steps.steps() < geometry_.window_steps;
+    if (std::exchange(in_ring_[block], partial) == 0 && !partial) sums = scratch_.data();
     drain(block, sums);
-    in_ring_[block] = steps.last % geometry_.window_steps != 0;
   } else if (form_ == Form::wide) {
     for (Step step = steps.first; step <= steps.last; ++step) {
       const Cell row = geometry_.cell_of(step, tile << geometry_.tile_bits);

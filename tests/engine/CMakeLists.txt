@@ -1,0 +1,1 @@
+spikemux_add_test(engine spikemux::engine spikemux::reference spikemux::numerics)

@@ -1,0 +1,112 @@
+#include "engine/harness.hpp"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "simulator/model/model_file.hpp"
+#include "simulator/reference/reference.hpp"
+#include "support/local_network.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+std::vector<Spike> advance(Engine& engine, Step interval_steps, Step after, Step last) {
+  std::vector<Spike> record;
+  while (after < last) {
+    const Interval interval{after + 1, std::min(last, (after / interval_steps + 1) * interval_steps)};
+    engine.advance(interval, {}, record);
+    after = interval.last;
+  }
+  return record;
+}
+
+void rejoin(Communicator& communicator) {
+  try {
+    communicator.barrier(Channel::main);
+    if (communicator.rank() == 0) communicator.end_epoch();
+    communicator.barrier(Channel::main);
+  } catch (const EpochEnded&) {
+    communicator.join();
+  }
+}
+
+}  // namespace
+
+std::ostream& operator<<(std::ostream& out, const Layout& layout) {
+  return out << fmt::format("{}x{} on {} workers, compression {}, sharing {}", layout.processes,
+                            layout.threads, layout.workers, static_cast<int>(layout.compression),
+                            static_cast<int>(layout.sharing));
+}
+
+std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
+  return out << fmt::format("{} spikes, {} synapses, {} events, digest {:x}", outcome.record.size(),
+                            outcome.synapses, outcome.synaptic_events, outcome.delivery_digest);
+}
+
+Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
+  auto saved = std::make_unique<Items>();
+  std::mutex mutex;
+  outcome.synapses = entries = 0;
+  stats.clear();
+  spikemux::test::run_ranks(spikemux::test::make_machines(layout.processes), [&](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    const auto workers = make_thread_pool(layout.workers);
+    Communicator communicator(transport, *scheduler, {});
+    Engine engine(model_, communicator, *workers,
+                  {layout.threads, layout.compression, layout.sharing, audit_});
+    communicator.join();
+    if (detour > 0) {
+      engine.connect();
+      engine.reset();
+      advance(engine, model_.interval_steps, 0, detour);
+      rejoin(communicator);
+    }
+    const Digest digest = engine.connect();
+    if (saved_) {
+      engine.load(step_, *saved_);
+    } else {
+      engine.reset();
+    }
+    const std::vector<Spike> record = advance(engine, model_.interval_steps, step_, last);
+    engine.close();
+    engine.save(*saved);
+    communicator.leave();
+
+    const std::lock_guard lock(mutex);
+    fingerprint = digest;
+    stats.push_back(engine.stats());
+    entries += stats.back().exchange.entries;
+    outcome.synapses += stats.back().synapses;
+    outcome.record.insert(outcome.record.end(), record.begin(), record.end());
+    outcome.synaptic_events += engine.totals()[total_synaptic_events];
+    outcome.delivery_digest += engine.totals()[total_delivery_digest];
+  });
+  std::sort(outcome.record.begin(), outcome.record.end());
+  saved_ = std::move(saved);
+  step_ = last;
+  return *this;
+}
+
+Outcome simulate(const Model& model, const Layout& layout, bool audit) {
+  return Trial(model, audit).run_to(model.last_step, layout).outcome;
+}
+
+Outcome reference_outcome(const Model& model, bool audit) {
+  Outcome outcome;
+  const ReferenceResult result = run_reference(model, audit, [&](Step, std::span<const Spike> spikes) {
+    outcome.record.insert(outcome.record.end(), spikes.begin(), spikes.end());
+  });
+  outcome.synapses = result.synapses;
+  outcome.synaptic_events = result.synaptic_events;
+  outcome.delivery_digest = result.delivery_digest;
+  return outcome;
+}
+
+Model model_from(const std::string& body, double duration_ms, std::uint64_t seed) {
+  return parse_model(
+      fmt::format("[simulation]\nseed = {}\nstep_ms = 0.1\nduration_ms = {}\n{}", seed, duration_ms, body),
+      "test.toml");
+}
+
+}  // namespace spikemux::sim::test

@@ -1,0 +1,211 @@
+// Properties over generated models and layouts. RC_PARAMS="seed=N max_success=M" tries others.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <cstdlib>
+#include <random>
+
+#include "engine/harness.hpp"
+#include "simulator/numerics/vector_targets.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+class Generator {
+ public:
+  explicit Generator(std::uint64_t seed) : seed_(seed), random_(seed) {}
+
+  int between(int low, int high) { return low + static_cast<int>(random_() % (high - low + 1)); }
+
+  template <class T>
+  T one_of(std::initializer_list<T> choices) {
+    return choices.begin()[between(0, static_cast<int>(choices.size()) - 1)];
+  }
+
+  Layout layout() {
+    const auto threads = one_of<Thread>({1, 2, 3, 5, 8, 48});
+    return {static_cast<Rank>(between(1, 5)), threads, std::min<Worker>(threads, between(1, 4)),
+            one_of({Compression::automatic, Compression::on, Compression::off}),
+            one_of({Sharing::automatic, Sharing::by_target, Sharing::by_source})};
+  }
+
+  Model model() {
+    shortest_ms_ = one_of({0.1, 0.4, 1.5, 6.7, 12.8});
+    std::string text = R"(
+      [[synapse_type]]
+      name = "copy"
+      copy_of = "static_synapse"
+      [[synapse_type]]
+      name = "depressing"
+      model = "tsodyks2_synapse"
+      params = { U = 0.3, tau_rec = 40.0, tau_fac = 15.0 }
+      [[synapse_type]]
+      name = "learning"
+      model = "stdp_pl_synapse_hom"
+      params = { lambda = 0.05, alpha = 0.3 }
+      [[synapse_type]]
+      name = "primed"
+      copy_of = "learning"
+      params = { Kplus = 1.0, tau_plus = 8.0 }
+    )";
+    for (int left = between(1, 4); left > 0; --left) text += population();
+    for (int left = between(0, 7); left > 0; --left) text += projection();
+    return model_from(text, between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
+  }
+
+ private:
+  struct Group {
+    int size;
+    std::string model;
+    bool parrot() const { return model == "parrot_neuron"; }
+    /// A weight that moves the potential noticeably.
+    double unit() const { return model == "iaf_psc_delta" ? 1.0 : 80.0; }
+  };
+
+  std::string population() {
+    const Group group{one_of({1, 2, 17, 17, 64, 130}),
+                      one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "parrot_neuron"})};
+    const std::size_t name = groups_.size();
+    groups_.push_back(group);
+    std::string text =
+        fmt::format("[[population]]\nname = \"p{}\"\nsize = {}\nmodel = \"{}\"\nrecord = {}\n", name,
+                    group.size, group.model, one_of({"true", "true", "true", "1", "false"}));
+    if (!group.parrot()) {
+      text += R"(params = { I_e = { distribution = "normal", mean = 330.0, std = 60.0 }, )"
+              R"(V_m = { distribution = "uniform", min = -70.0, max = -54.0 }, )"
+              R"(tau_minus = { distribution = "uniform", min = 10.0, max = 30.0 } })"
+              "\n";
+    }
+    return text +
+           fmt::format(
+               "[[stimulus]]\nmodel = \"poisson_generator\"\ntarget = \"p{0}\"\nrate = {1}\nweight = {2}\n"
+               "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"p{0}\"\n"
+               "spike_times = [2.0, 2.0, 21.3]\nweight = {3}\n",
+               name, one_of({0, 30, 200}), group.unit(), 10 * group.unit());
+  }
+
+  std::string projection() {
+    const int source = between(0, static_cast<int>(groups_.size()) - 1);
+    const int target = between(0, static_cast<int>(groups_.size()) - 1);
+    const Group& to = groups_[target];
+    if (to.parrot() && groups_[source].parrot() && target <= source)
+      return "";  // a loop would never stop growing
+    const std::string type = one_of({"static_synapse", "copy", "depressing", "learning", "primed"});
+    const bool may_inhibit = type != "learning" && type != "primed";
+    const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, 1e-6}) : 1.0);
+    return fmt::format(
+        "[[projection]]\nsource = \"p{}\"\ntarget = \"p{}\"\nsynapse_type = \"{}\"\n{}\n{}\n{}\n", source,
+        target, type, rule(groups_[source], to), weight(unit, may_inhibit), delay());
+  }
+
+  std::string rule(const Group& from, const Group& to) {
+    switch (to.parrot() ? between(0, 1) : between(0, 4)) {
+      case 0:
+        return from.size == to.size ? "rule = \"one_to_one\"" : "rule = \"fixed_indegree\"\nindegree = 1";
+      case 1:
+        return fmt::format("rule = \"fixed_total_number\"\nN = {}", between(0, 2 * to.size));
+      case 2:
+        return fmt::format("rule = \"fixed_indegree\"\nindegree = {}", between(0, 40));
+      case 3:
+        return fmt::format("rule = \"pairwise_bernoulli\"\np = {}\nallow_autapses = false",
+                           one_of({0.02, 0.3}));
+      default:
+        return "rule = \"all_to_all\"";
+    }
+  }
+
+  std::string weight(double unit, bool may_change_sign) {
+    switch (between(0, 2)) {
+      case 0:
+        return fmt::format("weight = {:e}", unit);
+      case 1:
+        return fmt::format(
+            "weight = {{ distribution = \"lognormal\", mean = -0.5, std = 0.8, scale = {:e} }}", unit);
+      default:
+        return fmt::format("weight = {{ distribution = \"normal\", mean = 0.5, std = 1.0, {} scale = {:e} }}",
+                           may_change_sign ? "" : "min = 0.0,", unit);
+    }
+  }
+
+  std::string delay() {
+    switch (between(0, 2)) {
+      case 0:
+        return fmt::format("delay = {}", shortest_ms_);
+      case 1:
+        return fmt::format("delay = {{ distribution = \"uniform\", min = {}, max = {} }}", shortest_ms_,
+                           shortest_ms_ + one_of({0.3, 3.0, 90.0}));
+      default:
+        return fmt::format("delay = {{ distribution = \"normal\", mean = {0}, std = 5.0, min = {0} }}",
+                           shortest_ms_);
+    }
+  }
+
+  std::uint64_t seed_;
+  std::mt19937_64 random_;
+  double shortest_ms_ = 0;
+  std::vector<Group> groups_;
+};
+
+void for_random_seeds(const std::function<void(Generator&)>& property) {
+  setenv("RC_PARAMS", "seed=2027 max_success=40", 0);
+  EXPECT_TRUE(rc::check([&] {
+    Generator generator(
+        *rc::gen::noShrink(rc::gen::resize(rc::kNominalSize, rc::gen::arbitrary<std::uint64_t>())));
+    property(generator);
+  }));
+}
+
+TEST(RandomModels, EqualTheReferenceOnAnyLayout) {
+  for_random_seeds([](Generator& generator) {
+    const Model model = generator.model();
+    const Layout layout = generator.layout();
+    RC_LOG() << layout;
+    RC_ASSERT(simulate(model, layout) == reference_outcome(model));
+  });
+}
+
+// An audit sends all synapses the general way, so the short way needs a test without one.
+TEST(RandomModels, EqualTheReferenceWithoutAnAudit) {
+  for_random_seeds([](Generator& generator) {
+    const Model model = generator.model();
+    const Layout layout = generator.layout();
+    RC_LOG() << layout;
+    RC_ASSERT(simulate(model, layout, false) == reference_outcome(model, false));
+  });
+}
+
+TEST(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
+  for_random_seeds([](Generator& generator) {
+    const Model model = generator.model();
+    use_vector_target("");
+    const Outcome expected = reference_outcome(model);
+    for (const std::string& target : available_vector_targets()) {
+      RC_LOG() << target << '\n';
+      use_vector_target(target);
+      RC_ASSERT(simulate(model, {.threads = 2}) == expected);
+    }
+  });
+  use_vector_target("");
+}
+
+TEST(RandomModels, GoOnFromAnyStepOnAnotherLayoutAndAfterARollback) {
+  for_random_seeds([](Generator& generator) {
+    const Model model = generator.model();
+    const Step first_stop = generator.between(1, static_cast<int>(model.last_step) - 2);
+    const Step second_stop =
+        generator.between(static_cast<int>(first_stop) + 1, static_cast<int>(model.last_step) - 1);
+    Trial trial(model);
+    std::vector<Digest> fingerprints;
+    for (const Step stop : {first_stop, second_stop, model.last_step}) {
+      const Layout layout = generator.layout();
+      RC_LOG() << layout << " to step " << stop << '\n';
+      fingerprints.push_back(trial.run_to(stop, layout, generator.one_of<Step>({0, 200})).fingerprint);
+    }
+    RC_ASSERT(trial.outcome == reference_outcome(model));
+    RC_ASSERT(fingerprints == std::vector(3, trial.fingerprint));
+  });
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test

@@ -1,0 +1,229 @@
+// Cases that other simulators got wrong, and the engine's own corners.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <set>
+
+#include "engine/harness.hpp"
+#include "simulator/engine/plan.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::string parrots(const std::string& name, int size) {
+  return fmt::format("[[population]]\nname = \"{}\"\nsize = {}\nmodel = \"parrot_neuron\"\n", name, size);
+}
+
+std::string fire(const std::string& target, const std::string& times, double weight = 1) {
+  return fmt::format(
+      "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"{}\"\nspike_times = [{}]\nweight = {:e}\n",
+      target, times, weight);
+}
+
+std::string join(const std::string& source, const std::string& target,
+                 const std::string& more = "delay = 1.5") {
+  return fmt::format("[[projection]]\nsource = \"{}\"\ntarget = \"{}\"\nrule = \"all_to_all\"\n{}\n", source,
+                     target, more);
+}
+
+std::string repeated(const std::string& time, int count) {
+  std::string times = time;
+  while (--count > 0) times += ", " + time;
+  return times;
+}
+
+/// Noisy neurons, each with `indegree` inputs of each of two types.
+std::string noisy_network(int size, int indegree, double longest_delay_ms) {
+  std::string text = fmt::format(R"(
+    [[synapse_type]]
+    name = "copy"
+    copy_of = "static_synapse"
+    [[population]]
+    name = "n"
+    size = {}
+    model = "iaf_psc_exp"
+    params = {{ V_m = {{ distribution = "normal", mean = -60.0, std = 3.0 }} }}
+    [[stimulus]]
+    model = "poisson_generator"
+    target = "n"
+    rate = 3000
+    weight = 60.0
+  )",
+                                 size);
+  for (const auto& [type, sign] : {std::pair{"static_synapse", 1}, {"copy", -1}}) {
+    text += fmt::format(R"(
+      [[projection]]
+      source = "n"
+      target = "n"
+      rule = "fixed_indegree"
+      indegree = {}
+      synapse_type = "{}"
+      weight = {{ distribution = "normal", mean = 40.0, std = 10.0, min = 0.0, scale = {} }}
+      delay = {{ distribution = "uniform", min = 1.5, max = {} }}
+    )",
+                        indegree, type, sign, longest_delay_ms);
+  }
+  return text;
+}
+
+TEST(Scenarios, NoLayoutChangesTheSpikesButASeedDoes) {
+  const Model model = model_from(noisy_network(1009, 15, 4), 1000);
+  const Outcome expected = reference_outcome(model);
+  ASSERT_GT(expected.record.size(), 5000);
+  for (const Layout layout : {Layout{1, 1, 1},
+                              {1, 8, 8},
+                              {3, 5, 2},
+                              {7, 1, 1},
+                              {4, 1, 1},
+                              {2, 2, 2},
+                              {1, 4, 4},
+                              {1, 36, 4},
+                              {4, 9, 1}}) {
+    EXPECT_EQ(simulate(model, layout), expected) << layout;
+  }
+  EXPECT_NE(simulate(model_from(noisy_network(1009, 15, 4), 1000, 2), {}).record, expected.record);
+}
+
+TEST(Scenarios, EntriesAreThePairsOrTheTriples) {
+  const Model model = model_from(noisy_network(300, 6, 4), 100);
+  std::vector<SourceId> neurons(300);
+  std::iota(neurons.begin(), neurons.end(), 0);
+  std::map<SourceId, std::set<Rank>> processes;
+  std::map<SourceId, std::set<std::pair<SourceId, SynapseType>>> triples;
+  Wiring(model, [](SourceId) { return true; }).draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
+    for (std::size_t i = 0; i < batch.sources.size(); ++i) {
+      processes[batch.sources[i]].insert(batch.targets[i] % 3);
+      triples[batch.sources[i]].insert({batch.targets[i] % (3 * 5), batch.type});
+    }
+  });
+  for (const Compression compression : {Compression::automatic, Compression::on, Compression::off}) {
+    Trial trial(model);
+    trial.run_to(model.last_step, {3, 5, 2, compression});
+    std::uint64_t expected = 0;
+    for (const Spike spike : trial.outcome.record) {
+      expected +=
+          compression == Compression::off ? triples[spike.source].size() : processes[spike.source].size();
+    }
+    ASSERT_GT(expected, 0);
+    EXPECT_EQ(trial.entries, expected);
+  }
+}
+
+TEST(Scenarios, MultiplicityIsCounted) {
+  const Model model = model_from(parrots("relay", 1) + parrots("twice", 1) + parrots("once", 3) +
+                                     fire("relay", repeated("1.0", 3) + ", " + repeated("5.0", 300)) +
+                                     join("relay", "twice") + join("relay", "twice") + join("relay", "once"),
+                                 10);
+  const Outcome outcome = simulate(model, {2, 2, 2});
+  EXPECT_EQ(outcome.synaptic_events, 5 * 303);
+  EXPECT_EQ(outcome.record.size(), 6 * 303);
+  EXPECT_EQ(outcome, reference_outcome(model));
+}
+
+TEST(Scenarios, ASourceWithTargetsEverywhereIsRecordedOnce) {
+  const Model model =
+      model_from(parrots("in", 1) + parrots("out", 24) + fire("in", "1, 2, 3, 4, 5") + join("in", "out"), 10);
+  for (const Layout layout : {Layout{}, {4, 3, 3}}) {
+    const Outcome outcome = simulate(model, layout);
+    EXPECT_EQ(
+        std::count_if(outcome.record.begin(), outcome.record.end(), [](Spike s) { return s.source == 0; }),
+        5);
+    EXPECT_EQ(outcome.synaptic_events, 5 * 24);
+  }
+}
+
+TEST(Scenarios, TheLastIntervalsSpikesArriveInALongerRun) {
+  const Model model =
+      model_from(parrots("a", 1) + parrots("b", 1) + fire("a", "1.4, 2.8") + join("a", "b"), 6);
+  Trial trial(model);
+  EXPECT_THAT(trial.run_to(29, {2, 1, 1}).outcome.record, ElementsAre(Spike{15, 0}, Spike{29, 0}));
+  EXPECT_THAT(trial.run_to(60, {2, 1, 1}).outcome.record,
+              ElementsAre(Spike{15, 0}, Spike{29, 0}, Spike{30, 1}, Spike{44, 1}));
+}
+
+TEST(Scenarios, TheLongestDelayDoesNotWrap) {
+  const Model model = model_from(parrots("a", 1) + parrots("b", 1) + fire("a", "1.4") + join("a", "b") +
+                                     join("a", "b", fmt::format("delay = {}", max_delay_steps / 10.0)),
+                                 6600);
+  EXPECT_THAT(simulate(model, {}).record,
+              ElementsAre(Spike{15, 0}, Spike{30, 1}, Spike{15 + max_delay_steps, 1}));
+}
+
+TEST(Scenarios, FewerNeuronsThanProcesses) {
+  for (const std::string times : {"1.0", ""}) {
+    const Model model = model_from(parrots("a", 1) + parrots("b", 1) + fire("a", times) + join("a", "b"), 10);
+    EXPECT_EQ(Trial(model).run_to(15, {5, 4, 4}).run_to(100, {5, 4, 2}).outcome, reference_outcome(model));
+  }
+}
+
+TEST(Scenarios, SimultaneousInputsSumToTheSameBitsInAnyOrder) {
+  for (std::vector<double> weights : {std::vector{0.1, 0.2, 0.3}, {-1e9, 1e-3, 1e9}}) {
+    std::set<Digest> states;
+    do {
+      std::string text = "[[population]]\nname = \"n\"\nsize = 1\nmodel = \"iaf_psc_exp\"\n";
+      for (std::size_t i = 0; i < weights.size(); ++i) {
+        const std::string name = fmt::format("s{}", i);
+        text +=
+            parrots(name, 1) + fire(name, "1.0") + join(name, "n", fmt::format("weight = {:e}", weights[i]));
+      }
+      const Model model = model_from(text, 5);
+      for (const Layout layout : {Layout{}, {2, 2, 2}, {4, 1, 1}})
+        states.insert(checksum(Trial(model).run_to(50, layout).item(0)));
+    } while (std::next_permutation(weights.begin(), weights.end()));
+    EXPECT_EQ(states.size(), 1);
+  }
+}
+
+TEST(Scenarios, ASumThatCannotBeExactFailsAlikeOnEveryLayout) {
+  // 500 parrots repeat 600 spikes each, and one more repeats all of those.
+  const Model model = model_from(parrots("a", 500) + parrots("b", 1) +
+                                     "[[population]]\nname = \"n\"\nsize = 5\nmodel = \"iaf_psc_exp\"\n" +
+                                     fire("a", repeated("1.0", 600)) + join("a", "b") +
+                                     join("b", "n", "delay = 1.5\nweight = 400.0") +
+                                     join("b", "n", "delay = 1.5\nweight = 0.1"),
+                                 10);
+  const auto message_of = [](const std::function<void()>& run) -> std::string {
+    try {
+      run();
+    } catch (const InputError& error) {
+      return error.what();
+    }
+    return "no error";
+  };
+  const std::string expected = message_of([&] { reference_outcome(model); });
+  EXPECT_THAT(expected, HasSubstr("41"));
+  for (const Layout layout : {Layout{}, {1, 4, 4}, {3, 2, 2}}) {
+    EXPECT_EQ(message_of([&] { simulate(model, layout); }), expected) << layout;
+  }
+}
+
+// One worker with so many neurons and delays queues its input, and the burst overflows those queues.
+TEST(QueuedInput, SurvivesBurstsCheckpointsAndRaggedEnds) {
+  const Model model = model_from(noisy_network(5000, 250, 4.5) + fire("n", "3.0", 1e5), 20);
+  const Outcome expected = reference_outcome(model, false);
+  ASSERT_GT(expected.record.size(), 5000);
+  EXPECT_EQ(simulate(model, {}, false), expected);
+  EXPECT_EQ(
+      Trial(model, false).run_to(37, {}).run_to(90, {1, 3, 3}).run_to(131, {}, 50).run_to(200, {}).outcome,
+      expected);
+}
+
+TEST(Plan, PredictsEntriesAndSynapseMemory) {
+  const Model model = model_from(noisy_network(6000, 20, 4), 100);
+  for (const Compression compression : {Compression::automatic, Compression::off}) {
+    Trial trial(model, false);
+    trial.run_to(model.last_step, {4, 12, 1, compression});
+    const double rate_hz = static_cast<double>(trial.outcome.record.size()) / 6000 / 0.1;
+    const Plan forecast = plan(model, 4, 1, {.threads = 12, .compression = compression}, rate_hz);
+    EXPECT_NEAR(forecast.entries * 1000 / 15 / static_cast<double>(trial.entries), 1, 0.02);
+    EXPECT_NEAR(forecast.synapse_bytes / static_cast<double>(trial.stats[0].synapse_bytes), 1, 0.02);
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test
