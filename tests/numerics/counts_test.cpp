@@ -1,5 +1,6 @@
 #include "simulator/numerics/counts.hpp"
 
+#include "numerics/every_target.hpp"
 #include "numerics/statistics.hpp"
 
 namespace spikemux::sim {
@@ -30,7 +31,11 @@ TEST(Counts, Binomial) {
                         {40, 1, 40},
                         {129, 4, 8},
                         {300, 2, 5},
+                        {64, 1, 2},
+                        {128, 1, 2},
+                        {250, 1, 2},
                         {5000, 1, 2},
+                        {20'000, 1, 2},
                         {90'000, 1, 9001}}) {
     expect_fit(draw_binomial, urn, [&](double k) {
       return binomial_probability(real(urn.draws), real(urn.marked) / real(urn.total), k);
@@ -57,6 +62,16 @@ TEST(Counts, StayAccurateForHugeUrns) {
     expect_distributed_as(counts,
                           [](double k) { return normal_cdf((k - 0x1p38) / std::sqrt(0x1p38 * 0.75)); });
   }
+}
+
+TEST(Counts, CoinFlipsDoNotDependOnTheVectorWidth) {
+  const auto heads = [] {
+    std::vector<std::uint64_t> counts;
+    for (std::uint32_t flips = 0; flips < 2500; ++flips) counts.push_back(count_heads(flips, {}, flips));
+    return counts;
+  };
+  const std::vector<std::uint64_t> widest = heads();
+  for_every_vector_target([&] { EXPECT_EQ(heads(), widest); });
 }
 
 TEST(Counts, AreCertainWhereTheyMustBe) {

@@ -1,7 +1,6 @@
 #include "simulator/numerics/counts.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "simulator/numerics/math.hpp"
@@ -10,7 +9,7 @@ namespace spikemux::sim {
 namespace {
 
 /// Up to here, counting random bits is faster than rejection.
-constexpr std::uint64_t most_coin_flips = 2048;
+constexpr std::uint64_t most_coin_flips = 16384;
 
 double real(std::uint64_t count) { return static_cast<double>(count); }
 
@@ -47,19 +46,6 @@ std::uint64_t ratio_of_uniforms(double mean, double variance, std::uint64_t larg
     const auto k = static_cast<std::uint64_t>(x);
     if (k <= largest && 2 * math::log(u) <= log_ratio(k)) return k;
   }
-}
-
-std::uint64_t count_heads(std::uint64_t flips, const RandomKey& key, std::uint32_t site) {
-  std::uint64_t heads = 0;
-  for (std::uint32_t counter = 0; flips > 0; ++counter) {
-    const RandomBlock block = random_block(key, site, counter);
-    for (std::size_t half = 0; half < 2 && flips > 0; ++half) {
-      const std::uint64_t used = std::min<std::uint64_t>(flips, 64);
-      heads += std::popcount(half_of(block, half) >> (64 - used));
-      flips -= used;
-    }
-  }
-  return heads;
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Random counts in constant expected time. Each uses the blocks of (key, site) from counter 0 upwards.
+// Random counts. Each uses the blocks of (key, site) from counter 0 upwards.
 #pragma once
 
 #include "simulator/numerics/random.hpp"
@@ -12,9 +12,12 @@ struct Urn {
   std::uint64_t total = 1;
 };
 
-/// How many of the draws are marked, if each item is put back ...
+/// In constant expected time: how many of the draws are marked, if each item is put back ...
 std::uint64_t draw_binomial(const Urn& urn, const RandomKey& key, std::uint32_t site);
 /// ... and if none is.
 std::uint64_t draw_hypergeometric(const Urn& urn, const RandomKey& key, std::uint32_t site);
+
+/// The ones among `flips` random bits. Its time grows with them, but it is the fastest way for thousands.
+std::uint64_t count_heads(std::uint64_t flips, const RandomKey& key, std::uint32_t site);
 
 }  // namespace spikemux::sim
