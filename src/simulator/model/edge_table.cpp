@@ -130,20 +130,26 @@ bool EdgeTable::next(Row& row) {
   return false;
 }
 
-/// The fast way, for a line of nothing but numbers and single separators.
+/// The fast way, for a row without quotes, decimal commas or other surprises.
 bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
   const char* at = line.data();
   const char* const end = at + line.size();
   for (std::size_t index = 0; index < columns_.size(); ++index) {
     if (index > 0 && (at == end || *at++ != separator_)) return false;
+    while (at != end && *at == ' ') ++at;
     const Column column = columns_[index];
+    if (column == other) {
+      const auto ends = [&](char c) { return c == separator_ || c == '\t' || c == '"' || c == '#'; };
+      at = std::find_if(at, end, ends);
+      continue;
+    }
     std::uint32_t id = 0;
     auto result = std::from_chars(at, column <= target ? end : at, id);
     row[column] = id;
     if (result.ec != std::errc() || (result.ptr != end && *result.ptr != separator_)) {
       result = std::from_chars(at, end, row[column]);
       if (result.ec != std::errc()) return false;
-      if (!has_point_ && column != other) has_point_ = std::find(at, result.ptr, '.') != result.ptr;
+      has_point_ = has_point_ || std::find(at, result.ptr, '.') != result.ptr;
     }
     at = result.ptr;
   }

@@ -10,7 +10,7 @@ namespace spikemux::sim {
 class EdgeTable {
  public:
   enum Column { source, target, weight, delay, other };
-  using Row = std::array<double, other + 1>;  ///< By Column.
+  using Row = std::array<double, other>;  ///< By Column.
 
   /// Reads up to the header.
   explicit EdgeTable(const std::filesystem::path& file);

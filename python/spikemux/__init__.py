@@ -1,0 +1,30 @@
+"""Describes and runs spiking networks with the spikemux program, and reads their spikes."""
+
+from .errors import InputError, RunStopped, SpikemuxError, UnsupportedError
+from .model import Model, lognormal, normal, uniform
+from .nest_import import NestModel, from_nest
+from .runs import Comparison, Run, Status, compare, plan, reference, resume, run
+from .spikes import Population, Spikes
+
+__all__ = [
+    "Comparison",
+    "InputError",
+    "Model",
+    "NestModel",
+    "Population",
+    "Run",
+    "RunStopped",
+    "SpikemuxError",
+    "Spikes",
+    "Status",
+    "UnsupportedError",
+    "compare",
+    "from_nest",
+    "lognormal",
+    "normal",
+    "plan",
+    "reference",
+    "resume",
+    "run",
+    "uniform",
+]

@@ -1,0 +1,23 @@
+"""Errors say whose mistake it was, as the program's exit status does."""
+
+
+class SpikemuxError(Exception):
+    """Any failure."""
+
+
+class InputError(SpikemuxError, ValueError):
+    """The model or a request is wrong, or past a limit."""
+
+
+class UnsupportedError(InputError):
+    """The network in NEST has something that a model cannot express."""
+
+
+class RunStopped(SpikemuxError):
+    """A fault or a signal stopped the run. It can be resumed."""
+
+
+def error_for(exit_status: int, message: str) -> SpikemuxError:
+    if exit_status < 0:
+        return RunStopped(f"{message}\nspikemux was ended by signal {-exit_status}".strip())
+    return {2: InputError, 3: RunStopped}.get(exit_status, SpikemuxError)(message.strip())

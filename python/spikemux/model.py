@@ -1,0 +1,118 @@
+"""Describes a model in the keys of the model file. The program checks them, and knows their defaults."""
+
+import os
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from .errors import InputError
+from .program import PathLike
+from .toml_text import format_document
+
+Table = dict[str, Any]
+
+ROWS_PER_WRITE = 1 << 16
+
+
+def normal(mean: float, std: float, **keys: float) -> Table:
+    """Further keys: min, max and scale."""
+    return {"distribution": "normal", "mean": mean, "std": std, **keys}
+
+
+def lognormal(mean: float, std: float, **keys: float) -> Table:
+    """`mean` and `std` are the logarithm's. Further keys: min, max and scale."""
+    return {"distribution": "lognormal", "mean": mean, "std": std, **keys}
+
+
+def uniform(min: float, max: float, **keys: float) -> Table:
+    return {"distribution": "uniform", "min": min, "max": max, **keys}
+
+
+@dataclass(frozen=True)
+class EdgeArrays:
+    """Stands for an edge file until the model is saved."""
+
+    columns: list[NDArray[Any]]
+
+    def write(self, file: Path) -> None:
+        with file.open("w", encoding="utf-8") as out:
+            out.write("source,target,weight,delay\n")
+            for first in range(0, len(self.columns[0]), ROWS_PER_WRITE):
+                # As text in their own precision: a float32 delay of 0.35 must not become 0.3499999940.
+                texts = [
+                    column[first : first + ROWS_PER_WRITE].astype(str).tolist() for column in self.columns
+                ]
+                out.writelines(",".join(row) + "\n" for row in zip(*texts, strict=True))
+
+
+class Model:
+    """`document` is the model file as dicts and lists. Each `add_` method returns its table in there."""
+
+    def __init__(
+        self, duration_ms: float | None = None, *, step_ms: float | None = None, seed: int | None = None
+    ) -> None:
+        self.document: Table = {"simulation": {"seed": seed, "step_ms": step_ms, "duration_ms": duration_ms}}
+
+    @classmethod
+    def load(cls, file: PathLike) -> Self:
+        model = cls()
+        try:
+            model.document = tomllib.loads(Path(file).read_text(encoding="utf-8-sig"))
+        except (OSError, ValueError) as error:
+            raise InputError(f"{file}: {error}") from None
+        for projection in _projections_with_files(model.document):
+            projection["file"] = Path(file).resolve().parent / str(projection["file"])
+        return model
+
+    def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:
+        return self._add("synapse_type", {"name": name, "model": model, **keys})
+
+    def add_population(self, name: str, size: int, model: str, **keys: Any) -> Table:
+        return self._add("population", {"name": name, "size": size, "model": model, **keys})
+
+    def add_projection(self, source: str, target: str, rule: str, **keys: Any) -> Table:
+        return self._add("projection", {"source": source, "target": target, "rule": rule, **keys})
+
+    def add_edge_file(self, file: PathLike, **keys: Any) -> Table:
+        return self._add("projection", {"rule": "from_file", "file": Path(file).resolve(), **keys})
+
+    def add_edges(
+        self, source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike, **keys: Any
+    ) -> Table:
+        """Connections between neuron ids, which start at 1. The arrays are broadcast against each other."""
+        try:
+            columns = [column.flatten() for column in np.broadcast_arrays(source, target, weight, delay)]
+        except ValueError as error:
+            raise InputError(f"source, target, weight and delay do not fit together: {error}") from None
+        return self._add("projection", {"rule": "from_file", "file": EdgeArrays(columns), **keys})
+
+    def add_stimulus(self, model: str, target: str, **keys: Any) -> Table:
+        return self._add("stimulus", {"model": model, "target": target, **keys})
+
+    def save(self, file: PathLike) -> Path:
+        """Writes the model file, and beside it an edge file for each call of `add_edges`."""
+        path = Path(file)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        document = dict(self.document)
+        if _projections_with_files(document):
+            document["projection"] = [dict(projection) for projection in document["projection"]]
+        for number, projection in enumerate(_projections_with_files(document)):
+            if isinstance(edges := projection["file"], EdgeArrays):
+                projection["file"] = f"{path.stem}_edges_{number}.csv"
+                edges.write(path.parent / projection["file"])
+            else:
+                projection["file"] = os.path.relpath(edges, path.parent.resolve())
+        path.write_text(format_document(document), encoding="utf-8")
+        return path
+
+    def _add(self, section: str, table: Table) -> Table:
+        self.document.setdefault(section, []).append(table)
+        return table
+
+
+def _projections_with_files(document: Table) -> list[Table]:
+    return [table for table in document.get("projection", []) if isinstance(table, dict) and "file" in table]

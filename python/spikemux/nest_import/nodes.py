@@ -1,0 +1,87 @@
+"""Reads NEST's neurons and devices."""
+
+import math
+import sys
+from dataclasses import dataclass, field
+from functools import cache
+from typing import Any
+
+import numpy as np
+
+from ..model import Table
+from .refusals import Refusals
+
+_MEMBRANE = ["C_m", "tau_m", "t_ref", "E_L", "V_th", "V_reset", "V_m", "I_e", "tau_minus"]
+NEURON_PARAMETERS = {
+    "iaf_psc_exp": [*_MEMBRANE, "tau_syn_ex", "tau_syn_in"],
+    "iaf_psc_alpha": [*_MEMBRANE, "tau_syn_ex", "tau_syn_in", "V_min"],
+    "iaf_psc_delta": [*_MEMBRANE, "V_min", "refractory_input"],
+    "parrot_neuron": ["tau_minus"],
+}
+GENERATORS = ["poisson_generator", "spike_generator"]
+# Each changes what a node does unless it is zero, false or empty.
+SWITCHES = ["frozen", "delta", "ignore_and_spike", "synaptic_elements", "precise_times", "spike_weights"]
+UNLIMITED = sys.float_info.max  # How NEST spells infinity.
+
+
+@dataclass(frozen=True)
+class Neuron:
+    name: str  # The model's name in NEST, which may be a copy's.
+    model: str
+    params: Table
+
+
+@dataclass
+class Nodes:
+    """By their ids in NEST, ascending."""
+
+    neurons: dict[int, Neuron] = field(default_factory=dict)
+    generators: dict[int, Table] = field(default_factory=dict)
+    spike_recorders: list[int] = field(default_factory=list)
+
+
+def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
+    nodes = Nodes()
+    original_of = cache(lambda name: str(nest.GetDefaults(name)["type_id"]))
+    for node in range(1, nest.network_size + 1):
+        status = nest.NodeCollection([node]).get()
+        model = original_of(status["model"])
+        if model in NEURON_PARAMETERS:
+            nodes.neurons[node] = Neuron(status["model"], model, _neuron_parameters(model, status))
+        elif model in GENERATORS:
+            nodes.generators[node] = _stimulus(model, status)
+        elif model == "spike_recorder":
+            nodes.spike_recorders.append(node)
+            if status["origin"] + status["start"] > 0 or status["stop"] < UNLIMITED:
+                refusals.add_recording("a spike_recorder's start or stop", node)
+        elif status["element_type"] == "recorder":
+            refusals.add_recording(f"the recorder {model}", node)
+            continue
+        else:
+            refusals.add(f"the {status['element_type']} model {model}", node)
+            continue
+        for switch in SWITCHES:
+            if _is_set(status.get(switch)):
+                refusals.add(f"{switch} of {model}", node)
+    return nodes
+
+
+def _is_set(value: Any) -> bool:
+    return len(value) > 0 if hasattr(value, "__len__") else bool(value)
+
+
+def _neuron_parameters(model: str, status: Table) -> Table:
+    return {key: -math.inf if status[key] <= -UNLIMITED else status[key] for key in NEURON_PARAMETERS[model]}
+
+
+def _stimulus(model: str, status: Table) -> Table:
+    """A model file has no `origin`, so the times are moved by it."""
+    origin = status["origin"]
+    stimulus = {"model": model, "start": round(origin + status["start"], 3)}
+    if status["stop"] < UNLIMITED:
+        stimulus["stop"] = round(origin + status["stop"], 3)
+    if model == "poisson_generator":
+        return {**stimulus, "rate": status["rate"]}
+    times = np.round(origin + np.atleast_1d(status["spike_times"]), 3)
+    repeats = np.atleast_1d(status["spike_multiplicities"]).astype(int)
+    return {**stimulus, "spike_times": np.repeat(times, repeats) if len(repeats) else times}

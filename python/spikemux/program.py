@@ -1,0 +1,111 @@
+"""Finds the spikemux program and calls it."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from io import BufferedReader
+from pathlib import Path
+from typing import IO
+
+from .errors import SpikemuxError, error_for
+
+PathLike = str | os.PathLike[str]
+
+POLL_S = 0.25
+KEPT_LINES = 20
+
+
+def program_path() -> str:
+    """An installed package has its own program. In a checkout, it is the one on the PATH."""
+    own = Path(__file__).parent / "bin" / "spikemux"
+    name = os.environ.get("SPIKEMUX_PROGRAM") or (str(own) if own.exists() else "spikemux")
+    path = shutil.which(name)
+    if path is None:
+        raise SpikemuxError(f"there is no program {name}; install the package, or set SPIKEMUX_PROGRAM")
+    return path
+
+
+def as_options(options: Mapping[str, object]) -> list[str]:
+    """checkpoint_every=100 is --checkpoint-every 100. True is a bare flag; None and False are left out."""
+    arguments = []
+    for key, value in options.items():
+        flag = "--" + key.replace("_", "-")
+        if value is True:
+            arguments.append(flag)
+        elif isinstance(value, list | tuple):
+            arguments += [flag, ",".join(map(str, value))]
+        elif value is not None and value is not False:
+            arguments += [flag, str(value)]
+    return arguments
+
+
+def attempt(*arguments: PathLike) -> subprocess.CompletedProcess[str]:
+    command = [program_path(), *arguments]
+    return subprocess.run(
+        command, stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
+    )
+
+
+def call(*arguments: PathLike) -> str:
+    """For a short command. Returns what it prints."""
+    result = attempt(*arguments)
+    if result.returncode != 0:
+        raise error_for(result.returncode, result.stderr)
+    return result.stdout
+
+
+@contextmanager
+def stream(*arguments: PathLike) -> Iterator[BufferedReader]:
+    """The command's output, to be read to its end. If the command fails, so does the `with` block."""
+    command = [program_path(), *arguments]
+    with tempfile.TemporaryFile("w+", errors="replace") as messages:
+        with subprocess.Popen(
+            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=messages
+        ) as process:
+            assert isinstance(process.stdout, BufferedReader)
+            yield process.stdout
+        if process.returncode != 0:
+            messages.seek(0)
+            raise error_for(process.returncode, messages.read())
+
+
+def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
+    """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
+    last_lines: deque[str] = deque(maxlen=KEPT_LINES)
+
+    def relay(lines: IO[str]) -> None:
+        for line in lines:
+            last_lines.append(line)
+            if echo:
+                print(line, end="", file=sys.stderr, flush=True)
+
+    # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice.
+    with subprocess.Popen(
+        [program_path(), *arguments],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        encoding="utf-8",
+        errors="replace",
+        process_group=0,
+    ) as process:
+        reader = threading.Thread(target=relay, args=[process.stdout], daemon=True)
+        reader.start()
+        try:
+            while reader.is_alive():
+                reader.join(POLL_S)
+                if poll is not None:
+                    poll()
+        except BaseException:
+            process.send_signal(signal.SIGINT)
+            process.wait()
+            raise
+    if process.returncode != 0:
+        raise error_for(process.returncode, "".join(last_lines))

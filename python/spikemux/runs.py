@@ -1,0 +1,205 @@
+"""The program's commands. Keyword options are the command line's, with _ for -."""
+
+import json
+import re
+import tempfile
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import InputError, SpikemuxError, error_for
+from .model import Model
+from .program import PathLike, as_options, attempt, call, stream, supervise
+from .spikes import Spikes, read_spikes
+from .toml_text import format_value
+
+WEIGHT_COLUMNS = [("source", np.int64), ("target", np.int64), ("weight", np.float64), ("delay", np.float64)]
+
+
+@dataclass(frozen=True)
+class Status:
+    state: str
+    done_step: int
+    last_saved_step: int
+    waiting_for: list[int]
+    pids: list[int]
+
+
+# True shows the program's own lines. A function is given the status a few times a second.
+Progress = bool | Callable[[Status], object]
+
+
+@dataclass(frozen=True)
+class Comparison:
+    equal: bool
+    summary: str
+
+    def __bool__(self) -> bool:
+        return self.equal
+
+
+class Run:
+    """A run's folder, whether the run is alive, stopped or finished."""
+
+    def __init__(self, folder: PathLike) -> None:
+        self.folder = Path(folder).absolute()
+
+    def __fspath__(self) -> str:
+        return str(self.folder)
+
+    def __repr__(self) -> str:
+        return f"Run({str(self.folder)!r})"
+
+    def status(self) -> Status:
+        status = json.loads(call("status", self, "--json"))
+        return Status(**{field.name: status[field.name] for field in fields(Status)})
+
+    def report(self) -> dict[str, Any]:
+        try:
+            return dict(json.loads((self.folder / "report.json").read_bytes()))
+        except FileNotFoundError:
+            raise InputError(f"{self.folder} has no report: one is written when a run ends") from None
+
+    def spikes(
+        self, population: str | None = None, from_ms: float | None = None, to_ms: float | None = None
+    ) -> Spikes:
+        """The saved spikes. Both ends of the time window are included."""
+        [spikes] = self._read_spikes(_filter(population, from_ms, to_ms), None)
+        return spikes
+
+    def iter_spikes(
+        self,
+        population: str | None = None,
+        from_ms: float | None = None,
+        to_ms: float | None = None,
+        batch_size: int = 1 << 22,
+    ) -> Iterator[Spikes]:
+        """The same in batches, for a record that does not fit in memory."""
+        if batch_size < 1:
+            raise InputError(f"batch_size must be at least 1, not {batch_size}")
+        return self._read_spikes(_filter(population, from_ms, to_ms), batch_size)
+
+    def export(
+        self,
+        file: PathLike,
+        format: str,
+        population: str | None = None,
+        from_ms: float | None = None,
+        to_ms: float | None = None,
+    ) -> None:
+        """`format` is text, nest, gdf or sonata."""
+        call("spikes", self, "--format", format, "--output", file, *_filter(population, from_ms, to_ms))
+
+    def plot(
+        self,
+        file: PathLike,
+        population: str | None = None,
+        from_ms: float | None = None,
+        to_ms: float | None = None,
+    ) -> None:
+        """To an .svg, .png or .pdf file."""
+        call("plot", self, "--output", file, *_filter(population, from_ms, to_ms))
+
+    def weights(self, synapse_type: str) -> NDArray[np.void]:
+        """A structured array with the fields source, target, weight and delay."""
+        with stream("weights", self, "--synapse-type", synapse_type) as rows:
+            rows.readline()
+            if rows.peek(1):
+                return np.loadtxt(rows, dtype=WEIGHT_COLUMNS, delimiter=",", ndmin=1)
+        return np.empty(0, WEIGHT_COLUMNS)
+
+    def _read_spikes(self, filter: list[str], batch_size: int | None) -> Iterator[Spikes]:
+        with stream("spikes", self, "--format", "binary", *filter) as export:
+            yield from read_spikes(export, batch_size)
+
+
+def run(
+    model: Model | PathLike,
+    out: PathLike,
+    *,
+    set: Mapping[str, object] | None = None,
+    progress: Progress = True,
+    **options: object,
+) -> Run:
+    """Simulates the model to its end. `set` overrides values: {"population.E.params.I_e": 10}."""
+    with _model_file(model) as file:
+        return _simulate(["run", file, "--out", Run(out), *_assignments(set)], out, progress, options)
+
+
+def resume(folder: PathLike, *, progress: Progress = True, **options: object) -> Run:
+    """Goes on from the last saved interval. A larger `duration` extends a finished run."""
+    return _simulate(["resume", Run(folder)], folder, progress, options)
+
+
+def reference(
+    model: Model | PathLike, out: PathLike, *, set: Mapping[str, object] | None = None, **options: object
+) -> Run:
+    """The plain simulation on one thread, whose record every run must equal."""
+    with _model_file(model) as file:
+        return _simulate(["reference", file, "--out", Run(out), *_assignments(set)], out, False, options)
+
+
+def plan(model: Model | PathLike, processes: int = 1, threads: int = 1, **options: object) -> dict[str, Any]:
+    """Checks the model, and predicts its memory and traffic."""
+    with _model_file(model) as file:
+        arguments = as_options({"processes": processes, "threads": threads, "json": True, **options})
+        return dict(json.loads(call("plan", file, *arguments)))
+
+
+def compare(first: PathLike, second: PathLike) -> Comparison:
+    """True if the records are equal."""
+    result = attempt("compare", Run(first), Run(second))
+    if not result.stdout:  # A failure has status 1 too, but gives no verdict.
+        raise error_for(result.returncode, result.stderr)
+    return Comparison(result.returncode == 0, result.stdout.strip())
+
+
+def _filter(population: str | None, from_ms: float | None, to_ms: float | None) -> list[str]:
+    return as_options({"population": population, "from": from_ms, "to": to_ms})
+
+
+def _assignments(values: Mapping[str, object] | None) -> list[str]:
+    return [
+        part for key, value in (values or {}).items() for part in ("--set", f"{key}={format_value(value)}")
+    ]
+
+
+@contextmanager
+def _model_file(model: Model | PathLike) -> Iterator[Path]:
+    if not isinstance(model, Model):
+        yield Path(model).absolute()
+        return
+    with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
+        file = model.save(Path(folder) / "model.toml")
+        try:
+            yield file
+        except InputError as error:
+            raise InputError(_with_lines_quoted(str(error), file)) from None
+
+
+def _with_lines_quoted(message: str, file: Path) -> str:
+    """The user never sees the temporary file, so a line's text says more than its number."""
+    lines = file.read_text(encoding="utf-8").split("\n")
+    return re.sub(rf"{re.escape(str(file))}:(\d+)", lambda at: f"at `{lines[int(at[1]) - 1][:100]}`", message)
+
+
+def _simulate(
+    command: list[PathLike], folder: PathLike, progress: Progress, options: dict[str, object]
+) -> Run:
+    result = Run(folder)
+
+    def poll() -> None:
+        try:
+            status = result.status()
+        except SpikemuxError:  # The folder holds no run yet.
+            return
+        if callable(progress):
+            progress(status)
+
+    supervise([*command, *as_options(options)], progress is True, poll if callable(progress) else None)
+    return result

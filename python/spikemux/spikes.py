@@ -1,0 +1,78 @@
+"""Spikes as NumPy arrays and Neo spike trains, from the program's binary export."""
+
+import json
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import IO, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import SpikemuxError
+
+FORMAT_VERSION = 1
+BYTES_PER_SPIKE = 8
+
+
+@dataclass(frozen=True)
+class Population:
+    name: str
+    first_id: int
+    size: int
+    recorded: int  # The first so many neurons.
+
+
+@dataclass(frozen=True, eq=False)
+class Spikes:
+    """Sorted by step, then by neuron id. Ids start at 1."""
+
+    ids: NDArray[np.int64]
+    steps: NDArray[np.int64]
+    step_us: int
+    first_step: int  # The steps that were searched, with or without spikes.
+    last_step: int
+    populations: tuple[Population, ...]
+
+    def __len__(self) -> int:
+        return len(self.ids)
+
+    @property
+    def times_ms(self) -> NDArray[np.float64]:
+        return self.steps * self.step_us / 1000
+
+    def to_neo(self) -> list[Any]:
+        """A neo.SpikeTrain for each recorded neuron, even if silent, annotated with `id` and `population`."""
+        import neo
+
+        order = np.argsort(self.ids, kind="stable")
+        ids, times_ms = self.ids[order], self.times_ms[order]
+        start_ms = (self.first_step - 1) * self.step_us / 1000
+        stop_ms = self.last_step * self.step_us / 1000
+        trains = []
+        for population in self.populations:
+            neurons = range(population.first_id, population.first_id + population.recorded)
+            bounds = np.searchsorted(ids, [*neurons, neurons.stop])
+            for neuron, first, end in zip(neurons, bounds[:-1], bounds[1:], strict=True):
+                train = neo.SpikeTrain(times_ms[first:end], units="ms", t_start=start_ms, t_stop=stop_ms)
+                train.annotate(id=neuron, population=population.name)
+                trains.append(train)
+        return trains
+
+
+def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
+    """At least one batch, unless the export is empty because the program failed."""
+    line = export.readline()
+    if not line.endswith(b"\n"):
+        return
+    header = json.loads(line)
+    if header["version"] != FORMAT_VERSION:
+        raise SpikemuxError(f"the program's spikes have format {header['version']}, not {FORMAT_VERSION}")
+    populations = tuple(Population(**population) for population in header["populations"])
+    size = -1 if batch_size is None else batch_size * BYTES_PER_SPIKE
+    data = export.read(size)
+    while True:
+        pairs = np.frombuffer(data, [("step", "<u4"), ("id", "<u4")], len(data) // BYTES_PER_SPIKE)
+        ids, steps = pairs["id"].astype(np.int64), pairs["step"].astype(np.int64)
+        yield Spikes(ids, steps, header["step_us"], header["first_step"], header["last_step"], populations)
+        if not (data := export.read(size)):
+            return

@@ -1,0 +1,50 @@
+"""Writes TOML, which Python's own library only reads."""
+
+import json
+import os
+import re
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from .errors import InputError
+
+
+def format_value(value: Any) -> str:
+    if hasattr(value, "dimensionality") or hasattr(value, "units"):
+        raise InputError(f"give {value!r} as a plain number in ms, mV, pA, pF or Hz")
+    if hasattr(value, "tolist"):
+        value = value.tolist()
+    if isinstance(value, bool):
+        return "true" if value else "false"
+    if isinstance(value, int | float):
+        return repr(value)
+    if isinstance(value, str | os.PathLike):
+        return json.dumps(os.fspath(value), ensure_ascii=False)
+    if isinstance(value, Mapping):
+        return "{ " + ", ".join(_format_entries(value)) + " }"
+    if isinstance(value, Sequence):
+        return "[" + ", ".join(map(format_value, value)) + "]"
+    raise InputError(f"a model cannot hold {value!r}")
+
+
+def _format_key(key: str) -> str:
+    return key if re.fullmatch(r"[\w-]+", key, re.ASCII) else format_value(key)
+
+
+def _format_entries(table: Mapping[str, Any]) -> list[str]:
+    return [
+        f"{_format_key(key)} = {format_value(value)}" for key, value in table.items() if value is not None
+    ]
+
+
+def format_document(document: Mapping[str, Any]) -> str:
+    plain = {}
+    blocks = []
+    for key, value in document.items():
+        if isinstance(value, Mapping):
+            blocks.append([f"[{_format_key(key)}]", *_format_entries(value)])
+        elif isinstance(value, list) and all(isinstance(table, Mapping) for table in value):
+            blocks += [[f"[[{_format_key(key)}]]", *_format_entries(table)] for table in value]
+        else:
+            plain[key] = value
+    return "\n".join("\n".join(block) + "\n" for block in [_format_entries(plain), *blocks] if block)

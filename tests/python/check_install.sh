@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Installs the package from a built wheel and from this repository's git URL (so: its last commit), each
+# outside the checkout, and runs a cortical model with it on several processes.
+#
+#   tests/python/check_install.sh [PYTHON]
+#
+# PYTHON (default python3) needs pip, NumPy and scikit-build-core. Nothing is downloaded.
+set -euo pipefail
+
+python=$("${1:-python3}" -c 'import sys; print(sys.executable)')
+repository=$(cd "$(dirname "$0")/../.." && pwd)
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+cd "$scratch"
+unset PYTHONPATH SPIKEMUX_PROGRAM
+offline=(--quiet --no-index --no-build-isolation)
+
+install_and_run() {
+  local environment=$scratch/$1 source=$2
+  "$python" -m venv --system-site-packages --without-pip "$environment"
+  "$environment/bin/python" -m pip install "${offline[@]}" "$source"
+  "$environment/bin/python" - "$environment" <<'PYTHON'
+import sys
+
+import spikemux
+
+folder = sys.argv[1]
+assert spikemux.__file__.startswith(folder), spikemux.__file__
+model = spikemux.Model(200, seed=1)
+for name, size in {"E": 4000, "I": 1000}.items():
+    model.add_population(name, size, "iaf_psc_exp", params={"V_m": spikemux.uniform(-70, -55)})
+    model.add_stimulus("poisson_generator", name, rate=8000, weight=30)
+    model.add_projection("E", name, "fixed_indegree", indegree=400, weight=10, delay=1.5)
+    model.add_projection("I", name, "fixed_indegree", indegree=100, weight=-60, delay=1.5)
+run = spikemux.run(model, f"{folder}/run", processes=4, threads=2, duration=100, progress=False)
+spikemux.resume(run, duration=200, processes=3, progress=False)
+spikemux.reference(model, f"{folder}/reference")
+assert len(run.spikes()) > 1000
+run.plot(f"{folder}/plot.svg")
+PYTHON
+  "$environment/bin/spikemux" compare "$environment/run" "$environment/reference"
+}
+
+"$python" -m pip wheel "${offline[@]}" --no-deps --wheel-dir wheels "$repository"
+install_and_run from-wheel wheels/spikemux-*.whl
+install_and_run from-git "git+file://$repository"

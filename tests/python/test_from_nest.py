@@ -1,0 +1,127 @@
+"""Needs PyNEST 3.9 or later on the path."""
+
+import numpy as np
+import pytest
+import spikemux
+
+nest = pytest.importorskip("nest")
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    nest.ResetKernel()
+
+
+def nest_spikes(recorder, duration_ms):
+    nest.Simulate(duration_ms + nest.max_delay)
+    senders, steps = recorder.events["senders"], np.rint(recorder.events["times"] / nest.resolution)
+    return sorted(
+        (step, node)
+        for step, node in zip(steps, senders, strict=True)
+        if step * nest.resolution <= duration_ms
+    )
+
+
+def own_spikes(model, folder):
+    spikes = spikemux.run(model, folder, processes=2, threads=2).spikes()
+    return list(zip(spikes.steps, model.nest_ids[spikes.ids - 1], strict=True))
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_mixed_network_gives_the_spikes_that_nest_gives(threads, tmp_path, monkeypatch):
+    monkeypatch.setattr("spikemux.nest_import.connections.CONNECTIONS_PER_QUERY", 500)
+    nest.set(local_num_threads=threads, resolution=0.125)
+    nest.CopyModel("iaf_psc_alpha", "fast", {"tau_m": 8.0})
+    nest.CopyModel("stdp_pl_synapse_hom_hpc", "learning", {"lambda": 0.05})
+    nest.CopyModel("static_synapse_hom_w", "shared", {"weight": -40.0})
+    drawn = {"I_e": nest.random.uniform(380, 480), "V_m": nest.random.uniform(-70, -56)}
+    recorder = nest.Create("spike_recorder")
+    exp = nest.Create("iaf_psc_exp", 60, drawn)
+    times = {
+        "spike_times": [5.0, 20.0, 90.0],
+        "spike_multiplicities": [1, 3, 2],
+        "origin": 10.0,
+        "stop": 50.0,
+    }
+    generator = nest.Create("spike_generator", params=times)
+    alpha = nest.Create("fast", 40, {**drawn, "V_th": -58.0})
+    delta = nest.Create("iaf_psc_delta", 20, {**drawn, "refractory_input": True})
+    parrots = nest.Create("parrot_neuron", 3)
+
+    def connect(source, target, **synapse):
+        rule = {"rule": "fixed_indegree", "indegree": 10}
+        nest.Connect(source, target, rule, {"delay": nest.random.uniform(1, 4), **synapse})
+
+    connect(exp, exp + alpha, synapse_model="learning", weight=20.0)
+    connect(alpha, exp, synapse_model="shared")
+    connect(exp, delta, weight=nest.random.uniform_int(16) / 32)
+    connect(delta, alpha, synapse_model="tsodyks2_synapse", weight=50.0, U=0.25, tau_fac=30.0)
+    connect(parrots, exp, synapse_model="tsodyks2_synapse", weight=-30.0)
+    nest.Connect(generator, parrots[:2])
+    nest.Connect(generator, exp[10:13], syn_spec={"weight": np.array([[100.0], [200.0], [300.0]])})
+    nest.Connect(exp[:50] + alpha + delta + parrots, recorder)
+
+    model = spikemux.from_nest(tmp_path / "model.toml", duration_ms=500, populations={"A": alpha})
+    assert "A" in [population["name"] for population in model.document["population"]]
+    expected = nest_spikes(recorder, 500)
+    assert len(expected) > 2000
+    assert own_spikes(model, tmp_path / "run") == expected
+    assert spikemux.compare(tmp_path / "run", spikemux.reference(tmp_path / "model.toml", tmp_path / "saved"))
+
+
+def test_poisson_input_has_the_same_window_and_rate(tmp_path):
+    parrots = nest.Create("parrot_neuron", 200)
+    generator = nest.Create(
+        "poisson_generator", params={"rate": 5000.0, "origin": 1.0, "start": 2.0, "stop": 12.0}
+    )
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(generator, parrots)
+    nest.Connect(parrots, recorder)
+    own = own_spikes(spikemux.from_nest(duration_ms=20), tmp_path / "run")
+    expected = nest_spikes(recorder, 20)
+    assert {step for step, _ in own} == {step for step, _ in expected}
+    assert len(own) == pytest.approx(len(expected), rel=0.06)
+
+
+def test_all_that_cannot_be_expressed_is_named():
+    neurons = nest.Create("iaf_psc_exp", 2, {"delta": [0.0, 0.5]})
+    nest.Connect(nest.Create("dc_generator"), neurons)
+    nest.Connect(nest.Create("voltmeter"), neurons)
+    nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_synapse")
+    nest.Connect(neurons, nest.Create("parrot_neuron"), syn_spec={"receptor_type": 1})
+    nest.Connect(nest.Create("spike_generator"), neurons, syn_spec="tsodyks2_synapse")
+    with pytest.raises(spikemux.UnsupportedError) as refusal:
+        spikemux.from_nest()
+    for name in [
+        "delta of iaf_psc_exp (node 2)",
+        "dc_generator",
+        "voltmeter",
+        "iaf_psc_exp_ps",
+        "stdp_synapse",
+    ]:
+        assert name in str(refusal.value)
+    assert "receptor_type" in str(refusal.value)
+    assert "through tsodyks2_synapse" in str(refusal.value)
+
+
+def test_recorders_can_be_left_out_but_not_the_past():
+    nest.Connect(nest.Create("voltmeter"), nest.Create("iaf_psc_exp", 3))
+    assert spikemux.from_nest(ignore_recorders=True).nest_ids.tolist() == [2, 3, 4]
+    nest.Simulate(1)
+    with pytest.raises(spikemux.UnsupportedError, match="simulated already"):
+        spikemux.from_nest(ignore_recorders=True)
+
+
+def test_no_copy_of_another_synapse_model_passes_for_a_supported_one():
+    accepted = set()
+    for name in nest.synapse_models:
+        nest.ResetKernel()
+        neurons = nest.Create("iaf_psc_alpha", 2)
+        try:
+            nest.CopyModel(name, "copy")
+            nest.Connect(neurons[0], neurons[1], syn_spec="copy")
+            spikemux.from_nest()
+        except (nest.NESTError, spikemux.UnsupportedError):
+            continue
+        accepted.add(name.removesuffix("_hpc").removesuffix("_lbl"))
+    assert accepted == {"static_synapse", "static_synapse_hom_w", "tsodyks2_synapse", "stdp_pl_synapse_hom"}

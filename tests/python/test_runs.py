@@ -1,0 +1,93 @@
+from pathlib import Path
+
+import numpy as np
+import pytest
+import spikemux
+
+CASES = Path(__file__).parents[1] / "data" / "nest-cases"
+
+
+def test_a_described_model_runs_on_several_processes_and_equals_the_reference(network, tmp_path):
+    run = spikemux.run(network, tmp_path / "run", processes=3, threads=2, audit=True)
+    reference = spikemux.reference(network, tmp_path / "reference", audit=True)
+    assert spikemux.compare(run, reference)
+    assert run.report()["delivery_digest"] == reference.report()["delivery_digest"]
+    assert len(run.spikes()) == run.report()["spikes"] > 100
+    assert run.status().state == "finished"
+
+    other = spikemux.run(network, tmp_path / "other", set={"population.I.params.I_e": np.float64(500)})
+    assert not spikemux.compare(run, other)
+    assert "differ at spike" in spikemux.compare(run, other).summary
+
+
+def test_a_loaded_model_keeps_its_edge_files(tmp_path):
+    saved = spikemux.Model.load(CASES / "net_exp" / "model.toml").save(tmp_path / "a" / "m.toml")
+    spikes = spikemux.run(saved, tmp_path / "run").spikes()
+    expected = np.loadtxt(CASES / "net_exp" / "expected.txt", dtype=int)
+    assert np.array_equal(np.column_stack([spikes.ids, spikes.steps]), expected)
+
+
+def test_edges_may_be_arrays(tmp_path):
+    model = spikemux.Model(5)
+    model.add_population("first", 1, "parrot_neuron")
+    model.add_population("rest", 2, "parrot_neuron")
+    model.add_stimulus("spike_generator", "first", spike_times=np.array([0.2]))
+    model.add_edges(1, [2, 3], 1, np.array([0.35, 2], np.float32))
+    spikes = spikemux.run(model, tmp_path / "run").spikes()
+    assert spikes.ids.tolist() == [1, 2, 3]
+    assert spikes.times_ms.tolist() == [0.3, 0.7, 2.3]
+
+
+def test_an_interrupt_stops_the_run_and_resume_completes_it(network, tmp_path):
+    def interrupt(status):
+        if status.done_step > 0:
+            raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        spikemux.run(network, tmp_path / "run", processes=2, duration=1e8, progress=interrupt)
+    status = spikemux.Run(tmp_path / "run").status()
+    assert status.state == "stopped"
+    assert status.last_saved_step > 0
+
+    duration = status.last_saved_step / 10 + 50
+    run = spikemux.resume(tmp_path / "run", duration=duration, processes=1)
+    assert spikemux.compare(run, spikemux.reference(network, tmp_path / "reference", duration=duration))
+
+
+def test_errors_are_typed_and_name_the_cause(network, tmp_path):
+    network.add_population("X", -1, "parrot_neuron")
+    with pytest.raises(spikemux.InputError, match="at `size = -1`: size must be a whole number"):
+        spikemux.run(network, tmp_path / "run", progress=False)
+    assert not (tmp_path / "run").exists()
+    for read in (spikemux.Run.spikes, lambda run: run.weights("x"), lambda run: spikemux.compare(run, run)):
+        with pytest.raises(spikemux.InputError, match="no run"):
+            read(spikemux.Run(tmp_path))
+
+
+def test_spikes_come_in_batches_and_as_spike_trains(network, tmp_path):
+    run = spikemux.run(network, tmp_path / "run")
+    spikes = run.spikes()
+    assert np.array_equal(np.concatenate([batch.ids for batch in run.iter_spikes(batch_size=7)]), spikes.ids)
+    assert set(run.spikes("I").ids) == {81, 82, 83, 84, 85}
+    assert len(run.spikes(to_ms=0.1)) == 0
+
+    trains = run.spikes(from_ms=50.1).to_neo()
+    assert [train.annotations["id"] for train in trains] == list(range(1, 86))
+    assert (trains[82].t_start, trains[82].t_stop, trains[82].annotations["population"]) == (50, 200, "I")
+    assert (
+        trains[82].magnitude.tolist() == spikes.times_ms[(spikes.ids == 83) & (spikes.steps > 500)].tolist()
+    )
+
+
+def test_weights_have_learned(network, tmp_path):
+    network.add_synapse_type("unused", "static_synapse")
+    run = spikemux.run(network, tmp_path / "run", processes=2)
+    weights = run.weights("learning")
+    assert np.bincount(weights["target"]).tolist() == [0] + [10] * 80
+    assert set(weights["delay"]) == {1.0}
+    assert 0 < weights["weight"].std() < 2
+    assert len(run.weights("unused")) == 0
+
+
+def test_plan_predicts_memory(network):
+    assert spikemux.plan(network, processes=4, threads=2)["memory_bytes"]
