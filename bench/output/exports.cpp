@@ -23,7 +23,7 @@ class LargeRun : public test::Scratch {
       model.print("[[population]]\nname = 'p{}'\nsize = 500_000\nmodel = 'iaf_psc_exp'\n", n);
     }
     const auto disk = make_system_disk();
-    RecordWriter writer(*disk, path() / "record");
+    RecordWriter writer(*disk, path());
     std::mt19937 random(1);
     std::vector<Spike> spikes(spikes_per_step);
     for (Step step = 1; step <= steps; ++step) {

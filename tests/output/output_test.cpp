@@ -27,7 +27,7 @@ class OutputTest : public testing::Test {
     create_directories(path(name) / "model");
     write_file(path(name) / "model" / "model.toml", model);
     const auto disk = make_system_disk();
-    RecordWriter writer(*disk, path(name) / "record");
+    RecordWriter writer(*disk, path(name));
     writer.add(spikes);
     writer.finish(last_step);
     return path(name);

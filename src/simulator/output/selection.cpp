@@ -51,19 +51,20 @@ Interval steps_between(const SpikeFilter& filter, double step_ms, Step last_step
 TimeScale::TimeScale(double step_ms) : step_us_(static_cast<std::uint64_t>(in_microseconds(step_ms))) {}
 
 Selection::Selection(const Path& run, const SpikeFilter& filter)
-    : record_(run / "record"),
+    : folder_(run),
       model_(model_of_run(run)),
       populations_(choose(model_, filter.population)),
       disk_(make_system_disk()),
-      reader_(std::make_unique<RecordReader>(*disk_, record_)),
+      reader_(std::make_unique<RecordReader>(*disk_, folder_)),
       last_step_(reader_->last_step()),
       steps_(steps_between(filter, model_.step_ms, last_step_)) {
   reader_->skip_to(steps_.first);
 }
 
 void Selection::rewind() {
-  reader_ = std::make_unique<RecordReader>(*disk_, record_);
-  if (reader_->last_step() < steps_.last) throw Error(record_.string() + " has shrunk while it was read");
+  reader_ = std::make_unique<RecordReader>(*disk_, folder_);
+  if (reader_->last_step() < steps_.last)
+    throw Error("the record of " + folder_.string() + " has shrunk while it was read");
   reader_->skip_to(steps_.first);
   ended_ = false;
 }
@@ -91,8 +92,8 @@ std::size_t Selection::population_of(SourceId neuron) const {
       populations_, neuron, {}, [](const Population& population) { return population.neurons.first; });
   const Population& population = *std::prev(after);
   if (neuron - population.neurons.first >= population.recorded) {
-    throw FormatError(
-        fmt::format("{} has neuron {}, which its model does not record", record_.string(), neuron + 1));
+    throw FormatError(fmt::format("the record of {} has neuron {}, which its model does not record",
+                                  folder_.string(), neuron + 1));
   }
   return &population - populations_.data();
 }

@@ -56,7 +56,7 @@ class Selection {
  private:
   std::size_t population_of(SourceId neuron) const;
 
-  Path record_;
+  Path folder_;
   Model model_;
   std::span<const Population> populations_;
   std::unique_ptr<Disk> disk_;
