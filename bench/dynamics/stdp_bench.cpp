@@ -1,0 +1,69 @@
+// One worker's share of STDP in a cortical network: 6 Hz, with 1 in 80 neurons at 85 Hz. "each" is per synapse.
+#include <benchmark/benchmark.h>
+
+#include <numeric>
+#include <random>
+
+#include "simulator/dynamics/synapses.hpp"
+#include "simulator/model/model_file.hpp"
+#include "simulator/numerics/vector_targets.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr std::uint32_t targets = 1563;
+constexpr Step now = 30000;
+
+double spikes_per_step(std::uint32_t neuron) { return neuron % 80 == 0 ? 85e-4 : 6e-4; }
+
+void fill(SpikeHistory& history, std::mt19937& random) {
+  for (std::uint32_t neuron = 0; neuron < targets; ++neuron) {
+    std::geometric_distribution<Step> wait(spikes_per_step(neuron));
+    for (Step step = 1 + wait(random); step <= now; step += 20 + wait(random)) history.add(neuron, step);
+  }
+}
+
+/// Arguments: the synapses in a row, and the rows in a call.
+void transmit(benchmark::State& state) {
+  use_vector_target_from_environment();
+  const Model model = parse_model(
+      "[simulation]\nseed = 1\nstep_ms = 0.1\nduration_ms = 1\n[[population]]\nname = 'E'\nsize = 1563\nmodel = 'iaf_psc_alpha'",
+      "bench.toml");
+  std::mt19937 random(1);
+  std::vector<std::uint32_t> positions(targets);
+  std::iota(positions.begin(), positions.end(), 0);
+  SpikeHistory history(model, positions);
+  fill(history, random);
+
+  const std::size_t row_size = state.range(0);
+  const std::size_t call_size = state.range(1);
+  const std::size_t synapses = 150000 / (row_size * call_size) * row_size * call_size;
+  positions.resize(synapses);
+  std::vector<Step> delays(synapses);
+  std::vector<double> weights(synapses);
+  for (std::size_t i = 0; i < synapses; ++i) {
+    positions[i] = random() % targets;
+    delays[i] = 15 + random() % 31;
+  }
+  std::vector<StdpRow> rows;
+  for (std::size_t first = 0; first < synapses; first += row_size) {
+    const bool busy = random() % 100 < 15;  // their share of the spikes
+    const Step gap = 20 + std::geometric_distribution<Step>(spikes_per_step(busy ? 0 : 1))(random);
+    rows.push_back({{1.1, 0, now - std::min(gap, now - 1)}, now, {&positions[first], row_size},
+                    {&delays[first], row_size}, {&weights[first], row_size}});
+  }
+
+  StdpRule rule({.lambda = 0.02, .alpha = 0.0985, .mu = 0.4, .tau_plus = 15}, model.step_ms, history);
+  for ([[maybe_unused]] auto iteration : state) {
+    std::fill(weights.begin(), weights.end(), 15);
+    for (std::size_t first = 0; first < rows.size(); first += call_size) rule.transmit({&rows[first], call_size});
+  }
+  state.counters["each"] = {static_cast<double>(synapses),
+                            benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+}
+
+BENCHMARK(transmit)->Args({275, 1})->Args({275, 4})->Args({275, 32})->Args({40, 1})->Args({40, 200});
+BENCHMARK(transmit)->Args({4, 1000})->Args({1, 1})->Args({1, 1000});
+
+}  // namespace
+}  // namespace spikemux::sim
