@@ -10,6 +10,7 @@
 #define HWY_TARGET_INCLUDE "simulator/dynamics/poisson.cpp"
 #include <hwy/foreach_target.h>
 
+#include "simulator/dynamics/lanes-inl.hpp"
 #include "simulator/numerics/random-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -62,12 +63,9 @@ void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> neurons
     for (Step row = 0; row < block_steps; ++row) hn::StoreU(common[row], d, counts + row * stride + i);
 
     const auto rare = hn::Lt(hn::Min(hn::Min(words[0], words[1]), hn::Min(words[2], words[3])), settled);
-    if (HWY_LIKELY(hn::AllFalse(d, rare))) continue;
-    std::uint64_t bits = 0;
-    hn::StoreMaskBits(d, rare, reinterpret_cast<std::uint8_t*>(&bits));
-    for (; bits != 0; bits &= bits - 1) {
+    for (auto bits = bits_of(d, rare, std::min(lanes, neurons.size() - i)); HWY_UNLIKELY(bits != 0); bits &= bits - 1) {
       const std::size_t at = i + std::countr_zero(bits);
-      if (at < neurons.size()) draw_singly(poisson, neurons[at], block, counts + at, stride);
+      draw_singly(poisson, neurons[at], block, counts + at, stride);
     }
   }
 }

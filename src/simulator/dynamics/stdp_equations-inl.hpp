@@ -19,13 +19,17 @@ HWY_INLINE V decayed(D d, V trace, V exponent) {
   return trace * exp(d, hn::IfThenElse(hn::Lt(exponent, least), least, exponent));
 }
 
-/// weight + gain * weight^mu * e^exponent, with one exp for both powers. Weights below the smallest normal
-/// number have the power of 0.
+/// ln(weight^mu). Weights below the smallest normal number have the power of 0.
 template <class D, class V = hn::Vec<D>>
-HWY_INLINE V potentiated(D d, V weight, V gain, V mu, V exponent) {
+HWY_INLINE V log_power(D d, V weight, V mu) {
   const auto vanishes = hn::Lt(weight, hn::Set(d, std::numeric_limits<double>::min()));
-  const auto logarithm = hn::IfThenElse(vanishes, hn::Set(d, -0x1p1000), log_of_normal(d, weight));
-  return weight + gain * exp(d, mu * logarithm + exponent);
+  return mu * hn::IfThenElse(vanishes, hn::Set(d, -0x1p1000), log_of_normal(d, weight));
+}
+
+/// weight + gain * weight^mu * e^exponent, with one exp for both powers.
+template <class D, class V = hn::Vec<D>>
+HWY_INLINE V potentiated(D d, V weight, V gain, V log_of_power, V exponent) {
+  return weight + gain * exp(d, log_of_power + exponent);
 }
 
 /// `rate` is lambda * alpha. NaN stays, so that it ends the run instead of passing for a weight of 0.
@@ -44,8 +48,8 @@ inline double decayed(double trace, double exponent) {
 
 inline double potentiated(double weight, double gain, double mu, double exponent) {
   const hn::CappedTag<double, 1> d;
-  return hn::GetLane(
-      potentiated(d, hn::Set(d, weight), hn::Set(d, gain), hn::Set(d, mu), hn::Set(d, exponent)));
+  const auto w = hn::Set(d, weight);
+  return hn::GetLane(potentiated(d, w, hn::Set(d, gain), log_power(d, w, hn::Set(d, mu)), hn::Set(d, exponent)));
 }
 
 inline double depressed(double weight, double rate, double target_trace) {

@@ -9,9 +9,9 @@
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/stdp_rule.cpp"
-#include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
+#include "simulator/dynamics/lanes-inl.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -19,122 +19,168 @@ namespace spikemux::sim::HWY_NAMESPACE {
 namespace {
 
 using Doubles = hn::CappedTag<double, max_doubles>;
+using V = hn::Vec<Doubles>;
+constexpr Doubles d;
+constexpr hn::RebindToUnsigned<Doubles> d64;
+constexpr hn::Rebind<std::int32_t, Doubles> d32;
+constexpr std::size_t lanes = hn::MaxLanes(d);
+constexpr std::uint64_t step_bytes = sizeof(std::int32_t);
 
-/// What a row asks of its targets, in steps as the synapse sees them.
-struct Question {
-  std::int32_t now;
-  std::int32_t previous;  ///< Target spikes after this ...
-  std::int32_t last;      ///< ... and up to this potentiate.
-  double gain;
-};
+std::uint64_t address_of(const void* pointer) { return reinterpret_cast<std::uintptr_t>(pointer); }
 
-/// What one target says.
-struct Answer {
-  const std::int32_t* spikes;  ///< Those that potentiate.
-  std::int32_t count;
-  std::int32_t trace_step;  ///< The last one that depresses, and the trace just after it.
-  double trace;
-};
-
-Question question_of(const StdpWork& work, const StdpRow& row) {
-  const Step previous = row.trace.last_step;
-  const Step last = row.trace.first == 0 ? row.step : std::min(row.step, previous + work.horizon);
-  return {static_cast<std::int32_t>(row.step),
-          static_cast<std::int32_t>(row.trace.first == 0 ? last : previous), static_cast<std::int32_t>(last),
-          work.parameters.lambda * row.trace.first};
+/// For numbers below 2^52.
+HWY_INLINE V to_doubles(hn::Vec<decltype(d64)> numbers) {
+  return hn::Or(hn::BitCast(d, numbers), hn::Set(d, 0x1p52)) - hn::Set(d, 0x1p52);
 }
 
-HWY_INLINE std::int32_t count_after(const RecentSpikes& recent, std::int32_t step) {
-  const hn::CappedTag<std::int32_t, 16> d;
+/// A vector of StdpWork::Queue's entries.
+struct Queued {
+  V weights, gains, origins;
+  hn::Vec<decltype(d64)> homes, next, ends;
+};
+
+/// Writes the chosen entries from `at` on, and returns where they end. It may overwrite a whole vector.
+HWY_INLINE std::size_t enqueue(const Queued& entries, std::uint32_t chosen, StdpWork::Queue& queue, std::size_t at) {
+  const Compaction<Doubles> compact(chosen);
+  hn::StoreU(compact(entries.weights), d, &queue.weights[at]);
+  hn::StoreU(compact(entries.gains), d, &queue.gains[at]);
+  hn::StoreU(compact(entries.origins), d, &queue.origins[at]);
+  hn::StoreU(compact(entries.homes), d64, &queue.homes[at]);
+  hn::StoreU(compact(entries.next), d64, &queue.next[at]);
+  hn::StoreU(compact(entries.ends), d64, &queue.ends[at]);
+  return at + hwy::PopCount(chosen);
+}
+
+/// Target spikes that the synapse sees after this step potentiate. None do without a trace.
+std::int32_t window_start(const StdpRow& row) {
+  return static_cast<std::int32_t>(row.trace.first == 0 ? row.step : row.trace.last_step);
+}
+
+HWY_INLINE std::size_t count_after(const RecentSpikes& recent, std::int32_t step, std::int32_t delay) {
+  const hn::CappedTag<std::int32_t, 16> words;
+  const auto bound = hn::Max(hn::Set(words, step) - hn::Set(words, delay), hn::Zero(words));
   std::size_t count = 0;
-  for (std::size_t i = 0; i < RecentSpikes::size; i += hn::Lanes(d)) {
-    const auto later = hn::Gt(hn::Load(d, recent.steps.data() + i), hn::Set(d, step));
-    count += hn::CountTrue(d, hn::And(later, hn::FirstN(d, RecentSpikes::size - i)));
+  for (std::size_t i = 0; i < RecentSpikes::size; i += hn::Lanes(words)) {
+    const auto later = hn::Gt(hn::Load(words, recent.steps.data() + i), bound);
+    count += hn::CountTrue(words, hn::And(later, hn::FirstN(words, RecentSpikes::size - i)));
   }
-  return static_cast<std::int32_t>(count);
+  return count;
 }
 
-HWY_NOINLINE Answer search_past(const PastSpikes& past, std::int32_t previous, std::int32_t last,
-                                std::int32_t now) {
-  const auto begin = past.steps.begin();
-  const auto first = std::upper_bound(begin, past.steps.end(), previous);
-  const auto count = static_cast<std::int32_t>(std::upper_bound(first, past.steps.end(), last) - first);
-  const std::ptrdiff_t before = std::lower_bound(begin, past.steps.end(), now) - begin;
-  if (before == 0) return {past.steps.data() + (first - begin), count, now, 0};
-  return {past.steps.data() + (first - begin), count, past.steps[before - 1], past.traces[before - 1]};
-}
-
-HWY_INLINE Answer ask(const RecentSpikes& recent, const PastSpikes& past, const Question& question,
-                      std::int32_t delay) {
-  constexpr std::int32_t size = RecentSpikes::size;
-  const std::int32_t now = question.now - delay;
-  const std::int32_t previous = std::max(question.previous - delay, 0);
-  const std::int32_t last = std::max(question.last - delay, 0);
-  if (HWY_UNLIKELY(recent.steps[0] > previous || recent.steps[size - 2] >= now)) {
-    return search_past(past, previous, last, now);
-  }
-  const std::int32_t newer = count_after(recent, previous);
-  const std::size_t too_new = recent.steps[size - 1] >= now ? 1 : 0;
-  return {recent.steps.data() + (size - newer), newer - count_after(recent, last),
-          recent.steps[size - 1 - too_new], recent.traces[1 - too_new]};
-}
-
-/// The first pass for `size` synapses from `first` on. Their traces are still to be decayed.
-HWY_INLINE void look_up(StdpWork& work, const StdpRow& row, std::size_t first, std::size_t size) {
-  const Question question = question_of(work, row);
+/// Only copies, so that the cache misses of many targets overlap. It beats gather instructions, too.
+HWY_INLINE void fetch_targets(StdpWork& work, const StdpRow& row) {
   const RecentSpikes* recent = work.history.recent.data();
-  const PastSpikes* past = work.history.past.data();
-  const std::uint32_t* targets = row.targets.data() + first;
-  const Step* delays = row.delays.data() + first;
-  double* weights = row.weights.data() + first;
-  double* HWY_RESTRICT traces = work.traces.data() + work.looked_up;
-  double* HWY_RESTRICT exponents = work.trace_exponents.data() + work.looked_up;
-  Potentiation* HWY_RESTRICT queue = work.queue.data() + work.queued;
-  for (std::size_t i = 0; i < size; ++i) {
-    const auto delay = static_cast<std::int32_t>(delays[i]);
+  const std::int32_t start = window_start(row);
+  const std::uint32_t* targets = row.targets.data();
+  const Step* delays = row.delays.data();
+  for (std::size_t i = 0, size = row.weights.size(); i < size; ++i) {
     const RecentSpikes& target = recent[targets[i]];
-    const Answer answer = ask(target, past[targets[i]], question, delay);
-    traces[i] = answer.trace;
-    exponents[i] = (question.now - delay - answer.trace_step) * target.trace_exponent;
-    *queue = {weights + i, answer.spikes, answer.count, delay - question.previous, question.gain};
-    queue += answer.count > 0 ? 1 : 0;
+    work.newer[i] = count_after(target, start, static_cast<std::int32_t>(delays[i]));
+    std::memcpy(&work.latest[i], reinterpret_cast<const char*>(&target + 1) - sizeof work.latest[i], sizeof work.latest[i]);
   }
+}
+
+/// For a synapse whose target's recent spikes do not reach back far enough.
+HWY_NOINLINE void search_past(StdpWork& work, const StdpRow& row, std::size_t i) {
+  const PastSpikes& past = work.history.past[row.targets[i]];
+  const std::int32_t* begin = past.steps.data();
+  const std::int32_t* end = begin + past.steps.size();
+  const std::int64_t now = std::int64_t{row.step} - row.delays[i];
+  const std::int64_t origin = std::int64_t{window_start(row)} - row.delays[i];
+
+  const std::ptrdiff_t before = std::lower_bound(begin, end, now) - begin;
+  const double age = before == 0 ? 0 : static_cast<double>(now - begin[before - 1]);
+  work.traces[work.looked_up + i] = before == 0 ? 0 : past.traces[before - 1];
+  work.trace_exponents[work.looked_up + i] = age * work.history.recent[row.targets[i]].trace_exponent;
+
+  const std::int32_t* first = std::upper_bound(begin, end, origin);
+  const std::int32_t* last = std::upper_bound(first, end, std::min(now, origin + work.horizon));
+  if (first == last) return;
+  StdpWork::Queue& queue = work.queue;
+  const std::size_t at = queue.size++;
+  queue.weights[at] = row.weights[i];
+  queue.gains[at] = work.parameters.lambda * row.trace.first;
+  queue.origins[at] = static_cast<double>(origin);
+  queue.homes[at] = address_of(&row.weights[i]);
+  queue.next[at] = address_of(first);
+  queue.ends[at] = address_of(last);
+}
+
+/// Notes the traces of `used` fetched synapses and queues those that potentiate. Returns the lanes for which
+/// that is left to search_past().
+HWY_INLINE std::uint32_t sort_out(StdpWork& work, const StdpRow& row, std::size_t i, std::size_t used, std::size_t& queued) {
+  V pairs, older_trace, newest_trace, trace_exponent;
+  hn::LoadInterleaved4(d, work.latest[i].data(), pairs, older_trace, newest_trace, trace_exponent);
+  const V older = to_doubles(hn::And(hn::BitCast(d64, pairs), hn::Set(d64, 0xffffffff)));
+  const V newest = to_doubles(hn::ShiftRight<32>(hn::BitCast(d64, pairs)));
+  const V delay = hn::PromoteTo(d, load_first(d32, reinterpret_cast<const std::int32_t*>(&row.delays[i]), used));
+  const V now = hn::Set(d, row.step) - delay;
+
+  const auto too_new = hn::Ge(newest, now);
+  hn::StoreU(hn::IfThenElse(too_new, older_trace, newest_trace), d, &work.traces[work.looked_up + i]);
+  hn::StoreU((now - hn::IfThenElse(too_new, older, newest)) * trace_exponent, d, &work.trace_exponents[work.looked_up + i]);
+
+  const auto newer = hn::Load(d64, &work.newer[i]);
+  const auto targets = hn::PromoteTo(d64, load_first(hn::Rebind<std::uint32_t, Doubles>(), &row.targets[i], used));
+  const auto line_end = hn::ShiftLeft<6>(targets) + hn::Set(d64, address_of(work.history.recent.data()) + RecentSpikes::size * step_bytes);
+  const Queued entries = {load_first(d, &row.weights[i], used),
+                          hn::Set(d, work.parameters.lambda * row.trace.first),
+                          hn::Set(d, window_start(row)) - delay,
+                          hn::ShiftLeft<3>(hn::Iota(d64, 0)) + hn::Set(d64, address_of(&row.weights[i])),
+                          line_end - hn::ShiftLeft<2>(newer),
+                          line_end - hn::IfThenElseZero(hn::RebindMask(d64, hn::Gt(newest, now)), hn::Set(d64, step_bytes))};
+  const auto unknown = hn::Or(hn::Ge(older, now), hn::RebindMask(d, hn::Eq(newer, hn::Set(d64, RecentSpikes::size))));
+  const auto idle = hn::Or(unknown, hn::RebindMask(d, hn::Eq(entries.next, entries.ends)));
+  queued = enqueue(entries, bits_of(d, hn::Not(idle), used), work.queue, queued);
+  return bits_of(d, unknown, used);
+}
+
+/// The first pass, for at most look_up_size synapses.
+HWY_INLINE void look_up(StdpWork& work, const StdpRow row) {
+  fetch_targets(work, row);
+  const std::size_t size = row.weights.size();
+  std::size_t queued = work.queue.size;
+  std::uint64_t unknown = 0;
+  std::size_t i = 0;
+  for (; i + lanes <= size; i += lanes) unknown |= std::uint64_t{sort_out(work, row, i, lanes, queued)} << i;
+  if (i < size) unknown |= std::uint64_t{sort_out(work, row, i, size - i, queued)} << i;
+  work.queue.size = queued;
+  for (; unknown != 0; unknown &= unknown - 1) search_past(work, row, std::countr_zero(unknown));
   work.looked_up += size;
-  work.queued = queue - work.queue.data();
 }
 
-/// Takes every queued synapse through one target spike, and keeps those that have more.
-void potentiate_once(StdpWork& work) {
-  const Doubles d;
-  const hn::Rebind<std::int32_t, Doubles> ints;
-  const std::size_t size = work.queued;
-  Potentiation* HWY_RESTRICT queue = work.queue.data();
-  for (std::size_t i = 0; i < size; ++i) {
-    work.weights[i] = *queue[i].weight;
-    work.gains[i] = queue[i].gain;
-    work.ages[i] = *queue[i].spikes + queue[i].offset;
+/// Takes every queued synapse through one target spike, and keeps those that have more. Short loops let the
+/// processor overlap their long chains.
+HWY_NOINLINE void potentiate_once(StdpWork& work) {
+  StdpWork::Queue& queue = work.queue;
+  const std::size_t size = queue.size;
+  for (std::size_t i = 0; i < size; ++i) work.spike_steps[i] = *reinterpret_cast<const std::int32_t*>(queue.next[i]);
+  const V mu = hn::Set(d, work.parameters.mu);
+  for (std::size_t i = 0; i < size; i += lanes) {
+    hn::Store(log_power(d, hn::Load(d, &queue.weights[i]), mu), d, &work.log_powers[i]);
   }
-  const auto mu = hn::Set(d, work.parameters.mu);
-  const auto step_exponent = hn::Set(d, work.step_exponent);
-  for (std::size_t i = 0; i < size; i += hn::Lanes(d)) {
-    const auto exponent = hn::PromoteTo(d, hn::Load(ints, &work.ages[i])) * step_exponent;
-    const auto weight =
-        potentiated(d, hn::Load(d, &work.weights[i]), hn::Load(d, &work.gains[i]), mu, exponent);
-    hn::Store(weight, d, &work.weights[i]);
+  const V step_exponent = hn::Set(d, work.step_exponent);
+  const V horizon = hn::Set(d, work.horizon);
+  for (std::size_t i = 0; i < size; i += lanes) {
+    const V age = hn::PromoteTo(d, hn::Load(d32, &work.spike_steps[i])) - hn::Load(d, &queue.origins[i]);
+    const V weight = hn::Load(d, &queue.weights[i]);
+    const V raised = potentiated(d, weight, hn::Load(d, &queue.gains[i]), hn::Load(d, &work.log_powers[i]), age * step_exponent);
+    hn::Store(hn::IfThenElse(hn::Gt(age, horizon), weight, raised), d, &queue.weights[i]);
   }
+  for (std::size_t i = 0; i < size; ++i) *reinterpret_cast<double*>(queue.homes[i]) = queue.weights[i];
+
   std::size_t kept = 0;
-  for (std::size_t i = 0; i < size; ++i) {
-    const Potentiation done = queue[i];
-    *done.weight = work.weights[i];
-    queue[kept] = {done.weight, done.spikes + 1, done.count - 1, done.offset, done.gain};
-    kept += done.count > 1 ? 1 : 0;
+  for (std::size_t i = 0; i < size; i += lanes) {
+    const Queued entries = {hn::Load(d, &queue.weights[i]), hn::Load(d, &queue.gains[i]), hn::Load(d, &queue.origins[i]),
+                            hn::Load(d64, &queue.homes[i]), hn::Load(d64, &queue.next[i]) + hn::Set(d64, step_bytes),
+                            hn::Load(d64, &queue.ends[i])};
+    const auto done = hn::RebindMask(d, hn::Eq(entries.next, entries.ends));
+    kept = enqueue(entries, bits_of(d, hn::Not(done), std::min(size - i, lanes)), queue, kept);
   }
-  work.queued = kept;
+  queue.size = kept;
 }
 
-void depress_rows(StdpWork& work, std::span<const StdpRow> rows) {
-  const Doubles d;
-  const std::size_t lanes = hn::Lanes(d);
+HWY_NOINLINE void depress_rows(StdpWork& work, std::span<const StdpRow> rows) {
   double* traces = work.traces.data();
   for (std::size_t i = 0; i < work.looked_up; i += lanes) {
     hn::Store(decayed(d, hn::Load(d, traces + i), hn::Load(d, &work.trace_exponents[i])), d, traces + i);
@@ -159,12 +205,13 @@ void depress_rows(StdpWork& work, std::span<const StdpRow> rows) {
 void learn(StdpWork& work, std::span<const StdpRow> rows, bool depress) {
   work.looked_up = 0;
   for (const StdpRow& row : rows) {
-    for (std::size_t first = 0; first < row.weights.size(); first += StdpWork::round_size) {
-      look_up(work, row, first, std::min(StdpWork::round_size, row.weights.size() - first));
-      while (work.queued >= StdpWork::round_size) potentiate_once(work);
+    for (std::size_t first = 0; first < row.weights.size(); first += StdpWork::look_up_size) {
+      const std::size_t size = std::min(StdpWork::look_up_size, row.weights.size() - first);
+      look_up(work, {row.trace, row.step, row.targets.subspan(first, size), row.delays.subspan(first, size), row.weights.subspan(first, size)});
+      while (work.queue.size >= StdpWork::round_size) potentiate_once(work);
     }
   }
-  while (work.queued > 0) potentiate_once(work);
+  while (work.queue.size > 0) potentiate_once(work);
   if (depress) depress_rows(work, rows);
 }
 
@@ -189,7 +236,7 @@ class StdpRule::Impl {
       std::size_t taken = 0;
       std::size_t synapses = 0;
       while (taken < rows.size() && synapses < part_size) synapses += rows[taken++].weights.size();
-      reserve(padded(synapses));
+      reserve(synapses + max_doubles);
       HWY_DYNAMIC_DISPATCH(learn)(work_, rows.first(taken), depress);
       rows = rows.subspan(taken);
     }

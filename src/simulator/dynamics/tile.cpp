@@ -7,6 +7,7 @@
 #include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
+#include "simulator/dynamics/lanes-inl.hpp"
 #include "simulator/dynamics/neuron_equations-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -59,14 +60,8 @@ HWY_INLINE V take_cells(double* cells, std::ptrdiff_t prefetch, std::size_t used
   return hn::IfThenElseZero(hn::FirstN(d, used), values);
 }
 
-HWY_INLINE std::uint64_t bits_of(Mask mask, std::size_t used) {
-  std::uint64_t bits = 0;
-  hn::StoreMaskBits(d, mask, reinterpret_cast<std::uint8_t*>(&bits));
-  return bits & ((1U << used) - 1);
-}
-
 HWY_INLINE void note_overflow(Mask within_limit, std::size_t first, std::size_t used, TileOutput& output) {
-  const std::uint64_t bits = bits_of(hn::Not(within_limit), used);
+  const std::uint32_t bits = bits_of(d, hn::Not(within_limit), used);
   if (bits != 0) output.overflow = std::min<std::uint32_t>(output.overflow, first + std::countr_zero(bits));
 }
 
@@ -90,7 +85,7 @@ HWY_INLINE void step_vector(C& c, double* tile_state, V step, const TileInput& i
     note_overflow(exact, first, used, output);
     fire(d, c, x, fires, step);
     hn::Store(x[variable::refractory_until], d, state + variable::refractory_until * max_doubles);
-    for (std::uint64_t bits = bits_of(fires, used); bits != 0; bits &= bits - 1) {
+    for (std::uint32_t bits = bits_of(d, fires, used); bits != 0; bits &= bits - 1) {
       output.counts[output.fired] = 1;
       output.neurons[output.fired++] = first + std::countr_zero(bits);
     }
@@ -135,7 +130,7 @@ void step_parrots(Tile& tile, Step /*step*/, const TileInput& input, TileOutput&
     note_overflow(allowed, first, used, output);
     std::array<double, max_doubles> counts;
     hn::StoreU(count, d, counts.data());
-    for (auto bits = bits_of(hn::And(allowed, hn::Gt(count, hn::Zero(d))), used); bits != 0;
+    for (auto bits = bits_of(d, hn::And(allowed, hn::Gt(count, hn::Zero(d))), used); bits != 0;
          bits &= bits - 1) {
       output.counts[output.fired] = static_cast<std::uint32_t>(counts[std::countr_zero(bits)]);
       output.neurons[output.fired++] = first + std::countr_zero(bits);

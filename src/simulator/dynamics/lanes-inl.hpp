@@ -1,0 +1,72 @@
+// Working with some of a vector's lanes.
+#if defined(SPIKEMUX_DYNAMICS_LANES_INL) == defined(HWY_TARGET_TOGGLE)
+#ifdef SPIKEMUX_DYNAMICS_LANES_INL
+#undef SPIKEMUX_DYNAMICS_LANES_INL
+#else
+#define SPIKEMUX_DYNAMICS_LANES_INL
+#endif
+
+#include <hwy/highway.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+/// Bit i is set if lane i is true and among the first `used`. For up to 16 lanes.
+template <class D>
+HWY_INLINE std::uint32_t bits_of(D d, hn::Mask<D> mask, std::size_t used) {
+  std::uint64_t bits = 0;
+  hn::StoreMaskBits(d, mask, reinterpret_cast<std::uint8_t*>(&bits));
+  return bits & ((1U << used) - 1);
+}
+
+/// Touches only the first `used` values. The other lanes are 0.
+template <class D, class T>
+HWY_INLINE hn::Vec<D> load_first(D d, const T* values, std::size_t used) {
+  if (used == hn::Lanes(d)) return hn::LoadU(d, values);
+#if HWY_MEM_OPS_MIGHT_FAULT
+  std::array<T, hn::MaxLanes(D())> copy{};
+  std::copy_n(values, used, copy.begin());
+  return hn::LoadU(d, copy.data());
+#else
+  return hn::MaskedLoad(hn::FirstN(d, used), d, values);
+#endif
+}
+
+/// Moves the lanes whose bits are set to the front, for any number of vectors of up to eight doubles. It stands
+/// in for Highway 1.0's Compress, whose table GCC copies to the stack at every call.
+template <class D>
+class Compaction {
+ public:
+  HWY_INLINE explicit Compaction(std::uint32_t bits) {
+    const hn::RebindToUnsigned<D> du;
+    const auto nibbles = hn::Set(du, table[bits]) >> hn::ShiftLeft<2>(hn::Iota(du, 0));
+    indices_ = hn::IndicesFromVec(D(), hn::And(nibbles, hn::Set(du, 15)));
+  }
+
+  template <class V>
+  HWY_INLINE V operator()(V values) const {
+    return hn::BitCast(hn::DFromV<V>(), hn::TableLookupLanes(hn::BitCast(D(), values), indices_));
+  }
+
+ private:
+  /// The positions of the set bits, a nibble each.
+  static constexpr std::array<std::uint32_t, 256> table = [] {
+    std::array<std::uint32_t, 256> positions{};
+    for (unsigned bits = 1; bits < 256; ++bits) positions[bits] = positions[bits & (bits - 1)] << 4 | std::countr_zero(bits);
+    return positions;
+  }();
+
+  decltype(hn::IndicesFromVec(D(), hn::Zero(hn::RebindToUnsigned<D>()))) indices_;
+};
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif
