@@ -23,8 +23,8 @@ struct Workload {
 Model model_of(const Workload& load) {
   std::string text = "[simulation]\nseed = 1\nstep_ms = 0.1\nduration_ms = 1\n";
   for (std::uint32_t p = 0; p < load.populations; ++p) {
-    text += fmt::format("[[population]]\nname = 'p{}'\nsize = {}\nmodel = '{}'\nparams = {{ {} }}\n", p, load.neurons,
-                        load.model, load.parameters);
+    text += fmt::format("[[population]]\nname = 'p{}'\nsize = {}\nmodel = '{}'\nparams = {{ {} }}\n", p,
+                        load.neurons, load.model, load.parameters);
     for (std::uint32_t s = 0; s < load.stimuli; ++s) {
       text += fmt::format("[[stimulus]]\ntarget = 'p{}'\n{}\n", p, load.stimulus);
     }
@@ -39,7 +39,8 @@ std::vector<SourceId> neurons_of(const Model& model) {
 }
 
 benchmark::Counter time_for_each(std::uint64_t items) {
-  return {static_cast<double>(items), benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
+  return {static_cast<double>(items),
+          benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
 void update(benchmark::State& state, const Workload& load) {
@@ -77,7 +78,8 @@ std::string poisson(double rate_hz, double weight) {
 std::string listed(int spikes, int gap_ms, std::string_view delay) {
   std::vector<int> times(spikes);
   for (int i = 0; i < spikes; ++i) times[i] = (i + 1) * gap_ms;
-  return fmt::format("model = 'spike_generator'\nspike_times = [{}]\ndelay = {}", fmt::join(times, ","), delay);
+  return fmt::format("model = 'spike_generator'\nspike_times = [{}]\ndelay = {}", fmt::join(times, ","),
+                     delay);
 }
 
 constexpr std::string_view cortex =
@@ -88,7 +90,8 @@ constexpr std::string_view spread = "{ distribution = 'uniform', min = 1, max = 
 
 BENCHMARK_CAPTURE(update, cortex_1953, {"iaf_psc_alpha", 1, 1953, cortex, poisson(3100, 105)});
 BENCHMARK_CAPTURE(update, cortex_15625, {"iaf_psc_alpha", 1, 15625, cortex, poisson(3100, 105)});
-BENCHMARK_CAPTURE(update, microcircuit_2408, {"iaf_psc_exp", 8, 301, short_currents, poisson(17600, 36), 1, 1});
+BENCHMARK_CAPTURE(update, microcircuit_2408,
+                  {"iaf_psc_exp", 8, 301, short_currents, poisson(17600, 36), 1, 1});
 BENCHMARK_CAPTURE(update, delta, {"iaf_psc_delta", 1, 2000, "", poisson(10000, 0.125)});
 BENCHMARK_CAPTURE(update, parrot, {"parrot_neuron", 1, 2000, "", poisson(10, 1)});
 BENCHMARK_CAPTURE(update, silent, {"iaf_psc_alpha", 1, 2000, "", listed(1, 1, "1")});

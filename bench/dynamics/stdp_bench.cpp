@@ -1,4 +1,5 @@
-// One worker's share of STDP in a cortical network: 6 Hz, with 1 in 80 neurons at 85 Hz. "each" is per synapse.
+// One worker's share of STDP in a cortical network: 6 Hz, with 1 in 80 neurons at 85 Hz. "each" is per
+// synapse.
 #include <benchmark/benchmark.h>
 
 #include <numeric>
@@ -27,7 +28,8 @@ void fill(SpikeHistory& history, std::mt19937& random) {
 void transmit(benchmark::State& state) {
   use_vector_target_from_environment();
   const Model model = parse_model(
-      "[simulation]\nseed = 1\nstep_ms = 0.1\nduration_ms = 1\n[[population]]\nname = 'E'\nsize = 1563\nmodel = 'iaf_psc_alpha'",
+      "[simulation]\nseed = 1\nstep_ms = 0.1\nduration_ms = 1\n[[population]]\nname = 'E'\nsize = "
+      "1563\nmodel = 'iaf_psc_alpha'",
       "bench.toml");
   std::mt19937 random(1);
   std::vector<std::uint32_t> positions(targets);
@@ -49,14 +51,18 @@ void transmit(benchmark::State& state) {
   for (std::size_t first = 0; first < synapses; first += row_size) {
     const bool busy = random() % 100 < 15;  // their share of the spikes
     const Step gap = 20 + std::geometric_distribution<Step>(spikes_per_step(busy ? 0 : 1))(random);
-    rows.push_back({{1.1, 0, now - std::min(gap, now - 1)}, now, {&positions[first], row_size},
-                    {&delays[first], row_size}, {&weights[first], row_size}});
+    rows.push_back({{1.1, 0, now - std::min(gap, now - 1)},
+                    now,
+                    {&positions[first], row_size},
+                    {&delays[first], row_size},
+                    {&weights[first], row_size}});
   }
 
   StdpRule rule({.lambda = 0.02, .alpha = 0.0985, .mu = 0.4, .tau_plus = 15}, model.step_ms, history);
   for ([[maybe_unused]] auto iteration : state) {
     std::fill(weights.begin(), weights.end(), 15);
-    for (std::size_t first = 0; first < rows.size(); first += call_size) rule.transmit({&rows[first], call_size});
+    for (std::size_t first = 0; first < rows.size(); first += call_size)
+      rule.transmit({&rows[first], call_size});
   }
   state.counters["each"] = {static_cast<double>(synapses),
                             benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};

@@ -39,8 +39,8 @@ HWY_INLINE hn::Vec<D> load_first(D d, const T* values, std::size_t used) {
 #endif
 }
 
-/// Moves the lanes whose bits are set to the front, for any number of vectors of up to eight doubles. It stands
-/// in for Highway 1.0's Compress, whose table GCC copies to the stack at every call.
+/// Moves the lanes whose bits are set to the front, for any number of vectors of up to eight doubles. It
+/// stands in for Highway 1.0's Compress, whose table GCC copies to the stack at every call.
 template <class D>
 class Compaction {
  public:
@@ -59,7 +59,8 @@ class Compaction {
   /// The positions of the set bits, a nibble each.
   static constexpr std::array<std::uint32_t, 256> table = [] {
     std::array<std::uint32_t, 256> positions{};
-    for (unsigned bits = 1; bits < 256; ++bits) positions[bits] = positions[bits & (bits - 1)] << 4 | std::countr_zero(bits);
+    for (unsigned bits = 1; bits < 256; ++bits)
+      positions[bits] = positions[bits & (bits - 1)] << 4 | std::countr_zero(bits);
     return positions;
   }();
 

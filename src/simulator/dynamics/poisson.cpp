@@ -63,7 +63,8 @@ void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> neurons
     for (Step row = 0; row < block_steps; ++row) hn::StoreU(common[row], d, counts + row * stride + i);
 
     const auto rare = hn::Lt(hn::Min(hn::Min(words[0], words[1]), hn::Min(words[2], words[3])), settled);
-    for (auto bits = bits_of(d, rare, std::min(lanes, neurons.size() - i)); HWY_UNLIKELY(bits != 0); bits &= bits - 1) {
+    for (auto bits = bits_of(d, rare, std::min(lanes, neurons.size() - i)); HWY_UNLIKELY(bits != 0);
+         bits &= bits - 1) {
       const std::size_t at = i + std::countr_zero(bits);
       draw_singly(poisson, neurons[at], block, counts + at, stride);
     }

@@ -49,7 +49,8 @@ inline double decayed(double trace, double exponent) {
 inline double potentiated(double weight, double gain, double mu, double exponent) {
   const hn::CappedTag<double, 1> d;
   const auto w = hn::Set(d, weight);
-  return hn::GetLane(potentiated(d, w, hn::Set(d, gain), log_power(d, w, hn::Set(d, mu)), hn::Set(d, exponent)));
+  return hn::GetLane(
+      potentiated(d, w, hn::Set(d, gain), log_power(d, w, hn::Set(d, mu)), hn::Set(d, exponent)));
 }
 
 inline double depressed(double weight, double rate, double target_trace) {

@@ -33,6 +33,19 @@ HWY_INLINE V to_doubles(hn::Vec<decltype(d64)> numbers) {
   return hn::Or(hn::BitCast(d, numbers), hn::Set(d, 0x1p52)) - hn::Set(d, 0x1p52);
 }
 
+/// results[i] = compute(i), for whole vectors. exp and log are long chains, of which the processor overlaps
+/// hardly two by itself, so four are written side by side.
+template <class Compute>
+HWY_INLINE void compute_all(std::size_t size, double* results, const Compute& compute) {
+  std::size_t i = 0;
+  for (; i + 3 * lanes < size; i += 4 * lanes) {
+    const std::array<V, 4> values = {compute(i), compute(i + lanes), compute(i + 2 * lanes),
+                                     compute(i + 3 * lanes)};
+    for (std::size_t k = 0; k < 4; ++k) hn::Store(values[k], d, results + i + k * lanes);
+  }
+  for (; i < size; i += lanes) hn::Store(compute(i), d, results + i);
+}
+
 /// A vector of StdpWork::Queue's entries.
 struct Queued {
   V weights, gains, origins;
@@ -40,7 +53,8 @@ struct Queued {
 };
 
 /// Writes the chosen entries from `at` on, and returns where they end. It may overwrite a whole vector.
-HWY_INLINE std::size_t enqueue(const Queued& entries, std::uint32_t chosen, StdpWork::Queue& queue, std::size_t at) {
+HWY_INLINE std::size_t enqueue(const Queued& entries, std::uint32_t chosen, StdpWork::Queue& queue,
+                               std::size_t at) {
   const Compaction<Doubles> compact(chosen);
   hn::StoreU(compact(entries.weights), d, &queue.weights[at]);
   hn::StoreU(compact(entries.gains), d, &queue.gains[at]);
@@ -76,7 +90,8 @@ HWY_INLINE void fetch_targets(StdpWork& work, const StdpRow& row) {
   for (std::size_t i = 0, size = row.weights.size(); i < size; ++i) {
     const RecentSpikes& target = recent[targets[i]];
     work.newer[i] = count_after(target, start, static_cast<std::int32_t>(delays[i]));
-    std::memcpy(&work.latest[i], reinterpret_cast<const char*>(&target + 1) - sizeof work.latest[i], sizeof work.latest[i]);
+    std::memcpy(&work.latest[i], reinterpret_cast<const char*>(&target + 1) - sizeof work.latest[i],
+                sizeof work.latest[i]);
   }
 }
 
@@ -108,28 +123,35 @@ HWY_NOINLINE void search_past(StdpWork& work, const StdpRow& row, std::size_t i)
 
 /// Notes the traces of `used` fetched synapses and queues those that potentiate. Returns the lanes for which
 /// that is left to search_past().
-HWY_INLINE std::uint32_t sort_out(StdpWork& work, const StdpRow& row, std::size_t i, std::size_t used, std::size_t& queued) {
+HWY_INLINE std::uint32_t sort_out(StdpWork& work, const StdpRow& row, std::size_t i, std::size_t used,
+                                  std::size_t& queued) {
   V pairs, older_trace, newest_trace, trace_exponent;
   hn::LoadInterleaved4(d, work.latest[i].data(), pairs, older_trace, newest_trace, trace_exponent);
   const V older = to_doubles(hn::And(hn::BitCast(d64, pairs), hn::Set(d64, 0xffffffff)));
   const V newest = to_doubles(hn::ShiftRight<32>(hn::BitCast(d64, pairs)));
-  const V delay = hn::PromoteTo(d, load_first(d32, reinterpret_cast<const std::int32_t*>(&row.delays[i]), used));
+  const V delay =
+      hn::PromoteTo(d, load_first(d32, reinterpret_cast<const std::int32_t*>(&row.delays[i]), used));
   const V now = hn::Set(d, row.step) - delay;
 
   const auto too_new = hn::Ge(newest, now);
   hn::StoreU(hn::IfThenElse(too_new, older_trace, newest_trace), d, &work.traces[work.looked_up + i]);
-  hn::StoreU((now - hn::IfThenElse(too_new, older, newest)) * trace_exponent, d, &work.trace_exponents[work.looked_up + i]);
+  hn::StoreU((now - hn::IfThenElse(too_new, older, newest)) * trace_exponent, d,
+             &work.trace_exponents[work.looked_up + i]);
 
   const auto newer = hn::Load(d64, &work.newer[i]);
-  const auto targets = hn::PromoteTo(d64, load_first(hn::Rebind<std::uint32_t, Doubles>(), &row.targets[i], used));
-  const auto line_end = hn::ShiftLeft<6>(targets) + hn::Set(d64, address_of(work.history.recent.data()) + RecentSpikes::size * step_bytes);
-  const Queued entries = {load_first(d, &row.weights[i], used),
-                          hn::Set(d, work.parameters.lambda * row.trace.first),
-                          hn::Set(d, window_start(row)) - delay,
-                          hn::ShiftLeft<3>(hn::Iota(d64, 0)) + hn::Set(d64, address_of(&row.weights[i])),
-                          line_end - hn::ShiftLeft<2>(newer),
-                          line_end - hn::IfThenElseZero(hn::RebindMask(d64, hn::Gt(newest, now)), hn::Set(d64, step_bytes))};
-  const auto unknown = hn::Or(hn::Ge(older, now), hn::RebindMask(d, hn::Eq(newer, hn::Set(d64, RecentSpikes::size))));
+  const auto targets =
+      hn::PromoteTo(d64, load_first(hn::Rebind<std::uint32_t, Doubles>(), &row.targets[i], used));
+  const auto line_end = hn::ShiftLeft<6>(targets) + hn::Set(d64, address_of(work.history.recent.data()) +
+                                                                     RecentSpikes::size * step_bytes);
+  const Queued entries = {
+      load_first(d, &row.weights[i], used),
+      hn::Set(d, work.parameters.lambda * row.trace.first),
+      hn::Set(d, window_start(row)) - delay,
+      hn::ShiftLeft<3>(hn::Iota(d64, 0)) + hn::Set(d64, address_of(&row.weights[i])),
+      line_end - hn::ShiftLeft<2>(newer),
+      line_end - hn::IfThenElseZero(hn::RebindMask(d64, hn::Gt(newest, now)), hn::Set(d64, step_bytes))};
+  const auto unknown =
+      hn::Or(hn::Ge(older, now), hn::RebindMask(d, hn::Eq(newer, hn::Set(d64, RecentSpikes::size))));
   const auto idle = hn::Or(unknown, hn::RebindMask(d, hn::Eq(entries.next, entries.ends)));
   queued = enqueue(entries, bits_of(d, hn::Not(idle), used), work.queue, queued);
   return bits_of(d, unknown, used);
@@ -154,25 +176,32 @@ HWY_INLINE void look_up(StdpWork& work, const StdpRow row) {
 HWY_NOINLINE void potentiate_once(StdpWork& work) {
   StdpWork::Queue& queue = work.queue;
   const std::size_t size = queue.size;
-  for (std::size_t i = 0; i < size; ++i) work.spike_steps[i] = *reinterpret_cast<const std::int32_t*>(queue.next[i]);
+  for (std::size_t i = 0; i < size; ++i)
+    work.spike_steps[i] = *reinterpret_cast<const std::int32_t*>(queue.next[i]);
   const V mu = hn::Set(d, work.parameters.mu);
-  for (std::size_t i = 0; i < size; i += lanes) {
-    hn::Store(log_power(d, hn::Load(d, &queue.weights[i]), mu), d, &work.log_powers[i]);
-  }
+  compute_all(
+      size, work.log_powers.data(), [&](std::size_t i) HWY_ATTR __attribute__((always_inline)) {
+        return log_power(d, hn::Load(d, &queue.weights[i]), mu);
+      });
   const V step_exponent = hn::Set(d, work.step_exponent);
   const V horizon = hn::Set(d, work.horizon);
-  for (std::size_t i = 0; i < size; i += lanes) {
-    const V age = hn::PromoteTo(d, hn::Load(d32, &work.spike_steps[i])) - hn::Load(d, &queue.origins[i]);
-    const V weight = hn::Load(d, &queue.weights[i]);
-    const V raised = potentiated(d, weight, hn::Load(d, &queue.gains[i]), hn::Load(d, &work.log_powers[i]), age * step_exponent);
-    hn::Store(hn::IfThenElse(hn::Gt(age, horizon), weight, raised), d, &queue.weights[i]);
-  }
+  compute_all(
+      size, queue.weights.data(), [&](std::size_t i) HWY_ATTR __attribute__((always_inline)) {
+        const V age = hn::PromoteTo(d, hn::Load(d32, &work.spike_steps[i])) - hn::Load(d, &queue.origins[i]);
+        const V weight = hn::Load(d, &queue.weights[i]);
+        const V raised = potentiated(d, weight, hn::Load(d, &queue.gains[i]),
+                                     hn::Load(d, &work.log_powers[i]), age * step_exponent);
+        return hn::IfThenElse(hn::Gt(age, horizon), weight, raised);
+      });
   for (std::size_t i = 0; i < size; ++i) *reinterpret_cast<double*>(queue.homes[i]) = queue.weights[i];
 
   std::size_t kept = 0;
   for (std::size_t i = 0; i < size; i += lanes) {
-    const Queued entries = {hn::Load(d, &queue.weights[i]), hn::Load(d, &queue.gains[i]), hn::Load(d, &queue.origins[i]),
-                            hn::Load(d64, &queue.homes[i]), hn::Load(d64, &queue.next[i]) + hn::Set(d64, step_bytes),
+    const Queued entries = {hn::Load(d, &queue.weights[i]),
+                            hn::Load(d, &queue.gains[i]),
+                            hn::Load(d, &queue.origins[i]),
+                            hn::Load(d64, &queue.homes[i]),
+                            hn::Load(d64, &queue.next[i]) + hn::Set(d64, step_bytes),
                             hn::Load(d64, &queue.ends[i])};
     const auto done = hn::RebindMask(d, hn::Eq(entries.next, entries.ends));
     kept = enqueue(entries, bits_of(d, hn::Not(done), std::min(size - i, lanes)), queue, kept);
@@ -182,9 +211,11 @@ HWY_NOINLINE void potentiate_once(StdpWork& work) {
 
 HWY_NOINLINE void depress_rows(StdpWork& work, std::span<const StdpRow> rows) {
   double* traces = work.traces.data();
-  for (std::size_t i = 0; i < work.looked_up; i += lanes) {
-    hn::Store(decayed(d, hn::Load(d, traces + i), hn::Load(d, &work.trace_exponents[i])), d, traces + i);
-  }
+  const double* exponents = work.trace_exponents.data();
+  compute_all(
+      work.looked_up, traces, [&](std::size_t i) HWY_ATTR __attribute__((always_inline)) {
+        return decayed(d, hn::Load(d, traces + i), hn::Load(d, exponents + i));
+      });
   const double rate = work.parameters.lambda * work.parameters.alpha;
   for (const StdpRow& row : rows) {
     double* weights = row.weights.data();
@@ -207,7 +238,8 @@ void learn(StdpWork& work, std::span<const StdpRow> rows, bool depress) {
   for (const StdpRow& row : rows) {
     for (std::size_t first = 0; first < row.weights.size(); first += StdpWork::look_up_size) {
       const std::size_t size = std::min(StdpWork::look_up_size, row.weights.size() - first);
-      look_up(work, {row.trace, row.step, row.targets.subspan(first, size), row.delays.subspan(first, size), row.weights.subspan(first, size)});
+      look_up(work, {row.trace, row.step, row.targets.subspan(first, size), row.delays.subspan(first, size),
+                     row.weights.subspan(first, size)});
       while (work.queue.size >= StdpWork::round_size) potentiate_once(work);
     }
   }

@@ -1,0 +1,1 @@
+spikemux_add_test(dynamics spikemux::dynamics spikemux::reference)

@@ -1,0 +1,289 @@
+#include "simulator/dynamics/neuron_group.hpp"
+
+#include <gmock/gmock.h>
+
+#include "dynamics/models.hpp"
+#include "numerics/every_target.hpp"
+#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/reference/neurons.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr double limit = 1e6;
+
+/// A group with its input rows. The cells past its neurons hold a number that must be neither used nor
+/// changed.
+class Bench {
+ public:
+  Bench(const Model& model, std::vector<SourceId> ids)
+      : neurons(std::move(ids)),
+        group(model, neurons),
+        stride_(neurons.size() + 8),
+        cells_(2 * rows * stride_) {
+    for (std::size_t i = 0; i < cells_.size(); ++i) cells_[i] = i % stride_ < neurons.size() ? 0 : 2 * limit;
+    empty_ = cells_;
+  }
+
+  void put(Step step, std::size_t index, reference::Input input) {
+    cells_[step % rows * stride_ + index] = input.excitatory;
+    cells_[(rows + step % rows) * stride_ + index] = input.inhibitory;
+  }
+
+  Spike update(Interval interval) {
+    const Spike overflow =
+        group.update(interval, {cells_.data(), &cells_[rows * stride_], stride_, rows, limit}, fired);
+    EXPECT_TRUE(cells_ == empty_);
+    std::sort(fired.begin(), fired.end());
+    return overflow;
+  }
+
+  void run(Step first, Step last) {
+    for (Step step = first; step <= last; step += rows) update({step, std::min(last, step + rows - 1)});
+  }
+
+  Bytes saved(std::uint32_t index) const {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    group.save(index, out);
+    return bytes;
+  }
+
+  static constexpr Step rows = 17;
+  std::vector<SourceId> neurons;
+  NeuronGroup group;
+  std::vector<Spike> fired;
+
+ private:
+  std::size_t stride_;
+  std::vector<double> cells_;
+  std::vector<double> empty_;
+};
+
+/// Every model and every kind of parameter and stimulus, in populations that fill, split and share tiles.
+Model varied_model() {
+  const std::string drawn = fmt::format("tau_m = {}, t_ref = {}, V_th = {}, C_m = {}", uniform(5, 15),
+                                        uniform(0, 3), uniform(-60, -55), uniform(200, 300));
+  std::string text = population("a", 601, "iaf_psc_alpha", "V_min = -71, I_e = " + uniform(200, 450)) +
+                     population("b", 77, "iaf_psc_exp", "V_m = " + uniform(-70, -50)) +
+                     population("c", 45, "iaf_psc_delta", "refractory_input = true, V_min = -72") +
+                     population("d", 50, "parrot_neuron") +
+                     population("e", 43, "iaf_psc_alpha", drawn + ", tau_syn_in = " + uniform(1, 10)) +
+                     population("f", 41, "iaf_psc_exp", drawn) + population("g", 39, "iaf_psc_delta", drawn) +
+                     population("h", 3, "iaf_psc_delta", "refractory_input = true, I_e = [0, 400, 800]");
+  for (int i = 0; i < 9; ++i) {
+    const std::string name = fmt::format("small{}", i);
+    text += population(name, 1 + i, i < 7 ? "iaf_psc_exp" : "parrot_neuron",
+                       i < 7 ? fmt::format("tau_m = {}", 2 + i) : "");
+    text += poisson(name, 3000 * i, "weight = 90");
+  }
+  const std::string spread = fmt::format("weight = {}\ndelay = {}", uniform(-20, 50), uniform(0.1, 6));
+  return model_of(
+      text + poisson("a", 3100, "weight = 30") + poisson("a", 500, spread + "\nstart = 5\nstop = 20.1") +
+      poisson("b", 23000, "weight = 12") + poisson("b", 1e6, "weight = -0.01\nstart = 11.1") +
+      poisson("c", 9000, "weight = 0.5") + poisson("d", 300, spread) + poisson("e", 8000, spread) +
+      poisson("f", 5e7, "weight = 0.005") + poisson("g", 20000, "weight = 0.2\nstop = 30") +
+      generator("a", "0.1, 3, 3, 3.1, 17, 40", spread + "\nstop = 17") +
+      generator("d", "1, 2, 2, 9.9", "start = 1\ndelay = 2") + generator("h", "5, 5.2, 6", "weight = 20"));
+}
+
+reference::Input network_input(const Model& model, SourceId neuron, Step step) {
+  const Digest random = mix(std::uint64_t{neuron} << 32 | step);
+  if (random % 8 != 0) return {};
+  if (population_of(model, neuron).model == NeuronModel::parrot_neuron)
+    return {static_cast<double>(random / 8 % 3), 0};
+  return {static_cast<double>(random / 8 % 100) / 32, static_cast<double>(random / 800 % 100) / -32};
+}
+
+Bytes as_saved(NeuronModel model, std::span<const double> state) {
+  Bytes bytes;
+  ByteWriter out(bytes);
+  out.put(static_cast<std::uint8_t>(model));
+  for (std::size_t i = 0; i < variable::count(model); ++i)
+    i == 0 ? out.put(static_cast<Step>(state[i])) : out.put(state[i]);
+  return bytes;
+}
+
+/// The group has every `pitch`-th neuron.
+void expect_as_reference(const Model& model, SourceId pitch, Step interval_steps) {
+  constexpr Step steps = 420;
+  reference::Neurons reference(model, limit);
+  std::vector<Spike> expected;
+  std::vector<reference::Input> input(model.neurons());
+  for (Step step = 1; step <= steps; ++step) {
+    for (SourceId neuron = 0; neuron < input.size(); ++neuron)
+      input[neuron] = network_input(model, neuron, step);
+    ASSERT_EQ(reference.advance(step, input, expected), Spike{});
+  }
+  std::vector<SourceId> neurons = all_neurons(model);
+  std::erase_if(neurons, [&](SourceId neuron) { return neuron % pitch != 0; });
+  std::erase_if(expected, [&](Spike spike) { return spike.source % pitch != 0; });
+  ASSERT_GT(expected.size(), 100U);
+
+  for_every_vector_target([&] {
+    Bench bench(model, neurons);
+    for (Step first = 1; first <= steps; first += interval_steps) {
+      const Interval interval = {first, first + interval_steps - 1};
+      for (Step step = first; step <= interval.last; ++step) {
+        for (std::size_t i = 0; i < neurons.size(); ++i)
+          bench.put(step, i, network_input(model, neurons[i], step));
+      }
+      for (Step tries = 0; tries < first % 7 && bench.group.draw_ahead(interval);) ++tries;
+      ASSERT_EQ(bench.update(interval), Spike{});
+    }
+    EXPECT_TRUE(bench.fired == expected);
+    for (std::uint32_t i = 0; i < neurons.size(); ++i) {
+      ASSERT_EQ(bench.saved(i), as_saved(population_of(model, neurons[i]).model, reference.state(neurons[i])))
+          << i;
+    }
+  });
+}
+
+TEST(NeuronGroup, HasTheReferencesBits) { expect_as_reference(varied_model(), 1, 15); }
+TEST(NeuronGroup, HasThemStepByStep) { expect_as_reference(varied_model(), 3, 1); }
+TEST(NeuronGroup, HasThemWithFewNeuronsOfEachPopulation) { expect_as_reference(varied_model(), 11, 7); }
+
+TEST(NeuronGroup, MayBeEmpty) {
+  const Model model = varied_model();
+  Bench bench(model, {});
+  EXPECT_FALSE(bench.group.draw_ahead({1, 5}));
+  EXPECT_EQ(bench.update({1, 5}), Spike{});
+}
+
+TEST(NeuronGroup, PoissonWindowIsOneStepLaterThanTheGenerators) {
+  const Model model = model_of(population("p", 1, "parrot_neuron") + population("g", 1, "parrot_neuron") +
+                               poisson("p", 3e5, "start = 1\nstop = 2\ndelay = 0.3") +
+                               generator("g", "1, 1.1, 1.1, 2, 2.1", "start = 1\nstop = 2\ndelay = 0.3"));
+  Bench random(model, {0});
+  random.run(1, 50);
+  EXPECT_EQ(random.fired.front().step, 12U + 3);
+  EXPECT_EQ(random.fired.back().step, 21U + 3);
+  Bench listed(model, {1});
+  listed.run(1, 50);
+  EXPECT_THAT(listed.fired, ElementsAre(Spike{14, 1}, Spike{14, 1}, Spike{23, 1}));
+}
+
+TEST(NeuronGroup, GoesOnFromSavedStateAndFromTheStart) {
+  const Model model = varied_model();
+  Bench bench(model, all_neurons(model));
+  bench.run(1, 101);
+  std::vector<Bytes> saved;
+  for (std::uint32_t i = 0; i < model.neurons(); ++i) saved.push_back(bench.saved(i));
+  const std::vector<Spike> before = bench.fired;
+  bench.run(102, 400);
+  const std::vector<Spike> whole = bench.fired;
+
+  Bench fresh(model, all_neurons(model));
+  for (Bench* resumed : {&fresh, &bench}) {
+    for (std::uint32_t i = 0; i < model.neurons(); ++i) {
+      ByteReader in(saved[i]);
+      resumed->group.load(i, in);
+      EXPECT_TRUE(in.empty());
+      EXPECT_LE(saved[i].size(), NeuronGroup::saved_bytes);
+    }
+    resumed->fired = before;
+    resumed->run(102, 400);
+    EXPECT_TRUE(resumed->fired == whole);
+  }
+
+  bench.group.reset();
+  bench.fired.clear();
+  bench.run(1, 400);
+  EXPECT_TRUE(bench.fired == whole);
+}
+
+TEST(NeuronGroup, RefusesStateThatIsCutShortOrOfAnotherModel) {
+  const Model model = model_of(population("a", 1, "iaf_psc_exp") + population("b", 1, "iaf_psc_alpha"));
+  Bench bench(model, {0, 1});
+  const Bytes saved = bench.saved(1);
+  for (std::size_t size = 0; size < saved.size(); ++size) {
+    ByteReader in(ByteView(saved).first(size));
+    EXPECT_THROW(bench.group.load(1, in), FormatError);
+  }
+  ByteReader in(saved);
+  EXPECT_THROW(bench.group.load(0, in), FormatError);
+}
+
+TEST(NeuronGroup, ReportsTheFirstInputAtTheLimit) {
+  const Model model = model_of(population("a", 600, "iaf_psc_exp") + population("p", 9, "parrot_neuron"));
+  for_every_vector_target([&] {
+    for (const reference::Input bad :
+         {reference::Input{limit, 0}, {0, -limit}, {infinity, 0}, {std::nan(""), 0}}) {
+      Bench bench(model, all_neurons(model));
+      bench.put(1, 3, {limit - 1, 1 - limit});
+      bench.put(4, 2, bad);
+      bench.put(3, 599, bad);
+      bench.put(3, 300, bad);
+      bench.put(3, 301, bad);
+      EXPECT_EQ(bench.update({1, 5}), (Spike{3, 300}));
+    }
+    Bench bench(model, all_neurons(model));
+    bench.put(2, 608, {max_multiplicity + 1, 0});
+    EXPECT_EQ(bench.update({1, 5}), (Spike{2, 608}));
+    EXPECT_TRUE(bench.fired.empty());
+  });
+}
+
+TEST(NeuronGroup, SilentNeuronsNeitherTurnDenormalNorReachAThresholdAtRest) {
+  const Model model = model_of(
+      population("a", 1, "iaf_psc_alpha", "tau_m = 1, tau_syn_in = 1, V_th = -70, V_reset = -80, V_m = -75") +
+      generator("a", "0.1", "weight = -100"));
+  Bench bench(model, {0});
+  for (Step first = 1; first < 12000; first += 100) {
+    bench.run(first, first + 99);
+    const Bytes saved = bench.saved(0);
+    ByteReader in(ByteView(saved).subspan(1 + sizeof(Step)));
+    while (!in.empty()) ASSERT_NE(std::fpclassify(in.get<double>()), FP_SUBNORMAL);
+  }
+  EXPECT_TRUE(bench.fired.empty());
+}
+
+TEST(NeuronGroup, CurrentsFarShorterThanAStepStillCarryTheirCharge) {
+  // 1e8 pA for 1e-4 ms (times e for the alpha shape) onto 250 pF are 40 mV or more.
+  for (const std::string_view neuron : {"iaf_psc_exp", "iaf_psc_alpha"}) {
+    const Model model = model_of(population("a", 2, neuron, "tau_syn_ex = 1e-4, V_th = [-55, 100]") +
+                                 generator("a", "0.1", "weight = 1e8"));
+    Bench bench(model, {0, 1});
+    bench.run(1, 50);
+    EXPECT_THAT(bench.fired, ElementsAre(Spike{3, 0}));
+  }
+}
+
+TEST(NeuronGroup, NamesABadDraw) {
+  const auto expect_refused = [](std::string_view params, const std::string& cause) {
+    const Model model =
+        model_of(population("ok", 5, "iaf_psc_exp") + population("bad", 3000, "iaf_psc_exp", params));
+    const auto refused =
+        ThrowsMessage<InputError>(AllOf(HasSubstr("test.toml:10"), HasSubstr("'bad'"), HasSubstr(cause)));
+    EXPECT_THAT([&] { check_neurons(model); }, refused);
+    EXPECT_THAT([&] { NeuronGroup(model, all_neurons(model)); }, refused);
+  };
+  expect_refused("tau_m = " + uniform(-0.04, 10), "tau_m = -");
+  expect_refused("tau_minus = " + uniform(-0.04, 10), "above 0");
+  expect_refused("t_ref = " + uniform(-0.04, 10), "at least 0");
+  expect_refused("V_reset = " + uniform(-70, -54), "below its V_th");
+  check_neurons(varied_model());
+  check_neurons(model_of(population("unlikely", 3000, "iaf_psc_exp",
+                                    "tau_m = { distribution = 'normal', mean = 10, std = 1.7 }")));
+}
+
+TEST(NeuronGroup, PredictsItsMemoryAndSpendsNoneOnConstants) {
+  const auto bytes_per_neuron = [](const std::string& params) {
+    const Model model = model_of(population("a", 10000, "iaf_psc_alpha", params) + poisson("a", 1000));
+    const auto bytes = static_cast<double>(NeuronGroup(model, all_neurons(model)).bytes());
+    EXPECT_NEAR(NeuronGroup::predict_bytes(model, 1) / bytes, 1, 0.2) << params;
+    return bytes / 10000;
+  };
+  const double constant = bytes_per_neuron("");
+  EXPECT_LT(constant, 100);
+  EXPECT_NEAR(bytes_per_neuron("I_e = " + uniform(0, 1)) - constant, sizeof(double), 0.5);
+  bytes_per_neuron("tau_m = " + uniform(5, 10));
+}
+
+}  // namespace
+}  // namespace spikemux::sim

@@ -1,0 +1,204 @@
+#include "simulator/reference/stdp.hpp"
+
+#include <random>
+
+#include "dynamics/models.hpp"
+#include "numerics/every_target.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr std::uint32_t targets = 60;
+constexpr Step max_delay = 80;
+constexpr Step last_step = 12000;
+/// The history may be so far ahead of the spike that passes.
+constexpr Step interval_steps = 15;
+
+Model target_model() {
+  return model_of(population("a", 30, "iaf_psc_exp", "tau_minus = " + uniform(5, 40)) +
+                  population("b", 30, "parrot_neuron"));
+}
+
+/// How often a neuron fires in a step: from never to most of the time, and sometimes twice.
+int spikes_of(std::uint32_t neuron, Step step) {
+  constexpr std::array<std::uint64_t, 6> mean_gaps = {1000000, 3000, 600, 200, 40, 9};
+  const Digest random = mix(std::uint64_t{neuron} << 32 | step);
+  return random % mean_gaps[neuron % 6] != 0 ? 0 : random >> 61 == 0 ? 2 : 1;
+}
+
+struct Source {
+  SourceTrace trace;
+  std::vector<std::uint32_t> targets;
+  std::vector<Step> delays;
+  std::vector<double> weights;
+
+  StdpRow row(Step step) { return {trace, step, targets, delays, weights}; }
+};
+
+std::vector<Source> make_sources(const SynapseTypeSpec& type) {
+  std::mt19937 random(1);
+  std::vector<Source> sources;
+  for (const std::size_t size : {5, 300, 65, 64, 9, 1, 7, 130, 0, 17, 3, 2, 1, 9000}) {
+    Source& source = sources.emplace_back(Source{initial_trace(type), {}, {}, {}});
+    for (std::size_t i = 0; i < size; ++i) {
+      source.targets.push_back(random() % targets);
+      source.delays.push_back(1 + random() % max_delay);
+      source.weights.push_back(i % 50 == 49 ? 0 : 0.01 * static_cast<double>(1 + random() % 3000));
+    }
+  }
+  return sources;
+}
+
+std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& type) {
+  std::vector<Source> sources = make_sources(type);
+  reference::Stdp stdp(model);
+  for (Step step = 1; step <= last_step; ++step) {
+    for (SourceId target = 0; target < targets; ++target) {
+      for (int n = spikes_of(target, step); n > 0; --n) stdp.note({step, target});
+    }
+    for (std::uint32_t s = 0; s < sources.size(); ++s) {
+      Source& source = sources[s];
+      for (int n = step == last_step ? 1 : spikes_of(targets + s, step); n > 0; --n) {
+        for (std::size_t i = 0; i < source.weights.size(); ++i) {
+          source.weights[i] = stdp.learn(std::get<StdpSynapse>(type.model), source.trace, step,
+                                         source.targets[i], source.delays[i], source.weights[i]);
+        }
+        advance_trace(type, model.step_ms, step, source.trace);
+      }
+    }
+  }
+  return sources;
+}
+
+/// Settles the silent sources, forgets what they needed, and takes the history through a checkpoint.
+void tidy(Step step, Step horizon, std::vector<Source>& sources, StdpRule& rule, SpikeHistory& history) {
+  for (Source& source : sources) {
+    if (step - source.trace.last_step <= horizon) continue;
+    rule.settle(std::array{source.row(step)});
+    source.trace.first = 0;
+  }
+  for (std::uint32_t target = 0; target < targets; ++target) {
+    history.forget_before(target, step - std::min(step, horizon + max_delay));
+    Bytes bytes;
+    ByteWriter out(bytes);
+    history.save(target, out);
+    ByteReader in(bytes);
+    history.load(target, in);
+    EXPECT_TRUE(in.empty());
+  }
+}
+
+std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& type, bool tidy_up) {
+  const auto& parameters = std::get<StdpSynapse>(type.model);
+  std::vector<Source> sources = make_sources(type);
+  SpikeHistory history(model, all_neurons(model));
+  StdpRule rule(parameters, model.step_ms, history);
+  for (Step step = 1; step <= last_step; ++step) {
+    for (Step ahead = step; step % interval_steps == 1 && ahead < step + interval_steps; ++ahead) {
+      for (SourceId target = 0; target < targets; ++target) {
+        for (int n = spikes_of(target, ahead); n > 0; --n) history.add(target, ahead);
+      }
+    }
+    for (int copy = 1; copy <= 2; ++copy) {
+      std::vector<StdpRow> rows;
+      for (std::uint32_t s = 0; s < sources.size(); ++s) {
+        if ((step == last_step ? 1 : spikes_of(targets + s, step)) < copy) continue;
+        rows.push_back(sources[s].row(step));
+        advance_trace(type, model.step_ms, step, sources[s].trace);
+      }
+      rule.transmit(rows);
+    }
+    if (tidy_up && step % (20 * interval_steps) == 0)
+      tidy(step, stdp_horizon(parameters, model.step_ms), sources, rule, history);
+  }
+  return sources;
+}
+
+class StdpParameters : public testing::TestWithParam<StdpSynapse> {};
+
+TEST_P(StdpParameters, GiveTheReferencesBits) {
+  const Model model = target_model();
+  const SynapseTypeSpec type = {"plastic", GetParam()};
+  const std::vector<Source> expected = learn_plainly(model, type);
+  ASSERT_NE(expected[1].weights, make_sources(type)[1].weights);
+  for_every_vector_target([&] {
+    for (const bool tidy_up : {false, true}) {
+      const std::vector<Source> learned = learn_in_batches(model, type, tidy_up);
+      for (std::size_t s = 0; s < learned.size(); ++s)
+        EXPECT_TRUE(learned[s].weights == expected[s].weights) << s << ' ' << tidy_up;
+    }
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Stdp, StdpParameters,
+                         testing::Values(StdpSynapse{.lambda = 0.01, .alpha = 0.1},
+                                         StdpSynapse{
+                                             .lambda = 0.1, .alpha = 1, .mu = 0, .tau_plus = 2, .Kplus = 3},
+                                         StdpSynapse{.lambda = 1e-3, .alpha = 0.5, .mu = 1, .tau_plus = 5}));
+
+/// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
+double weight_after(const StdpSynapse& parameters, double weight, SourceTrace trace,
+                    const std::vector<Step>& target_spikes, Step step) {
+  const Model model = target_model();
+  SpikeHistory history(model, std::array<SourceId, 1>{targets - 1});
+  for (const Step spike : target_spikes) history.add(0, spike);
+  StdpRule(parameters, model.step_ms, history)
+      .transmit(std::array{
+          StdpRow{trace, step, std::array<std::uint32_t, 1>{0}, std::array<Step, 1>{10}, {&weight, 1}}});
+  return weight;
+}
+
+TEST(Stdp, FollowsTheWrittenRule) {
+  for (const double start : {1e-6, 0.3, 1.0, 15.0, 7e5}) {
+    double w = start;
+    for (const double age_ms : {6.0, 6.0, 30.0, 40.0})
+      w += 0.1 * std::pow(w, 0.4) * 1.5 * std::exp(-age_ms / 20);
+    double target_trace = 0;
+    for (const double age_ms : {40.0, 34.0, 34.0, 10.0}) target_trace += std::exp(-age_ms / 20);
+    w -= 0.1 * w * target_trace;
+    // The synapse sees the first at its previous spike, and the last two at and after its present one.
+    EXPECT_NEAR(weight_after({}, start, {1.5, 0, 100}, {90, 150, 150, 390, 490, 491}, 500), w, w * 1e-12);
+  }
+}
+
+TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
+  for_every_vector_target([] {
+    EXPECT_EQ(weight_after({.alpha = 100}, 5, {}, {80}, 100), 0);
+    EXPECT_EQ(weight_after({}, 0, {1, 0, 50}, {80}, 100), 0);
+    EXPECT_EQ(weight_after({}, -3, {}, {}, 100), 0);
+    EXPECT_FALSE(std::isfinite(weight_after({.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100)));
+  });
+}
+
+TEST(SpikeHistory, RefusesGarbage) {
+  const Model model = target_model();
+  SpikeHistory history(model, all_neurons(model));
+  const auto load = [&](std::uint64_t spikes, std::uint64_t first, double trace, std::uint64_t gap) {
+    Bytes bytes;
+    ByteWriter out(bytes);
+    out.varint(spikes);
+    out.varint(first);
+    out.put(trace);
+    out.varint(gap);
+    ByteReader in(bytes);
+    history.load(0, in);
+  };
+  load(2, 5, 1, 0);
+  EXPECT_THROW(load(3, 5, 1, 1), FormatError);
+  EXPECT_THROW(load(std::uint64_t{1} << 60, 5, 1, 1), FormatError);
+  EXPECT_THROW(load(2, 0, 1, 1), FormatError);
+  EXPECT_THROW(load(2, 5, std::nan(""), 1), FormatError);
+  EXPECT_THROW(load(2, 5, 1, max_step), FormatError);
+}
+
+TEST(Tsodyks2, ATripleSpikeOnAFreshSynapseHalvesEachTime) {
+  const SynapseTypeSpec type = {"depressing", Tsodyks2Synapse{}};
+  SourceTrace trace = initial_trace(type);
+  for (const double expected : {0.5, 0.25, 0.125}) {
+    advance_trace(type, 0.1, 700, trace);
+    EXPECT_EQ(release(trace), expected);
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::sim
