@@ -81,7 +81,7 @@ TEST(InputGrid, WideSumsDoNotDependOnTheOrder) {
     std::shuffle(weights.begin(), weights.end(), random);
     EXPECT_EQ(total(), static_cast<double>(quanta) * grid.quantum());
   }
-  EXPECT_EQ(grid.total(-1, -grid.quantum() * 0x1p53), -infinity);
+  EXPECT_TRUE(std::isnan(grid.total(-1, -grid.quantum() * 0x1p53)));
 }
 
 TEST(InputGrid, RoundsToTheNearestQuantumButNeverToZero) {

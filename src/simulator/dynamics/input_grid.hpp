@@ -32,9 +32,9 @@ class InputGrid {
   /// For a wide grid: the coarse part of an effective weight, towards zero. The rest is the fine part.
   double coarse_part(float weight) const { return std::trunc(weight / coarse_) * coarse_; }
   /// For a wide grid: what the neuron gets. The fine parts of a sum have one sign, too, so their last value
-  /// shows whether they stayed exact. If not, the total is past the limit.
+  /// shows whether they stayed exact. If not, the total is NaN, which is not within the limit.
   double total(double coarse, double fine) const {
-    return std::abs(fine) < fine_ * 0x1p53 ? coarse + fine : std::copysign(infinity, fine);
+    return std::abs(fine) < fine_ * 0x1p53 ? coarse + fine : std::numeric_limits<double>::quiet_NaN();
   }
 
   /// effective() for arrays, with vector instructions.
