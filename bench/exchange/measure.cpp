@@ -124,7 +124,7 @@ class Trial {
 
   /// Returns whether the input was right.
   bool time_delivery(Process& process) {
-    std::vector<std::uint64_t> step_factors(workload_.sources);
+    LargeArray<std::uint64_t> step_factors(workload_.sources);
     std::vector<double> frames_ns;
     std::vector<double> deliver_ns;
     Digest digest = 0;

@@ -20,6 +20,7 @@ struct Visitor {
     });
   }
   void apply(const Input& input) const { ring.add(input); }
+  void prefetch(const Input& input) const { spikemux::prefetch(ring.cells + input.cell); }
 
   const std::vector<LargeArray<Synapse>>& synapses;
   Ring ring;
@@ -126,7 +127,7 @@ void Process::store(const Batch& batch, std::span<Slot> slots) {
   Synapse* synapses = synapses_[own_order_ ? 0 : batch.type].data();
   const std::uint32_t first_target = batch.thread / setting_.workers * workload_.targets_per_thread;
   for (std::size_t i = 0; i < slots.size(); ++i) {
-    if (i + 32 < slots.size()) prefetch_to_write(synapses + slots[i + 32]);
+    if (i + 96 < slots.size()) prefetch_to_write(synapses + slots[i + 96]);
     const Contact contact = workload_.contact(batch.first + i);
     synapses[slots[i]] = {contact.weight, static_cast<std::uint16_t>(first_target + contact.target),
                           static_cast<std::uint8_t>(contact.delay),
@@ -180,13 +181,14 @@ Digest Process::consume(Interval interval) {
   return digest;
 }
 
-Digest Process::expected_digest(const std::vector<std::uint64_t>& step_factors) {
+Digest Process::expected_digest(const LargeArray<std::uint64_t>& step_factors) {
   std::array<std::uint64_t, longest_delay + 1> delay_factors{};
   for (Step delay = 0; delay <= longest_delay; ++delay) delay_factors[delay] = step_factor(delay);
   std::atomic<Digest> digest{0};
   for_each_batch([&](const Batch& batch, auto) {
     Digest sum = 0;
     for (std::size_t i = 0; i < batch.sources.size(); ++i) {
+      if (i + 96 < batch.sources.size()) prefetch(&step_factors[batch.sources[i + 96]]);
       const Contact contact = workload_.contact(batch.first + i);
       sum += contact.weight * target_factor(batch.thread, contact.target) * delay_factors[contact.delay] *
              step_factors[batch.sources[i]];

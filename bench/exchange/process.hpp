@@ -24,7 +24,7 @@ class Process {
   /// Takes the input of these steps out of the rings, as neurons would, and returns its digest.
   Digest consume(Interval interval);
   /// `step_factors` holds, by source, the sum of step_factor over its spikes.
-  Digest expected_digest(const std::vector<std::uint64_t>& step_factors);
+  Digest expected_digest(const LargeArray<std::uint64_t>& step_factors);
   std::size_t extra_bytes() const;
 
  private:

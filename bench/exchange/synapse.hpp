@@ -38,7 +38,7 @@ struct Ring {
 /// Calls `use(row, its synapses)` for each row, and fetches some lines ahead.
 template <class Use>
 void stream_rows(const Synapse* synapses, std::span<const RowSpike> rows, Use&& use) {
-  constexpr std::size_t lines_ahead = 48;
+  constexpr std::size_t lines_ahead = 64;
   constexpr std::size_t per_line = 64 / sizeof(Synapse);
   const auto lines_of = [&](const Row& row) {
     return std::min((row.first % per_line + row.count + per_line - 1) / per_line, lines_ahead);

@@ -128,6 +128,7 @@ class Exchange {
   ///   using Item = ...;  // a delivery: trivially copyable, and best 8 bytes
   ///   template <class Out> void read(SynapseType, std::span<const RowSpike>, Out& out);
   ///   void apply(const Item&);
+  ///   void prefetch(const Item&);  // optional: then each apply comes some hundred items after it
   ///
   /// read goes through the rows' slots and calls out.send(owner, item) for each, where `owner` is the worker
   /// that serves the target. The owner's visitor then gets apply(item). `Out::hands_over` is a constant:
@@ -160,16 +161,19 @@ void Exchange::deliver(Worker worker, Visitor& visitor) {
       visitor.read(batch.type, batch.rows, out);
     }
   };
-  detail::Handover* const handover = begin_delivery(worker);
-  if (handover == nullptr) return read_all(detail::DirectOut<Visitor>(visitor));
-
-  std::exception_ptr error;
-  try {
-    read_all(detail::LaneOut<Visitor>(*handover, worker, visitor));
-  } catch (...) {
-    error = std::current_exception();
+  detail::Applier<Visitor> applier(visitor);
+  if (detail::Handover* const handover = begin_delivery(worker)) {
+    std::exception_ptr error;
+    try {
+      read_all(detail::LaneOut<Visitor>(*handover, worker, applier));
+    } catch (...) {
+      error = std::current_exception();
+    }
+    handover->finish(worker, error);
+  } else {
+    read_all(detail::DirectOut<Visitor>(applier));
   }
-  handover->finish(worker, error);
+  applier.flush();
 }
 
 }  // namespace spikemux

@@ -5,6 +5,8 @@
 // one barrier; a burst takes more rounds, and no more memory.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <exception>
@@ -25,10 +27,10 @@ class Handover {
     void* end = nullptr;
   };
 
-  /// Applies the items from `first` up to `end` to `visitor`.
+  /// Applies the items from `first` up to `end` to `applier`.
   struct Consumer {
-    void* visitor;
-    void (*apply)(void* visitor, const void* first, const void* end);
+    void* applier;
+    void (*apply)(void* applier, const void* first, const void* end);
     std::size_t item_bytes;
   };
 
@@ -67,17 +69,55 @@ class Handover {
   alignas(64) std::atomic<Worker> finished_{0};
 };
 
+/// Applies items in the order given. If the visitor can prefetch for them, it holds them back meanwhile.
+template <class Visitor>
+class Applier {
+  using Item = typename Visitor::Item;
+  static constexpr bool prefetches = requires(Visitor & visitor, const Item& item) {
+    visitor.prefetch(item);
+  };
+
+ public:
+  explicit Applier(Visitor& visitor) : visitor_(visitor) {}
+
+  void push(const Item& item) {
+    if constexpr (prefetches) {
+      visitor_.prefetch(item);
+      Item& oldest = waiting_[pushed_ % depth];
+      if (pushed_++ >= depth) visitor_.apply(oldest);
+      oldest = item;
+    } else {
+      visitor_.apply(item);
+    }
+  }
+
+  /// Once, at the end.
+  void flush() {
+    if constexpr (prefetches) {
+      for (std::size_t i = pushed_ - std::min(pushed_, depth); i < pushed_; ++i)
+        visitor_.apply(waiting_[i % depth]);
+    }
+  }
+
+ private:
+  static constexpr std::size_t depth = prefetches ? 128 : 0;
+
+  Visitor& visitor_;
+  std::size_t pushed_ = 0;
+  std::array<Item, depth> waiting_;
+};
+
 /// What a visitor's read() sends to when the reading worker owns every target.
 template <class Visitor>
 class DirectOut {
  public:
   static constexpr bool hands_over = false;
 
-  explicit DirectOut(Visitor& visitor) : visitor_(visitor) {}
-  void send(Worker /*owner*/, const typename Visitor::Item& item) { visitor_.apply(item); }
+  explicit DirectOut(Applier<Visitor>& applier) : applier_(applier) {}
+  void send(Worker /*owner*/, const typename Visitor::Item& item) { applier_.push(item); }
 
  private:
-  Visitor& visitor_;
+  Applier<Visitor>& applier_;
 };
 
 /// What a visitor's read() sends to when another worker may own the target.
@@ -89,8 +129,8 @@ class LaneOut {
  public:
   static constexpr bool hands_over = true;
 
-  LaneOut(Handover& handover, Worker worker, Visitor& visitor)
-      : lanes_(handover.begin(worker, {&visitor, apply, sizeof(Item)})),
+  LaneOut(Handover& handover, Worker worker, Applier<Visitor>& applier)
+      : lanes_(handover.begin(worker, {&applier, apply, sizeof(Item)})),
         workers_(handover.workers()),
         handover_(handover),
         worker_(worker) {}
@@ -110,9 +150,9 @@ class LaneOut {
   }
 
  private:
-  static void apply(void* visitor, const void* first, const void* end) {
+  static void apply(void* applier, const void* first, const void* end) {
     for (const auto* item = static_cast<const Item*>(first); item != end; ++item) {
-      static_cast<Visitor*>(visitor)->apply(*item);
+      static_cast<Applier<Visitor>*>(applier)->push(*item);
     }
   }
 

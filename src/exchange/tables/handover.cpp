@@ -92,7 +92,7 @@ void Handover::consume(Worker owner) {
   for (Worker turn = 0; turn < workers(); ++turn) {
     const Sender& sender = senders_[(owner + turn) % workers()];
     prefetch_lane(senders_[(owner + turn + 1) % workers()]);
-    consumer.apply(consumer.visitor, first_of(sender), sender.lanes[owner].next);
+    consumer.apply(consumer.applier, first_of(sender), sender.lanes[owner].next);
   }
 }
 

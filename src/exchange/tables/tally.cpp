@@ -10,7 +10,7 @@ namespace spikemux::tables {
 namespace {
 
 constexpr std::size_t shortest_compaction = 2048;
-constexpr std::size_t lookahead = 32;
+constexpr std::size_t lookahead = 96;
 
 template <bool shared>
 std::uint32_t fetch_add(std::uint32_t& cell, std::uint32_t amount) {
