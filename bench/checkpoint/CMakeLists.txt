@@ -1,0 +1,5 @@
+find_package(CLI11 REQUIRED)
+add_executable(bench_checkpoint saving.cpp)
+spikemux_set_flags(bench_checkpoint)
+target_include_directories(bench_checkpoint PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bench_checkpoint PRIVATE spikemux::checkpoint CLI11::CLI11 fmt::fmt)
