@@ -55,6 +55,9 @@ class Simulation {
   virtual void close() = 0;
   /// This process's contribution since reset() or load(). Asked after save() and after close().
   virtual Totals totals() const { return {}; }
+  /// Roughly the size of all items of save(), if known. A large state postpones the first automatic
+  /// checkpoint.
+  virtual std::uint64_t state_bytes() const { return 0; }
 };
 
 struct CheckpointPolicy {

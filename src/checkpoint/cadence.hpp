@@ -9,7 +9,8 @@ namespace spikemux::checkpoint {
 
 class Cadence {
  public:
-  explicit Cadence(TimePoint start) : due_(start + shortest) {}
+  /// Until the first checkpoint has been timed, it assumes a fast copy of `state_bytes` into the page cache.
+  Cadence(TimePoint start, std::uint64_t state_bytes) { on_checkpoint(start, Duration(state_bytes / 3), 0); }
 
   bool due(TimePoint now) const { return now >= due_; }
 

@@ -39,7 +39,7 @@ IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, S
       first_step_(start.step),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
-      cadence_(scheduler_.now()),
+      cadence_(scheduler_.now(), simulation.state_bytes()),
       step_(first_step_),
       checkpoint_step_(start.saved),
       saver_(context, start) {}
@@ -53,7 +53,9 @@ Counts IntervalLoop::run() {
   } catch (...) {
     error = std::current_exception();
   }
-  std::rethrow_exception(saver_.fail(error));
+  error = saver_.fail(error);
+  report_saved();
+  std::rethrow_exception(error);
 }
 
 bool IntervalLoop::advance() {

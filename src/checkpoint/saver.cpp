@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <limits>
+
 #include "checkpoint/collect.hpp"
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
@@ -10,8 +12,9 @@
 namespace spikemux::checkpoint {
 namespace {
 
-constexpr std::size_t max_queued_jobs = 32;
+constexpr std::size_t max_queued_jobs = 4;
 constexpr std::size_t max_backlog_bytes = 32 << 20;
+constexpr std::size_t offer_bytes = 4 << 20;
 
 Counts sum_over_processes(Communicator& communicator, const Counts& own) {
   const auto add = [](Bytes& total, ByteView part) {
@@ -43,11 +46,21 @@ void Saver::update(const Change& change) {
   for (const auto& signal : signals_) signal->notify();
 }
 
+template <class T>
+T Saver::pop(std::deque<T>& queue) {
+  T first;
+  update([&] {
+    first = std::move(queue.front());
+    queue.pop_front();
+  });
+  return first;
+}
+
 Saver::Saver(const Context& context, const StartingPoint& start)
     : context_(context),
       recoveries_(start.recoveries),
       saved_step_(start.saved),
-      counts_(start.counts),
+      packed_counts_(start.counts),
       packed_step_(start.step),
       collected_step_(start.step) {
   if (start.checkpoint) kept_.push_back(*start.checkpoint);
@@ -58,8 +71,9 @@ Saver::~Saver() { stop_tasks(); }
 
 void Saver::submit(Job job) {
   if (tasks_.empty()) {
-    tasks_.push_back(spawn(&Saver::commit_jobs));
-    tasks_.push_back(spawn(&Saver::collect_backlog));
+    for (const auto loop : {&Saver::pack_jobs, &Saver::collect_backlog, &Saver::commit_jobs}) {
+      tasks_.push_back(spawn(loop));
+    }
   }
   await(simulation, [&] { return jobs_.size() < max_queued_jobs && backlog_bytes_ < max_backlog_bytes; });
   update([&] { jobs_.push_back(std::move(job)); });
@@ -70,10 +84,10 @@ void Saver::await_saved(Step step) {
 }
 
 Counts Saver::finish() {
-  await(simulation, [&] { return ended_; });
+  await(simulation, [&] { return final_counts_.has_value(); });
   stop_tasks();
   if (error_) std::rethrow_exception(error_);
-  return counts_;
+  return *final_counts_;
 }
 
 std::exception_ptr Saver::fail(const std::exception_ptr& error) {
@@ -100,15 +114,14 @@ void Saver::stop_tasks() {
   tasks_.clear();
 }
 
-void Saver::commit_jobs() {
-  while (await(committer, [&] { return !jobs_.empty(); })) {
-    Job job;
-    update([&] {
-      job = std::move(jobs_.front());
-      jobs_.pop_front();
-    });
+void Saver::pack_jobs() {
+  while (await(packer, [&] { return !jobs_.empty(); })) {
+    Job job = pop(jobs_);
     if (job.step > packed_step_) add_to_backlog(job.step, std::move(job.spikes));
-    if (job.part || job.ends_run) commit(job);
+    if (!job.part && !job.ends_run) continue;
+    Commit commit{std::move(job), packed_counts_, copy_backlog(std::numeric_limits<std::size_t>::max())};
+    commit.counts.add({.totals = commit.job.totals});
+    update([&] { commits_.push_back(std::move(commit)); });
   }
 }
 
@@ -117,9 +130,9 @@ void Saver::add_to_backlog(Step step, std::vector<Spike> spikes) {
     if (spike.step <= packed_step_ || spike.step > step) {
       throw UsageError(fmt::format("a spike of step {} was recorded in another interval", spike.step));
     }
-    counts_.record_digest += digest_of(spike);
+    packed_counts_.record_digest += digest_of(spike);
   }
-  counts_.recorded_spikes += spikes.size();
+  packed_counts_.recorded_spikes += spikes.size();
   packed_step_ = step;
   const auto blocks = std::make_shared<const Bytes>(pack_spikes(std::move(spikes)));
   update([&] {
@@ -128,34 +141,67 @@ void Saver::add_to_backlog(Step step, std::vector<Spike> spikes) {
   });
 }
 
-void Saver::commit(Job& job) {
-  Counts counts = counts_;
-  counts.add({.totals = job.totals});
-  std::optional<CheckpointId> stored;
-  if (job.part) {
-    const Backlog tail = copy_backlog();
-    stored = store_part(context_, *job.part, {tail.range.after, job.step}, tail.blocks, counts);
-    job.part.reset();
+Saver::Backlog Saver::copy_backlog(std::size_t enough_bytes) {
+  Backlog backlog;
+  std::deque<Batch> batches;
+  {
+    const std::lock_guard lock(mutex_);
+    backlog.range = {collected_step_, collected_step_};
+    batches = backlog_;
   }
-  // On one machine the wait is short, and lets a reader of the record see every saved step.
-  const bool needs_record = job.ends_run || context_.communicator.machines().count() == 1;
+  for (; !batches.empty() && backlog.blocks.size() < enough_bytes; batches.pop_front()) {
+    ByteWriter(backlog.blocks).raw(*batches.front().blocks);
+    backlog.range.last = batches.front().last;
+  }
+  return backlog;
+}
+
+void Saver::collect_backlog() {
+  Archive archive(context_);
+  while (await(collector, [&] { return !backlog_.empty(); })) {
+    const Backlog backlog = copy_backlog(offer_bytes);
+    const Step collected = collect_record(context_, archive, backlog.range, std::span(&backlog.blocks, 1));
+    update([&] {
+      collected_step_ = collected;
+      for (; !backlog_.empty() && backlog_.front().last <= collected; backlog_.pop_front()) {
+        backlog_bytes_ -= backlog_.front().blocks->size();
+      }
+    });
+    if (context_.keeps_record()) archive.tidy(collected);
+  }
+}
+
+void Saver::commit_jobs() {
+  while (await(committer, [&] { return !commits_.empty(); })) commit(pop(commits_));
+}
+
+void Saver::commit(const Commit& commit) {
+  const Job& job = commit.job;
+  std::optional<CheckpointId> stored;
+  if (job.part)
+    stored = store_part(context_, *job.part, commit.tail.range, commit.tail.blocks, commit.counts);
+
   Mark mark{.epoch = context_.epoch,
             .saved = stored ? job.step : saved_step(),
             .ended = job.ends_run,
             .recoveries = recoveries_};
+  // On one machine the wait is short, and lets a reader of the record see every saved step.
+  const bool needs_record = job.ends_run || context_.communicator.machines().count() == 1;
   const auto has_record = [&] {
-    mark.held = collected_step_;
-    return !needs_record || collected_step_ == job.step;
+    mark.held = std::min(collected_step_, job.step);
+    return !needs_record || mark.held == job.step;
   };
   if (!await(committer, has_record)) return;
+
+  std::optional<Counts> final_counts;
   if (job.ends_run) {
-    counts_ = sum_over_processes(context_.communicator, counts);
-    if (mark.saved < job.step && context_.keeps_record()) put_summary(context_, job.step, counts_);
+    final_counts = sum_over_processes(context_.communicator, commit.counts);
+    if (mark.saved < job.step && context_.keeps_record()) put_summary(context_, job.step, *final_counts);
   }
   declare_saved(context_, mark);
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
-    ended_ = job.ends_run;
+    final_counts_ = final_counts;
   });
   if (stored) keep_two_newest(*stored);
 }
@@ -168,33 +214,6 @@ void Saver::keep_two_newest(const CheckpointId& newest) {
   }
   remove_earlier_checkpoints(
       context_, [&](const CheckpointId& id) { return id.step <= newest.step && id != kept_.front(); });
-}
-
-Saver::Backlog Saver::copy_backlog() {
-  Backlog backlog;
-  std::deque<Batch> batches;
-  {
-    const std::lock_guard lock(mutex_);
-    backlog.range = {collected_step_, backlog_.empty() ? collected_step_ : backlog_.back().last};
-    batches = backlog_;
-  }
-  for (const Batch& batch : batches) ByteWriter(backlog.blocks).raw(*batch.blocks);
-  return backlog;
-}
-
-void Saver::collect_backlog() {
-  Archive archive(context_);
-  while (await(collector, [&] { return !backlog_.empty(); })) {
-    const Backlog backlog = copy_backlog();
-    const Step collected = collect_record(context_, archive, backlog.range, std::span(&backlog.blocks, 1));
-    update([&] {
-      collected_step_ = collected;
-      for (; !backlog_.empty() && backlog_.front().last <= collected; backlog_.pop_front()) {
-        backlog_bytes_ -= backlog_.front().blocks->size();
-      }
-    });
-    if (context_.keeps_record()) archive.tidy(collected);
-  }
 }
 
 }  // namespace spikemux::checkpoint

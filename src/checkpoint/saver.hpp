@@ -1,4 +1,9 @@
-// Saves checkpoints and collects the record beside the simulation, in two background tasks.
+// Saves checkpoints and collects the record beside the simulation, in three background tasks:
+//
+//   simulation -> packer -> collector   spikes, to the keepers of the record
+//                        -> committer   parts, with the spikes that the collector has not yet delivered
+//
+// So a slow checkpoint does not hold up the record, nor a slow keeper the checkpoint.
 #pragma once
 
 #include <array>
@@ -21,7 +26,7 @@ struct Job {
   bool ends_run = false;
 };
 
-/// Lives for one epoch. The waiting calls throw the first error of either task.
+/// Lives for one epoch. The waiting calls throw the first error of any task.
 class Saver {
  public:
   Saver(const Context& context, const StartingPoint& start);
@@ -38,7 +43,7 @@ class Saver {
   std::exception_ptr fail(const std::exception_ptr& error);
 
  private:
-  enum Waiter { simulation, committer, collector, waiter_count };
+  enum Waiter { simulation, packer, committer, collector, waiter_count };
 
   struct Batch {
     Step last = 0;
@@ -50,6 +55,12 @@ class Saver {
     Bytes blocks;
   };
 
+  struct Commit {
+    Job job;
+    Counts counts;
+    Backlog tail;
+  };
+
   std::unique_ptr<Task> spawn(void (Saver::*loop)());
   void stop_tasks();
   /// False if the tasks are told to stop.
@@ -58,29 +69,33 @@ class Saver {
   template <class Change>
   void update(const Change& change);
 
-  void commit_jobs();
+  template <class T>
+  T pop(std::deque<T>& queue);
+
+  void pack_jobs();
   void add_to_backlog(Step step, std::vector<Spike> spikes);
-  void commit(Job& job);
-  void keep_two_newest(const CheckpointId& newest);
-  Backlog copy_backlog();
+  Backlog copy_backlog(std::size_t enough_bytes);
   void collect_backlog();
+  void commit_jobs();
+  void commit(const Commit& commit);
+  void keep_two_newest(const CheckpointId& newest);
 
   const Context& context_;
   const std::uint64_t recoveries_;
   std::atomic<Step> saved_step_;
   std::array<std::unique_ptr<Signal>, waiter_count> signals_;
 
-  // The committer's own.
-  Counts counts_;  // this process's, without this epoch's totals; at the end the whole run's
-  Step packed_step_;
-  std::deque<CheckpointId> kept_;
+  Counts packed_counts_;           // the packer's; without this epoch's totals
+  Step packed_step_;               // the packer's
+  std::deque<CheckpointId> kept_;  // the committer's
 
   std::mutex mutex_;  // for the fields below
   std::deque<Job> jobs_;
+  std::deque<Commit> commits_;
   std::deque<Batch> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;
   Step collected_step_;
-  bool ended_ = false;
+  std::optional<Counts> final_counts_;
   bool stopping_ = false;
   std::exception_ptr error_;
 

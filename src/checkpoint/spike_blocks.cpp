@@ -84,6 +84,15 @@ class BlockCursor {
   std::span<const Spike> rest_;
 };
 
+bool lies_within(ByteView blocks, StepRange range) {
+  for (ByteReader input(blocks); !input.empty();) {
+    const BlockHeader header = read_block_header(input);
+    const std::uint64_t first_step = ByteReader(input.raw(header.payload_bytes)).varint();
+    if (first_step <= range.after || header.last_step > range.last) return false;
+  }
+  return true;
+}
+
 /// Merges the sorted runs that start at `bounds`, which ends with the number of spikes.
 void merge_runs(std::vector<Spike>& spikes, std::span<const std::size_t> bounds) {
   if (bounds.size() <= 2) return;
@@ -191,6 +200,7 @@ Bytes pack_spikes(std::vector<Spike> spikes) {
 }
 
 Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range) {
+  if (sequences.size() == 1 && lies_within(sequences[0], range)) return sequences[0];
   std::vector<BlockCursor> cursors;
   cursors.reserve(sequences.size());
   for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, range.after);

@@ -111,7 +111,7 @@ std::optional<Bytes> read_as_part(ByteView file) {
     part.verify();
     content.put(part.header());
     content.raw(part.counts().to_bytes());
-    content.raw(merge_blocks(std::span(&part.tail(), 1), {0, max_step}));
+    content.raw(merge_blocks(std::array{part.tail(), Bytes()}, {0, max_step}));
     Bytes item;
     for (const ItemEntry& entry : part.index()) {
       part.read(entry.id, item);

@@ -97,6 +97,19 @@ TEST_F(Running, SpillsTheRecordWithoutCheckpointsAndShowsItOnlyAtTheEnd) {
   EXPECT_THAT(files_in(scratch.path(), ".state"), IsEmpty());
 }
 
+TEST_F(Running, GoesOnAndCollectsTheRecordWhileACheckpointIsSlow) {
+  policy.period = 500;
+  model.sources = 4000;
+  model.fires_one_in = 1;
+  std::atomic<Step> reached = 0;
+  after_interval = [&](Communicator&, Step step) { reached = step; };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "sync" || path.stem().extension() != ".state") return;
+    while (reached < 995) scheduler.sleep(std::chrono::milliseconds(1));
+  };
+  EXPECT_THAT(finish(1, 1, 995).saved, ElementsAre(500, 995));
+}
+
 TEST_F(Running, OnlyCompletesTheEndingOfAFinishedRunWithoutCheckpoints) {
   policy.when = When::never;
   finish(4, 2, 50);
