@@ -68,6 +68,7 @@ bool Member::has_finished() const {
 
 void Member::abort(int code, const std::string& reason) {
   const Pump::Lock lock = pump_.lock();
+  if (failure_) return;  // a process that was replaced must not end its successor's run
   declare({Verdict::Cause::aborted, rank(), code, {}, reason.substr(0, max_reason_bytes)});
 }
 

@@ -50,6 +50,7 @@ class SpikeRouter::Impl {
                   std::vector<Spike>& received, const IdleWork& idle) {
     begin(interval, idle, &received);
     if (subscribed_in_ != epoch_) throw UsageError("spikes are exchanged before subscribing in this epoch");
+    group::shrink_after_burst(received);
     received.clear();
     frames_.begin(interval, fired);
     routing::FrameHead head(interval, ballot);

@@ -1,0 +1,125 @@
+#include <gmock/gmock.h>
+
+#include "protocol/live_run.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(Epochs, ARestartWithAnEmptyDiskBeginsALaterOne) {
+  LiveRun run({14, 5});
+  ASSERT_TRUE(run.advances());
+  for (const Rank rank : {0, 13, 3, 0}) {
+    const Epoch before = run[1].epoch;
+    run.start(rank);
+    ASSERT_TRUE(run.advances(before));
+  }
+  run.finish();
+}
+
+TEST(Epochs, AreLaterThanTheNewestDisk) {
+  LiveRun run({6, 2}, {}, {4});
+  const Epoch on_disk = Epoch{77} << 50;
+  run.start(4, on_disk);
+  EXPECT_TRUE(run.advances(on_disk));
+  run.finish();
+}
+
+TEST(Epochs, SurviveRestartsAtAnyMoment) {
+  for (const Routing routing : {Routing::direct, Routing::routed}) {
+    LiveRun run({11, 4}, {.routing = routing});
+    std::mt19937_64 random(5);
+    for (int burst = 0; burst < 6; ++burst) {
+      for (int i = 0; i < 5; ++i) {
+        run.start(random() % 11);
+        std::this_thread::sleep_for(random() % 4 * (random() % 1000) * 1us);
+      }
+      ASSERT_TRUE(run.advances());
+    }
+    run.finish();
+  }
+}
+
+TEST(Epochs, CanBeEndedByAnyProcess) {
+  LiveRun run({7, 3});
+  ASSERT_TRUE(run.advances());
+  const Epoch before = run[0].epoch;
+  run[6].group.end_epoch();
+  EXPECT_TRUE(run.advances(before));
+  run.finish();
+}
+
+TEST(Epochs, AReplacedProcessThatWakesFailsAlone) {
+  LiveRun run({8, 4});
+  ASSERT_TRUE(run.advances());
+  const Epoch first = run[0].epoch;
+  LiveProcess& stale = *run.start(2);
+  ASSERT_TRUE(run.advances(first));
+  const Epoch second = run[0].epoch;
+
+  stale.port.set_isolated(false);
+  EXPECT_THAT([&] { stale.finish(); }, ThrowsMessage<Fault>(HasSubstr("taken over rank 2")));
+  stale.group.abort(3, "as any host would");
+  EXPECT_TRUE(run.advances());
+  EXPECT_EQ(run[0].epoch, second);
+  run.finish();
+}
+
+TEST(Epochs, AProcessOfAnotherRunIsIgnored) {
+  LiveRun run({4, 2}, {.run = 1});
+  ASSERT_TRUE(run.advances());
+  const Epoch epoch = run[0].epoch;
+  LiveProcess stranger(run.network, 2, {.run = 2, .timeout = 300ms});
+  EXPECT_THROW(stranger.finish(), PeerTimeout);
+  EXPECT_EQ(run[0].epoch, epoch);
+  run.finish();
+}
+
+TEST(Abort, ReachesAllWithItsCodeAndReason) {
+  LiveRun run({10, 5});
+  ASSERT_TRUE(run.advances());
+  run[9].group.abort(2, "bad input");
+  for (const Rank rank : run.all_but({})) {
+    try {
+      run[rank].finish();
+      ADD_FAILURE() << "rank " << rank << " went on";
+    } catch (const PeerAborted& error) {
+      EXPECT_EQ(error.rank, 9);
+      EXPECT_EQ(error.code, 2);
+      EXPECT_THAT(error.what(), HasSubstr("bad input"));
+    }
+  }
+}
+
+TEST(Abort, WorksBeforeJoining) {
+  const auto scheduler = make_system_scheduler();
+  run_ranks(make_machines(9, 3), [&](Transport& transport) {
+    Communicator group(transport, *scheduler, {});
+    if (group.rank() == 4) return group.abort(2, "no memory");
+    EXPECT_THROW(group.join(), PeerAborted);
+  });
+}
+
+TEST(Streams, GetThroughLossDuplicationAndDamage) {
+  LiveRun run({5, 3});
+  run.network.set_mangle([](Bytes message, std::mt19937_64& random) {
+    Bytes damaged = message;
+    damaged[random() % damaged.size()] ^= std::byte{1} << random() % 8;
+    const std::uint64_t draw = random() % 40;
+    if (draw == 0) return std::vector<Bytes>{damaged};
+    if (draw < 10) return std::vector<Bytes>{damaged, message, message};
+    return std::vector<Bytes>{message};
+  });
+  ASSERT_TRUE(run.advances());
+  const Epoch epoch = run[0].epoch;
+  const Bytes bulk = pattern(3, 3'000'000);
+  run[1].group.send(Channel::checkpoint, 4, bulk);
+  EXPECT_TRUE(run[4].group.receive(Channel::checkpoint, 1) == bulk);
+  EXPECT_EQ(run[0].epoch, epoch);
+  run.finish();
+}
+
+}  // namespace
+}  // namespace spikemux::test

@@ -1,0 +1,145 @@
+#include <gmock/gmock.h>
+
+#include "protocol/live_run.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using testing::AllOf;
+using testing::Field;
+using testing::HasSubstr;
+using testing::Throws;
+using testing::ThrowsMessage;
+using Ranks = LiveRun::Ranks;
+
+struct Outage {
+  const char* name;
+  Size size;
+  Routing routing;
+  Ranks silent;
+  friend std::ostream& operator<<(std::ostream& out, const Outage& outage) { return out << outage.name; }
+};
+
+class Silence : public testing::TestWithParam<Outage> {};
+
+INSTANTIATE_TEST_SUITE_P(Of, Silence,
+                         testing::Values(Outage{"RankZero", {4, 1}, Routing::direct, {0}},
+                                         Outage{"TwoRelays", {20, 1}, Routing::routed, {3, 11}},
+                                         Outage{"ALeader", {27, 9}, Routing::routed, {12}},
+                                         Outage{"AWholeMachine", {27, 9}, Routing::routed, {0, 1, 2}},
+                                         Outage{"ALeaderAndOneBehindIt", {24, 2}, Routing::routed, {12, 14}}),
+                         testing::PrintToStringParamName());
+
+TEST_P(Silence, StopsAllAtOneStepAndNamesTheMissing) {
+  const Outage& outage = GetParam();
+  LiveRun run(outage.size, {.routing = outage.routing});
+  ASSERT_TRUE(run.advances());
+  const Epoch epoch = run[0].epoch;
+  for (const Rank rank : outage.silent) run[rank].port.set_isolated(true);
+
+  const Ranks others = run.all_but(outage.silent);
+  ASSERT_TRUE(run.agree_on(others, outage.silent));
+  const Step done_step = run[others.front()].group.liveness().done_step;
+  for (const Rank rank : run.all_but({})) EXPECT_GE(run[rank].received_step, done_step);
+  for (const Rank rank : others) EXPECT_LE(run[rank].received_step, done_step + 10);
+
+  for (const Rank rank : outage.silent) run[rank].port.set_isolated(false);
+  ASSERT_TRUE(run.advances());
+  EXPECT_EQ(run[0].epoch, epoch);
+  run.finish();
+}
+
+TEST(Liveness, NamesBothEndsOfALinkThatIsCutOneWay) {
+  for (const Routing routing : {Routing::direct, Routing::routed}) {
+    const Rank end = routing == Routing::direct ? 7 : 3;  // only rank 3 is a neighbour of rank 0
+    LiveRun run({9, 9}, {.routing = routing});
+    ASSERT_TRUE(run.advances());
+    run.network.cut([=](Rank from, Rank to) { return from == end && to == 0; });
+    EXPECT_TRUE(run.agree_on(run.all_but({}), {0, end}));
+    run.network.heal();
+    EXPECT_TRUE(run.advances());
+    run.finish();
+  }
+}
+
+TEST(Liveness, EachSideOfAPartitionNamesTheOther) {
+  LiveRun run({16, 8});
+  ASSERT_TRUE(run.advances());
+  const Ranks side{0, 1, 14, 15};
+  const auto is_in_side = [=](Rank rank) { return std::count(side.begin(), side.end(), rank) > 0; };
+  run.network.cut([=](Rank from, Rank to) { return is_in_side(from) != is_in_side(to); });
+  EXPECT_TRUE(run.agree_on(run.all_but(side), side));
+  EXPECT_TRUE(run.agree_on(side, run.all_but(side)));
+}
+
+TEST(Liveness, APeerThatOnlyTalksIsSilentAndNotBelieved) {
+  LiveRun run({8, 8}, {.timeout = 2s});
+  ASSERT_TRUE(run.advances());
+  run.network.cut([](Rank, Rank to) { return to == 5; });
+  const auto timeout = Throws<PeerTimeout>(Field(&PeerTimeout::ranks, Ranks{5}));
+  for (const Rank rank : run.all_but({5})) EXPECT_THAT([&] { run[rank].finish(); }, timeout);
+  EXPECT_THROW(run[5].finish(), PeerTimeout);
+}
+
+TEST(Liveness, WaitsForASlowPeerPastTheTimeout) {
+  LiveRun run({12, 4}, {.timeout = 1s});
+  ASSERT_TRUE(run.advances());
+  run[7].computing = true;
+  EXPECT_TRUE(run.agree_on(run.all_but({7}), {7}));
+  EXPECT_TRUE(eventually([&] { return run[0].group.liveness().waited > 1500ms; }));
+  run[7].computing = false;
+  EXPECT_TRUE(run.advances());
+  run.finish();
+}
+
+TEST(Liveness, GivesUpOnASlowPeerAtTheProgressLimit) {
+  LiveRun run({6, 3}, {.progress_timeout = 1500ms});
+  ASSERT_TRUE(run.advances());
+  run[3].computing = true;
+  const auto message = AllOf(HasSubstr("no progress"), HasSubstr("rank 3 on host1"), HasSubstr("after step"));
+  for (const Rank rank : run.all_but({3})) {
+    EXPECT_THAT([&] { run[rank].finish(); }, ThrowsMessage<PeerTimeout>(message));
+  }
+  EXPECT_TRUE(eventually([&] { return run[3].group.liveness().failed; }));
+}
+
+TEST(Liveness, NamesAMachineThatNeverStarts) {
+  const Ranks absent{0, 1, 2};
+  LiveRun run({15, 5}, {.timeout = 2s}, absent);
+  for (const Rank rank : run.all_but(absent)) {
+    EXPECT_THAT([&] { run[rank].finish(); }, ThrowsMessage<PeerTimeout>(HasSubstr("ranks 0-2 on host0")));
+  }
+}
+
+TEST(Liveness, ABackgroundChannelTimesOutToo) {
+  FaultyNetwork network(make_machines(2, 2));
+  const auto scheduler = make_system_scheduler();
+  run_threads(2, [&](Rank rank) {
+    FaultyNetwork::Port port(network, rank);
+    Communicator group(port, *scheduler, {.timeout = 1s});
+    group.join();
+    if (rank == 0) port.set_isolated(true);
+    EXPECT_THROW(group.receive(Channel::checkpoint, 1 - rank), PeerTimeout);
+  });
+}
+
+TEST(SteadyPath, SendsOnlyFrames) {
+  FaultyNetwork network(make_machines(16, 16));
+  const auto scheduler = make_system_scheduler();
+  constexpr Step intervals = 500;
+  run_threads(16, [&](Rank rank) {
+    FaultyNetwork::Port port(network, rank);
+    Communicator group(port, *scheduler, {});
+    group.join();
+    const Workload work{Placement::round_robin(100, 16), 1, 5};
+    SpikeRouter router(group, work.placement);
+    router.subscribe(work.wanted(rank));
+    for (Step k = 0; k < intervals; ++k) EXPECT_TRUE(work.exchange(router, rank, k));
+    EXPECT_EQ(group.traffic().messages_sent, 6 * intervals);
+    group.leave();
+  });
+  EXPECT_LT(network.messages(), 16 * 6 * intervals * 11 / 10);
+}
+
+}  // namespace
+}  // namespace spikemux::test
