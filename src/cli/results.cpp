@@ -68,7 +68,7 @@ int weights(const Arguments& arguments) {
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   Step step = 0;
   sim::export_weights(model.step_ms, arguments.output,
-                      [&](const sim::WeightRow& row) { (void)row; (void)type; throw Error("weights cannot be exported yet"); });
+                      [&](const sim::WeightRow& row) { step = sim::read_weights(model, folder, type, row); });
   if (step > 0 && step < model.last_step) {
     launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
   }
