@@ -77,7 +77,8 @@ class RunObserver {
   virtual void on_saved(Step /*step*/) {}
   /// The epoch ended, and the run is going back to a checkpoint.
   virtual void on_rollback() {}
-  /// Something that the user should read, such as what was lost or damaged.
+  /// Something that the user should read, such as what was lost or damaged. What concerns the whole
+  /// run comes to the first process of each machine.
   virtual void on_notice(const std::string& /*text*/) {}
   /// Asked every interval. If any process says yes, all save and stop at one boundary.
   virtual bool stop_requested() { return false; }

@@ -45,10 +45,15 @@ std::size_t position_in(std::span<const Rank> ranks, Rank rank) {
 
 }  // namespace
 
+bool is_first_on_machine(const Communicator& communicator) {
+  const Machines& machines = communicator.machines();
+  return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
+}
+
 Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch) {
   const Machines& machines = communicator.machines();
   const Probe probe{epoch, machines.of(communicator.rank())};
-  const bool probes = machines.ranks_on(probe.machine).front() == communicator.rank();
+  const bool probes = is_first_on_machine(communicator);
   if (probes) {
     for (const Path& path : {folder, checkpoints_in(folder), record_in(folder)})
       make_durable_folder(disk, path);

@@ -9,6 +9,8 @@
 
 namespace spikemux::checkpoint {
 
+bool is_first_on_machine(const Communicator& communicator);
+
 /// Collective. A site is a group of machines that share the run's folder. Also makes that folder.
 Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch);
 

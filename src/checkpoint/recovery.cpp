@@ -60,7 +60,8 @@ Choice choose_checkpoint(const Context& context, const RecoveryOptions& options,
     loss = parts.missing.empty() ? fmt::format("no disk holds the intact record after step {}", record_end)
                                  : describe_missing(id, parts.missing);
   }
-  if (const Step step = choice.id ? choice.id->step : 0; step < saved) {
+  if (const Step step = choice.id ? choice.id->step : 0;
+      step < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(fmt::format("the checkpoint of step {} is lost: {}; recomputing from {}", saved, loss,
                                    step == 0 ? "the start" : fmt::format("step {}", step)));
   }

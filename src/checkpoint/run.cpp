@@ -72,10 +72,8 @@ class Runner {
   }
 
   Context join() {
-    const Machines& machines = communicator_.machines();
-    const bool first_here =
-        machines.ranks_on(machines.of(communicator_.rank())).front() == communicator_.rank();
-    const Epoch epoch = communicator_.join(first_here ? newest_epoch_in(disk_, options_.folder) : 0);
+    const bool lists = is_first_on_machine(communicator_);
+    const Epoch epoch = communicator_.join(lists ? newest_epoch_in(disk_, options_.folder) : 0);
     const Digest model = simulation_.connect();
     return {communicator_,
             disk_,

@@ -62,6 +62,27 @@ TEST_F(Faults, AnEndedEpochRollsBackToASavedStep) {
   EXPECT_THAT(files_in(scratch.path(), ".tmp"), IsEmpty());
 }
 
+TEST_F(Faults, AnEpochMayEndAtAnyDiskOperationAlsoDuringARecovery) {
+  std::atomic<Communicator*> some_rank = nullptr;
+  before_run = [&](Communicator& communicator) { some_rank = &communicator; };
+  for (int first = 1; first < 400; first += 7) {
+    folder_of = [first](Machine machine) { return 10 * first + machine; };
+    before_disk = [](std::string_view, const Path&) {};
+    finish(3, 2, 25);
+    std::filesystem::remove_all(folder(first % 2));
+    std::atomic<int> operations = 0;
+    before_disk = [&](std::string_view, const Path&) {
+      const int count = ++operations;
+      if (count == first || count == first + 30) some_rank.load()->end_epoch();
+    };
+    const Outcome outcome = finish(4, 3, 70);
+    EXPECT_GE(outcome.starts.front(), 25U);
+    EXPECT_TRUE(std::is_sorted(outcome.saved.begin(), outcome.saved.end()));
+    EXPECT_EQ(outcome.notices, "");
+    EXPECT_EQ(read_record(folder(1)), read_record(folder(0)));
+  }
+}
+
 TEST_F(Faults, ARestartAfterAnUncleanEndCountsAsARecovery) {
   crash_at(65, 4, 2);
   const Outcome outcome = finish(4, 2, 100);

@@ -66,7 +66,7 @@ class ToyRun : public testing::Test {
         EXPECT_EQ(outcome.result.totals, expected.totals);
       }
       EXPECT_EQ(outcome.result.recoveries, outcomes[0].result.recoveries);
-      EXPECT_EQ(outcome.result.first_step, outcomes[0].result.first_step);
+      EXPECT_EQ(outcome.starts.back(), outcomes[0].starts.back());
     }
     EXPECT_TRUE(read_record(folder()) == expected.record);
     return outcomes[0];
@@ -90,6 +90,7 @@ class ToyRun : public testing::Test {
     return Placement::round_robin(model.sources, processes);
   };
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
+  std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
   std::function<bool(Rank, Step)> wants_stop = [](Rank, Step) { return false; };
   WatchedDisk::Hook before_disk = [](std::string_view, const Path&) {};
@@ -118,6 +119,15 @@ class ToyRun : public testing::Test {
     Step step_ = 0;
   };
 
+  static bool leaves(Communicator& communicator) {
+    try {
+      communicator.leave();
+    } catch (const EpochEnded&) {
+      return false;
+    }
+    return true;
+  }
+
   void run_rank(Transport& transport, Step last_step, Outcome& outcome) {
     Communicator communicator(transport, scheduler, {});
     const Rank rank = communicator.rank();
@@ -126,9 +136,11 @@ class ToyRun : public testing::Test {
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);
+    before_run(communicator);
     try {
-      outcome.result = run(toy, communicator, disk, options, observer);
-      communicator.leave();
+      do {
+        outcome.result = run(toy, communicator, disk, options, observer);
+      } while (!leaves(communicator));
     } catch (const std::exception& error) {
       outcome.status = exit_status_of(error);
       outcome.error = error.what();
