@@ -27,10 +27,7 @@ void fill(SpikeHistory& history, std::mt19937& random) {
 /// Arguments: the synapses in a row, and the rows in a call.
 void transmit(benchmark::State& state) {
   use_vector_target_from_environment();
-  const Model model = parse_model(
-      "[simulation]\nseed = 1\nstep_ms = 0.1\nduration_ms = 1\n[[population]]\nname = 'E'\nsize = "
-      "1563\nmodel = 'iaf_psc_alpha'",
-      "bench.toml");
+  const Model model = load_model(SPIKEMUX_SOURCE_DIR "/models/cortex_62k_stdp.toml");
   std::mt19937 random(1);
   std::vector<std::uint32_t> positions(targets);
   std::iota(positions.begin(), positions.end(), 0);
@@ -58,7 +55,7 @@ void transmit(benchmark::State& state) {
                     {&weights[first], row_size}});
   }
 
-  StdpRule rule({.lambda = 0.02, .alpha = 0.0985, .mu = 0.4, .tau_plus = 15}, model.step_ms, history);
+  StdpRule rule(std::get<StdpSynapse>(model.synapse_types.back().model), model.step_ms, history);
   for ([[maybe_unused]] auto iteration : state) {
     std::fill(weights.begin(), weights.end(), 15);
     for (std::size_t first = 0; first < rows.size(); first += call_size)
@@ -68,7 +65,7 @@ void transmit(benchmark::State& state) {
                             benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
-BENCHMARK(transmit)->Args({275, 1})->Args({275, 4})->Args({275, 32})->Args({40, 1})->Args({40, 200});
+BENCHMARK(transmit)->Args({275, 1})->Args({275, 4})->Args({275, 16})->Args({40, 1})->Args({40, 200});
 BENCHMARK(transmit)->Args({4, 1000})->Args({1, 1})->Args({1, 1000});
 
 }  // namespace

@@ -11,12 +11,13 @@ namespace {
 constexpr std::uint32_t targets = 60;
 constexpr Step max_delay = 80;
 constexpr Step last_step = 12000;
-/// The history may be so far ahead of the spike that passes.
-constexpr Step interval_steps = 15;
+/// The history is up to so far ahead of the spike that passes: two of the model's intervals.
+constexpr Step interval_steps = 16;
 
 Model target_model() {
   return model_of(population("a", 30, "iaf_psc_exp", "tau_minus = " + uniform(5, 40)) +
-                  population("b", 30, "parrot_neuron"));
+                  population("b", 30, "parrot_neuron") + synapse_type("plastic", "stdp_pl_synapse_hom") +
+                  all_to_all("a", "b", "1", "synapse_type = 'plastic'\ndelay = " + uniform(0.8, 8)));
 }
 
 /// How often a neuron fires in a step: from never to most of the time, and sometimes twice.
@@ -70,15 +71,13 @@ std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& typ
   return sources;
 }
 
-/// Settles the silent sources, forgets what they needed, and takes the history through a checkpoint.
-void tidy(Step step, Step horizon, std::vector<Source>& sources, StdpRule& rule, SpikeHistory& history) {
-  for (Source& source : sources) {
-    if (step - source.trace.last_step <= horizon) continue;
-    rule.settle(std::array{source.row(step)});
-    source.trace.first = 0;
-  }
+/// Forgets what no source needs, and takes the history through a checkpoint.
+void tidy(Step step, const std::vector<Source>& sources, SpikeHistory& history) {
+  Step needed = step;
+  for (const Source& source : sources)
+    needed = source.trace.first == 0 ? needed : std::min(needed, source.trace.last_step);
   for (std::uint32_t target = 0; target < targets; ++target) {
-    history.forget_before(target, step - std::min(step, horizon + max_delay));
+    history.forget_before(target, needed - std::min(needed, max_delay));
     Bytes bytes;
     ByteWriter out(bytes);
     history.save(target, out);
@@ -108,8 +107,7 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
       }
       rule.transmit(rows);
     }
-    if (tidy_up && step % (20 * interval_steps) == 0)
-      tidy(step, stdp_horizon(parameters, model.step_ms), sources, rule, history);
+    if (tidy_up && step % (20 * interval_steps) == 0) tidy(step, sources, history);
   }
   return sources;
 }
@@ -157,7 +155,7 @@ TEST(Stdp, FollowsTheWrittenRule) {
     for (const double age_ms : {40.0, 34.0, 34.0, 10.0}) target_trace += std::exp(-age_ms / 20);
     w -= 0.1 * w * target_trace;
     // The synapse sees the first at its previous spike, and the last two at and after its present one.
-    EXPECT_NEAR(weight_after({}, start, {1.5, 0, 100}, {90, 150, 150, 390, 490, 491}, 500), w, w * 1e-12);
+    EXPECT_NEAR(weight_after({}, start, {1.5, 0, 100}, {90, 150, 150, 390, 490, 491}, 500), w, w * 1e-11);
   }
 }
 
@@ -166,24 +164,35 @@ TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
     EXPECT_EQ(weight_after({.alpha = 100}, 5, {}, {80}, 100), 0);
     EXPECT_EQ(weight_after({}, 0, {1, 0, 50}, {80}, 100), 0);
     EXPECT_EQ(weight_after({}, -3, {}, {}, 100), 0);
-    EXPECT_FALSE(std::isfinite(weight_after({.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100)));
+    EXPECT_FALSE(weight_after({.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100) < 1e300);
+    EXPECT_FALSE(weight_after({}, infinity, {1, 0, 50}, {70, 80}, 100) < 1e300);
   });
+}
+
+TEST(SpikeHistory, KeepsOldSpikesInFourBytes) {
+  SpikeHistory history(target_model(), std::array<SourceId, 1>{0});
+  for (Step spike = 1; spike <= 4096; ++spike) history.add(0, 100 * spike);
+  EXPECT_LT(history.bytes(), 4 * 4096 + 200U);
 }
 
 TEST(SpikeHistory, RefusesGarbage) {
   const Model model = target_model();
   SpikeHistory history(model, all_neurons(model));
-  const auto load = [&](std::uint64_t spikes, std::uint64_t first, double trace, std::uint64_t gap) {
+  const auto load = [&](std::uint64_t spikes, std::uint64_t first, double trace, std::uint64_t gap,
+                        std::uint64_t traced = 1) {
     Bytes bytes;
     ByteWriter out(bytes);
     out.varint(spikes);
-    out.varint(first);
+    out.varint(traced);
     out.put(trace);
+    out.varint(first);
     out.varint(gap);
     ByteReader in(bytes);
     history.load(0, in);
   };
   load(2, 5, 1, 0);
+  EXPECT_THROW(load(2, 5, 1, 1, 0), FormatError);
+  EXPECT_THROW(load(2, 5, 1, 1, 3), FormatError);
   EXPECT_THROW(load(3, 5, 1, 1), FormatError);
   EXPECT_THROW(load(std::uint64_t{1} << 60, 5, 1, 1), FormatError);
   EXPECT_THROW(load(2, 0, 1, 1), FormatError);

@@ -2,6 +2,3 @@ spikemux_add_library(dynamics PUBLIC spikemux::base spikemux::numerics spikemux:
 # The equations use operators and arrays of vectors, which vectors of unknown size do not allow.
 target_compile_definitions(spikemux_dynamics
                            PRIVATE "HWY_DISABLED_TARGETS=(HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128|HWY_RVV)")
-# GCC keeps independent chains of instructions apart on x86 unless it is asked to interleave them.
-set_source_files_properties(stdp_rule.cpp PROPERTIES COMPILE_OPTIONS
-                            "$<$<CXX_COMPILER_ID:GNU>:-fschedule-insns;-fsched-pressure>")

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stimulus_draws.hpp"
 #include "simulator/numerics/columns.hpp"
 
@@ -45,10 +44,6 @@ HWY_EXPORT(add_weighted);
 
 constexpr std::int64_t never = std::int64_t{max_step} + 1;
 
-std::size_t position_of(const Model& model, SourceId neuron) {
-  return &population_of(model, neuron) - model.populations.data();
-}
-
 /// Empty if no weight has the sign.
 TileValues with_sign(std::vector<double> weights, double sign) {
   for (double& weight : weights) weight = weight * sign > 0 ? weight : 0;
@@ -63,39 +58,6 @@ std::span<const Step> between(std::span<const Step> steps, std::int64_t first, s
 
 }  // namespace
 
-StimulusCatalog::StimulusCatalog(const Model& model)
-    : model_(model), by_population_(model.populations.size()) {
-  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
-    const NeuronRange targets = model.stimuli[index].targets;
-    if (targets.size == 0) continue;
-    const std::size_t last = position_of(model, targets.first + targets.size - 1);
-    for (std::size_t p = position_of(model, targets.first); p <= last; ++p)
-      by_population_[p].push_back(index);
-  }
-}
-
-std::vector<std::uint32_t> StimulusCatalog::reaching(std::span<const SourceId> neurons) const {
-  std::vector<std::uint32_t> stimuli;
-  const std::size_t last = position_of(model_, neurons.back());
-  for (std::size_t p = position_of(model_, neurons.front()); p <= last; ++p) {
-    stimuli.insert(stimuli.end(), by_population_[p].begin(), by_population_[p].end());
-  }
-  std::sort(stimuli.begin(), stimuli.end());
-  stimuli.erase(std::unique(stimuli.begin(), stimuli.end()), stimuli.end());
-  return stimuli;
-}
-
-const PoissonCounts& StimulusCatalog::counts(std::uint32_t stimulus) {
-  if (!counts_.contains(stimulus)) counts_.emplace(stimulus, stimulus_counts(model_, stimulus));
-  return counts_.at(stimulus);
-}
-
-std::size_t StimulusCatalog::bytes() const {
-  std::size_t bytes = 0;
-  for (const auto& entry : counts_) bytes += sizeof entry + entry.second.bytes();
-  return bytes;
-}
-
 /// How many spikes of one feed arrive, with a row for each step of a block.
 struct Drive::Counts {
   static constexpr std::size_t stride = max_tile_size;
@@ -104,16 +66,17 @@ struct Drive::Counts {
   std::uint32_t& at(std::size_t row, std::size_t neuron) { return cells[row * stride + neuron]; }
 };
 
-Drive::Drive(const Model& model, StimulusCatalog& catalog, std::span<const SourceId> neurons, bool parrots)
+Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, bool parrots)
     : stride_(padded(neurons.size()) + max_doubles), neurons_(neurons.begin(), neurons.end()) {
-  for (const std::uint32_t stimulus : catalog.reaching(neurons)) add_feed(model, catalog, stimulus, parrots);
+  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index)
+    add_feed(model, tables, index, parrots);
   feeds_.shrink_to_fit();
   wakes_.resize(feeds_.size());
   neurons_.resize(neurons.size() + max_lanes);
   neurons_.shrink_to_fit();
 }
 
-void Drive::add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t index, bool parrots) {
+void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t index, bool parrots) {
   const Stimulus& stimulus = model.stimuli[index];
   const NeuronRange range = stimulus.targets;
   const std::span<const SourceId> targets =
@@ -124,7 +87,8 @@ void Drive::add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t
 
   if (stimulus.kind == Stimulus::Kind::poisson_generator) {
     if (stimulus.rate_hz == 0) return;
-    feed.poisson = &catalog.counts(index);
+    if (!tables.contains(index)) tables.emplace(index, stimulus_counts(model, index));
+    feed.poisson = &tables.at(index);
     feed.first_sent = std::int64_t{stimulus.start} + 2;
     feed.last_sent = std::int64_t{stimulus.stop} + 1;
   } else {

@@ -11,21 +11,8 @@
 
 namespace spikemux::sim {
 
-/// What the tiles of a group share about the model's stimuli.
-class StimulusCatalog {
- public:
-  explicit StimulusCatalog(const Model& model);
-
-  /// The numbers of the stimuli that reach any of these ascending neurons' populations, in the model's order.
-  std::vector<std::uint32_t> reaching(std::span<const SourceId> neurons) const;
-  const PoissonCounts& counts(std::uint32_t stimulus);
-  std::size_t bytes() const;
-
- private:
-  const Model& model_;
-  std::vector<std::vector<std::uint32_t>> by_population_;
-  std::map<std::uint32_t, PoissonCounts> counts_;
-};
+/// By the stimulus's number. The tiles of a group share them.
+using PoissonTables = std::map<std::uint32_t, PoissonCounts>;
 
 /// Sums count * weight over the stimuli in the model's order, by sign, for one block of steps at a time.
 class Drive {
@@ -36,7 +23,7 @@ class Drive {
   };
 
   /// For parrots, every weight is 1.
-  Drive(const Model& model, StimulusCatalog& catalog, std::span<const SourceId> neurons, bool parrots);
+  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, bool parrots);
 
   /// Whether that took any drawing.
   bool prepare(Step step) { return step / block_steps != block_ && fill(step / block_steps); }
@@ -70,7 +57,7 @@ class Drive {
     return active_ && sums.size() > 0 ? &sums[step % block_steps * stride_] : zeros.data();
   }
 
-  void add_feed(const Model& model, StimulusCatalog& catalog, std::uint32_t stimulus, bool parrots);
+  void add_feed(const Model& model, PoissonTables& tables, std::uint32_t stimulus, bool parrots);
   bool fill(std::uint32_t block);
   void count_poisson(const Feed& feed, std::int64_t first_step, Counts& counts) const;
   static void count_listed(const Feed& feed, std::int64_t first_step, Counts& counts);

@@ -50,7 +50,7 @@ bool varies(const NeuronValue& value) {
 class NeuronGroup::Impl {
  public:
   Impl(const Model& model, std::span<const SourceId> neurons)
-      : model_(model), neurons_(neurons.begin(), neurons.end()), catalog_(model) {
+      : model_(model), neurons_(neurons.begin(), neurons.end()) {
     reset();
   }
 
@@ -59,9 +59,9 @@ class NeuronGroup::Impl {
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().tile.size) {
       const NeuronModel model = population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
-      parts_.push_back(
-          {first, Tile(model, setups),
-           Drive(model_, catalog_, {&neurons_[first], setups.size()}, model == NeuronModel::parrot_neuron)});
+      parts_.push_back({first, Tile(model, setups),
+                        Drive(model_, poisson_tables_, {&neurons_[first], setups.size()},
+                              model == NeuronModel::parrot_neuron)});
     }
     parts_.shrink_to_fit();
   }
@@ -110,7 +110,8 @@ class NeuronGroup::Impl {
   }
 
   std::size_t bytes() const {
-    std::size_t bytes = neurons_.size() * sizeof(SourceId) + catalog_.bytes();
+    std::size_t bytes = neurons_.size() * sizeof(SourceId);
+    for (const auto& entry : poisson_tables_) bytes += sizeof entry + entry.second.bytes();
     for (const Part& part : parts_) bytes += sizeof part + part.tile.bytes() + part.drive.bytes();
     return bytes;
   }
@@ -154,7 +155,7 @@ class NeuronGroup::Impl {
 
   const Model& model_;
   std::vector<SourceId> neurons_;
-  StimulusCatalog catalog_;
+  PoissonTables poisson_tables_;
   std::vector<Part> parts_;
   std::vector<std::ptrdiff_t> row_offsets_;  ///< Of the interval's steps.
   std::size_t drawn_ahead_ = 0;              ///< Parts, since the last update.

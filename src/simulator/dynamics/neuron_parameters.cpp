@@ -179,6 +179,10 @@ std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& po
   return setups;
 }
 
+double trace_exponent(double step_ms, double tau_ms) {
+  return std::max(-step_ms / tau_ms * std::numbers::log2e, -0x1p20);  // finite, since an age may be 0
+}
+
 std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons) {
   std::vector<double> exponents;
   exponents.reserve(neurons.size());
@@ -187,8 +191,7 @@ std::vector<double> trace_exponents(const Model& model, std::span<const SourceId
     const auto last =
         std::find_if(first, neurons.end(), [&](SourceId n) { return !population.neurons.contains(n); });
     for (const double tau : values_of(model, population, tau_minus, {first, last})) {
-      // Finite, since it is also multiplied by an age of 0.
-      exponents.push_back(std::max(-model.step_ms / tau, -0x1p20));
+      exponents.push_back(trace_exponent(model.step_ms, tau));
     }
     first = last;
   }

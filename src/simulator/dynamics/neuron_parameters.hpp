@@ -66,7 +66,9 @@ const Population& population_of(const Model& model, SourceId neuron);
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
                                         std::span<const SourceId> neurons);
 
-/// -h / tau_minus, by which the trace of a neuron's spikes decays in a step, for neurons of any populations.
+/// In a step, a trace with this time constant falls by 2 to the power of the result.
+double trace_exponent(double step_ms, double tau_ms);
+/// That of tau_minus, for neurons of any populations.
 std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons);
 
 }  // namespace spikemux::sim

@@ -1,23 +1,49 @@
 #include "simulator/dynamics/spike_history.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
+
+namespace {
+
+Step longest_learning_delay(const Model& model) {
+  Step longest = 0;
+  for (const Projection& projection : model.projections) {
+    if (!std::holds_alternative<StdpSynapse>(model.synapse_types[projection.type].model)) continue;
+    longest = std::max(longest, bounds_of(model, projection).max_delay);
+  }
+  return longest;
+}
+
+/// Drops all but the last `kept`.
+template <class T>
+void keep_last(std::vector<T>& values, std::size_t kept) {
+  values.erase(values.begin(), values.end() - std::min(kept, values.size()));
+}
+
+}  // namespace
 
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
   RecentSpikes& last = recent[index];
   std::shift_left(last.steps.begin(), last.steps.end(), 1);
   last.steps.back() = step;
   last.traces = {last.traces[1], trace};
-  past[index].steps.push_back(step);
-  past[index].traces.push_back(trace);
+
+  PastSpikes& all = past[index];
+  all.steps.push_back(step);
+  all.traces.push_back(trace);
+  const auto in_reach = std::lower_bound(all.steps.end() - all.traces.size(), all.steps.end(), step - reach);
+  keep_last(all.traces, all.steps.end() - in_reach + 1);
 }
 
 SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons)
     : impl_(std::make_unique<Impl>()) {
+  impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps;
   impl_->past.resize(neurons.size());
   impl_->recent.reserve(neurons.size());
   for (const double exponent : trace_exponents(model, neurons))
@@ -37,40 +63,40 @@ void SpikeHistory::add(std::uint32_t index, Step step) {
 void SpikeHistory::forget_before(std::uint32_t index, Step step) {
   PastSpikes& past = impl_->past[index];
   const auto kept = std::lower_bound(past.steps.begin(), past.steps.end(), std::int64_t{step});
-  const std::ptrdiff_t forgotten = kept - past.steps.begin() - 1;  // the last one carries the trace
-  if (forgotten <= 0) return;
-  past.steps.erase(past.steps.begin(), past.steps.begin() + forgotten);
-  past.traces.erase(past.traces.begin(), past.traces.begin() + forgotten);
+  keep_last(past.steps, past.steps.end() - kept + 1);  // one more carries the trace
+  keep_last(past.traces, past.steps.size());
 }
 
-/// The number of spikes, the first one's step and trace, then the gaps. The other traces follow from those.
+/// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
+/// The later traces follow from those.
 void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
   const PastSpikes& past = impl_->past[index];
   out.varint(past.steps.size());
   if (past.steps.empty()) return;
-  out.varint(past.steps.front());
+  out.varint(past.traces.size());
   out.put(past.traces.front());
-  for (std::size_t i = 1; i < past.steps.size(); ++i) out.varint(past.steps[i] - past.steps[i - 1]);
+  std::int32_t previous = 0;
+  for (const std::int32_t step : past.steps) out.varint(step - std::exchange(previous, step));
 }
 
 void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
   clear(index);
   const std::size_t spikes = in.count();
   if (spikes == 0) return;
+  const std::uint64_t traced = in.varint();
+  const auto trace = in.get<double>();
+  if (traced == 0 || traced > spikes || !(trace >= 1 && trace < infinity)) {
+    throw FormatError("the trace of a neuron's past spikes is out of range");
+  }
   Step step = 0;
-  const auto read_step = [&] {
+  for (std::size_t left = spikes; left > 0; --left) {
     const std::uint64_t gap = in.varint();
     if (gap > max_step - step || step + gap == 0) throw FormatError("a past spike's step is out of range");
     step += gap;
-  };
-  read_step();
-  const auto trace = in.get<double>();
-  if (!(trace >= 1 && trace < infinity)) throw FormatError("a past spike's trace is out of range");
-  impl_->append(index, static_cast<std::int32_t>(step), trace);
-  for (std::size_t i = 1; i < spikes; ++i) {
-    read_step();
-    add(index, step);
+    // The older ones take the first trace as a stand-in that nothing reads.
+    left >= traced ? impl_->append(index, static_cast<std::int32_t>(step), trace) : add(index, step);
   }
+  keep_last(impl_->past[index].traces, traced);
 }
 
 void SpikeHistory::clear(std::uint32_t index) {

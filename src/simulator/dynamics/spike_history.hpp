@@ -16,18 +16,21 @@ struct alignas(64) RecentSpikes {
   std::array<double, 2> traces{};  ///< Just after each of the last two.
   double trace_exponent = 0;
 };
-static_assert(sizeof(RecentSpikes) == 64);
+static_assert(sizeof(RecentSpikes) == 64 && RecentSpikes::size == 10,
+              "the second half holds the last two spikes");
 
 /// All that are not forgotten, the recent ones too.
 struct PastSpikes {
   std::vector<std::int32_t> steps;
-  std::vector<double> traces;
+  std::vector<double> traces;  ///< Only of the last few: those within reach of the newest, and one more.
 };
 
 class SpikeHistory::Impl {
  public:
   std::vector<RecentSpikes> recent;
   std::vector<PastSpikes> past;
+
+  std::int64_t reach = 0;  ///< How far before a neuron's newest spike a synapse may ask for its trace.
 
   void append(std::uint32_t index, std::int32_t step, double trace);
 };

@@ -11,25 +11,64 @@
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-/// trace * e^exponent, for an exponent <= 0. The decay ends where it can no longer show in a weight, which
-/// keeps clear of denormal numbers.
+// STDP spends most of its time on powers, but only for a weight's small changes. So they are taken to base 2
+// and within 3e-12, in half the operations of exp and log. The polynomials interpolate at Chebyshev nodes.
+
+/// 2^x, with 2^0 = 1 exactly. It is 0 from 2^-500 down, which keeps clear of denormal numbers, and ends at
+/// 2^1023.
 template <class D, class V = hn::Vec<D>>
-HWY_INLINE V decayed(D d, V trace, V exponent) {
-  const auto least = hn::Set(d, -200);
-  return trace * exp(d, hn::IfThenElse(hn::Lt(exponent, least), least, exponent));
+HWY_INLINE V short_exp2(D d, V x) {
+  constexpr std::array series = {1.0,
+                                 0.6931471805568324,
+                                 0.24022650695888503,
+                                 0.055504109063258665,
+                                 0.00961812913523614,
+                                 0.0013333478473685416,
+                                 0.00015403475186530783,
+                                 1.5303700711365693e-05,
+                                 1.3250805517503065e-06};
+  const hn::RebindToUnsigned<D> du;
+  const V rounder = hn::Set(d, 0x1.8p52);  // adding it leaves the nearest whole number in the lowest bits
+  const V capped = hn::Min(x, hn::Set(d, 1023));
+  const V whole = capped + rounder;
+  const V fraction = polynomial(d, capped - (whole - rounder), series);
+  const V power = hn::BitCast(d, hn::BitCast(du, fraction) + hn::ShiftLeft<52>(hn::BitCast(du, whole)));
+  return hn::IfThenElseZero(hn::Gt(x, hn::Set(d, -500)), power);
 }
 
-/// ln(weight^mu). Weights below the smallest normal number have the power of 0.
+/// For a positive, normal x; some finite number for any other.
+template <class D, class V = hn::Vec<D>>
+HWY_INLINE V short_log2(D d, V x) {
+  constexpr std::array series = {2.885390081789987, 0.9617966734515485, 0.577083566004866, 0.4116737662377023,
+                                 0.34071204156205};
+  const hn::RebindToUnsigned<D> du;
+  // x = 2^e m, with m between the roots of 1/2 and 2.
+  constexpr std::uint64_t root_half = 0x3fe6a09e667f3bcd;
+  const auto bits = hn::BitCast(du, x) + hn::Set(du, 0x3ff0000000000000 - root_half);
+  const V e =
+      hn::Or(hn::BitCast(d, hn::ShiftRight<52>(bits)), hn::Set(d, 0x1p52)) - hn::Set(d, 0x1p52 + 1023);
+  const V m = hn::BitCast(d, hn::And(bits, hn::Set(du, 0x000fffffffffffff)) + hn::Set(du, root_half));
+  const V s = (m - hn::Set(d, 1)) / (m + hn::Set(d, 1));
+  return e + s * polynomial(d, s * s, series);
+}
+
+/// A trace after the time in which it falls by 2^exponent.
+template <class D, class V = hn::Vec<D>>
+HWY_INLINE V decayed(D d, V trace, V exponent) {
+  return trace * short_exp2(d, exponent);
+}
+
+/// log2(weight^mu). Weights below the smallest normal number have the power of 0.
 template <class D, class V = hn::Vec<D>>
 HWY_INLINE V log_power(D d, V weight, V mu) {
   const auto vanishes = hn::Lt(weight, hn::Set(d, std::numeric_limits<double>::min()));
-  return mu * hn::IfThenElse(vanishes, hn::Set(d, -0x1p1000), log_of_normal(d, weight));
+  return mu * hn::IfThenElse(vanishes, hn::Set(d, -0x1p100), short_log2(d, weight));
 }
 
-/// weight + gain * weight^mu * e^exponent, with one exp for both powers.
+/// weight + gain * weight^mu * 2^exponent, with one exponential for both powers.
 template <class D, class V = hn::Vec<D>>
 HWY_INLINE V potentiated(D d, V weight, V gain, V log_of_power, V exponent) {
-  return weight + gain * exp(d, log_of_power + exponent);
+  return weight + gain * short_exp2(d, log_of_power + exponent);
 }
 
 /// `rate` is lambda * alpha. NaN stays, so that it ends the run instead of passing for a weight of 0.

@@ -1,4 +1,4 @@
-// What StdpRule hands to its vector code.
+// What StdpRule hands to its vector code. Addresses are numbers here, so that vectors can hold them.
 #pragma once
 
 #include "simulator/dynamics/spike_history.hpp"
@@ -6,27 +6,47 @@
 
 namespace spikemux::sim {
 
+/// With room for a whole vector at any position.
+template <class T, std::size_t size>
+struct alignas(64) Scratch : std::array<T, size + max_doubles> {};
+
+/// Synapses of any rows whose targets are to be looked up. Steps are the target's: the source's less the
+/// delay.
+struct StdpQuestions {
+  static constexpr std::size_t capacity = 64;
+
+  std::size_t size = 0;
+  Scratch<std::uint64_t, capacity> homes;    ///< The weight's address.
+  Scratch<std::uint64_t, capacity> targets;  ///< That of the RecentSpikes.
+  Scratch<double, capacity> weights;
+  Scratch<double, capacity> gains;          ///< lambda * K
+  Scratch<std::int32_t, capacity> origins;  ///< The source's previous spike ...
+  Scratch<std::int32_t, capacity> nows;     ///< ... and its present one.
+
+  Scratch<std::uint64_t, capacity> newer;           ///< How many recent spikes are after the origin.
+  Scratch<std::array<double, 4>, capacity> latest;  ///< The second half of the RecentSpikes.
+};
+
+/// Synapses with target spikes still to go through.
+struct StdpQueue {
+  static constexpr std::size_t round_size = 128;  ///< A round starts when so many are queued.
+  static constexpr std::size_t capacity = round_size + StdpQuestions::capacity;
+
+  std::size_t size = 0;
+  Scratch<std::uint64_t, capacity> homes;
+  Scratch<std::uint64_t, capacity> next;  ///< The address of the next spike's step ...
+  Scratch<std::uint64_t, capacity> ends;  ///< ... and where they end.
+  Scratch<double, capacity> weights;
+  Scratch<double, capacity> gains;
+  Scratch<double, capacity> origins;
+
+  Scratch<std::int32_t, capacity> steps;  ///< Within a round.
+  Scratch<double, capacity> log_powers;
+};
+
 struct StdpWork {
-  static constexpr std::size_t look_up_size = 64;  ///< So many synapses are looked up at once ...
-  static constexpr std::size_t round_size = 128;   ///< ... until so many are queued.
-  static constexpr std::size_t capacity = round_size + look_up_size;
-
-  template <class T, std::size_t size>
-  struct alignas(64) Lanes : std::array<T, size + max_doubles> {};
-
-  /// Synapses with target spikes still to go through. Addresses are numbers here, so that vectors hold them.
-  struct Queue {
-    std::size_t size = 0;
-    Lanes<double, capacity> weights;
-    Lanes<double, capacity> gains;
-    Lanes<double, capacity> origins;  ///< The step of a target spike that the source's trace meets at age 0.
-    Lanes<std::uint64_t, capacity> homes;  ///< The weight's address.
-    Lanes<std::uint64_t, capacity> next;   ///< The next spike's ...
-    Lanes<std::uint64_t, capacity> ends;   ///< ... and where they end.
-  };
-
   StdpSynapse parameters;
-  double step_exponent;  ///< -h / tau_plus
+  double source_exponent;  ///< trace_exponent() of tau_plus.
   Step horizon;
   const SpikeHistory::Impl& history;
 
@@ -35,13 +55,8 @@ struct StdpWork {
   LargeArray<double> traces = {};
   LargeArray<double> trace_exponents = {};
 
-  Queue queue = {};
-  Lanes<double, capacity> log_powers = {};
-  Lanes<std::int32_t, capacity> spike_steps = {};
-
-  /// Copied from the targets of the synapses being looked up.
-  Lanes<std::array<double, 4>, look_up_size> latest = {};
-  Lanes<std::uint64_t, look_up_size> newer = {};  ///< How many recent spikes came after the source's last.
+  StdpQuestions questions = {};
+  StdpQueue queue = {};
 };
 
 }  // namespace spikemux::sim

@@ -40,8 +40,8 @@ class SpikeHistory {
   void clear(std::uint32_t index);
   std::size_t bytes() const;
   /// bytes() and what save() writes, for one neuron that holds so many spikes.
-  static double predict_bytes(double spikes) { return 120 + 18 * spikes; }
-  static double predict_saved_bytes(double spikes) { return 10 + 2 * spikes; }
+  static double predict_bytes(double spikes) { return 150 + 6 * spikes; }
+  static double predict_saved_bytes(double spikes) { return 11 + 2 * spikes; }
 
   class Impl;
   const Impl& impl() const { return *impl_; }
@@ -63,25 +63,21 @@ struct StdpRow {
   std::span<double> weights;
 };
 
+struct StdpWork;
+
 /// stdp_pl_synapse_hom, with vector instructions. One for each worker and type: it has scratch space.
 class StdpRule {
  public:
   StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history);
   ~StdpRule();
 
-  /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later
-  /// ones. No synapse may be in two of the rows. A synapse's potentiations are a serial chain, so only many
-  /// of them fill the vectors: pass a thousand synapses or more at once.
+  /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later ones
+  /// up to two intervals after the step. No synapse may be in two of the rows. A synapse's potentiations are
+  /// a serial chain, so only many of them fill the vectors: pass a few thousand synapses at once.
   void transmit(std::span<const StdpRow> rows);
 
-  /// Potentiates ahead of the next spike, for sources that have been silent up to a `step` past the horizon.
-  /// The caller then sets `first` of their traces to 0. No effective weight changes by this, and a source
-  /// whose `first` is 0 asks the history about nothing before its next spike's step - delay.
-  void settle(std::span<const StdpRow> rows);
-
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  std::unique_ptr<StdpWork> work_;
 };
 
 }  // namespace spikemux::sim

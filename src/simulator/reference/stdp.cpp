@@ -36,7 +36,8 @@ double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step,
                    return s.step <= previous;
                  }).base();
     for (; spike != past.end() && spike->step <= last; ++spike) {
-      const double exponent = static_cast<double>(spike->step - previous) * (-step_ms_ / rule.tau_plus);
+      const double exponent =
+          static_cast<double>(spike->step - previous) * trace_exponent(step_ms_, rule.tau_plus);
       weight = equations::potentiated(weight, rule.lambda * trace.first, rule.mu, exponent);
     }
   }
