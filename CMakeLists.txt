@@ -30,6 +30,8 @@ if(SPIKEMUX_SIMULATOR)
   spikemux_add_folders(src launch cli)
 endif()
 
+include(cmake/Install.cmake)
+
 if(SPIKEMUX_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -31,7 +31,7 @@ void SourceIndex::index_strips(const RowTable& table) {
   }
   if (blocks == 0) return;
 
-  blocks_.resize(blocks + 1);
+  blocks_.resize(blocks + 2);  // the last block stays empty, for all sources beyond
   for (const Section& section : table.sections()) {
     for (const std::uint32_t block : table.strip_blocks(section)) ++blocks_[block];
   }
@@ -116,24 +116,25 @@ std::span<const SourceIndex::Entry> SourceIndex::candidates(SourceId source) con
   return {range.first, range.second};
 }
 
-void SourceIndex::find(std::span<const Spike> spikes, const RowTable& table, std::uint16_t table_number,
-                       std::vector<Hit>& hits) const {
-  const auto hit = [&](Spike spike, std::uint32_t row, std::uint32_t section) {
-    prefetch(table.address_of(row));
-    hits.push_back({spike, row, static_cast<std::uint16_t>(section), table_number});
+// Each level of the index is fetched for all spikes before any of them goes on to the next.
+template <class Found>
+void SourceIndex::find_in_strips(std::span<const Spike> spikes, Found&& found) const {
+  const auto block_of = [&](Spike spike) {
+    return std::min<std::size_t>(spike.source / strip_rows, blocks_.size() - 2);
   };
-  const bool has_listed = entries_.size() > 0;
-  if (has_listed) {
-    for (const Spike spike : spikes) prefetch(&buckets_[bucket_of(spike.source)]);
-  }
+  for (const Spike spike : spikes) prefetch(&blocks_[block_of(spike)]);
+  for (const Spike spike : spikes) prefetch(strips_.data() + blocks_[block_of(spike)]);
   for (const Spike spike : spikes) {
-    const std::size_t block = spike.source / strip_rows;
-    if (block + 1 >= blocks_.size()) continue;
+    const std::size_t block = block_of(spike);
     for (std::uint32_t i = blocks_[block], end = blocks_[block + 1]; i < end; ++i) {
-      hit(spike, strips_[i].first_row + spike.source % strip_rows, strips_[i].section);
+      found(spike, strips_[i].first_row + spike.source % strip_rows, strips_[i].section);
     }
   }
-  if (!has_listed) return;
+}
+
+template <class Found>
+void SourceIndex::find_listed(std::span<const Spike> spikes, const RowTable& table, Found&& found) const {
+  for (const Spike spike : spikes) prefetch(&buckets_[bucket_of(spike.source)]);
   for (const Spike spike : spikes) {
     const std::size_t bucket = bucket_of(spike.source);
     prefetch(entries_.data() + buckets_[bucket]);
@@ -142,9 +143,20 @@ void SourceIndex::find(std::span<const Spike> spikes, const RowTable& table, std
   for (const Spike spike : spikes) {
     for (const Entry entry : candidates(spike.source)) {
       if (entry.low_bits == static_cast<std::uint8_t>(spike.source))
-        hit(spike, entry.row, table.section_of(entry.row));
+        found(spike, entry.row, table.section_of(entry.row));
     }
   }
+}
+
+void SourceIndex::find(std::span<const Spike> spikes, const RowTable& table, std::uint16_t table_number,
+                       std::vector<Hit>& hits) const {
+  const auto found = [&](Spike spike, std::uint32_t row, std::uint32_t section) {
+    prefetch(table.address_of(row));
+    Hit& hit = hits.emplace_back();
+    hit = {spike, row, static_cast<std::uint16_t>(section), table_number};
+  };
+  if (!strips_.empty()) find_in_strips(spikes, found);
+  if (entries_.size() > 0) find_listed(spikes, table, found);
 }
 
 std::size_t SourceIndex::bytes() const {

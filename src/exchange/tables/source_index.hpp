@@ -42,6 +42,10 @@ class SourceIndex {
   void fill_buckets(const RowTable& table, std::size_t first, std::size_t end);
   std::size_t bucket_of(SourceId source) const;
   std::span<const Entry> candidates(SourceId source) const;
+  template <class Found>
+  void find_in_strips(std::span<const Spike> spikes, Found&& found) const;
+  template <class Found>
+  void find_listed(std::span<const Spike> spikes, const RowTable& table, Found&& found) const;
 
   // The strips of block b, of all types, are strips_[blocks_[b]] up to strips_[blocks_[b + 1]].
   std::vector<std::uint32_t> blocks_;

@@ -1,0 +1,20 @@
+# Builds hosts outside the tree, which would not link against sanitized libraries.
+if(SPIKEMUX_SANITIZE)
+  return()
+endif()
+
+set(host_tools ${CMAKE_COMMAND} ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR})
+add_test(NAME embedding.subdirectory COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/subdirectory.sh ${host_tools})
+set_tests_properties(embedding.subdirectory PROPERTIES LABELS embedding TIMEOUT 600)
+
+find_package(OpenMP QUIET COMPONENTS CXX)
+if(SPIKEMUX_MPI AND OpenMP_CXX_FOUND)
+  # Built here too, with the project's warnings and for its linters.
+  add_executable(example_izhikevich ${PROJECT_SOURCE_DIR}/examples/embedding/izhikevich.cpp)
+  spikemux_set_flags(example_izhikevich)
+  target_link_libraries(example_izhikevich PRIVATE spikemux::checkpoint spikemux::transport spikemux::mpi
+                                                   OpenMP::OpenMP_CXX)
+  add_test(NAME embedding.installed
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed.sh ${host_tools} ${PROJECT_BINARY_DIR} ${MPIEXEC_EXECUTABLE})
+  set_tests_properties(embedding.installed PROPERTIES LABELS embedding TIMEOUT 600)
+endif()
