@@ -88,6 +88,7 @@ class Host final : public Simulation {
       neurons_[index] = {};
       for (Synapse* synapse : incoming_[index]) synapse->state = {};
     });
+    loaded_digest_ = 0;
   }
 
   // Slots differ between layouts, so synapses are stored in the order in which they were drawn.
@@ -109,6 +110,7 @@ class Host final : public Simulation {
       neurons_[index] = in.get<Neuron>();
       for (Synapse* synapse : incoming_[index]) synapse->state = in.get<Synapse::State>();
     });
+    loaded_digest_ = state_digest();
   }
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
@@ -134,7 +136,16 @@ class Host final : public Simulation {
 
   void close() override { exchange_.close(); }
 
+  // Totals add up over processes and resumes, so the run's is the digest of all final states.
+  Totals totals() const override { return {state_digest() - loaded_digest_}; }
+
  private:
+  Digest state_digest() const {
+    Digest sum = 0;
+    for (const Neuron& neuron : neurons_) sum += checksum(bytes_of(neuron));
+    return sum;
+  }
+
   /// Returns whether the neuron fired.
   static bool update(Neuron& neuron, SourceId id, Step step) {
     const bool excitatory = id < excitatory_count;
@@ -185,6 +196,7 @@ class Host final : public Simulation {
   std::vector<Neuron> neurons_;
   std::array<std::vector<Synapse>, models.size()> synapses_;  // by type, then slot
   std::vector<std::vector<Synapse*>> incoming_;               // by neuron
+  Digest loaded_digest_ = 0;
 };
 
 struct Progress final : RunObserver {
@@ -207,7 +219,7 @@ void simulate(Transport& transport, const Path& folder, Step steps, Compression 
       run(host, communicator, *make_system_disk(), options, communicator.rank() == 0 ? progress : silent);
   if (communicator.rank() == 0) {
     std::cout << "began after step " << result.first_step << "\nrecord: " << result.recorded_spikes
-              << " spikes, digest " << result.record_digest << std::endl;
+              << " spikes, digest " << result.record_digest << ", states " << result.totals[0] << std::endl;
   }
   communicator.leave();
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the package, builds the example host against it elsewhere, and checks that neither the layout, nor
-# the compression, nor a kill and a resume change its record.
+# the compression, nor a kill and a resume change its record or one bit of its neurons.
 set -euo pipefail
 cmake=$1 compiler=$2 source=$3 build=$4 mpiexec=$5
 scratch=$(mktemp -d)
