@@ -47,7 +47,7 @@ void update(benchmark::State& state, const Workload& load) {
   use_vector_target_from_environment();
   const Model model = model_of(load);
   NeuronGroup group(model, neurons_of(model));
-  constexpr Step rows = 46;
+  const Step rows = load.interval_steps;
   const std::size_t stride = model.neurons() / 8 * 8 + 16;
   LargeArray<double> cells(2 * stride * rows);
   const InputRows input = {cells.data(), cells.data() + stride * rows, stride, rows, 1e9};
@@ -89,7 +89,6 @@ constexpr std::string_view drawn = "tau_m = { distribution = 'uniform', min = 8,
 constexpr std::string_view spread = "{ distribution = 'uniform', min = 1, max = 20 }";
 
 BENCHMARK_CAPTURE(update, cortex_1953, {"iaf_psc_alpha", 1, 1953, cortex, poisson(3100, 105)});
-BENCHMARK_CAPTURE(update, cortex_15625, {"iaf_psc_alpha", 1, 15625, cortex, poisson(3100, 105)});
 BENCHMARK_CAPTURE(update, microcircuit_2408,
                   {"iaf_psc_exp", 8, 301, short_currents, poisson(17600, 36), 1, 1});
 BENCHMARK_CAPTURE(update, delta, {"iaf_psc_delta", 1, 2000, "", poisson(10000, 0.125)});

@@ -41,17 +41,30 @@ HWY_INLINE Block count_common_tails(const PoissonCounts& poisson, const Block& w
   return counts;
 }
 
+/// The same by binary search, for large means.
+HWY_INLINE Block search_common_tails(const PoissonCounts& poisson, const Block& words) {
+  const Words d;
+  const hn::RebindToSigned<Words> indices;
+  const auto* upper_halves = reinterpret_cast<const std::uint32_t*>(poisson.tails().data()) + 1;
+  Block above = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
+  for (std::size_t size = poisson.common_tails() + 1; size > 1; size -= size / 2) {
+    for (Step row = 0; row < block_steps; ++row) {
+      const auto next = above[row] + hn::Set(d, size / 2);
+      const auto bound = hn::GatherIndex(d, upper_halves, hn::BitCast(indices, next + next - hn::Set(d, 2)));
+      above[row] = hn::IfThenElse(hn::Lt(words[row], bound), next, above[row]);
+    }
+  }
+  for (auto& count : above) count = count + hn::Set(d, poisson.least());
+  return above;
+}
+
 }  // namespace
 
 void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> neurons, std::uint32_t block,
                  std::uint32_t* HWY_RESTRICT counts, std::size_t stride) {
   const Words d;
   const std::size_t lanes = hn::Lanes(d);
-  if (poisson.common_tails() > 32 * lanes) {  // a search is faster than comparing with them all
-    for (std::size_t i = 0; i < neurons.size(); ++i)
-      draw_singly(poisson, neurons[i], block, counts + i, stride);
-    return;
-  }
+  const bool few_tails = poisson.common_tails() <= 6 * lanes;
   const RandomKey key = poisson.key();
   const auto settled =
       hn::Set(d, static_cast<std::uint32_t>(poisson.tails()[poisson.common_tails()] >> 32) + 1);
@@ -59,7 +72,7 @@ void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> neurons
     Block words;
     random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, block), words[0], words[1], words[2],
                  words[3]);
-    const Block common = count_common_tails(poisson, words);
+    const Block common = few_tails ? count_common_tails(poisson, words) : search_common_tails(poisson, words);
     for (Step row = 0; row < block_steps; ++row) hn::StoreU(common[row], d, counts + row * stride + i);
 
     const auto rare = hn::Lt(hn::Min(hn::Min(words[0], words[1]), hn::Min(words[2], words[3])), settled);

@@ -26,7 +26,7 @@ void advance(const StdpSynapse& synapse, double step_ms, Step gap, SourceTrace& 
 }  // namespace
 
 Step stdp_horizon(const StdpSynapse& parameters, double step_ms) {
-  return static_cast<Step>(std::min<double>(std::ceil(45 * parameters.tau_plus / step_ms), max_step));
+  return static_cast<Step>(std::min<double>(std::ceil(28 * parameters.tau_plus / step_ms), max_step));
 }
 
 SourceTrace initial_trace(const SynapseTypeSpec& type) {

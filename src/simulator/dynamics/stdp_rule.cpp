@@ -87,14 +87,24 @@ HWY_INLINE void add_questions(StdpWork& work, const StdpRow& row, std::size_t fi
   questions.size += size;
 }
 
-HWY_INLINE std::size_t count_after(const RecentSpikes& recent, std::int32_t step) {
+/// A bit for each recent spike after the step. The bits past RecentSpikes::size mean nothing.
+HWY_INLINE std::uint16_t spikes_after(const RecentSpikes& recent, std::int32_t step) {
   const hn::CappedTag<std::int32_t, 16> words;
-  std::size_t count = 0;
+  std::uint32_t bits = 0;
   for (std::size_t i = 0; i < RecentSpikes::size; i += hn::Lanes(words)) {
     const auto later = hn::Gt(hn::Load(words, recent.steps.data() + i), hn::Set(words, step));
-    count += hwy::PopCount(bits_of(words, later, RecentSpikes::size - i));
+    bits |= bits_of(words, later, hn::Lanes(words)) << i;
   }
-  return count;
+  return bits;
+}
+
+/// The position of the first spike whose bit is set. All later ones are, so their complement is a power of
+/// two.
+HWY_INLINE hn::Vec<decltype(d64)> first_positions(const std::uint16_t* bits) {
+  constexpr std::int32_t past_all = 1 << RecentSpikes::size;
+  const auto set = hn::PromoteTo(d32, hn::Load(hn::Rebind<std::uint16_t, Doubles>(), bits));
+  const V power = hn::PromoteTo(d, hn::Set(d32, past_all) - hn::And(set, hn::Set(d32, past_all - 1)));
+  return hn::ShiftRight<52>(hn::BitCast(d64, power)) - hn::Set(d64, 1023);
 }
 
 HWY_INLINE void fetch_targets(StdpQuestions& questions) {
@@ -102,7 +112,7 @@ HWY_INLINE void fetch_targets(StdpQuestions& questions) {
 #pragma GCC unroll 4
   for (std::size_t i = 0; i < size; ++i) {
     const auto* target = reinterpret_cast<const RecentSpikes*>(questions.targets[i]);
-    questions.newer[i] = count_after(*target, questions.origins[i]);
+    questions.newer[i] = spikes_after(*target, questions.origins[i]);
     std::memcpy(&questions.latest[i], reinterpret_cast<const char*>(target) + sizeof *target / 2,
                 sizeof questions.latest[i]);
   }
@@ -149,19 +159,18 @@ HWY_NOINLINE void answer_questions(StdpWork& work) {
     hn::StoreU(hn::IfThenElse(too_new, older_trace, newest_trace), d, traces + i);
     hn::StoreU((now - hn::IfThenElse(too_new, older, newest)) * trace_exponent, d, trace_exponents + i);
 
-    const auto newer = hn::Load(d64, &questions.newer[i]);
-    const Addresses end =
-        hn::Load(d64, &questions.targets[i]) + hn::Set(d64, RecentSpikes::size * step_bytes);
+    const auto first = first_positions(&questions.newer[i]);
+    const Addresses begin = hn::Load(d64, &questions.targets[i]);
     const auto unseen =
         hn::IfThenElseZero(hn::RebindMask(d64, hn::Gt(newest, now)), hn::Set(d64, step_bytes));
     const Queued entries = {hn::Load(d64, &questions.homes[i]),
-                            end - hn::ShiftLeft<2>(newer),
-                            end - unseen,
+                            begin + hn::ShiftLeft<2>(first),
+                            begin + hn::Set(d64, RecentSpikes::size * step_bytes) - unseen,
                             hn::Load(d, &questions.weights[i]),
                             hn::Load(d, &questions.gains[i]),
                             hn::PromoteTo(d, hn::Load(d32, &questions.origins[i]))};
     const std::size_t used = std::min(lanes, size - i);
-    const auto all_newer = hn::RebindMask(d, hn::Eq(newer, hn::Set(d64, RecentSpikes::size)));
+    const auto all_newer = hn::RebindMask(d, hn::Eq(first, hn::Zero(d64)));
     const std::uint32_t unanswered = bits_of(d, hn::Or(hn::Ge(older, now), all_newer), used);
     queued = enqueue(entries, bits_of(d64, hn::Not(hn::Eq(entries.next, entries.ends)), used) & ~unanswered,
                      work.queue, queued);

@@ -23,7 +23,7 @@ struct StdpQuestions {
   Scratch<std::int32_t, capacity> origins;  ///< The source's previous spike ...
   Scratch<std::int32_t, capacity> nows;     ///< ... and its present one.
 
-  Scratch<std::uint64_t, capacity> newer;           ///< How many recent spikes are after the origin.
+  Scratch<std::uint16_t, capacity> newer;           ///< Which recent spikes are after the origin.
   Scratch<std::array<double, 4>, capacity> latest;  ///< The second half of the RecentSpikes.
 };
 

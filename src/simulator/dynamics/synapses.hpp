@@ -50,7 +50,7 @@ class SpikeHistory {
   std::unique_ptr<Impl> impl_;
 };
 
-/// The steps after which a source's trace counts as 0 (45 tau_plus, when it has fallen to 3e-20 of itself).
+/// The steps after which a source's trace counts as 0 (28 tau_plus, when it has fallen to 7e-13 of itself).
 /// So after a source's spike at p, only target spikes q with p < q + delay <= p + horizon potentiate.
 Step stdp_horizon(const StdpSynapse& parameters, double step_ms);
 
