@@ -44,13 +44,13 @@ HWY_INLINE Block count_common_tails(const PoissonCounts& poisson, const Block& w
 /// The same by binary search, for large means.
 HWY_INLINE Block search_common_tails(const PoissonCounts& poisson, const Block& words) {
   const Words d;
-  const hn::RebindToSigned<Words> indices;
+  const hn::RebindToSigned<Words> offsets;
   const auto* upper_halves = reinterpret_cast<const std::uint32_t*>(poisson.tails().data()) + 1;
   Block above = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
   for (std::size_t size = poisson.common_tails() + 1; size > 1; size -= size / 2) {
     for (Step row = 0; row < block_steps; ++row) {
       const auto next = above[row] + hn::Set(d, size / 2);
-      const auto bound = hn::GatherIndex(d, upper_halves, hn::BitCast(indices, next + next - hn::Set(d, 2)));
+      const auto bound = hn::GatherOffset(d, upper_halves, hn::BitCast(offsets, hn::ShiftLeft<3>(next - hn::Set(d, 1))));
       above[row] = hn::IfThenElse(hn::Lt(words[row], bound), next, above[row]);
     }
   }
