@@ -1,0 +1,100 @@
+#include "simulation/checker.hpp"
+
+#include <algorithm>
+
+#include "spikemux/record.hpp"
+
+namespace spikemux::simulation {
+
+void Checker::check_state(Step step, SourceId id, std::uint64_t state) {
+  if (state == reference_.state(step, id)) return;
+  timeline_.fail(fmt::format("exactly once: neuron {} has a wrong state after step {}", id, step));
+}
+
+void Checker::check_result(const RunResult& result, Step last_step) {
+  if (result.last_step > last_step || result.finished != (result.last_step == last_step)) {
+    return timeline_.fail(
+        fmt::format("same record: the run ended at step {} of {}", result.last_step, last_step));
+  }
+  const std::span<const Spike> record = reference_.record_through(result.last_step);
+  Digest digest = 0;
+  for (const Spike spike : record) digest += digest_of(spike);
+  if (result.recorded_spikes != record.size() || result.record_digest != digest) {
+    timeline_.fail("same record: the reported count or digest is not the reference's");
+  }
+  if (result.totals != reference_.totals_through(result.last_step)) {
+    timeline_.fail("exactly once: the deliveries are not the reference's");
+  }
+  if (!result.finished && result.last_saved_step != result.last_step) {
+    timeline_.fail("saved: a requested stop is not saved");
+  }
+}
+
+Step Checker::check_record(Disk& disk) {
+  RecordReader reader(disk, run_folder);
+  std::span<const Spike> expected = reference_.record_through(std::min(reader.last_step(), model_.last_step));
+  for (auto spikes = reader.next(); !spikes.empty(); spikes = reader.next()) {
+    if (spikes.size() > expected.size() || !std::equal(spikes.begin(), spikes.end(), expected.begin())) {
+      timeline_.fail(fmt::format("same record: wrong spikes at or after step {}", spikes.front().step));
+      return 0;
+    }
+    expected = expected.subspan(spikes.size());
+  }
+  if (!expected.empty() || reader.last_step() > model_.last_step) {
+    timeline_.fail(fmt::format("same record: a record up to step {} is not whole", reader.last_step()));
+  }
+  return reader.last_step();
+}
+
+void Checker::check_durable_record(const Volume& volume, Step last_step) {
+  const auto after_power_loss = std::make_shared<Volume>(volume.clone());
+  after_power_loss->lose_power(nullptr);
+  try {
+    const Step step = check_record(*make_disk(after_power_loss, 0, nullptr));
+    if (step >= last_step) return;
+    timeline_.fail(
+        fmt::format("saved: the run ended, with its record synced to step {} of {}", step, last_step));
+  } catch (const FormatError& error) {
+    timeline_.fail(fmt::format("saved: the run ended, with its record not synced: {}", error.what()));
+  }
+}
+
+void Checker::note_received(Epoch epoch, Rank rank, Rank processes, Step step) {
+  std::vector<Step>& received = received_[epoch];
+  received.resize(processes);
+  received[rank] = step;
+}
+
+void Checker::check_all_received(Epoch epoch, Step step, const char* claim) {
+  const std::vector<Step>& received = received_[epoch];
+  const Step least = received.empty() ? 0 : *std::min_element(received.begin(), received.end());
+  if (step <= least) return;
+  timeline_.fail(fmt::format("done: {} step {}, but a process has only step {}", claim, step, least));
+}
+
+void Checker::check_done_step(const Liveness& liveness) {
+  const auto all_received = [&](const auto& epoch) {
+    return std::all_of(epoch.second.begin(), epoch.second.end(),
+                       [&](Step step) { return step >= liveness.done_step; });
+  };
+  if (std::any_of(received_.upper_bound(liveness.epoch), received_.end(), all_received)) return;
+  check_all_received(liveness.epoch, liveness.done_step, "the status names as done");
+}
+
+void Checker::check_start(Step step, Step floor) {
+  if (step >= floor) return;
+  timeline_.fail(
+      fmt::format("resume: the run goes on after step {}, but {} was reported as saved", step, floor));
+}
+
+void Checker::forgive_newest_checkpoint() {
+  if (resume_floor() > 0) saved_.erase(resume_floor());
+  trusts_marks_ = false;
+}
+
+void Checker::forgive_all_checkpoints() {
+  saved_ = {0};
+  trusts_marks_ = false;
+}
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,206 @@
+#include "simulation/cluster.hpp"
+
+#include <algorithm>
+
+namespace spikemux::simulation {
+namespace {
+
+Machines draw_machines(Chance& chance) {
+  const Rank processes = chance.one_in(100) ? chance.pick({17, 23, 37})
+                                            : chance.pick({1, 2, 2, 3, 3, 4, 4, 5, 5, 6, 7, 7, 8, 11, 13});
+  std::vector<std::string> names(
+      chance.one_in(5) ? 1 : std::min(processes, chance.pick<Rank>({2, 2, 3, 3, 4, 5, 7, 23})));
+  for (Machine machine = 0; machine < names.size(); ++machine) names[machine] = fmt::format("m{}", machine);
+  if (!chance.one_in(4)) return Machines::in_blocks(std::move(names), processes);
+  std::vector<Machine> machine_of_rank(processes);
+  for (Rank rank = 0; rank < processes; ++rank) {
+    machine_of_rank[rank] = rank < names.size() ? rank : chance.below(names.size());
+  }
+  return {std::move(names), std::move(machine_of_rank)};
+}
+
+Placement draw_placement(Chance& chance, SourceId neurons, Rank processes) {
+  if (!chance.one_in(4)) return Placement::round_robin(neurons, processes);
+  const std::uint64_t key = chance.bits();
+  return Placement::custom(neurons, processes, [&](SourceId id) { return mix(key + id) % processes; });
+}
+
+}  // namespace
+
+Cluster::Cluster(Timeline& timeline, Network& network, Checker& checker, const Model& model,
+                 std::function<void(Process&, Stage)> on_stage)
+    : timeline_(timeline),
+      chance_(timeline.chance()),
+      strike_(std::move(on_stage)),
+      around_{timeline,
+              network,
+              checker,
+              model,
+              chance_.spread(20us, 10ms),
+              std::bind_front(&Cluster::on_stage, this),
+              std::bind_front(&Cluster::on_exit, this)},
+      has_shared_disk_(chance_.one_in(3)),
+      last_step_(chance_.one_in(4) ? chance_.between(1, model.last_step) : model.last_step) {
+  start_job(0s);
+}
+
+Plan Cluster::draw_plan() {
+  using When = CheckpointPolicy::When;
+  Machines machines = draw_machines(chance_);
+  const ExchangeOptions exchange{
+      .placement = draw_placement(chance_, around_.model.neurons, machines.processes()),
+      .threads = chance_.between(1, 3),
+      .compression = chance_.pick({Compression::automatic, Compression::on, Compression::off})};
+  const When when = chance_.one_in(10) ? chance_.pick({When::automatic, When::never}) : When::periodic;
+  return {std::move(machines),
+          chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),
+          exchange,
+          {when, static_cast<Step>(chance_.spread(1, 12)) * around_.model.interval_steps},
+          when == When::automatic ? 700ms : chance_.spread(100us, 30ms)};
+}
+
+Cluster::Place Cluster::new_place() {
+  return {computers_++,
+          has_shared_disk_ && !places_.empty() ? places_[0].volume : std::make_shared<Volume>()};
+}
+
+void Cluster::move_to(Machine machines) {
+  for (; places_.size() > machines; places_.pop_back()) {
+    if (has_shared_disk_) continue;
+    const Path copy = Path(run_folder) / fmt::format("from-{}", places_.back().computer);
+    places_[chance_.below(machines)].volume->import(*places_.back().volume, run_folder, copy);
+  }
+  while (places_.size() < machines) places_.push_back(new_place());
+  has_recovered_ = false;
+  first_since_change_ = all_processes_.size();
+}
+
+void Cluster::start_job(Duration delay) {
+  if (plans_.empty() || (chance_.one_in(2) && (has_recovered_ || has_shared_disk_))) {
+    const Plan& plan = plans_.emplace_back(draw_plan());
+    move_to(plan.machines.count());
+    std::vector<Computer> computers;
+    for (Rank rank = 0; rank < machines().processes(); ++rank)
+      computers.push_back(place(machines().of(rank)).computer);
+    timeline_.trace(Detail::events,
+                    "PLAN computers {}, {} disks, routing {}, compression {}, saves {}/{}, interval {}",
+                    fmt::join(computers, " "), has_shared_disk_ ? "shared" : "local", int(plan.routing),
+                    int(plan.exchange.compression), int(plan.checkpoints.when), plan.checkpoints.period,
+                    around_.model.interval_steps);
+  }
+  timeline_.trace(Detail::events, "JOB up to step {}", last_step_);
+  first_process_ = all_processes_.size();
+  current_.assign(machines().processes(), nullptr);
+  starts_.assign(machines().processes(), 0);
+  is_excused_ = false;
+  for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
+}
+
+void Cluster::start(Rank rank, Duration delay) {
+  current_[rank] = nullptr;
+  const std::uint64_t number = starts_[rank] = ++starts_made_;
+  timeline_.after(delay + chance_.spread(100us, 100ms), [this, rank, number] {
+    if (rank >= starts_.size() || starts_[rank] != number) return;
+    const Place& where = place(machines().of(rank));
+    current_[rank] =
+        &all_processes_.emplace_back(around_, plans_.back(), last_step_, rank, where.computer, where.volume);
+  });
+}
+
+std::vector<Process*> Cluster::processes() const {
+  std::vector<Process*> alive = current_;
+  std::erase_if(alive, [](const Process* process) { return process == nullptr || !process->is_alive(); });
+  return alive;
+}
+
+bool Cluster::is_present(const Process& process) const {
+  return process.rank < current_.size() && current_[process.rank] == &process;
+}
+
+bool Cluster::has_replaced_processes() const {
+  return std::any_of(all_processes_.begin(), all_processes_.end(),
+                     [this](const Process& process) { return process.is_alive() && !is_present(process); });
+}
+
+bool Cluster::is_ending() const {
+  return is_excused_ || std::any_of(all_processes_.begin() + first_process_, all_processes_.end(),
+                                    [](const Process& process) { return process.result.has_value(); });
+}
+
+void Cluster::crash(Rank rank, Duration downtime) {
+  if (current_[rank] == nullptr || !current_[rank]->is_alive()) return;
+  current_[rank]->kill(false);
+  start(rank, downtime);
+}
+
+void Cluster::lose_power(Machine machine, Duration downtime) {
+  for (const Rank rank : machines().ranks_on(machine)) {
+    if (current_[rank] != nullptr) current_[rank]->kill(true);
+    start(rank, downtime);
+  }
+  const Place& where = place(machine);
+  if (has_shared_disk_) return where.volume->lose_client(where.computer, chance_);
+  where.volume->lose_power(&chance_);
+}
+
+void Cluster::end_job(bool lose_power, Duration downtime) {
+  for (Process& process : all_processes_) process.kill(lose_power);
+  for (Machine machine = 0; lose_power && machine < places_.size(); ++machine) {
+    place(machine).volume->lose_power(&chance_);
+  }
+  start_job(downtime);
+}
+
+void Cluster::change_disk(Machine machine, Volume volume) {
+  places_[machine].volume = std::make_shared<Volume>(std::move(volume));
+  for (Place& other : places_) {
+    if (has_shared_disk_) other.volume = places_[machine].volume;
+  }
+  has_recovered_ = false;
+  first_since_change_ = all_processes_.size();
+}
+
+void Cluster::replace_machine(Machine machine, Duration downtime) {
+  around_.network.retire(place(machine).computer);
+  places_[machine] = new_place();
+  if (!has_shared_disk_) change_disk(machine, {});
+  for (const Rank rank : machines().ranks_on(machine)) start(rank, downtime);
+}
+
+void Cluster::on_stage(Process& process, Stage stage) {
+  if (stage == Stage::started && !has_recovered_) {
+    const auto is_it = [&](const Process& other) { return &other == &process; };
+    // A process from before the change may be reporting a recovery from before it.
+    has_recovered_ = std::any_of(all_processes_.begin() + first_since_change_, all_processes_.end(), is_it);
+    for (const Place& where : places_) where.volume->is_spoilt &= !has_recovered_;
+  }
+  strike_(process, stage);
+}
+
+void Cluster::on_exit(Process& process) {
+  if (!is_present(process)) return;
+  judge_exit(process);
+  const auto has_exited = [](const Process* other) { return other != nullptr && other->exit_status; };
+  if (!std::all_of(current_.begin(), current_.end(), has_exited)) return;
+  if (std::all_of(current_.begin(), current_.end(),
+                  [](const Process* other) { return other->exit_status == 0; })) {
+    if (last_step_ == around_.model.last_step) return timeline_.finish();
+    last_step_ = around_.model.last_step;
+  }
+  start_job(chance_.spread(1ms, 300ms));
+}
+
+void Cluster::judge_exit(const Process& process) {
+  if (process.failure.empty()) return;
+  const auto had_disk_error = [](const Process& other) { return other.has_seen_disk_error; };
+  is_excused_ = (has_seen_faults_ && is_ending()) || timeline_.now() < excused_until_ ||
+                std::any_of(all_processes_.begin() + first_process_, all_processes_.end(), had_disk_error);
+  if (process.exit_status != 3) {
+    timeline_.fail(fmt::format("resume: exit status {}: {}", *process.exit_status, process.failure));
+  } else if (!is_excused_) {
+    timeline_.fail(
+        fmt::format("stop: the run failed, though every fault ended in time: {}", process.failure));
+  }
+}
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,78 @@
+// The machines, their launchers, and a user who resumes the run until it has finished.
+#pragma once
+
+#include "simulation/process.hpp"
+
+namespace spikemux::simulation {
+
+class Cluster {
+ public:
+  struct Place {
+    Computer computer;
+    std::shared_ptr<Volume> volume;
+  };
+
+  /// `on_stage` may strike with any of the calls below.
+  Cluster(Timeline& timeline, Network& network, Checker& checker, const Model& model,
+          std::function<void(Process&, Stage)> on_stage);
+
+  const Machines& machines() const { return plans_.back().machines; }
+  const Place& place(Machine machine) const { return places_[machine]; }
+  bool has_shared_disk() const { return has_shared_disk_; }
+  /// The present job's processes that are alive, by rank.
+  std::vector<Process*> processes() const;
+  bool is_complete() const { return processes().size() == machines().processes(); }
+  bool is_present(const Process& process) const;
+  bool has_replaced_processes() const;
+  /// Whether some process of the present job has returned from run(), or failed.
+  bool is_ending() const;
+  /// Whether a recovery has completed since the last change of disks or machines.
+  bool has_recovered() const { return has_recovered_; }
+
+  void crash(Rank rank, Duration downtime);
+  void lose_power(Machine machine, Duration downtime);
+  /// Kills all processes. The user then resumes the run.
+  void end_job(bool lose_power, Duration downtime);
+  /// For a machine that is down.
+  void change_disk(Machine machine, Volume volume);
+  /// Starts the machine's ranks on a new computer, and leaves the old processes as they are.
+  void replace_machine(Machine machine, Duration downtime);
+  /// Timeouts are to be expected until then.
+  void excuse_until(Duration time) { excused_until_ = std::max(excused_until_, time); }
+  void note_fault() { has_seen_faults_ = true; }
+
+ private:
+  Plan draw_plan();
+  void move_to(Machine machines);
+  Place new_place();
+  void start_job(Duration delay);
+  void start(Rank rank, Duration delay);
+  void on_stage(Process& process, Stage stage);
+  void on_exit(Process& process);
+  void judge_exit(const Process& process);
+
+  Timeline& timeline_;
+  Chance& chance_;
+  std::function<void(Process&, Stage)> strike_;
+  Surroundings around_;
+  bool has_shared_disk_;
+  Step last_step_;
+  std::deque<Plan> plans_;
+  std::vector<Place> places_;
+  Computer computers_ = 0;
+  std::deque<Process> all_processes_;
+
+  // Of the present job.
+  std::size_t first_process_ = 0;
+  std::vector<Process*> current_;      ///< By rank. Null while the rank waits to be started.
+  std::vector<std::uint64_t> starts_;  ///< By rank: the number of the start that is due.
+  bool is_excused_ = false;
+
+  std::uint64_t starts_made_ = 0;
+  Duration excused_until_{};
+  bool has_seen_faults_ = false;
+  bool has_recovered_ = false;
+  std::size_t first_since_change_ = 0;  ///< Of the processes that started after disks or machines changed.
+};
+
+}  // namespace spikemux::simulation

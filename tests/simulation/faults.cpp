@@ -1,0 +1,358 @@
+#include "simulation/faults.hpp"
+
+#include <algorithm>
+
+#include "checkpoint/names.hpp"
+
+namespace spikemux::simulation {
+namespace {
+
+/// After a fault, links and restarts may take this long.
+constexpr Duration aftermath = 1s;
+
+std::vector<Rank> ranks_where(const Machines& machines, const std::function<bool(Rank)>& holds) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < machines.processes(); ++rank) {
+    if (holds(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+std::vector<Rank> ranks_on(const Machines& machines, const std::vector<Machine>& some) {
+  return ranks_where(machines,
+                     [&](Rank rank) { return std::count(some.begin(), some.end(), machines.of(rank)) > 0; });
+}
+
+Outage outage_of(const Machines& machines, const std::vector<Rank>& missing, Duration duration) {
+  const auto is_present = [&](Rank rank) {
+    return !std::binary_search(missing.begin(), missing.end(), rank);
+  };
+  return {{{ranks_where(machines, is_present), missing}}, duration};
+}
+
+/// `one`, perhaps with company, and the rest; or else `one` and one other.
+std::array<std::vector<Machine>, 2> draw_sides(Chance& chance, Machine machines, Machine one) {
+  const Machine other = (one + 1 + chance.below(machines - 1)) % machines;
+  std::array<std::vector<Machine>, 2> sides{{{one}, {other}}};
+  if (chance.one_in(3)) return sides;
+  const bool has_company = chance.one_in(3);
+  for (Machine machine = 0; machine < machines; ++machine) {
+    if (machine != one && machine != other) sides[has_company && chance.one_in(2) ? 0 : 1].push_back(machine);
+  }
+  return sides;
+}
+
+}  // namespace
+
+Faults::Faults(Timeline& timeline, Network& network, Checker& checker, Cluster& cluster, Onlooker& onlooker)
+    : timeline_(timeline),
+      chance_(timeline.chance()),
+      network_(network),
+      checker_(checker),
+      cluster_(cluster),
+      onlooker_(onlooker),
+      left_(chance_.one_in(50) ? 0 : chance_.between(1, 10)) {
+  // A few kinds for each seed, so that the same kind also strikes again and again.
+  for (unsigned kinds = chance_.between(1, 6); kinds > 0; --kinds) {
+    menu_.push_back(chance_.pick({&Faults::crash,
+                                  &Faults::crash,
+                                  &Faults::crash_several,
+                                  &Faults::lose_power,
+                                  &Faults::end_job,
+                                  &Faults::end_job,
+                                  &Faults::pause,
+                                  &Faults::cut,
+                                  &Faults::reset_links,
+                                  &Faults::storm,
+                                  &Faults::request_stop,
+                                  &Faults::replace_living_machine,
+                                  &Faults::fill_disk,
+                                  &Faults::fail_write,
+                                  &Faults::lose_disk,
+                                  &Faults::lose_disk,
+                                  &Faults::spoil_newest_checkpoint,
+                                  &Faults::spoil_all_disks,
+                                  &Faults::outage,
+                                  &Faults::outage}));
+  }
+  if (chance_.one_in(3)) climate_.duplicated = chance_.pick({5, 50});
+  network_.set_weather(climate_);
+  arm();
+}
+
+void Faults::arm() {
+  if (left_ == 0) return;
+  trigger_ = static_cast<Stage>(chance_.below(stage_count));
+  if (trigger_ >= Stage::rollback && !chance_.one_in(3)) trigger_ = chance_.pick({Stage::send, Stage::saved});
+  const Rank processes = cluster_.machines().processes();
+  const bool is_rare =
+      trigger_ == Stage::connect || trigger_ == Stage::started || trigger_ >= Stage::rollback;
+  countdown_ = chance_.spread(1, processes * (is_rare ? 1 : trigger_ == Stage::send ? 100 : 10));
+  // Also by the clock, since the trigger may never come, or not while an earlier fault holds the run up.
+  timeline_.after(chance_.spread(20ms, 5s), [this, arming = ++armings_] {
+    if (arming != armings_ || countdown_ == 0) return;
+    const std::vector<Process*> processes = cluster_.processes();
+    processes.empty() ? arm() : strike(*chance_.pick(processes));
+  });
+}
+
+void Faults::on_stage(Process& process, Stage stage) {
+  if (stage != Stage::send) onlooker_.note_activity();
+  if (!cluster_.is_present(process)) return;
+  if (stage == Stage::folder_sync && chance_.one_in(50)) {
+    backups_.insert_or_assign(process.computer, process.volume->clone());
+  }
+  if (stage == trigger_ && countdown_ > 0 && --countdown_ == 0) strike(process);
+}
+
+void Faults::strike(Process& victim) {
+  countdown_ = 0;
+  timeline_.trace(Detail::events, "at stage {}:", int(trigger_));
+  Process& target = chance_.one_in(4) ? *chance_.pick(cluster_.processes()) : victim;
+  if (const std::optional<Duration> duration = (this->*chance_.pick(menu_))(target)) {
+    --left_;
+    ++struck_;
+    account_for(*duration);
+  } else if (chance_.one_in(4)) {
+    --left_;
+  }
+  timeline_.after(std::max(quiet_until_ - timeline_.now(), 0ns), [this] { arm(); });
+}
+
+void Faults::account_for(Duration duration) {
+  cluster_.note_fault();
+  if (timeline_.now() > troubled_until_) troubled_since_ = timeline_.now();
+  troubled_until_ = std::max(troubled_until_, timeline_.now() + duration + aftermath);
+  // A process that times out lingers for a while, and then takes the others with it.
+  if (troubled_until_ - troubled_since_ >= peer_timeout)
+    cluster_.excuse_until(troubled_until_ + peer_timeout);
+}
+
+Duration Faults::draw_duration() {
+  return chance_.one_in(25) ? peer_timeout - 1s + chance_.up_to(3s) : chance_.spread(1ms, 3s);
+}
+
+std::vector<Process*> Faults::victims_around(Process& victim) {
+  std::vector<Process*> victims = cluster_.processes();
+  const std::uint64_t reach = chance_.below(4);
+  std::erase_if(victims, [&](const Process* process) {
+    const bool is_hit = reach == 0 ? process->computer == victim.computer : reach == 1 && chance_.one_in(3);
+    return process != &victim && !is_hit;
+  });
+  return victims;
+}
+
+std::optional<Duration> Faults::crash(Process& victim) {
+  const Duration downtime = chance_.spread(1ms, 1s);
+  timeline_.trace(Detail::events, "FAULT {} crashes", victim.name);
+  cluster_.crash(victim.rank, downtime);
+  return downtime;
+}
+
+std::optional<Duration> Faults::crash_several(Process& victim) {
+  Duration longest{};
+  for (Process* process : cluster_.processes()) {
+    if (process == &victim || chance_.one_in(2)) longest = std::max(longest, crash(*process).value());
+  }
+  return longest;
+}
+
+std::optional<Duration> Faults::lose_power(Process& victim) {
+  const Duration downtime = draw_duration();
+  timeline_.trace(Detail::events, "FAULT c{} loses power for {:.3f} s", victim.computer,
+                  to_seconds(downtime));
+  cluster_.lose_power(machine_of(victim), downtime);
+  return downtime;
+}
+
+std::optional<Duration> Faults::end_job(Process& /*victim*/) {
+  const bool loses_power = !chance_.one_in(3);
+  timeline_.trace(Detail::events, "FAULT all {}", loses_power ? "lose power" : "are killed");
+  cluster_.end_job(loses_power, 0s);
+  return 0s;
+}
+
+void Faults::pause_for(Process& process, Duration duration) {
+  timeline_.trace(Detail::events, "FAULT {} pauses for {:.3f} s", process.name, to_seconds(duration));
+  ++process.pauses;
+  timeline_.after(duration, [this, &process] { timeline_.unpause(process); });
+}
+
+std::optional<Duration> Faults::pause(Process& victim) {
+  const Duration duration = draw_duration();
+  for (Process* process : victims_around(victim)) pause_for(*process, duration);
+  return duration;
+}
+
+void Faults::cut_for(const std::vector<Machine>& side, const std::vector<Machine>& other_side,
+                     Duration duration) {
+  const auto directions = chance_.pick<std::string_view>({"->", "<-", "<->", "<->"});
+  std::vector<Route> routes;
+  for (const Machine one : side) {
+    for (const Machine other : other_side) {
+      const Route route{cluster_.place(one).computer, cluster_.place(other).computer};
+      if (directions != "<-") routes.push_back(route);
+      if (directions != "->") routes.emplace_back(route.second, route.first);
+    }
+  }
+  timeline_.trace(Detail::events, "FAULT machines [{}] {} [{}] are cut for {:.3f} s", fmt::join(side, " "),
+                  directions, fmt::join(other_side, " "), to_seconds(duration));
+  network_.cut(routes);
+  timeline_.after(duration, [this, routes] { network_.heal(routes); });
+}
+
+std::optional<Duration> Faults::cut(Process& victim) {
+  if (cluster_.machines().count() == 1) return std::nullopt;
+  const Duration duration = draw_duration();
+  const auto sides = draw_sides(chance_, cluster_.machines().count(), machine_of(victim));
+  cut_for(sides[0], sides[1], duration);
+  return duration;
+}
+
+std::optional<Duration> Faults::reset_links(Process& victim) {
+  timeline_.trace(Detail::events, "FAULT the links of {} are reset", victim.name);
+  network_.reset_links_of(victim);
+  return 0s;
+}
+
+std::optional<Duration> Faults::storm(Process& /*victim*/) {
+  const Duration duration = chance_.spread(10ms, 3s);
+  const auto rate = [this] { return chance_.pick<unsigned>({0, 4, 20, 100}); };
+  timeline_.trace(Detail::events, "FAULT a storm for {:.3f} s", to_seconds(duration));
+  network_.set_weather({rate(), rate(), rate(), rate()});
+  timeline_.after(duration, [this] { network_.set_weather(climate_); });
+  return duration + 1s;  // late messages
+}
+
+std::optional<Duration> Faults::request_stop(Process& victim) {
+  timeline_.trace(Detail::events, "FAULT {} is asked to stop", victim.name);
+  victim.is_asked_to_stop = true;
+  return 0s;
+}
+
+std::optional<Duration> Faults::replace_living_machine(Process& victim) {
+  // Old processes that make up a whole run would be a second run in the folder, which launchers prevent.
+  if (cluster_.machines().count() == 1 || cluster_.has_replaced_processes()) return std::nullopt;
+  if (!cluster_.has_shared_disk() && !cluster_.has_recovered()) return std::nullopt;
+  const Duration downtime = chance_.spread(1ms, 2s);
+  const Duration asleep = downtime + chance_.spread(1ms, 3s);
+  for (Process* process : cluster_.processes()) {
+    if (process->computer == victim.computer) pause_for(*process, asleep);
+  }
+  timeline_.trace(Detail::events, "FAULT c{} is replaced", victim.computer);
+  has_lost_files_ |= !cluster_.has_shared_disk();
+  cluster_.replace_machine(machine_of(victim), downtime);
+  return asleep;
+}
+
+std::optional<Duration> Faults::fill_disk(Process& victim) {
+  const Duration duration = chance_.spread(1ms, 1s);
+  timeline_.trace(Detail::events, "FAULT the disk of {} is full for {:.3f} s", victim.name,
+                  to_seconds(duration));
+  victim.volume->full_until = timeline_.now() + duration;
+  return duration;
+}
+
+std::optional<Duration> Faults::fail_write(Process& victim) {
+  victim.fails_next_write = true;
+  return 0s;
+}
+
+Volume Faults::spoilt_copy_of(const Volume& volume) {
+  Volume copy = volume.clone();
+  const unsigned one_in = chance_.pick({1, 3, 10});
+  for (const Path& file : copy.files_in(run_folder)) {
+    if (!chance_.one_in(one_in)) continue;
+    timeline_.trace(Detail::events, "spoils {}", file.native());
+    copy.spoil(file, chance_);
+  }
+  return copy;
+}
+
+std::optional<Duration> Faults::lose_disk(Process& victim) {
+  if (cluster_.has_shared_disk() || cluster_.machines().count() == 1 || !cluster_.has_recovered())
+    return std::nullopt;
+  const std::optional<Duration> downtime = lose_power(victim);
+  const auto backup = backups_.find(victim.computer);
+  const auto fate =
+      chance_.pick<std::string_view>({"empty", "damaged", backup == backups_.end() ? "empty" : "old"});
+  timeline_.trace(Detail::events, "FAULT and comes back with a disk that is {}", fate);
+  Volume volume = fate == "empty" ? Volume()
+                  : fate == "old" ? backup->second.clone()
+                                  : spoilt_copy_of(*victim.volume);
+  volume.lose_power(&chance_);
+  cluster_.change_disk(machine_of(victim), std::move(volume));
+  has_lost_files_ = true;
+  return downtime;
+}
+
+std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
+  const Step newest = checker_.resume_floor();
+  if (newest == 0 || has_lost_files_ || !cluster_.has_recovered()) return std::nullopt;
+  timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is damaged everywhere", newest);
+  for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
+    Volume volume = cluster_.place(machine).volume->clone();
+    for (const Path& file : volume.files_in(run_folder)) {
+      const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
+      if (id && id->step == newest) volume.spoil(file, chance_);
+    }
+    cluster_.change_disk(machine, std::move(volume));
+  }
+  checker_.forgive_newest_checkpoint();
+  has_lost_files_ = true;
+  return end_job(victim);
+}
+
+std::optional<Duration> Faults::spoil_all_disks(Process& victim) {
+  timeline_.trace(Detail::events, "FAULT all disks are damaged");
+  for (Machine machine = 0; machine < (cluster_.has_shared_disk() ? 1 : cluster_.machines().count());
+       ++machine) {
+    cluster_.change_disk(machine, spoilt_copy_of(*cluster_.place(machine).volume));
+  }
+  checker_.forgive_all_checkpoints();
+  has_lost_files_ = true;
+  return end_job(victim);
+}
+
+std::optional<Duration> Faults::outage(Process& victim) {
+  if (timeline_.now() < troubled_until_ || cluster_.has_replaced_processes()) return std::nullopt;
+  if (!cluster_.is_complete() || cluster_.is_ending()) return std::nullopt;
+  const Duration duration = chance_.one_in(5) ? peer_timeout + 4s : 3s;
+  const bool is_cut = cluster_.machines().count() > 1 && chance_.one_in(2);
+  onlooker_.watch(is_cut ? cut_outage(victim, duration) : pause_outage(victim, duration));
+  quiet_until_ = timeline_.now() + duration;
+  return duration;
+}
+
+Outage Faults::pause_outage(Process& victim, Duration duration) {
+  const Machines& machines = cluster_.machines();
+  if (trigger_ == Stage::compute && chance_.one_in(2)) {
+    timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
+    victim.next_compute_delay = duration;
+    Outage outage = outage_of(machines, {victim.rank}, duration);
+    outage.times_out = false;
+    return outage;
+  }
+  const bool dies = chance_.one_in(3);
+  std::vector<Rank> missing;
+  for (Process* process : victims_around(victim)) {
+    missing.push_back(process->rank);
+    if (dies)
+      timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process->name, to_seconds(duration));
+    dies ? cluster_.crash(process->rank, duration) : pause_for(*process, duration);
+  }
+  return outage_of(machines, missing, duration);
+}
+
+Outage Faults::cut_outage(Process& victim, Duration duration) {
+  const Machines& machines = cluster_.machines();
+  const auto sides = draw_sides(chance_, machines.count(), machine_of(victim));
+  cut_for(sides[0], sides[1], duration);
+  const std::vector<Rank> one = ranks_on(machines, sides[0]);
+  const std::vector<Rank> other = ranks_on(machines, sides[1]);
+  if (one.size() + other.size() == machines.processes()) return {{{one, other}, {other, one}}, duration};
+  const std::vector<Rank> all = ranks_where(machines, [](Rank) { return true; });
+  return {{{all, ranks_on(machines, {sides[0][0], sides[1][0]}), false}}, duration};
+}
+
+}  // namespace spikemux::simulation

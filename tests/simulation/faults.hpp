@@ -1,0 +1,75 @@
+// Chooses the faults of a seed, and the moments at which they strike.
+#pragma once
+
+#include "simulation/onlooker.hpp"
+
+namespace spikemux::simulation {
+
+class Faults {
+ public:
+  Faults(Timeline& timeline, Network& network, Checker& checker, Cluster& cluster, Onlooker& onlooker);
+
+  void on_stage(Process& process, Stage stage);
+  unsigned struck() const { return struck_; }
+
+ private:
+  /// Strikes at or around a process. Returns how long the fault lasts, or nothing if it is not possible now.
+  using Fault = std::optional<Duration> (Faults::*)(Process& victim);
+
+  void arm();
+  void strike(Process& victim);
+  void account_for(Duration duration);
+
+  // Faults that overlap freely.
+  std::optional<Duration> crash(Process& victim);
+  std::optional<Duration> crash_several(Process& victim);
+  std::optional<Duration> lose_power(Process& victim);
+  std::optional<Duration> end_job(Process& victim);
+  std::optional<Duration> pause(Process& victim);
+  std::optional<Duration> cut(Process& victim);
+  std::optional<Duration> reset_links(Process& victim);
+  std::optional<Duration> storm(Process& victim);
+  std::optional<Duration> request_stop(Process& victim);
+  std::optional<Duration> replace_living_machine(Process& victim);
+
+  // Disks.
+  std::optional<Duration> fill_disk(Process& victim);
+  std::optional<Duration> fail_write(Process& victim);
+  std::optional<Duration> lose_disk(Process& victim);
+  std::optional<Duration> spoil_newest_checkpoint(Process& victim);
+  std::optional<Duration> spoil_all_disks(Process& victim);
+
+  // A long fault with no other beside it, so that it is clear whom the processes must name.
+  std::optional<Duration> outage(Process& victim);
+  Outage pause_outage(Process& victim, Duration duration);
+  Outage cut_outage(Process& victim, Duration duration);
+
+  Duration draw_duration();
+  Machine machine_of(const Process& process) const { return cluster_.machines().of(process.rank); }
+  std::vector<Process*> victims_around(Process& victim);
+  void pause_for(Process& process, Duration duration);
+  void cut_for(const std::vector<Machine>& side, const std::vector<Machine>& other_side, Duration duration);
+  Volume spoilt_copy_of(const Volume& volume);
+
+  Timeline& timeline_;
+  Chance& chance_;
+  Network& network_;
+  Checker& checker_;
+  Cluster& cluster_;
+  Onlooker& onlooker_;
+  std::vector<Fault> menu_;
+  unsigned left_;
+  unsigned struck_ = 0;
+  Weather climate_;
+
+  Stage trigger_ = Stage::send;
+  std::uint64_t countdown_ = 0;  ///< Of the trigger's occurrences. 0 while no fault is armed.
+  std::uint64_t armings_ = 0;
+  Duration quiet_until_{};
+  Duration troubled_since_{};
+  Duration troubled_until_{-1h};
+  std::map<Computer, Volume> backups_;
+  bool has_lost_files_ = false;
+};
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,113 @@
+#include "simulation/host.hpp"
+
+namespace spikemux::simulation {
+
+struct Host::Visitor {
+  struct Item {
+    std::uint32_t target;
+    Spike spike;
+  };
+
+  template <class Out>
+  void read(SynapseType /*type*/, std::span<const RowSpike> rows, Out& out) {
+    for (const RowSpike& row : rows) {
+      for (Slot slot = row.first; slot < row.first + row.count; ++slot) {
+        out.send(0, Item{host.target_of_slot_.at(slot), {row.step, row.source}});
+      }
+    }
+  }
+
+  void apply(const Item& item) {
+    host.totals_[0] += 1;
+    host.totals_[1] += host.model_.deliver(host.neurons_[item.target], host.ids_[item.target], item.spike);
+  }
+
+  Host& host;
+};
+
+Host::Host(const Model& model, Communicator& communicator, const ExchangeOptions& options,
+           HostWitness& witness)
+    : model_(model),
+      witness_(witness),
+      exchange_(communicator, worker_, options),
+      neurons_(options.placement.count_on(communicator.rank())) {
+  for (std::uint32_t i = 0; i < neurons_.size(); ++i) {
+    ids_.push_back(options.placement.source_at(communicator.rank(), i));
+  }
+  wire();
+}
+
+void Host::wire() {
+  const Thread threads = exchange_.options().threads;
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) exchange_.count(i % threads, 0, model_.sources_of(ids_[i]));
+  exchange_.assign_slots();
+  target_of_slot_.resize(exchange_.slot_count(0));
+  std::vector<Slot> slots(model_.in_degree);
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+    exchange_.place(i % threads, 0, model_.sources_of(ids_[i]), slots);
+    for (const Slot slot : slots) target_of_slot_.at(slot) = i;
+  }
+  exchange_.finish();
+}
+
+Digest Host::connect() {
+  witness_.on_connect();
+  exchange_.connect();
+  return model_.seed;
+}
+
+void Host::reset() {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) neurons_[i] = model_.initial(ids_[i]);
+  totals_ = {0, 0};
+  arrive_at(0);
+}
+
+void Host::load(Step step, ItemReader& items) {
+  Bytes item;
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+    items.read(ids_[i], item);
+    neurons_[i] = ByteReader(item).get<Neuron>();
+    if (item != item_of(i)) throw Error("an item came back changed");
+  }
+  totals_ = {0, 0};
+  arrive_at(step);
+}
+
+void Host::save(ItemWriter& items) {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) items.add(ids_[i], item_of(i));
+}
+
+Bytes Host::item_of(std::uint32_t index) const {
+  const ByteView state = bytes_of(neurons_[index]);
+  Bytes item(state.size() + (ids_[index] == 0 ? model_.padding_bytes : 0), state[0]);
+  std::copy(state.begin(), state.end(), item.begin());
+  return item;
+}
+
+Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  witness_.on_compute(interval);
+  std::vector<Spike> fired;
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+    for (Step step = interval.first; step <= interval.last; ++step) {
+      fired.insert(fired.end(), model_.update(neurons_[i], ids_[i], step), {step, ids_[i]});
+    }
+  }
+  record.insert(record.end(), fired.begin(), fired.end());
+  const Ballot tally = exchange_.exchange(interval, fired, ballot);
+  Visitor visitor{*this};
+  exchange_.deliver(0, visitor);
+  arrive_at(interval.last);
+  return tally;
+}
+
+void Host::close() {
+  witness_.on_close();
+  exchange_.close();
+}
+
+void Host::arrive_at(Step step) {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) witness_.on_state(step, ids_[i], neurons_[i].state);
+  witness_.on_received(step);
+}
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,58 @@
+// A small network in which any lost, repeated or late spike changes its targets for good.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "simulation/chance.hpp"
+#include "spikemux/run.hpp"
+
+namespace spikemux::simulation {
+
+struct Neuron {
+  static constexpr Step max_delay = 8;
+
+  std::uint64_t state = 0;
+  std::array<std::uint64_t, max_delay> input{};  ///< By step of arrival, modulo max_delay.
+};
+
+struct Model {
+  static Model draw(Chance& chance);
+
+  Neuron initial(SourceId id) const { return {mix(seed + id)}; }
+  /// Returns how often the neuron fires.
+  std::uint32_t update(Neuron& neuron, SourceId id, Step step) const;
+  /// Returns what the delivery adds to the run's digest.
+  Digest deliver(Neuron& target, SourceId target_id, Spike spike) const;
+  std::vector<SourceId> sources_of(SourceId target) const;
+
+  std::uint64_t seed = 0;
+  SourceId neurons = 0;
+  unsigned in_degree = 0;
+  unsigned fires_one_in = 0;
+  Step interval_steps = 0;  ///< Also every delay.
+  Step last_step = 0;
+  Step burst_step = 0;  ///< All fire, and neuron 0 `burst_spikes` times.
+  std::uint32_t burst_spikes = 0;
+  std::size_t padding_bytes = 0;  ///< Of neuron 0's stored state.
+};
+
+/// The model's course, computed without the library.
+class Reference {
+ public:
+  explicit Reference(const Model& model);
+
+  std::uint64_t state(Step step, SourceId id) const { return states_[step][id]; }
+  std::span<const Spike> record_through(Step step) const { return std::span(record_).first(spikes_[step]); }
+  /// The number of deliveries of the spikes up to `step`, and their digest.
+  const Totals& totals_through(Step step) const { return totals_[step]; }
+
+ private:
+  std::vector<Spike> record_;
+  // By step.
+  std::vector<std::vector<std::uint64_t>> states_;
+  std::vector<std::size_t> spikes_;
+  std::vector<Totals> totals_;
+};
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,70 @@
+// Links between simulated processes. They behave like the TCP transport's, and then worse: messages can
+// also be late, out of order, repeated or damaged.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "simulation/timeline.hpp"
+#include "spikemux/transport.hpp"
+
+namespace spikemux::simulation {
+
+/// One piece of hardware. A machine of the run can be moved to another.
+using Computer = unsigned;
+using Route = std::pair<Computer, Computer>;  ///< From, to.
+
+/// One message in so many has the mishap. 0 is none.
+struct Weather {
+  unsigned delayed = 0;
+  unsigned duplicated = 0;
+  unsigned damaged = 0;
+  unsigned resets_link = 0;
+};
+
+class Network {
+ public:
+  class Node;
+
+  explicit Network(Timeline& timeline);
+  ~Network();
+
+  /// Only nodes with the same `machines` object accept each other. `on_send` may kill or pause the actor.
+  Transport& attach(Actor& actor, Computer computer, const Machines& machines, Rank rank,
+                    std::function<void()> on_send);
+  /// The process has ended. What it sent may still arrive, unless its computer lost power.
+  void detach(const Actor& actor, bool lost_power);
+  /// Other computers now dial its successor. It can still dial them.
+  void retire(Computer computer) { retired_.insert(computer); }
+
+  void cut(const std::vector<Route>& routes);
+  void heal(const std::vector<Route>& routes);
+  void reset_links_of(const Actor& actor);
+  void set_weather(const Weather& weather) { weather_ = weather; }
+
+ private:
+  struct Pipe;
+  using PipePointer = std::shared_ptr<Pipe>;
+
+  void send(Node& from, Rank to, Bytes message);
+  void transmit(const PipePointer& pipe, std::optional<Bytes> message);
+  void deliver_due(const PipePointer& pipe);
+  void deliver_astray(const Node& from, Rank to, Bytes message);
+  void dial(Node& node, Rank peer, Duration backoff);
+  void try_link(Node& node, Rank peer, Duration backoff);
+  void open_pipe(Node& from, Node& to);
+  void close_link(Node& node, Rank peer, bool loses_messages, bool is_noticed = true);
+  Node* listener(const Node& caller, Rank rank) const;
+  bool is_cut(const Node& from, const Node& to) const;
+  bool strikes(unsigned one_in) { return one_in != 0 && timeline_.chance().one_in(one_in); }
+
+  Timeline& timeline_;
+  Duration longest_latency_;
+  std::size_t socket_buffer_bytes_;
+  Weather weather_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  std::multiset<Route> cuts_;
+  std::set<Computer> retired_;
+};
+
+}  // namespace spikemux::simulation

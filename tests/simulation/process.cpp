@@ -1,0 +1,152 @@
+#include "simulation/process.hpp"
+
+#include <utility>
+
+namespace spikemux::simulation {
+namespace {
+
+Stage stage_of(DiskStep step) {
+  constexpr std::array stages{Stage::disk_read,   Stage::disk_write, Stage::file_sync,
+                              Stage::folder_sync, Stage::rename,     Stage::removal};
+  return stages.at(static_cast<std::size_t>(step));
+}
+
+}  // namespace
+
+Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank its_rank, Computer its_computer,
+                 std::shared_ptr<Volume> its_volume)
+    : rank(its_rank),
+      computer(its_computer),
+      volume(std::move(its_volume)),
+      around_(around),
+      timeline_(around.timeline),
+      plan_(plan),
+      last_step_(last_step) {
+  name = fmt::format("r{}@c{}", rank, computer);
+  timeline_.start(*this, [this] { main(); });
+}
+
+void Process::main() {
+  timeline_.trace(Detail::events, "starts");
+  Transport& transport =
+      around_.network.attach(*this, computer, plan_.machines, rank, [this] { reach(Stage::send); });
+  const auto scheduler = make_scheduler(timeline_, *this);
+  const auto disk = make_disk(volume, computer, std::bind_front(&Process::on_disk_step, this));
+  int status = 0;
+  {
+    Communicator communicator(transport, *scheduler,
+                              {.run = 1, .routing = plan_.routing, .timeout = peer_timeout});
+    try {
+      simulate(communicator, *disk);
+      status = result->finished ? 0 : 3;
+    } catch (const std::exception& error) {
+      in_run_ = nullptr;
+      status = exit_status_of(error);
+      failure = error.what();
+    }
+  }
+  timeline_.trace(Detail::events, "exits with status {} {}", status, failure);
+  exit_status = status;
+  around_.network.detach(*this, false);
+  around_.on_exit(*this);
+}
+
+void Process::simulate(Communicator& communicator, Disk& disk) {
+  timeline_.sleep(timeline_.chance().spread(100us, 100ms));  // building the wiring
+  Host host(around_.model, communicator, plan_.exchange, *this);
+  const RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
+                           plan_.checkpoints};
+  while (true) {
+    try {
+      in_run_ = &communicator;
+      result = run(host, communicator, disk, options, *this);
+      in_run_ = nullptr;
+      timeline_.trace(Detail::events, "has run to step {}", result->last_step);
+      around_.checker.check_result(*result, last_step_);
+      if (result->finished && rank == 0) around_.checker.check_durable_record(*volume, last_step_);
+      reach(Stage::leave);
+      return communicator.leave();
+    } catch (const EpochEnded&) {  // a successor starts with run(), so all must
+    }
+  }
+}
+
+void Process::kill(bool lost_power) {
+  if (!is_alive()) return;
+  is_dead = true;
+  around_.network.detach(*this, lost_power);
+}
+
+std::optional<Liveness> Process::liveness() const {
+  if (!is_running() || in_run_ == nullptr) return std::nullopt;
+  Liveness liveness = in_run_->liveness();
+  around_.checker.check_done_step(liveness);
+  return liveness;
+}
+
+void Process::reach(Stage stage) {
+  around_.on_stage(*this, stage);
+  timeline_.obey_faults();
+}
+
+bool Process::on_disk_step(DiskStep step, const char* operation, const Path& path) {
+  const bool is_sync = step == DiskStep::sync_file || step == DiskStep::sync_folder;
+  if (is_sync || timeline_.chance().one_in(2)) {
+    timeline_.sleep(timeline_.chance().spread(10us, around_.longest_disk_step));
+  }
+  reach(stage_of(step));
+  const bool needs_room = step == DiskStep::write || step == DiskStep::sync_file;
+  const bool fails = (needs_room && timeline_.now() < volume->full_until) ||
+                     (step != DiskStep::read && std::exchange(fails_next_write, false));
+  has_seen_disk_error |= fails;
+  timeline_.trace(fails ? Detail::events : Detail::disk, "{} {}{}", operation, path.native(),
+                  fails ? " FAILS" : "");
+  return fails;
+}
+
+void Process::on_connect() {
+  epoch_ = in_run_->liveness().epoch;
+  resume_floor_ = around_.checker.resume_floor();
+  received_ = 0;
+  timeline_.trace(Detail::events, "joined epoch {:x}", epoch_);
+  reach(Stage::connect);
+}
+
+void Process::on_compute(Interval interval) {
+  timeline_.trace(Detail::disk, "computes steps {} to {}", interval.first, interval.last);
+  around_.checker.check_all_received(epoch_, received_before_last_, "a process is two intervals past");
+  reach(Stage::compute);
+  timeline_.sleep(std::exchange(next_compute_delay, {}) + timeline_.chance().up_to(plan_.longest_compute));
+}
+
+void Process::on_received(Step step) {
+  received_before_last_ = std::exchange(received_, step);
+  around_.checker.note_received(epoch_, rank, plan_.machines.processes(), step);
+}
+
+void Process::on_state(Step step, SourceId id, std::uint64_t state) {
+  around_.checker.check_state(step, id, state);
+}
+
+void Process::on_start(Step step) {
+  timeline_.trace(Detail::events, "goes on after step {}", step);
+  around_.checker.check_start(step, resume_floor_);
+  has_started = true;
+  reach(Stage::started);
+}
+
+void Process::on_saved(Step step) {
+  timeline_.trace(rank == 0 ? Detail::events : Detail::disk, "saved step {}", step);
+  around_.checker.check_all_received(epoch_, step, "a process reports as saved");
+  around_.checker.note_saved(step);
+  reach(Stage::saved);
+}
+
+void Process::on_rollback() {
+  timeline_.trace(Detail::events, "rolls back");
+  reach(Stage::rollback);
+}
+
+void Process::on_notice(const std::string& text) { timeline_.trace(Detail::events, "notice: {}", text); }
+
+}  // namespace spikemux::simulation

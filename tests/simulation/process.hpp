@@ -1,0 +1,107 @@
+// One start of one rank: the production communicator, exchange and run(), on a simulated machine.
+#pragma once
+
+#include "simulation/checker.hpp"
+#include "simulation/host.hpp"
+
+namespace spikemux::simulation {
+
+inline constexpr Duration peer_timeout = 10s;
+
+/// The points at which a fault can strike, in the middle of whatever the process is doing.
+enum class Stage {
+  send,
+  disk_read,
+  disk_write,
+  file_sync,
+  folder_sync,
+  rename,
+  removal,
+  connect,
+  started,
+  compute,
+  saved,
+  rollback,
+  close,
+  leave,
+};
+inline constexpr unsigned stage_count = static_cast<unsigned>(Stage::leave) + 1;
+
+/// What the processes of one `run` or `resume` have in common.
+struct Plan {
+  Machines machines;
+  Routing routing;
+  ExchangeOptions exchange;
+  CheckpointPolicy checkpoints;
+  Duration longest_compute;
+};
+
+class Process;
+
+/// All that is outside a process.
+struct Surroundings {
+  Timeline& timeline;
+  Network& network;
+  Checker& checker;
+  const Model& model;
+  Duration longest_disk_step;
+  std::function<void(Process&, Stage)> on_stage;
+  std::function<void(Process&)> on_exit;
+};
+
+class Process final : public Actor, HostWitness, RunObserver {
+ public:
+  Process(Surroundings& around, const Plan& plan, Step last_step, Rank rank, Computer computer,
+          std::shared_ptr<Volume> volume);
+
+  void kill(bool lost_power);
+  bool is_alive() const { return !is_dead && !exit_status; }
+  /// Only for a process that is in run(), and not paused. It is checked on the way.
+  std::optional<Liveness> liveness() const;
+
+  const Rank rank;
+  const Computer computer;
+  const std::shared_ptr<Volume> volume;
+
+  // Set by faults.
+  bool is_asked_to_stop = false;
+  bool fails_next_write = false;
+  Duration next_compute_delay{};
+
+  bool has_seen_disk_error = false;
+  bool has_started = false;  ///< A recovery with it has completed.
+  std::optional<RunResult> result;
+  std::optional<int> exit_status;
+  std::string failure;
+
+ private:
+  void main();
+  void simulate(Communicator& communicator, Disk& disk);
+  bool on_disk_step(DiskStep step, const char* operation, const Path& path);
+  void reach(Stage stage);
+
+  void on_connect() override;
+  void on_compute(Interval interval) override;
+  void on_received(Step step) override;
+  void on_state(Step step, SourceId id, std::uint64_t state) override;
+  void on_close() override { reach(Stage::close); }
+
+  void on_start(Step step) override;
+  void on_interval(Interval /*interval*/) override { liveness(); }
+  void on_saved(Step step) override;
+  void on_rollback() override;
+  void on_notice(const std::string& text) override;
+  bool stop_requested() override { return is_asked_to_stop; }
+
+  Surroundings& around_;
+  Timeline& timeline_;
+  const Plan& plan_;
+  Step last_step_;
+  const Communicator* in_run_ = nullptr;
+  Epoch epoch_ = 0;
+  Step resume_floor_ = 0;
+  Step received_before_last_ = 0;
+  Step received_ = 0;
+};
+
+}  // namespace spikemux::simulation

@@ -1,0 +1,35 @@
+#include "simulation/world.hpp"
+
+#include "simulation/faults.hpp"
+
+namespace spikemux::simulation {
+namespace {
+
+/// More than all faults and their timeouts take together.
+constexpr Duration time_limit = 600s;
+
+struct World {
+  World(std::uint64_t seed, StackPool& stacks, Detail detail) : timeline(seed, stacks, detail) {}
+
+  Timeline timeline;
+  Model model = Model::draw(timeline.chance());
+  Checker checker{timeline, model};
+  Network network{timeline};
+  Cluster cluster{timeline, network, checker, model,
+                  [this](Process& process, Stage stage) { faults.on_stage(process, stage); }};
+  Onlooker onlooker{timeline, checker, cluster};
+  Faults faults{timeline, network, checker, cluster, onlooker};
+};
+
+}  // namespace
+
+Outcome simulate(std::uint64_t seed, StackPool& stacks, Detail detail) {
+  World world(seed, stacks, detail);
+  Timeline& timeline = world.timeline;
+  timeline.after(time_limit, [&] { timeline.fail("stop: the faults have ended, but the run does not"); });
+  timeline.run();
+  return {timeline.violation(), timeline.history(), world.faults.struck(), world.onlooker.outages_judged(),
+          timeline.now()};
+}
+
+}  // namespace spikemux::simulation
