@@ -49,6 +49,8 @@ Manifest manifest_from(std::string_view text) try {
                     json.at("reference")};
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   return manifest;
+} catch (const Json::parse_error& error) {
+  throw FormatError(fmt::format("it stops being JSON at byte {}", error.byte));
 } catch (const std::exception& error) {
   throw FormatError(error.what());
 }

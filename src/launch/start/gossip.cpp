@@ -142,13 +142,16 @@ void Gossip::tell(Rank peer) {
   writer.varint(view_.stop ? 1 : 0);
   put_manifest(writer, view_.held);
   writer.array(view_.objection);
-  try {
-    if (view_.settled) saved_step_ = std::max(saved_step_, last_saved_step(*make_system_disk(), folder_));
-  } catch (const Error&) {
-    // It only spares a machine with an empty folder from showing an older step until it has caught up.
-  }
-  writer.put(saved_step_);
+  writer.put(own_saved_step());
   send(peer, view_message, message);
+}
+
+/// It spares a machine with an empty folder from showing an older step until it has caught up.
+Step Gossip::own_saved_step() const try {
+  const bool of_this_run = view_.settled && view_.held && view_.held->run == view_.newest->run;
+  return of_this_run ? last_saved_step(*make_system_disk(), folder_) : 0;
+} catch (const Error&) {
+  return 0;
 }
 
 void Gossip::tell_neighbours_if_changed() {

@@ -61,6 +61,7 @@ class Gossip final : private Receiver {
   void on_message(Rank from, ByteView message) override;
   void on_link(Rank peer) override { tell(peer); }
   void tell(Rank peer);
+  Step own_saved_step() const;
   void tell_neighbours_if_changed();
   void hear(Rank from, ByteReader message);
   void merge(const View& theirs);

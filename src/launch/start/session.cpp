@@ -246,14 +246,19 @@ std::vector<Rank> Session::ranks_of(const std::vector<Rank>& members, const Mani
   return ranks;
 }
 
+std::string Session::describe_saved() const try {
+  const Step saved = read_run_status(job_.folder).last_saved_step;
+  if (saved == 0) return "nothing is saved yet";
+  if (job_.model.populations.empty()) return fmt::format("the last saved step is {}", saved);
+  return "the last saved is " + name_interval(job_.model, saved);
+} catch (const Error& error) {
+  return fmt::format("cannot tell what is saved: {}", error.what());
+}
+
 void Session::tell(const Outcome& outcome) const {
   say(outcome.message);
   if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
-  const Step saved = read_run_status(job_.folder).last_saved_step;
-  const bool has_model = !job_.model.populations.empty();
-  say(saved == 0  ? std::string("nothing is saved yet")
-      : has_model ? "the last saved is " + name_interval(job_.model, saved)
-                  : fmt::format("the last saved step is {}", saved));
+  say(describe_saved());
   say("to go on: " + group_.resume_command);
 }
 

@@ -41,6 +41,7 @@ class Session {
   void fetch_model(Meeting& meeting, const Manifest& agreed);
   void adopt(Manifest agreed);
   std::vector<Rank> ranks_of(const std::vector<Rank>& members, const Manifest& manifest) const;
+  std::string describe_saved() const;
 
   Request request_;
   Group group_;

@@ -1,0 +1,35 @@
+#!/bin/bash
+# Runs a model across as many time limits as it takes:
+#
+#   sbatch [--nodes=N ...] job.sh MODEL DIR [options of spikemux run]
+#
+# Five minutes before the limit Slurm warns the ranks, which save and stop. The script then puts its own job
+# back into the queue, and the same command goes on from there. DIR must be on a shared file system.
+#
+#SBATCH --job-name=spikemux
+#SBATCH --nodes=4
+#SBATCH --ntasks-per-node=1
+#SBATCH --cpus-per-task=48
+#SBATCH --time=12:00:00
+#SBATCH --signal=USR1@300
+#SBATCH --requeue
+#SBATCH --open-mode=append
+
+model=$1 folder=$2
+shift 2
+
+saved_step() {
+  spikemux status "$folder" --json 2>/dev/null | grep -Po '"last_saved_step":\K\d+' || echo 0
+}
+
+saved_before=$(saved_step)
+# Some versions of srun do not inherit the cores per task. Slurm restarts no rank, so a dead one ends the step.
+srun --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" --kill-on-bad-exit \
+  spikemux run "$model" --out "$folder" --resume "$@"
+status=$?
+
+# A job that saved nothing new, as on a full disk, would only fail again.
+if ((status != 0 && $(saved_step) > saved_before)); then
+  scontrol requeue "$SLURM_JOB_ID"
+fi
+exit "$status"

@@ -1,0 +1,26 @@
+if(NOT TARGET spikemux)
+  return()
+endif()
+
+# Debian's pytest is visible only to Debian's Python, which need not be the first on the PATH.
+find_program(SPIKEMUX_TEST_PYTHON python3 HINTS /usr/bin REQUIRED)
+
+set(environment SPIKEMUX=$<TARGET_FILE:spikemux> PYTHONDONTWRITEBYTECODE=1 SPIKEMUX_SANITIZE=${SPIKEMUX_SANITIZE})
+if(TARGET spikemux::mpi)
+  list(APPEND environment SPIKEMUX_MPIEXEC=${MPIEXEC_EXECUTABLE})
+endif()
+
+# One test for each test function, so that ctest can run them side by side.
+file(GLOB files CONFIGURE_DEPENDS test_*.py)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+foreach(file ${files})
+  cmake_path(GET file STEM stem)
+  string(REPLACE "test_" "cli." group ${stem})
+  file(STRINGS ${file} definitions REGEX "^def test_")
+  foreach(definition ${definitions})
+    string(REGEX MATCH "^def test_([a-z0-9_]+)" matched ${definition})
+    add_test(NAME ${group}.${CMAKE_MATCH_1}
+             COMMAND ${SPIKEMUX_TEST_PYTHON} -m pytest -q -p no:cacheprovider ${file}::test_${CMAKE_MATCH_1})
+    set_tests_properties(${group}.${CMAKE_MATCH_1} PROPERTIES LABELS cli TIMEOUT 900 ENVIRONMENT "${environment}")
+  endforeach()
+endforeach()

@@ -1,0 +1,106 @@
+"""Several "machines" on loopback, each with its own ports and, unless told otherwise, its own folder."""
+
+import contextlib
+import random
+import socket
+import threading
+
+from lab import ENDLESS, MODEL
+
+PORTS_PER_MACHINE = 8
+
+
+def reserve_ports(lab):
+    """Free ports below those that the system hands out. An abstract socket keeps other tests off them."""
+    while True:
+        first = random.SystemRandom().randrange(20000, 32000, PORTS_PER_MACHINE)
+        with contextlib.suppress(OSError):
+            lab.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0spikemux-test-ports-{first}")
+            for port in range(first, first + PORTS_PER_MACHINE):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+class Cluster:
+    def __init__(self, lab, machines, shared_folder=False):
+        self.lab = lab
+        self.all = range(machines)
+        self.ports = [reserve_ports(lab) for _ in self.all]
+        self.ports_seen_by = {machine: list(self.ports) for machine in self.all}
+        self.folders = ["run" if shared_folder or machine == 0 else f"disk{machine}" for machine in self.all]
+        (lab.path / "secret").write_text("the secret of this test\n")
+
+    def seat(self, machine):
+        hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports_seen_by[machine])
+        return "--hosts", hosts, "--host-index", machine, "--secret-file", "secret"
+
+    def run(self, machine, *options, model=MODEL):
+        folder = self.folders[machine]
+        return self.lab.start("run", model, "--out", folder, "--audit", *self.seat(machine), *options, folder=folder)
+
+    def resume(self, machine, *options):
+        folder = self.folders[machine]
+        return self.lab.start("resume", folder, *self.seat(machine), *options, folder=folder)
+
+    def start_endless(self, processes, *options):
+        layout = ("--processes", processes, "--threads", 2, "--workers", 1, "--checkpoint-every", 30)
+        commands = [self.run(machine, *ENDLESS, *layout, *options) for machine in self.all]
+        for command in commands:
+            command.when_saved_again()
+        return commands
+
+    def stop(self, commands):
+        commands[-1].stop()
+        assert [command.end() for command in commands] == [3] * len(commands)
+
+    def finish(self, *options, at_least=0):
+        folders = [folder for folder in self.folders if self.lab.status(folder)]
+        saved = max(at_least, *(self.lab.status(folder)["last_saved_step"] for folder in folders))
+        duration = self.lab.soon(*folders)
+        commands = [self.resume(machine, *duration, *options) for machine in self.all]
+        assert [command.end() for command in commands] == [0] * len(commands)
+        assert self.lab.report()["first_step"] >= saved
+        assert len({self.lab.report(folder)["delivery_digest"] for folder in self.folders}) == 1
+        self.lab.check()
+
+
+class Cable:
+    """Carries all traffic between machines 0 and 1, and can hold up what 0 sends."""
+
+    def __init__(self, cluster):
+        self.zero_to_one = threading.Event()
+        self.zero_to_one.set()
+        self.always = threading.Event()
+        self.always.set()
+        for caller, gates in ((0, (self.zero_to_one, self.always)), (1, (self.always, self.zero_to_one))):
+            first = cluster.ports_seen_by[caller][1 - caller] = reserve_ports(cluster.lab)
+            for offset in range(PORTS_PER_MACHINE):
+                server = cluster.lab.enter_context(socket.create_server(("127.0.0.1", first + offset)))
+                self._in_background(self._accept, server, cluster.ports[1 - caller] + offset, gates)
+
+    @staticmethod
+    def _in_background(function, *arguments):
+        threading.Thread(target=function, args=arguments, daemon=True).start()
+
+    def _accept(self, server, port, gates):
+        while server.fileno() >= 0:
+            with contextlib.suppress(OSError):
+                near, _ = server.accept()
+                try:
+                    far = socket.create_connection(("127.0.0.1", port))
+                except OSError:
+                    near.close()
+                    continue
+                self._in_background(self._carry, near, far, gates[0])
+                self._in_background(self._carry, far, near, gates[1])
+
+    @staticmethod
+    def _carry(source, sink, gate):
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while data := source.recv(1 << 16):
+                gate.wait()
+                sink.sendall(data)
+        gate.wait()
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)

@@ -1,0 +1,123 @@
+"""Bad input exits with status 2, names its cause, and writes nothing."""
+
+import shutil
+
+import pytest
+from lab import MODEL, ROOT
+
+HOSTS = ("--hosts", "127.0.0.1:7600,127.0.0.1:7700")
+
+
+def copy_model(lab):
+    for file in MODEL.parent.glob("plastic*"):
+        shutil.copy(file, lab.path)
+
+
+def edit(file, old, new):
+    text = file.read_text()
+    assert old in text
+    file.write_text(text.replace(old, new, 1))
+    return text[: text.index(old)].count("\n") + 1
+
+
+def refusal(lab, *words):
+    before = sorted(lab.path.rglob("*"))
+    message = lab.call(*words, expect=2).stderr
+    assert sorted(lab.path.rglob("*")) == before
+    return message
+
+
+@pytest.mark.parametrize(
+    "name, old, new, cause",
+    [
+        ("plastic.toml", "indegree = 8", "indegre = 8", "indegree"),
+        ("plastic.toml", "size = 13", "size = -13", "size"),
+        ("plastic.toml", "weight = -60.0", "delay = 0.01", "delay"),
+        ("plastic_edges.csv", "63,5,", "74,5,", "74"),
+    ],
+)
+@pytest.mark.parametrize("command", ["run", "reference"])
+def test_mistakes_in_the_model(lab, command, name, old, new, cause):
+    copy_model(lab)
+    line = edit(lab.path / name, old, new)
+    message = refusal(lab, command, "plastic.toml", "--out", "run")
+    assert f"{name}:{line}" in message and cause in message
+
+
+def test_a_model_too_large_for_the_machine(lab):
+    sizes = ("--set", "population.E.size=200000000")
+    message = refusal(lab, "run", ROOT / "models/cortex_4m.toml", "--out", "run", "--processes", 256, *sizes)
+    assert "cortex_4m.toml" in message and "too large" in message
+
+
+@pytest.mark.parametrize(
+    "options, cause",
+    [
+        (("--processes", 0), "--processes"),
+        (("--processes", 65537), "65536"),
+        (("--threads", 1025), "1024"),
+        (("--threads", "two"), "two"),
+        (("--compression", "yes"), "auto, on, off"),
+        (("--checkpoint-every", 0), "--checkpoint-every"),
+        (("--timeout", "nan"), "--timeout"),
+        (("--duration", 0.11), "0.11"),
+        (("--seed=-1",), "--seed"),
+        (("--set", "population.X.size=3"), "X"),
+        (("--thread", 2), "--thread"),
+        (("--host-index", 1), "--host-index"),
+        (HOSTS, "--host-index"),
+        ((*HOSTS, "--host-index", 0), "--secret-file"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", "missing"), "missing"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", "/dev/null"), "empty"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", MODEL, "--processes", 1), "without one"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", MODEL, "--processes", 200), "7700 too"),
+        (("--hosts", "127.0.0.1:http,127.0.0.1"), "HOST:PORT"),
+    ],
+)
+def test_mistakes_in_the_options(lab, options, cause):
+    assert cause in refusal(lab, "run", MODEL, "--out", "run", *options)
+
+
+@pytest.mark.parametrize("words", [("resume",), ("status",), ("spikes",), ("compare", "."), ("plot", "--output=a.svg")])
+def test_a_folder_without_a_run(lab, words):
+    assert "holds no run" in refusal(lab, *words, "nothing")
+
+
+def test_run_overwrites_nothing(lab):
+    lab.call("run", MODEL, "--out", "run")
+    assert "resume run" in refusal(lab, "run", MODEL, "--out", "run")
+    (lab.path / "model").mkdir()
+    assert "in the way" in refusal(lab, "run", MODEL, "--out", ".")
+    (lab.path / "file").touch()
+    assert "file" in refusal(lab, "run", MODEL, "--out", "file")
+
+
+@pytest.mark.parametrize(
+    "name, old, new", [("model.toml", "size = 13", "size = 14"), ("edges_0.csv", "63,5,", "63,6,")]
+)
+def test_an_edited_copy_of_the_model_is_refused(lab, name, old, new):
+    lab.call("run", MODEL, "--out", "run")
+    edit(lab.path / "run/model" / name, old, new)
+    assert f"{name} was changed" in lab.call("resume", "run", "--duration", 300, expect=2).stderr
+
+
+def test_a_refused_resume_changes_nothing(lab):
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    assert "already saved" in lab.call("resume", "run", "--duration", 100, expect=2).stderr
+    assert "another model" in lab.call("run", MODEL, "--out", "run", "--resume", "--seed", 1, expect=2).stderr
+    lab.call("resume", "run", "--seed", 1, expect=2)
+    lab.check()
+    lab.call("resume", "run")
+    assert lab.report()["last_step"] == 2000
+
+
+def test_a_reference_is_not_resumed(lab):
+    lab.call("reference", MODEL, "--out", "run")
+    assert "reference" in lab.call("resume", "run", expect=2).stderr
+
+
+def test_a_bad_draw_on_one_rank_ends_all_with_one_message(lab):
+    copy_model(lab)
+    edit(lab.path / "plastic.toml", "I_e = 330.0", 'C_m = { distribution = "normal", mean = 250.0, std = 400.0 }')
+    message = lab.call("run", "plastic.toml", "--out", "run", "--processes", 13, expect=2).stderr
+    assert "C_m" in message and len(message.splitlines()) == 1

@@ -1,0 +1,148 @@
+"""Processes that die, and disks that fail, on one machine."""
+
+import random
+import resource
+import shutil
+import signal
+import time
+
+import pytest
+from lab import MODEL, is_gone, send, until
+
+
+def kill(run, ranks):
+    """Returns once all are replaced."""
+    pids = run.status()["pids"]
+    send([pids[rank] for rank in ranks], signal.SIGKILL)
+    return run.when(lambda status: all(status["pids"][rank] != pids[rank] for rank in ranks), "a restart")
+
+
+def kill_at_random(lab, seed, processes, victims):
+    chance = random.Random(seed)
+    run = lab.start_endless(processes, every=chance.choice([0.3, 30]))
+    for _ in range(6):
+        time.sleep(chance.uniform(0, 0.2))
+        before = run.status()["pids"]
+        ranks = chance.sample(range(processes), victims)
+        kill(run, ranks)
+        after = run.when_saved_again()["pids"]
+        assert [rank for rank in range(processes) if before[rank] != after[rank]] == sorted(ranks)
+    run.stop()
+    assert lab.report()["recoveries"] >= 1
+    lab.finish()
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_one_is_killed(lab, seed):
+    kill_at_random(lab, seed, 4, 1)
+
+
+@pytest.mark.parametrize("seed", [3, 5])
+def test_several_are_killed(lab, seed):
+    kill_at_random(lab, seed, 5, 3)
+
+
+@pytest.mark.parametrize("seed, processes", [(6, 3), (7, 1)])
+def test_all_are_killed(lab, seed, processes):
+    kill_at_random(lab, seed, processes, processes)
+
+
+def test_a_second_crash_during_recovery(lab):
+    chance = random.Random(8)
+    run = lab.start_endless(4)
+    for _ in range(10):
+        pids = run.when_saved_again()["pids"]
+        for pid in chance.sample(pids, 2):
+            send([pid], signal.SIGKILL)
+            time.sleep(chance.uniform(0, 0.015))
+        kill(run, [chance.randrange(4)])
+    run.when_saved_again()
+    run.stop()
+    lab.finish()
+
+
+def test_kills_at_any_moment_of_a_short_run_its_ending_too(lab):
+    chance = random.Random(9)
+    for turn in range(40):
+        run = lab.start("run", MODEL, "--out", turn, "--audit", "--processes", 3, folder=turn)
+        while run.process.poll() is None and len(run.children()) < 3:
+            pass
+        if turn % 2:
+            time.sleep(chance.uniform(0, 0.05))
+        else:
+            while run.process.poll() is None and not list(lab.path.glob(f"{turn}/report.json*")):
+                pass
+        send(run.children()[turn % 3 :][:1], signal.SIGKILL)
+        assert run.end() == 0
+        lab.check(str(turn))
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGQUIT])
+def test_a_rank_that_always_crashes_fails_the_run(lab, number):
+    run = lab.start_endless(2, every="never")
+
+    def crash_again():
+        send(run.status()["pids"][1:], number)
+        return run.process.poll() is not None
+
+    until(crash_again, "the launcher to give up")
+    assert run.end() == 3
+    assert "rank 1" in run.log.partition("giving up")[0].splitlines()[-1]
+    assert run.status()["state"] == "failed"
+    lab.finish("--checkpoint-every", "auto")
+
+
+def test_the_launcher_takes_its_ranks_along(lab):
+    run = lab.start_endless(3)
+    pids = run.when_saved_again()["pids"]
+    send(pids[:1], signal.SIGSTOP)
+    run.process.kill()
+    run.end()
+    until(lambda: run.status()["state"] == "failed" and all(map(is_gone, pids)), "the ranks to go")
+    assert run.status()["pids"] == []
+    lab.finish("--processes", 2)
+
+
+def test_a_copy_of_a_live_folder_is_not_alive(lab):
+    """As after a reboot: the status files name pids that exist."""
+    run = lab.start_endless(2)
+    shutil.copytree(lab.path / "run/status", lab.path / "copy/status")
+    assert (lab.status("copy")["state"], lab.status("copy")["pids"]) == ("failed", [])
+    assert run.status()["state"] == "running"
+
+
+@pytest.mark.parametrize("damage", ["flipped", "cut", "removed"])
+def test_a_damaged_newest_checkpoint(lab, damage):
+    run = lab.start_endless(3)
+    run.when_saved_again()
+    run.when_saved_again()
+    run.stop()
+    part = max(lab.path.glob("run/checkpoints/*/part1.state"))
+    content = bytearray(part.read_bytes())
+    content[len(content) // 2] ^= 1
+    part.write_bytes(content[: len(content) // 3] if damage == "cut" else content)
+    if damage == "removed":
+        part.unlink()
+    stopped_at = lab.report()["last_step"]
+    assert lab.call("resume", "run", *lab.soon()).stderr.count("is lost") == 1
+    assert 0 < lab.report()["first_step"] < stopped_at
+    lab.check()
+
+
+def test_a_failed_write_is_a_visible_stop(lab):
+    run = lab.start_endless(3)
+    resource.prlimit(run.when_saved_again()["pids"][1], resource.RLIMIT_FSIZE, (200, 200))
+    assert run.end() == 3
+    assert run.log.count("File too large") == 1 and "resume run" in run.log
+    assert run.status()["state"] == "failed"
+    lab.finish()
+
+
+def test_a_folder_that_cannot_be_filled_holds_no_run(lab):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (200, 200))
+
+    failed = lab.call("run", MODEL, "--out", "run", expect=None, preexec_fn=limit)
+    assert failed.returncode != 0 and "File too large" in failed.stderr
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    lab.check()

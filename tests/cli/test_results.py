@@ -1,0 +1,139 @@
+"""Runs without faults: the same record everywhere, and what the commands tell about it."""
+
+import json
+import os
+import pty
+import re
+
+import pytest
+from lab import ENDLESS, MODEL, ROOT, SANITIZED, until
+
+CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/model.toml"))
+
+
+def check_nest_cases(lab, processes, threads, *options, compressions=("auto", "on", "off")):
+    assert len(CASES) == 12
+    for case in CASES:
+        for compression in compressions:
+            folder = f"{case.name}-{compression}"
+            layout = ("--processes", processes, "--threads", threads, "--compression", compression)
+            lab.call("run", case / "model.toml", "--out", folder, "--audit", *layout, *options)
+            equal = lab.call("spikes", folder).stdout == (case / "expected.txt").read_text()
+            assert equal, folder
+            lab.check(folder, case / "model.toml")
+
+
+def test_nest_cases_on_1x1(lab):
+    check_nest_cases(lab, 1, 1)
+
+
+def test_nest_cases_on_1x8(lab):
+    check_nest_cases(lab, 1, 8)
+
+
+def test_nest_cases_on_3x5(lab):
+    check_nest_cases(lab, 3, 5)
+
+
+def test_nest_cases_on_4x48(lab):
+    check_nest_cases(lab, 4, 48)
+
+
+def test_nest_cases_with_48_real_workers(lab):
+    check_nest_cases(lab, 1, 48, "--workers", 48, compressions=["auto"])
+    assert lab.report("burst-auto")["layout"]["workers"] == 48
+
+
+@pytest.mark.parametrize("routing", ["direct", "routed"])
+@pytest.mark.parametrize("sharing", ["by-target", "by-source"])
+def test_routing_and_sharing(lab, routing, sharing):
+    options = ("--processes", 7, "--threads", 3, "--workers", 2, "--routing", routing, "--sharing", sharing)
+    lab.call("run", MODEL, "--out", "run", "--audit", *options)
+    lab.check()
+
+
+def test_many_more_processes_than_neurons(lab):
+    lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 80 if SANITIZED else 256, "--duration", 20)
+    lab.check()
+
+
+def test_a_network_that_never_fires(lab):
+    model = lab.path / "silent.toml"
+    model.write_text('[simulation]\nduration_ms = 10\n[[population]]\nname = "A"\nsize = 2\nmodel = "iaf_psc_exp"\n')
+    lab.call("run", model, "--out", "run", "--audit", "--processes", 5, "--threads", 4)
+    lab.call("resume", "run", "--duration", 20)
+    lab.check(model=model)
+    assert lab.call("spikes", "run").stdout == ""
+
+
+def test_compare_names_the_first_difference(lab):
+    lab.call("run", MODEL, "--out", "run")
+    lab.call("run", MODEL, "--out", "seed", "--seed", 8)
+    lab.call("run", "--set", "population.E.params.I_e=350", MODEL, "--out", "set")
+    for other in ("seed", "set"):
+        assert "step" in lab.call("compare", "run", other, expect=1).stdout
+    assert lab.report("seed")["seed"] == 8
+
+
+def test_report(lab):
+    lab.call("run", MODEL, "--out", "run", "--processes", 3, "--threads", 4)
+    lab.call("run", MODEL, "--out", "off", "--processes", 3, "--threads", 4, "--compression", "off")
+    report = lab.report()
+    assert (report["neurons"], report["intervals"], report["last_saved_step"]) == (73, 667, 2000)
+    assert report["spikes"] == len(lab.call("spikes", "run").stdout.splitlines()) > 0
+    assert "delivery_digest" not in report
+    assert re.fullmatch("[0-9a-f]{16}", report["record_digest"])
+    assert report["real_time_factor"] == pytest.approx(report["simulate_s"] / 0.2)
+    assert list(report["phase_s"]) == ["update", "exchange", "wait", "deliver", "checkpoint"]
+    assert 0 < report["interval_ms"]["p50"] <= report["interval_ms"]["p99"] <= report["interval_ms"]["max"]
+    assert 0 < report["entries_sent"] < lab.report("off")["entries_sent"]
+    assert report["bytes_sent"] > report["messages_sent"] > 0
+    assert report["resend_rounds"] == report["recoveries"] == 0
+    assert all(report["memory_bytes"][key] > 0 for key in ("synapses", "tables", "buffers", "peak_rss"))
+    assert report["total_peak_rss_bytes"] > report["memory_bytes"]["peak_rss"]
+    finished = {"state": "finished", "done_step": 2000, "last_saved_step": 2000, "waiting_for": [], "pids": []}
+    assert lab.status() == finished
+
+
+def test_exports(lab):
+    lab.call("run", MODEL, "--out", "run", "--processes", 2)
+    everything = lab.call("spikes", "run")
+    assert everything.stderr == ""
+    spikes = [tuple(map(int, line.split())) for line in everything.stdout.splitlines()]
+    lab.call("spikes", "run", "--population", "I", "--from", 50, "--to", 150, "--output", "some.txt")
+    some = [f"{neuron} {step}" for neuron, step in spikes if 48 <= neuron <= 60 and 500 <= step <= 1500]
+    assert (lab.path / "some.txt").read_text().splitlines() == some != []
+    assert len(lab.call("spikes", "run", "--format", "nest").stdout.splitlines()) == len(spikes) + 3
+    lab.call("plot", "run", "--output", "plot.svg")
+    assert "relay" in (lab.path / "plot.svg").read_text()
+
+    lab.call("run", MODEL, "--out", "other", "--threads", 5)
+    lab.call("run", MODEL, "--out", "early", "--duration", 1)
+    weights = [lab.call("weights", f, "--synapse-type", "learning").stdout for f in ("run", "other", "early")]
+    assert weights[0] == weights[1] != weights[2]
+    assert len(weights[0].splitlines()) == 1 + 47 * 8
+    assert "learning" in lab.call("weights", "run", "--synapse-type", "lerning", expect=2).stderr
+
+
+def test_plan(lab):
+    words = ("plan", ROOT / "models/cortex_4m.toml", "--processes", 256, "--threads", 48, "--rate", 5)
+    plan = json.loads(lab.call(*words, "--json").stdout)
+    assert plan["entries_per_interval"] == pytest.approx(4e6 * 5 * 1.5e-3 * 256, rel=0.05)
+    assert plan["memory_bytes"]["peak_rss"] > plan["memory_bytes"]["synapses"] > 1e8
+    assert "peak memory" in lab.call(*words).stdout
+
+
+def test_progress_is_a_plain_line_in_a_log(lab):
+    run = lab.start_endless(2)
+    run.when_logged(" left\n")
+    assert re.fullmatch(r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+", run.log)
+
+
+def test_progress_stays_in_place_on_a_terminal(lab):
+    terminal, its_end = pty.openpty()
+    words = f'exec "$0" "$@" 2>{os.ttyname(its_end)}'
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, through=("sh", "-c", words))
+    seen = bytearray()
+    until(lambda: seen.extend(os.read(terminal, 4096)) or seen.count(b"real-time factor") >= 3)
+    assert b"\n" not in seen
+    run.stop()

@@ -1,0 +1,99 @@
+"""Ranks that mpirun or srun starts."""
+
+import os
+import signal
+
+import pytest
+from lab import ENDLESS, MODEL, SANITIZED, is_gone, send, until
+
+MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
+needs_mpi = pytest.mark.skipif(not MPIEXEC or SANITIZED, reason="needs MPI, and MPI is not clean under sanitizers")
+OPEN_MPI = {
+    "OMPI_ALLOW_RUN_AS_ROOT": "1",
+    "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
+    "OMPI_MCA_rmaps_base_oversubscribe": "1",
+    "OMPI_MCA_btl": "self,vader",
+}
+
+
+def mpirun(lab, ranks, *words):
+    command = lab.start(*words, through=(MPIEXEC, "-n", ranks), env=os.environ | OPEN_MPI)
+    lab.callback(lambda: send((lab.status() or {"pids": []})["pids"], signal.SIGKILL))
+    return command
+
+
+def start_endless(lab, *options):
+    run = mpirun(lab, 3, "run", MODEL, "--out", "run", "--audit", *ENDLESS, "--checkpoint-every", 30, *options)
+    return run, run.when_saved_again()["pids"]
+
+
+def finish(lab, pids):
+    until(lambda: all(map(is_gone, pids)), "mpirun to end the ranks")
+    saved = lab.status()["last_saved_step"]
+    assert mpirun(lab, 2, "resume", "run", *lab.soon(), "--timeout", 300).end() == 0
+    assert lab.report()["first_step"] >= saved > 0
+    assert lab.report()["layout"]["processes"] == 2
+    lab.check()
+
+
+@needs_mpi
+@pytest.mark.parametrize("ranks, transport", [(1, "mpi"), (5, "mpi"), (5, "tcp")])
+def test_under_mpirun(lab, ranks, transport):
+    run = mpirun(lab, ranks, "run", MODEL, "--out", "run", "--audit", "--threads", 3, "--transport", transport)
+    assert run.end() == 0 and run.log.count("finished") == 1
+    assert lab.report()["layout"]["processes"] == ranks
+    lab.check()
+    lab.finish()
+
+
+@needs_mpi
+def test_bad_input_under_mpirun(lab):
+    run = mpirun(lab, 3, "run", MODEL, "--out", "run", "--processes", 4)
+    assert run.end() == 2 and "--processes is 4" in run.log
+    assert not (lab.path / "run").exists()
+
+
+@needs_mpi
+def test_a_signal_under_mpirun(lab):
+    run, pids = start_endless(lab)
+    assert "in use" in lab.call("resume", "run", expect=2).stderr
+    send(pids[2:], signal.SIGTERM)
+    assert run.end() == 3
+    assert run.status()["state"] == "stopped"
+    finish(lab, pids)
+
+
+@needs_mpi
+def test_a_killed_rank_under_mpirun(lab):
+    run, pids = start_endless(lab)
+    send(pids[1:2], signal.SIGKILL)
+    assert run.end() != 0
+    finish(lab, pids)
+
+
+@needs_mpi
+def test_a_paused_rank_under_mpirun(lab):
+    run, pids = start_endless(lab, "--timeout", 5)
+    send(pids[:1], signal.SIGSTOP)
+    run.when_waiting_for([0])
+    send(pids[:1], signal.SIGCONT)
+    run.when_saved_again()
+    send(pids[1:2], signal.SIGSTOP)
+    assert run.end() != 0
+    assert "waiting for rank 1" in run.log and "mpirun -n 3" in run.log
+    finish(lab, pids)
+
+
+def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):
+    def srun(tasks, *words):
+        step = {"SLURM_STEP_NUM_TASKS": str(tasks), "SLURM_STEP_NUM_NODES": "1", "SLURM_CPUS_PER_TASK": "3"}
+        ranks = [lab.start(*words, env=os.environ | step | {"SLURM_PROCID": str(task)}) for task in range(tasks)]
+        assert [rank.end() for rank in ranks] == [0] * tasks
+
+    command = ("run", MODEL, "--out", "run", "--audit", "--resume")
+    srun(4, *command, "--duration", 100)
+    assert (lab.report()["layout"]["processes"], lab.report()["layout"]["threads"]) == (4, 3)
+    assert (lab.path / "run/rendezvous").stat().st_mode & 0o077 == 0
+    srun(3, *command, "--duration", 200)
+    assert lab.report()["first_step"] == 1000
+    lab.check()

@@ -1,0 +1,87 @@
+// Who may enter a run's folder, and what `status` makes of it.
+#include "launch/folder.hpp"
+
+#include <gmock/gmock.h>
+
+#include "launch/folder/folder_lock.hpp"
+#include "launch/status/run_status.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+TEST(FolderLock, LetsInEachMemberOfOneCommandOnce) {
+  const TestFolder folder;
+  std::vector<bool> were_alone;
+  const auto note = [&](bool alone) { were_alone.push_back(alone); };
+  {
+    const FolderLock first(folder.path(), mix(1), 0, note);
+    const FolderLock second(folder.path(), mix(1), 1, note);
+    EXPECT_THROW(FolderLock(folder.path(), mix(1), 1, note), InputError);
+    EXPECT_THROW(FolderLock(folder.path(), mix(2), 2, note), InputError);
+  }
+  const FolderLock later(folder.path(), mix(2), 1, note);
+  EXPECT_THAT(were_alone, ElementsAre(true, false, true));
+}
+
+class Status : public testing::Test {
+ protected:
+  std::optional<StatusFile> process(ProcessStatus status) {
+    return StatusFile(folder_.path(), std::move(status));
+  }
+  std::optional<StatusFile> launcher() {
+    return process({.role = Role::launcher, .launcher = 1, .state = State::running});
+  }
+  RunStatus read() { return read_run_status(folder_.path()); }
+
+  TestFolder folder_;
+};
+
+TEST_F(Status, WaitingForASlowerBuilderIsBuilding) {
+  const auto parent = launcher();
+  const auto fast = process({.index = 0, .launcher = 1, .waiting_for = {1}});
+  auto slow = process({.index = 1, .launcher = 1});
+  EXPECT_EQ(read().state, State::building);
+  EXPECT_THAT(read().waiting_for, IsEmpty());
+  slow.reset();
+  EXPECT_EQ(read().state, State::waiting);
+  EXPECT_THAT(read().waiting_for, ElementsAre(1));
+}
+
+TEST_F(Status, RanksDoNotOutliveTheirLauncher) {
+  auto parent = launcher();
+  const auto rank = process({.launcher = 1, .state = State::running});
+  EXPECT_EQ(read().state, State::running);
+  parent.reset();
+  EXPECT_EQ(read().state, State::failed);
+  EXPECT_THAT(read().pids, IsEmpty());
+}
+
+TEST_F(Status, AfterARollbackOnlyTheDoneStepGoesBack) {
+  const auto behind =
+      process({.index = 0, .state = State::running, .epoch = 1, .done_step = 90, .last_saved_step = 30});
+  const auto ahead = process({.index = 1, .state = State::running, .epoch = 2, .done_step = 45});
+  EXPECT_EQ(read().done_step, 45);
+  EXPECT_EQ(read().last_saved_step, 30);
+}
+
+TEST_F(Status, TheSavedStepSurvivesRestartsAndOtherLayouts) {
+  process({.index = 7, .last_saved_step = 30});
+  process({.index = 7});
+  launcher()->supersede_others();
+  EXPECT_EQ(read_process_statuses(folder_.path()).size(), 1);
+  EXPECT_EQ(read().last_saved_step, 30);
+}
+
+TEST_F(Status, DamagedFilesAreIgnored) {
+  const auto rank = process({.state = State::running});
+  folder_.write("status/rank-1", "");
+  folder_.write("status/rank-2", std::string(100, '\xff'));
+  EXPECT_EQ(read().state, State::running);
+  EXPECT_EQ(read().pids.size(), 1);
+}
+
+}  // namespace
+}  // namespace spikemux::launch

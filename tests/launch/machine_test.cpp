@@ -1,0 +1,130 @@
+// Cores, memory, hosts and the environment.
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include <map>
+#include <set>
+#include <thread>
+
+#include "launch/folder.hpp"
+#include "launch/start/hosts.hpp"
+#include "launch/start/task_environment.hpp"
+#include "launch/system/limits.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+TEST(Cores, WorkersDivideTheThreadsEvenly) {
+  EXPECT_EQ(workers_for(48, 32, 0), 24);
+  EXPECT_EQ(workers_for(48, 64, 0), 48);
+  EXPECT_EQ(workers_for(48, 1, 0), 1);
+  EXPECT_EQ(workers_for(7, 4, 0), 4);
+  EXPECT_EQ(workers_for(48, 2, 48), 48);
+  EXPECT_EQ(workers_for(2, 8, 5), 2);
+}
+
+TEST(Cores, TwoRunsAreNeverBoundToTheSameCores) {
+  const Thread all = usable_core_count();
+  const Cores first({}, all, 0);
+  const Cores second({}, all, 0);
+  EXPECT_FALSE(first.bound() && second.bound());
+  if (!first.bound()) GTEST_SKIP() << "another run has these cores, or there is only one";
+  std::set<unsigned> used;
+  for (Worker worker = 0; worker < first.workers(); ++worker) {
+    std::thread([&] {
+      first.bind(0, worker);
+      ASSERT_EQ(allowed_cores().size(), 1);
+      used.insert(allowed_cores().front());
+    }).join();
+  }
+  EXPECT_EQ(used.size(), all);
+  EXPECT_THAT(used, testing::IsSubsetOf(allowed_cores()));
+}
+
+TEST(Cores, SmallAndCrowdedRunsStayUnbound) {
+  EXPECT_FALSE(Cores({}, std::max(1U, usable_core_count() / 2), 0).bound());
+  const Rank many = usable_core_count() + 1;
+  const Cores crowded({0, many, many}, 48, 0);
+  EXPECT_EQ(crowded.workers(), 1);
+  EXPECT_FALSE(crowded.bound());
+  EXPECT_FALSE(crowded.plentiful());
+}
+
+TEST(Limits, TheTightestControlGroupCounts) {
+  const TestFolder root;
+  root.write("proc/self/cgroup", "0::/job/step\n");
+  root.write("sys/fs/cgroup/job/memory.max", "1000000\n");
+  root.write("sys/fs/cgroup/job/step/memory.max", "max\n");
+  root.write("sys/fs/cgroup/job/cpu.max", "max 100000\n");
+  EXPECT_EQ(usable_memory_bytes(root.path()), 1000000);
+  EXPECT_EQ(usable_core_count(root.path()), allowed_cores().size());
+  root.write("sys/fs/cgroup/job/step/cpu.max", "150000 100000\n");
+  EXPECT_EQ(usable_core_count(root.path()), 1);
+}
+
+TEST(Limits, OfTheFirstVersionCountToo) {
+  const TestFolder root;
+  root.write("proc/self/cgroup", "4:memory:/job\n2:cpu,cpuacct:/job\n0::/\n");
+  root.write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", "2000000\n");
+  root.write("sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_quota_us", "-1\n");
+  root.write("sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(usable_memory_bytes(root.path()), 2000000);
+  EXPECT_EQ(usable_core_count(root.path()), allowed_cores().size());
+  root.write("sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_quota_us", "100000\n");
+  EXPECT_EQ(usable_core_count(root.path()), 1);
+}
+
+TEST(Hosts, RanksFollowTheirLaunchersPort) {
+  const Hosts hosts("a, b:9000,[::1]:80");
+  std::vector<std::string> endpoints;
+  for (const Endpoint& endpoint : hosts.rank_endpoints(hosts.machines(4))) {
+    endpoints.push_back(fmt::format("{} {}", endpoint.host, endpoint.port));
+  }
+  EXPECT_THAT(endpoints, testing::ElementsAre("a 7601", "a 7602", "b 9001", "::1 81"));
+}
+
+TEST(Hosts, MistakesAreRefused) {
+  for (const char* list : {"a,,b", "a:", "a:0", "a:70000", "a:1:2", "[::1", ":80"}) {
+    EXPECT_THROW(Hosts{list}, InputError) << list;
+  }
+  for (const char* list : {"a,a", "a:100,a:102", "a,b:65534"}) {
+    const Hosts hosts(list);
+    EXPECT_THROW(hosts.rank_endpoints(hosts.machines(4)), InputError) << list;
+  }
+}
+
+TEST(Hosts, ThoseOnOneMachineShareItsCores) {
+  const CoreSharers sharers = Hosts("localhost:1000,far,127.0.0.1:2000").sharers(2, 7);
+  EXPECT_EQ(sharers.first, 3);
+  EXPECT_EQ(sharers.count, 2);
+  EXPECT_EQ(sharers.total, 5);
+}
+
+TaskEnvironment task_with(const std::map<std::string, std::string>& variables) {
+  return read_task_environment([&](const char* name) {
+    const auto found = variables.find(name);
+    return found == variables.end() ? nullptr : found->second.c_str();
+  });
+}
+
+TEST(TaskEnvironment, ABatchScriptOrAShellIsNoRank) {
+  EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "8"}}).size, 1);
+  EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_STEP_NUM_TASKS", "8"}, {"SLURM_PTY_PORT", "1"}}).size,
+            1);
+}
+
+TEST(TaskEnvironment, MpirunComesBeforeSlurm) {
+  const TaskEnvironment task = task_with({{"SLURM_PROCID", "1"},
+                                          {"SLURM_STEP_NUM_TASKS", "2"},
+                                          {"SLURM_CPUS_PER_TASK", "48"},
+                                          {"OMPI_COMM_WORLD_RANK", "5"},
+                                          {"OMPI_COMM_WORLD_SIZE", "8"},
+                                          {"OMPI_COMM_WORLD_LOCAL_SIZE", "4"}});
+  EXPECT_EQ(std::tuple(task.rank, task.size, task.size_here), std::tuple(5U, 8U, 4U));
+  EXPECT_EQ(task.threads, 48);
+  EXPECT_TRUE(task.offers_mpi);
+  EXPECT_FALSE(task.one_machine);
+}
+
+}  // namespace
+}  // namespace spikemux::launch
