@@ -89,6 +89,7 @@ void Cluster::start_job(Duration delay) {
                     around_.model.interval_steps);
   }
   timeline_.trace(Detail::events, "JOB up to step {}", last_step_);
+  ++jobs_started_;
   first_process_ = all_processes_.size();
   current_.assign(machines().processes(), nullptr);
   starts_.assign(machines().processes(), 0);
@@ -122,8 +123,8 @@ bool Cluster::has_replaced_processes() const {
                      [this](const Process& process) { return process.is_alive() && !is_present(process); });
 }
 
-bool Cluster::is_ending() const {
-  return is_excused_ || std::any_of(all_processes_.begin() + first_process_, all_processes_.end(),
+bool Cluster::has_result() const {
+  return std::any_of(all_processes_.begin() + first_process_, all_processes_.end(),
                                     [](const Process& process) { return process.result.has_value(); });
 }
 

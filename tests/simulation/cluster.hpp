@@ -24,8 +24,10 @@ class Cluster {
   bool is_complete() const { return processes().size() == machines().processes(); }
   bool is_present(const Process& process) const;
   bool has_replaced_processes() const;
-  /// Whether some process of the present job has returned from run(), or failed.
-  bool is_ending() const;
+  unsigned jobs_started() const { return jobs_started_; }
+  /// Whether some process of the present job has returned from run().
+  bool has_result() const;
+  bool is_ending() const { return is_excused_ || has_result(); }
   /// Whether a recovery has completed since the last change of disks or machines.
   bool has_recovered() const { return has_recovered_; }
 
@@ -68,6 +70,7 @@ class Cluster {
   std::vector<std::uint64_t> starts_;  ///< By rank: the number of the start that is due.
   bool is_excused_ = false;
 
+  unsigned jobs_started_ = 0;
   std::uint64_t starts_made_ = 0;
   Duration excused_until_{};
   bool has_seen_faults_ = false;

@@ -234,11 +234,13 @@ std::optional<Duration> Faults::replace_living_machine(Process& victim) {
   // Old processes that make up a whole run would be a second run in the folder, which launchers prevent.
   if (cluster_.machines().count() == 1 || cluster_.has_replaced_processes()) return std::nullopt;
   if (!cluster_.has_shared_disk() && !cluster_.has_recovered()) return std::nullopt;
+  std::vector<Process*> sleepers = cluster_.processes();
+  std::erase_if(sleepers, [&](const Process* process) { return process->computer != victim.computer; });
+  // Nothing shows which of two processes is the newer if neither has ever been part of the run.
+  if (!std::all_of(sleepers.begin(), sleepers.end(), std::mem_fn(&Process::has_joined))) return std::nullopt;
   const Duration downtime = chance_.spread(1ms, 2s);
   const Duration asleep = downtime + chance_.spread(1ms, 3s);
-  for (Process* process : cluster_.processes()) {
-    if (process->computer == victim.computer) pause_for(*process, asleep);
-  }
+  for (Process* process : sleepers) pause_for(*process, asleep);
   timeline_.trace(Detail::events, "FAULT c{} is replaced", victim.computer);
   has_lost_files_ |= !cluster_.has_shared_disk();
   cluster_.replace_machine(machine_of(victim), downtime);

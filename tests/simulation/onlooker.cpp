@@ -28,6 +28,7 @@ Onlooker::Onlooker(Timeline& timeline, Checker& checker, const Cluster& cluster)
 void Onlooker::watch(Outage outage) {
   outage_ = std::move(outage);
   outage_ends_ = timeline_.now() + outage_.duration;
+  outage_job_ = cluster_.jobs_started();
   has_judged_ = false;
   note_activity();
 }
@@ -36,7 +37,7 @@ void Onlooker::look() {
   timeline_.after(timeline_.chance().up_to(longest_look_period), [this] { look(); });
   for (const Process* process : cluster_.processes()) process->liveness();
   const Duration standstill = timeline_.now() - last_activity_;
-  if (timeline_.now() >= outage_ends_ || cluster_.is_ending()) return;
+  if (timeline_.now() >= outage_ends_ || cluster_.jobs_started() != outage_job_ || cluster_.has_result()) return;
   for (const Outage::Side& side : outage_.sides) {
     if (outage_.times_out && standstill > peer_timeout + report_within) judge_timeout(side);
     if (standstill >= report_within && standstill < peer_timeout - report_within) judge(side);

@@ -42,6 +42,7 @@ class Onlooker {
   Duration last_activity_{};
   Outage outage_;
   Duration outage_ends_{};
+  unsigned outage_job_ = 0;
   bool has_judged_ = false;
   unsigned outages_judged_ = 0;
 };

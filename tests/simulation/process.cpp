@@ -108,6 +108,7 @@ void Process::on_connect() {
   epoch_ = in_run_->liveness().epoch;
   resume_floor_ = around_.checker.resume_floor();
   received_ = 0;
+  has_joined = true;
   timeline_.trace(Detail::events, "joined epoch {:x}", epoch_);
   reach(Stage::connect);
 }
@@ -131,13 +132,13 @@ void Process::on_state(Step step, SourceId id, std::uint64_t state) {
 void Process::on_start(Step step) {
   timeline_.trace(Detail::events, "goes on after step {}", step);
   around_.checker.check_start(step, resume_floor_);
-  has_started = true;
+  started_after_ = step;
   reach(Stage::started);
 }
 
 void Process::on_saved(Step step) {
   timeline_.trace(rank == 0 ? Detail::events : Detail::disk, "saved step {}", step);
-  around_.checker.check_all_received(epoch_, step, "a process reports as saved");
+  if (step > started_after_) around_.checker.check_all_received(epoch_, step, "a process reports as saved");
   around_.checker.note_saved(step);
   reach(Stage::saved);
 }

@@ -69,7 +69,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   Duration next_compute_delay{};
 
   bool has_seen_disk_error = false;
-  bool has_started = false;  ///< A recovery with it has completed.
+  bool has_joined = false;
   std::optional<RunResult> result;
   std::optional<int> exit_status;
   std::string failure;
@@ -100,6 +100,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   const Communicator* in_run_ = nullptr;
   Epoch epoch_ = 0;
   Step resume_floor_ = 0;
+  Step started_after_ = 0;
   Step received_before_last_ = 0;
   Step received_ = 0;
 };
