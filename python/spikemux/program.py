@@ -18,7 +18,7 @@ from .errors import SpikemuxError, error_for
 
 PathLike = str | os.PathLike[str]
 
-POLL_S = 0.25
+POLL_S = 0.5
 KEPT_LINES = 20
 
 

@@ -30,7 +30,7 @@ class Status:
     pids: list[int]
 
 
-# True shows the program's own lines. A function is given the status a few times a second.
+# True shows the program's own lines. A function is given the status twice a second.
 Progress = bool | Callable[[Status], object]
 
 

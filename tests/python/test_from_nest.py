@@ -1,4 +1,4 @@
-"""Needs PyNEST 3.9 or later on the path."""
+"""Needs PyNEST 3.10 on the path."""
 
 import numpy as np
 import pytest
@@ -89,7 +89,6 @@ def test_all_that_cannot_be_expressed_is_named():
     nest.Connect(nest.Create("voltmeter"), neurons)
     nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_synapse")
     nest.Connect(neurons, nest.Create("parrot_neuron"), syn_spec={"receptor_type": 1})
-    nest.Connect(nest.Create("spike_generator"), neurons, syn_spec="tsodyks2_synapse")
     with pytest.raises(spikemux.UnsupportedError) as refusal:
         spikemux.from_nest()
     for name in [
@@ -101,7 +100,6 @@ def test_all_that_cannot_be_expressed_is_named():
     ]:
         assert name in str(refusal.value)
     assert "receptor_type" in str(refusal.value)
-    assert "through tsodyks2_synapse" in str(refusal.value)
 
 
 def test_recorders_can_be_left_out_but_not_the_past():

@@ -49,50 +49,51 @@ class Connections:
 
 def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections:
     connections = Connections()
-    originals = {
-        _fingerprint(nest.GetDefaults(name)): model
-        for name, model in VARIANTS.items()
-        if name in nest.synapse_models
+    variants = {
+        _fingerprint(nest.GetDefaults(name)): name for name in VARIANTS if name in nest.synapse_models
     }
     for name in nest.synapse_models:
         defaults = nest.GetDefaults(name)
-        if defaults["num_connections"] == 0:
-            continue
-        model = originals.get(_fingerprint(defaults))
-        if model is None:
-            refusals.add(f"the synapse model {name}")
-            continue
-        found = 0
-        for columns in _query(nest, name, defaults, SYNAPSE_PARAMETERS[model]):
-            found += len(columns["source"])
-            _add_devices(connections, name, model, columns, nodes, refusals)
+        variant = variants.get(_fingerprint(defaults))
+        unread = defaults["num_connections"]
+        for count, values in _query(nest, name, unread):
+            # cont_delay_synapse_hpc has the fingerprint of static_synapse_hom_w, but weights of its own.
+            if variant is None or ("weight" in values and "_hom_w" in variant):
+                refusals.add(f"the synapse model {name}")
+                break
+            model = VARIANTS[variant]
+            values = {"receptor": 0, **defaults, **values}  # What all connections share is in the defaults.
+            keys = ["source", "target", "weight", "delay", "receptor", *SYNAPSE_PARAMETERS[model]]
+            columns = {key: np.broadcast_to(np.asarray(values[key], float), count) for key in keys}
+            columns["delay"] = columns["delay"].round(3)
+            _add_devices(connections, columns, nodes, refusals)
             _add_edges(connections, name, model, columns, nodes, refusals)
-        if found != defaults["num_connections"]:
-            refusals.add(f"{name}, since NEST lists {found} of its {defaults['num_connections']} connections")
+            unread -= count
+        else:
+            if unread != 0:
+                refusals.add(f"{unread} connections of {name}, which NEST does not list")
     return connections
 
 
-def _fingerprint(defaults: Table) -> tuple[frozenset[str], int]:
+def _fingerprint(defaults: Table) -> tuple[frozenset[str], int | None]:
     """NEST does not say which model a copy was made from, but its keys and its size in memory tell."""
-    return frozenset(defaults), defaults["sizeof"]
+    return frozenset(defaults), defaults.get("sizeof")
 
 
-def _query(nest: Any, name: str, defaults: Table, parameters: list[str]) -> Iterator[Columns]:
-    """In parts, since PyNEST makes a dict of each connection. Values that all share are in the defaults."""
-    sources = max(1, nest.network_size * CONNECTIONS_PER_QUERY // defaults["num_connections"])
-    for first in range(1, nest.network_size + 1, sources):
-        ids = list(range(first, min(first + sources, nest.network_size + 1)))
+def _query(nest: Any, name: str, total: int) -> Iterator[tuple[int, Table]]:
+    """Numbers of connections and their values. In parts, since PyNEST makes a dict of each connection."""
+    if total == 0:
+        return
+    size = nest.network_size
+    sources = max(1, size * CONNECTIONS_PER_QUERY // total)
+    for first in range(1, size + 1, sources):
+        ids = list(range(first, min(first + sources, size + 1)))
         found = nest.GetConnections(source=nest.NodeCollection(ids), synapse_model=name)
-        if len(found) == 0:
-            continue
-        values = {"receptor": 0, **defaults, **found.get()}
-        keys = ["source", "target", "weight", "delay", "receptor", *parameters]
-        yield {key: np.broadcast_to(np.asarray(values[key], float), len(found)) for key in keys}
+        if len(found) > 0:
+            yield len(found), found.get()
 
 
-def _add_devices(
-    connections: Connections, name: str, model: str, columns: Columns, nodes: Nodes, refusals: Refusals
-) -> None:
+def _add_devices(connections: Connections, columns: Columns, nodes: Nodes, refusals: Refusals) -> None:
     source, target = columns["source"].astype(int), columns["target"].astype(int)
     for row in np.flatnonzero(np.isin(target, nodes.spike_recorders)):
         if source[row] in nodes.generators:
@@ -100,9 +101,7 @@ def _add_devices(
         else:
             connections.recorded.add(int(source[row]))
     for row in np.flatnonzero(np.isin(source, list(nodes.generators)) & np.isin(target, list(nodes.neurons))):
-        if model != "static_synapse":
-            refusals.add(f"a generator's connection through {name}; put a parrot_neuron between", source[row])
-        drive = (int(source[row]), float(columns["weight"][row]), round(float(columns["delay"][row]), 3))
+        drive = (int(source[row]), float(columns["weight"][row]), float(columns["delay"][row]))
         connections.drives[int(target[row])].append(drive)
 
 
@@ -111,16 +110,14 @@ def _add_edges(
 ) -> None:
     neurons = list(nodes.neurons)
     onto_neuron = np.isin(columns["target"], neurons)
-    for row in np.flatnonzero(onto_neuron & (columns["receptor"] != 0))[:1]:
+    carries_spikes = onto_neuron & np.isin(columns["source"], neurons + list(nodes.generators))
+    for row in np.flatnonzero(carries_spikes & (columns["receptor"] != 0))[:1]:
         refusals.add("a receptor_type other than 0", int(columns["target"][row]))
     kept = onto_neuron & np.isin(columns["source"], neurons)
     if not kept.any():
         return
     parameters = SYNAPSE_PARAMETERS[model]
-    edges = np.column_stack(
-        [columns[key] for key in ("source", "target", "weight")] + [columns["delay"].round(3)]
-    )
-    edges = edges[kept]
+    edges = np.column_stack([columns[key][kept] for key in ("source", "target", "weight", "delay")])
     if not parameters:
         connections.edges[SynapseKind(name, model, ())].append(edges)
         return

@@ -102,15 +102,33 @@ class Figure {
 
   /// Neighbouring marks of a row become one box.
   void add_row_marks(std::size_t row, double row_height, std::vector<Box>& marks) const {
-    const double height = std::clamp(row_height * 0.8, 1.2, 14.0);
+    const double height = std::clamp(row_height * 0.8, 1.5, 14.0);
     const double top = raster_box.top + (static_cast<double>(row) + 0.5) * row_height - height / 2;
     bool after_mark = false;
     for (std::size_t column = 0; column < Activity::columns; ++column) {
       const bool fired = activity_.fired[row * Activity::columns + column];
       if (fired && after_mark) marks.back().width += 1;
       if (fired && !after_mark)
-        marks.push_back({raster_box.left + static_cast<double>(column), top, 1.2, height});
+        marks.push_back({raster_box.left + static_cast<double>(column), top, 1.5, height});
       after_mark = fired;
+    }
+  }
+
+  /// Beside their rows, moved apart where those are few. Of too many to fit, every so many are named.
+  void name_populations(double row_height) {
+    constexpr double pitch = 13;
+    constexpr auto most_names = static_cast<std::size_t>(raster_box.height / pitch);
+    const std::size_t count = activity_.populations.size();
+    const std::size_t stride = count / (most_names + 1) + 1;
+    double highest = raster_box.top;
+    for (std::size_t index = 0; index < count; index += stride) {
+      const PopulationActivity& population = activity_.populations[index];
+      const std::size_t names_below = (count - 1 - index) / stride;
+      const double lowest = raster_box.bottom() - pitch * static_cast<double>(names_below);
+      const auto half_rows = static_cast<double>(2 * population.first_row + population.rows);
+      const double middle = std::max(highest, std::min(raster_box.top + half_rows * row_height / 2, lowest));
+      add_legend(shortened(population.name), middle, color_of(index));
+      highest = middle + pitch;
     }
   }
 
@@ -119,7 +137,6 @@ class Figure {
     const std::size_t row_stride = activity_.rows / most_rows + 1;
     const double row_height = raster_box.height / static_cast<double>(activity_.rows);
     std::uint64_t recorded = 0;
-    double free_from = 0;
     for (std::size_t index = 0; index < activity_.populations.size(); ++index) {
       const PopulationActivity& population = activity_.populations[index];
       recorded += population.recorded;
@@ -128,12 +145,8 @@ class Figure {
         if (row % row_stride == 0) add_row_marks(row, row_height, marks.boxes);
       }
       add(std::move(marks));
-      const double middle = raster_box.top + row_height * (static_cast<double>(population.first_row) +
-                                                           static_cast<double>(population.rows) / 2);
-      if (middle < free_from) continue;
-      add_legend(shortened(population.name), middle, color_of(index));
-      free_from = middle + 12;
     }
+    name_populations(row_height);
     draw_time_axis(raster_box);
     add_title(fmt::format("Spikes of {} of the {} recorded neurons, which fired {} times in all",
                           (activity_.rows + row_stride - 1) / row_stride, recorded, activity_.spikes),
@@ -201,7 +214,7 @@ class Figure {
       const Box bar{left, top, (raster_box.right() - left) * std::max(seconds, 0.0) / longest_s, 13};
       add(Label{name, {raster_box.left, top + 11}});
       add(Boxes{{bar}, 0x7d93ab});
-      add(Label{figure_text(seconds) + " s", {bar.right() + 6, top + 11}});
+      add(Label{seconds < 1e-4 ? "< 0.0001 s" : figure_text(seconds) + " s", {bar.right() + 6, top + 11}});
       top += line_height;
     }
     picture_.width = std::max(picture_.width, raster_box.right() + 90);
