@@ -4,6 +4,12 @@
 #include "model/loading.hpp"
 #include "simulator/output/activity.hpp"
 
+// Fontconfig keeps its configuration to the process's end, behind offsets that the leak checker cannot
+// follow.
+extern "C" const char* __lsan_default_suppressions() {  // NOLINT(bugprone-reserved-identifier)
+  return "leak:libfontconfig";
+}
+
 namespace spikemux::sim {
 namespace {
 
