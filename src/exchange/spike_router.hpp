@@ -36,6 +36,16 @@ class SpikeRouter {
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
                   std::vector<Spike>& received, const IdleWork& idle = {});
 
+  /// As exchange(), but leaves the spikes in one block for each sender that has any.
+  Ballot exchange_packed(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                         const IdleWork& idle = {});
+  /// These three are not collective. Any threads may call them at once, until the next exchange.
+  std::size_t packed_blocks() const;
+  /// Unwanted spikes may be among them.
+  std::size_t packed_count(std::size_t block) const;
+  /// Appends the block's wanted spikes, by source and then step.
+  void unpack(std::size_t block, std::vector<Spike>& spikes) const;
+
   /// The same interval protocol for content that differs by receiver; needs no subscription. Both vectors
   /// are indexed by rank.
   Ballot exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,

@@ -60,6 +60,23 @@ TEST_P(Router, FollowsACustomPlacement) {
   check({Placement::custom(1500, processes(), rank_of), 10, 1000, 40});
 }
 
+TEST_P(Router, CanLeaveUnpackingToTheCaller) {
+  run([](Communicator& group) {
+    const Workload work{Placement::round_robin(900, group.size()), 15, 300, 92};
+    SpikeRouter router(group, work.placement);
+    router.subscribe(work.wanted(group.rank()));
+    router.exchange_packed(work.interval(0), work.fired(group.rank(), 0), {});
+    router.close();
+    std::vector<Spike> received;
+    for (std::size_t block = 0; block < router.packed_blocks(); ++block) {
+      const std::size_t before = received.size();
+      router.unpack(block, received);
+      EXPECT_LE(received.size() - before, router.packed_count(block));
+    }
+    EXPECT_TRUE(work.is_right(group.rank(), 0, received));
+  });
+}
+
 TEST_P(Router, TalliesBallotsAndDeliversAddressedFrames) {
   run([](Communicator& group) {
     const Rank rank = group.rank();

@@ -136,18 +136,27 @@ void Frames::append(group::Position origin, const SourceSet& wanted, std::size_t
 }
 
 void Frames::unpack(const std::vector<SourceSet>& wanted, std::vector<Spike>& spikes) {
-  for (const group::Position origin : packed_) {
-    if (wanted[origin].is_none()) continue;
-    if (origin == own_) {
-      const auto for_each_key = [&](auto visit) { std::for_each(own_keys_.begin(), own_keys_.end(), visit); };
-      append(origin, wanted[origin], own_keys_.size(), for_each_key, spikes);
-    } else {
-      const BlockReader reader(blocks_[origin], limit_at(origin));
-      append(
-          origin, wanted[origin], reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
-    }
-  }
+  for (std::size_t block = 0; block < packed_.size(); ++block) unpack_block(block, wanted, spikes);
   packed_.clear();
+}
+
+std::size_t Frames::packed_count(std::size_t block) const {
+  const group::Position origin = packed_[block];
+  return origin == own_ ? own_keys_.size() : BlockReader(blocks_[origin], limit_at(origin)).count();
+}
+
+void Frames::unpack_block(std::size_t block, const std::vector<SourceSet>& wanted,
+                          std::vector<Spike>& spikes) const {
+  const group::Position origin = packed_[block];
+  if (wanted[origin].is_none()) return;
+  if (origin == own_) {
+    const auto for_each_key = [&](auto visit) { std::for_each(own_keys_.begin(), own_keys_.end(), visit); };
+    append(origin, wanted[origin], own_keys_.size(), for_each_key, spikes);
+  } else {
+    const BlockReader reader(blocks_[origin], limit_at(origin));
+    append(
+        origin, wanted[origin], reader.count(), [&](auto visit) { reader.for_each(visit); }, spikes);
+  }
 }
 
 std::size_t Frames::buffer_bytes() const {

@@ -39,7 +39,11 @@ class Frames {
   void read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
   /// Appends the spikes of `wanted` sources from all blocks that have come since the last call.
   void unpack(const std::vector<SourceSet>& wanted, std::vector<Spike>& spikes);
-  bool has_packed() const { return !packed_.empty(); }
+  /// Those blocks one by one, for several threads at once.
+  std::size_t packed_blocks() const { return packed_.size(); }
+  std::size_t packed_count(std::size_t block) const;
+  void unpack_block(std::size_t block, const std::vector<SourceSet>& wanted,
+                    std::vector<Spike>& spikes) const;
 
   const Placement& placement() const { return placement_; }
   std::size_t buffer_bytes() const;

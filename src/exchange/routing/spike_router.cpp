@@ -46,12 +46,12 @@ class SpikeRouter::Impl {
     subscribed_in_ = epoch;
   }
 
+  /// Leaves the blocks packed if there is no `received`.
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  std::vector<Spike>& received, const IdleWork& idle) {
-    begin(interval, idle, &received);
+                  std::vector<Spike>* received, const IdleWork& idle) {
+    begin(interval, idle, received);
     if (subscribed_in_ != epoch_) throw UsageError("spikes are exchanged before subscribing in this epoch");
-    group::shrink_after_burst(received);
-    received.clear();
+
     frames_.begin(interval, fired);
     routing::FrameHead head(interval, ballot);
     std::size_t held_bytes = 0;
@@ -59,7 +59,7 @@ class SpikeRouter::Impl {
       send(plan_[i], subscriptions_.filters[i], head);
       held_bytes += receive(plan_[i], inbox_[i], head);
     }
-    frames_.unpack(subscriptions_.wanted, received);
+    if (received) frames_.unpack(subscriptions_.wanted, *received);
     end(interval, held_bytes + frames_.buffer_bytes());
     return head.tally();
   }
@@ -93,6 +93,10 @@ class SpikeRouter::Impl {
     times_.waiting += scheduler_.now() - start;
   }
 
+  const routing::Frames& frames() const { return frames_; }
+  void unpack(std::size_t block, std::vector<Spike>& spikes) const {
+    frames_.unpack_block(block, subscriptions_.wanted, spikes);
+  }
   RouterTimes times() const { return times_; }
   std::size_t table_bytes() const { return subscriptions_.bytes(); }
   std::size_t buffer_bytes() const { return buffer_bytes_; }
@@ -144,7 +148,7 @@ class SpikeRouter::Impl {
 
   // Relaying comes first, so blocks are unpacked only now or at the end. Then comes the host's work.
   bool work_while_waiting() {
-    if (received_ && frames_.has_packed()) {
+    if (received_ && frames_.packed_blocks() > 0) {
       frames_.unpack(subscriptions_.wanted, *received_);
       if (idle_) return true;
     }
@@ -199,7 +203,20 @@ void SpikeRouter::subscribe(std::span<const std::uint64_t> wanted) { impl_->subs
 
 Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
                              std::vector<Spike>& received, const IdleWork& idle) {
-  return impl_->exchange(interval, fired, ballot, received, idle);
+  group::shrink_after_burst(received);
+  received.clear();
+  return impl_->exchange(interval, fired, ballot, &received, idle);
+}
+
+Ballot SpikeRouter::exchange_packed(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                                    const IdleWork& idle) {
+  return impl_->exchange(interval, fired, ballot, nullptr, idle);
+}
+
+std::size_t SpikeRouter::packed_blocks() const { return impl_->frames().packed_blocks(); }
+std::size_t SpikeRouter::packed_count(std::size_t block) const { return impl_->frames().packed_count(block); }
+void SpikeRouter::unpack(std::size_t block, std::vector<Spike>& spikes) const {
+  impl_->unpack(block, spikes);
 }
 
 Ballot SpikeRouter::exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
