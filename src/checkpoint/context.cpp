@@ -55,8 +55,8 @@ Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, 
   const Probe probe{epoch, machines.of(communicator.rank())};
   const bool probes = is_first_on_machine(communicator);
   if (probes) {
-    for (const Path& path : {folder, checkpoints_in(folder), record_in(folder)})
-      make_durable_folder(disk, path);
+    disk.make_folder(checkpoints_in(folder));
+    make_durable_folder(disk, record_in(folder));
   }
   if (machines.count() == 1) return machines;
 

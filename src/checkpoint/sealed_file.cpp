@@ -40,10 +40,12 @@ void refuse_other_model(const Path& file) {
 }
 
 void make_durable_folder(Disk& disk, const Path& folder) {
-  const Path parent = (folder.has_filename() ? folder : folder.parent_path()).parent_path();
-  if (parent.has_relative_path() && !disk.is_folder(parent)) make_durable_folder(disk, parent);
   disk.make_folder(folder);
-  disk.sync_folder(parent.empty() ? "." : parent);
+  // Also those that were there: a process that died may have made them and never synced them.
+  for (Path path = folder; path.has_relative_path();) {
+    path = path.parent_path();
+    disk.sync_folder(path.empty() ? "." : path);
+  }
 }
 
 NewFile::NewFile(Disk& disk, Path path) : disk_(disk), path_(std::move(path)), unfinished_(path_) {
