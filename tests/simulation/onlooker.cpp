@@ -35,7 +35,12 @@ void Onlooker::watch(Outage outage) {
 
 void Onlooker::look() {
   timeline_.after(timeline_.chance().up_to(longest_look_period), [this] { look(); });
-  for (const Process* process : cluster_.processes()) process->liveness();
+  for (const Process* process : cluster_.processes()) {
+    const std::optional<Liveness> liveness = process->liveness();
+    if (!liveness || liveness->waiting_for.empty()) continue;
+    timeline_.trace(Detail::disk, "{} waits for [{}] after step {}", process->name,
+                    fmt::join(liveness->waiting_for, " "), liveness->done_step);
+  }
   const Duration standstill = timeline_.now() - last_activity_;
   if (timeline_.now() >= outage_ends_ || cluster_.jobs_started() != outage_job_ || cluster_.has_result()) return;
   for (const Outage::Side& side : outage_.sides) {
