@@ -50,7 +50,8 @@ HWY_INLINE Block search_common_tails(const PoissonCounts& poisson, const Block& 
   for (std::size_t size = poisson.common_tails() + 1; size > 1; size -= size / 2) {
     for (Step row = 0; row < block_steps; ++row) {
       const auto next = above[row] + hn::Set(d, size / 2);
-      const auto bound = hn::GatherOffset(d, upper_halves, hn::BitCast(offsets, hn::ShiftLeft<3>(next - hn::Set(d, 1))));
+      const auto bound =
+          hn::GatherOffset(d, upper_halves, hn::BitCast(offsets, hn::ShiftLeft<3>(next - hn::Set(d, 1))));
       above[row] = hn::IfThenElse(hn::Lt(words[row], bound), next, above[row]);
     }
   }

@@ -3,20 +3,22 @@
 #include <algorithm>
 #include <numeric>
 
-#include "simulator/wiring/wiring.hpp"
-
 namespace spikemux::sim::reference {
 
 Adjacency::Adjacency(const Model& model, const InputGrid& grid) : starts_(model.neurons() + 1) {
   std::vector<SourceId> neurons(model.neurons());
   std::iota(neurons.begin(), neurons.end(), 0);
   const Wiring wiring(model, [](SourceId) { return true; });
-  const auto is_static = [&](SynapseType type) {
-    return std::holds_alternative<StaticSynapse>(model.synapse_types[type].model);
-  };
+  allocate(model, wiring, neurons);
+  std::vector<Position> next = starts_;
+  wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
+    place(model.synapse_types[batch.type], grid, batch, next);
+  });
+}
 
+void Adjacency::allocate(const Model& model, const Wiring& wiring, std::span<const SourceId> neurons) {
   wiring.draw(neurons, Detail::sources, [&](const ConnectionBatch& batch) {
-    const std::uint64_t states = is_static(batch.type) ? 0 : 1;
+    const std::uint64_t states = is_static(model.synapse_types[batch.type]) ? 0 : 1;
     for (const SourceId source : batch.sources) {
       starts_[source + 1].synapse += 1;
       starts_[source + 1].state += states;
@@ -27,20 +29,27 @@ Adjacency::Adjacency(const Model& model, const InputGrid& grid) : starts_(model.
   });
   synapses_ = LargeArray<Synapse>(starts_.back().synapse);
   states_ = LargeArray<SynapseState>(starts_.back().state);
+}
 
-  std::vector<Position> next = starts_;
-  wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
-    const bool fixed = is_static(batch.type);
-    const SourceTrace trace = initial_trace(model.synapse_types[batch.type]);
-    for (std::size_t i = 0; i < batch.sources.size(); ++i) {
-      Position& at = next[batch.sources[i]];
-      synapses_[at.synapse++] = {
-          batch.targets[i], fixed ? grid.effective(batch.weights[i]) : batch.weights[i],
-          static_cast<std::uint16_t>(batch.delays[i]), static_cast<std::uint16_t>(batch.type)};
-      if (!fixed) states_[at.state++] = {trace, batch.weights[i]};
-      max_delay_ = std::max(max_delay_, batch.delays[i]);
-    }
-  });
+void Adjacency::place(const SynapseTypeSpec& type, const InputGrid& grid, const ConnectionBatch& batch,
+                      std::span<Position> next) {
+  const std::size_t size = batch.sources.size();
+  const bool has_state = !is_static(type);
+  const SourceTrace trace = initial_trace(type);
+  std::vector<float> effective(size);
+  grid.round(batch.weights, 1, effective.data());
+  for (std::size_t i = 0; i < size; ++i) {
+    __builtin_prefetch(&next[batch.sources[std::min(i + 2 * prefetch_distance, size - 1)]]);
+    const Position ahead = next[batch.sources[std::min(i + prefetch_distance, size - 1)]];
+    __builtin_prefetch(synapses_.data() + ahead.synapse);
+    if (has_state) __builtin_prefetch(states_.data() + ahead.state);
+
+    Position& at = next[batch.sources[i]];
+    synapses_[at.synapse++] = {batch.targets[i], effective[i], static_cast<std::uint16_t>(batch.delays[i]),
+                               static_cast<std::uint16_t>(batch.type)};
+    if (has_state) states_[at.state++] = {trace, batch.weights[i]};
+    max_delay_ = std::max(max_delay_, batch.delays[i]);
+  }
 }
 
 }  // namespace spikemux::sim::reference

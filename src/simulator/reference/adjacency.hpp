@@ -6,13 +6,14 @@
 
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/synapses.hpp"
+#include "simulator/wiring/wiring.hpp"
 #include "spikemux/large_array.hpp"
 
 namespace spikemux::sim::reference {
 
 struct Synapse {
   SourceId target;
-  float weight;  ///< The effective one for a static synapse, else as drawn.
+  float weight;  ///< A static synapse's effective weight.
   std::uint16_t delay;
   std::uint16_t type;
 };
@@ -22,6 +23,13 @@ struct SynapseState {
   SourceTrace trace;
   double weight;
 };
+
+/// So many synapses ahead, the memory that they will write is fetched.
+inline constexpr std::size_t prefetch_distance = 32;
+
+inline bool is_static(const SynapseTypeSpec& type) {
+  return std::holds_alternative<StaticSynapse>(type.model);
+}
 
 class Adjacency {
  public:
@@ -41,6 +49,11 @@ class Adjacency {
     std::uint64_t synapse = 0;
     std::uint64_t state = 0;
   };
+
+  void allocate(const Model& model, const Wiring& wiring, std::span<const SourceId> neurons);
+  /// `next` has each source's next free position.
+  void place(const SynapseTypeSpec& type, const InputGrid& grid, const ConnectionBatch& batch,
+             std::span<Position> next);
 
   std::vector<Position> starts_;
   LargeArray<Synapse> synapses_;

@@ -23,18 +23,22 @@ class PendingInput {
         fine_(grid.wide() ? rows_ * neurons : 0),
         present_(neurons) {}
 
-  void add_weight(Step arrival, SourceId target, float weight) {
-    const std::size_t cell = row(arrival) + target;
+  void add_weight(Step delay, SourceId target, float weight) {
+    const std::size_t cell = row(delay) + target;
     const auto sum = weight > 0 ? &Input::excitatory : &Input::inhibitory;
     const double coarse = grid_.wide() ? grid_.coarse_part(weight) : weight;
     coarse_[cell].*sum += coarse;
     if (grid_.wide()) fine_[cell].*sum += weight - coarse;
   }
 
-  void add_spike(Step arrival, SourceId parrot) { coarse_[row(arrival) + parrot].excitatory += 1; }
+  void add_spike(Step delay, SourceId parrot) { coarse_[row(delay) + parrot].excitatory += 1; }
 
-  std::span<const Input> take(Step step) {
-    for (std::size_t neuron = 0, cell = row(step); neuron < neurons_; ++neuron, ++cell) {
+  void prefetch(Step delay, SourceId target) const { __builtin_prefetch(&coarse_[row(delay) + target]); }
+
+  /// Moves on to the next step, from which delays then count.
+  std::span<const Input> take_next() {
+    now_ = (now_ + 1) % rows_;
+    for (std::size_t neuron = 0, cell = row(0); neuron < neurons_; ++neuron, ++cell) {
       Input& input = present_[neuron] = std::exchange(coarse_[cell], {});
       if (!grid_.wide()) continue;
       const Input fine = std::exchange(fine_[cell], {});
@@ -45,11 +49,13 @@ class PendingInput {
   }
 
  private:
-  std::size_t row(Step step) const { return step % rows_ * neurons_; }
+  /// Below rows_, the difference wraps around to a large number.
+  std::size_t row(Step delay) const { return std::min(now_ + delay, now_ + delay - rows_) * neurons_; }
 
   InputGrid grid_;
   std::size_t neurons_;
   Step rows_;
+  Step now_ = 0;  ///< The present step's row.
   LargeArray<Input> coarse_;
   LargeArray<Input> fine_;
   std::vector<Input> present_;
@@ -77,7 +83,7 @@ class Network {
   std::uint64_t synapses() const { return adjacency_.size(); }
 
   void advance(Step step, std::vector<Spike>& fired, ReferenceResult& result) {
-    const Spike overflow = neurons_.advance(step, pending_.take(step), fired);
+    const Spike overflow = neurons_.advance(step, pending_.take_next(), fired);
     if (overflow.step != 0) throw InputError(overflow_message(model_, overflow));
     for (const Spike spike : fired) {
       if (stdp_) stdp_->note(spike);
@@ -88,22 +94,25 @@ class Network {
  private:
   void deliver(Spike spike, ReferenceResult& result) {
     SynapseState* state = adjacency_.states_of(spike.source);
-    for (const Synapse& synapse : adjacency_.synapses_of(spike.source)) {
+    const std::span<const Synapse> synapses = adjacency_.synapses_of(spike.source);
+    for (std::size_t i = 0; i < synapses.size(); ++i) {
+      const Synapse& ahead = synapses[std::min(i + prefetch_distance, synapses.size() - 1)];
+      pending_.prefetch(ahead.delay, ahead.target);
+
+      const Synapse& synapse = synapses[i];
       const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
-      const float weight = std::holds_alternative<StaticSynapse>(type.model)
-                               ? synapse.weight
-                               : grid_.effective(transmit(type, synapse, spike.step, *state++));
-      const Step arrival = spike.step + synapse.delay;
+      const float weight =
+          is_static(type) ? synapse.weight : grid_.effective(transmit(type, synapse, spike.step, *state++));
       if (is_parrot_[synapse.target]) {
-        pending_.add_spike(arrival, synapse.target);
+        pending_.add_spike(synapse.delay, synapse.target);
       } else {
-        pending_.add_weight(arrival, synapse.target, weight);
+        pending_.add_weight(synapse.delay, synapse.target, weight);
       }
-      if (audit_)
-        result.delivery_digest +=
-            delivery_digest(spike.source, synapse.target, synapse.type, arrival, weight);
+      if (!audit_) continue;
+      result.delivery_digest +=
+          delivery_digest(spike.source, synapse.target, synapse.type, spike.step + synapse.delay, weight);
     }
-    result.synaptic_events += adjacency_.synapses_of(spike.source).size();
+    result.synaptic_events += synapses.size();
   }
 
   /// Passes a spike through a synapse with state, and returns its weight.
