@@ -58,8 +58,8 @@ TEST_F(EdgeFileTest, EveryWayToSaveItGivesTheSameModel) {
            "Edges;;;\n\nsource;target;weight;delay\n1;12;\u22122,5;1,45\n3;4;1000,000;0,3\n",
            "\"source\"\t\"target\"\t\"weight\"\t\"delay\"\n\"1\"\t12\t-2.5\t1.45\n# more\n3\t4\t1000\t.3\n",
            "# source target weight delay\n1.0e+00 1.2e+01 -2.5e+00 1.45e+00\n  3.0   4.0  1.0e+03 3.0e-01\n",
-           "# source target weight delay\nsource,target,weight,delay\n1,12,-2.5,1.45\n"
-           "target,source,weight,delay\n4,3,1000,0.3\n",
+           "# source target weight delay\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1000,0.3\n",
+           "source,target,weight,delay\n1,12,-2.5,1.45\ntarget,source,weight,delay\n4,3,1000,0.3\n",
        }) {
     EXPECT_EQ(load(saved).digest, digest) << saved;
   }

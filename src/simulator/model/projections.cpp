@@ -96,7 +96,7 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
 }
 
 std::filesystem::path find_edge_file(const Field& file, const std::filesystem::path& folder) {
-  const std::filesystem::path path = folder / file.text();
+  std::filesystem::path path = folder / file.text();
   std::error_code error;
   if (!is_regular_file(path, error)) {
     file.refuse(fmt::format("cannot read the edge file {}: {}", path.string(),

@@ -1,0 +1,13 @@
+# Exports and plots
+
+**SONATA** is written in two passes over the record, the first of which only counts. Growing datasets would need one
+pass, but also a chunk size, and no size suits both a population of 1e9 spikes and hundreds of nearly silent ones.
+The extra pass is cheap: `compare` reads two records of 100M spikes in 0.65 s, and the whole export takes 2.6 s.
+
+**The raster** shows an evenly spaced sample of about 400 neurons on a grid of 900 columns, so its size is bounded:
+300 kB of SVG for 100M spikes. A density image of all neurons would be a uniform area for a large network. The rates
+use every recorded neuron. The first version left out the name of a population with too few rows for a label; names
+are now moved apart instead.
+
+**HDF5 and cairo** are linked into the one program, which with them loads 65 shared libraries and starts in 20 ms.
+SVG needs neither, so a build without them can still plot.
