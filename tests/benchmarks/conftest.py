@@ -1,0 +1,5 @@
+import sys
+from pathlib import Path
+
+BENCH = Path(__file__).resolve().parents[2] / "bench"
+sys.path += [str(BENCH / "scaling"), str(BENCH / "whole_runs")]
