@@ -189,10 +189,10 @@ class TcpTransport final : public Transport, LinkOwner {
   }
 
   /// Large for the first links and ever smaller for the next, so that a process makes at most 11 MiB of rings
-  /// for its first 256 links and 4.25 KiB for each further one.
+  /// for its first 256 links and one page for each further one.
   std::size_t next_ring_capacity() const override {
     const std::size_t links = waiter_.shared_links().size();
-    return links < 32 ? 128 << 10 : links < 64 ? 16 << 10 : links < 256 ? 4 << 10 : 2 << 10;
+    return links < 32 ? 128 << 10 : links < 64 ? 16 << 10 : links < 256 ? 4 << 10 : 1 << 10;
   }
 
   void adopt(std::unique_ptr<TcpLink> link) override {
