@@ -56,7 +56,7 @@ class ThreadPool final : public Workers {
 
   void run(const std::function<void(Worker)>& job) override {
     if (threads_.empty()) return job(0);
-    job_ = &job;
+    if (job_ != &job) job_ = &job;  // a write would take the line out of every worker's cache
     start_.advance();
     work(0);
     done_.arrive_and_wait();
@@ -88,7 +88,7 @@ class ThreadPool final : public Workers {
 
   Gate start_;
   Barrier done_;
-  const std::function<void(Worker)>* job_ = nullptr;
+  alignas(64) const std::function<void(Worker)>* job_ = nullptr;
   std::vector<std::exception_ptr> errors_;
   std::vector<std::jthread> threads_;  // last, so that they end first
 };

@@ -67,17 +67,22 @@ class Engine::Impl {
   }
 
   void save(ItemWriter& items) {
-    deliver_then([&](WorkerState& state) { state.save(step_, items); });
+    deliver();
+    workers_.run([&](Worker worker) { states_[worker]->save(step_, items); });
   }
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     changed_ = true;
-    deliver_then([&](WorkerState& state) { state.update(interval); });
+    interval_ = interval;
+    workers_.run(deliver_and_update_);
+    undelivered_ = false;
     if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
       trim_history(interval);
     step_ = interval.last;
 
     fired_.clear();
+    // Each list is in another core's cache. Asking for all first lets the waits overlap.
+    for (const auto& state : states_) prefetch(state->fired().data());
     Spike overflow;
     for (const auto& state : states_) {
       fired_.insert(fired_.end(), state->fired().begin(), state->fired().end());
@@ -97,7 +102,7 @@ class Engine::Impl {
   }
 
   void close() {
-    deliver_then([](WorkerState&) {});
+    deliver();
     network_.exchange().close();
   }
 
@@ -109,10 +114,20 @@ class Engine::Impl {
     return totals;
   }
 
+  std::uint64_t state_bytes() const {
+    constexpr std::size_t usual_pending_bytes = 256;
+    std::uint64_t bytes = 0;
+    for (std::uint32_t position = 0; position < network_.share().neurons().size(); ++position) {
+      bytes +=
+          NeuronGroup::saved_bytes + usual_pending_bytes + network_.learning_onto(position) * sizeof(double);
+    }
+    return bytes;
+  }
+
   EngineStats stats() const {
     EngineStats stats{.synapses = network_.synapses(),
                       .synapse_bytes = network_.bytes(),
-                      .neuron_bytes = network_.cells().bytes() + (history_ ? history_->bytes() : 0),
+                      .neuron_bytes = history_ ? history_->bytes() : 0,
                       .exchange = exchange_stats()};
     for (const auto& state : states_) {
       stats.neuron_bytes += state->bytes();
@@ -132,12 +147,8 @@ class Engine::Impl {
     deliveries_at_start_ = exchange_stats().deliveries;
   }
 
-  template <class Job>
-  void deliver_then(Job job) {
-    workers_.run([this, &job](Worker worker) {
-      if (undelivered_) states_[worker]->deliver();
-      job(*states_[worker]);
-    });
+  void deliver() {
+    if (undelivered_) workers_.run([&](Worker worker) { states_[worker]->deliver(); });
     undelivered_ = false;
   }
 
@@ -190,10 +201,16 @@ class Engine::Impl {
   SourceTraces traces_;
   std::unique_ptr<SpikeHistory> history_;
   std::vector<std::unique_ptr<WorkerState>> states_;
-  bool undelivered_ = false;
+  // Made once: a new one each interval would cost the workers a chain of cache misses.
+  const std::function<void(Worker)> deliver_and_update_ = [this](Worker worker) {
+    if (undelivered_) states_[worker]->deliver();
+    states_[worker]->update(interval_);
+  };
 
-  // Worker 0 changes these every interval, so they keep clear of what the others read.
-  alignas(64) std::vector<Spike> fired_;
+  // Worker 0 changes these every interval, so they keep clear of what the others only read.
+  alignas(64) Interval interval_;
+  bool undelivered_ = false;
+  std::vector<Spike> fired_;
   Step step_ = 0;
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
@@ -217,6 +234,7 @@ Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& rec
 }
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
+std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
 EngineStats Engine::stats() const { return impl_->stats(); }
 
 }  // namespace spikemux::sim

@@ -47,6 +47,7 @@ class Engine final : public Simulation {
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   void close() override;
   Totals totals() const override;
+  std::uint64_t state_bytes() const override;
 
   EngineStats stats() const;
 

@@ -2,6 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <bit>
+#include <limits>
+
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
@@ -42,23 +46,6 @@ InputGeometry::InputGeometry(std::uint32_t neurons_per_worker, Worker owners, St
         fmt::format("{} neurons for each worker with delays of up to {} steps are too many: "
                     "use more processes",
                     neurons_per_worker, max_delay));
-  }
-}
-
-CellTable::CellTable(const InputGeometry& geometry)
-    : first_{.tile_starts = nullptr,
-             .address_mask = (1U << geometry.owner_shift) - 1,
-             .tile_mask = geometry.tile_size() - 1,
-             .tile_bits = geometry.tile_bits,
-             .sign_cells = geometry.sign_cells},
-      ring_steps_(geometry.ring_steps()),
-      step_shift_(geometry.index_bits - geometry.tile_bits) {
-  starts_.resize(std::size_t{2} * ring_steps_ << step_shift_);
-  for (Step step = 0; step < 2 * ring_steps_; ++step) {
-    for (std::uint32_t tile = 0; tile < geometry.tiles; ++tile) {
-      starts_[(std::size_t{step} << step_shift_) + tile] =
-          geometry.cell_of(step + geometry.min_delay, tile << geometry.tile_bits);
-    }
   }
 }
 

@@ -8,10 +8,7 @@
 //   address = | owning worker | delay - shortest delay | neuron's index: tile, neuron in tile |
 #pragma once
 
-#include <algorithm>
-#include <bit>
 #include <cstdint>
-#include <vector>
 
 #include "spikemux/types.hpp"
 
@@ -59,40 +56,6 @@ struct InputGeometry {
   Step delay(std::uint32_t address) const {
     return min_delay + ((address & ((1U << owner_shift) - 1)) >> index_bits);
   }
-};
-
-/// Turns addresses into cells with one look-up, in place of cell_of's divisions.
-class CellTable {
- public:
-  /// For the spikes of one step. Small, so that a loop keeps it in registers.
-  struct View {
-    const Cell* tile_starts;
-    std::uint32_t address_mask;  ///< Drops the owner, and whatever follows the address in memory.
-    std::uint32_t tile_mask;
-    unsigned tile_bits;
-    std::uint32_t sign_cells;
-
-    Cell cell(std::uint32_t address, float weight) const {
-      const auto negative = static_cast<std::uint32_t>(std::bit_cast<std::int32_t>(weight) >> 31);
-      return tile_starts[(address & address_mask) >> tile_bits] + (address & tile_mask) +
-             (negative & sign_cells);
-    }
-  };
-
-  explicit CellTable(const InputGeometry& geometry);
-
-  View sent_at(Step step) const {
-    View view = first_;
-    view.tile_starts = starts_.data() + (std::size_t{step % ring_steps_} << step_shift_);
-    return view;
-  }
-  std::size_t bytes() const { return starts_.size() * sizeof(Cell); }
-
- private:
-  std::vector<Cell> starts_;  // by step of arrival, for two turns of the ring, and by tile
-  View first_;
-  Step ring_steps_;
-  unsigned step_shift_;
 };
 
 }  // namespace spikemux::sim

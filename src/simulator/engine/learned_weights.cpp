@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "simulator/engine/delivery_batch.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -53,18 +55,16 @@ class Lists {
   void for_each_weight(Pair pair) {
     if (used_ == 0) return;
     std::vector<double*> cursors = starts_;
-    std::vector<std::uint32_t> addresses;
+    DeliveryBatch batch;
     std::vector<std::uint32_t> positions;
     std::vector<Step> delays;
     for (SynapseType type = 0; type < network_.stores().size(); ++type) {
       SynapseStore& store = network_.stores()[type];
       if (!learns(store.type())) continue;
       network_.exchange().for_each_row(worker_, type, [&](const Row& row) {
-        addresses.resize(row.count);
-        positions.resize(row.count);
-        delays.resize(row.count);
-        store.get(row, addresses.data(), nullptr);
-        network_.unpack(worker_, addresses, positions.data(), delays.data());
+        const RowSpike only{row};
+        batch.unpack(store, {&only, 1}, network_.geometry());
+        network_.find_targets(worker_, batch, positions, delays);
         double* weights = store.learned(row.first);
         for (std::uint32_t i = 0; i < row.count; ++i) {
           const std::uint32_t list = positions[i] - first_;

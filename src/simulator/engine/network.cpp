@@ -58,7 +58,6 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   exchange_.assign_slots();
   hands_over_ = exchange_.sharing() == Sharing::by_source;
   geometry_.emplace(share_.largest(), hands_over_ ? workers.size() : 1, model.interval_steps, longest_delay);
-  cells_.emplace(*geometry_);
   for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
     stores_.emplace_back(model.synapse_types[type], exchange_.slot_count(type), exchange_.row_count(type),
                          geometry_->address_bytes);
@@ -131,8 +130,11 @@ Digest Network::place_connections(Thread thread) {
   return digest;
 }
 
-void Network::unpack(Worker reader, std::span<const std::uint32_t> addresses, std::uint32_t* positions,
-                     Step* delays) const {
+void Network::find_targets(Worker reader, const DeliveryBatch& batch, std::vector<std::uint32_t>& positions,
+                           std::vector<Step>& delays) const {
+  const std::span addresses(batch.addresses.data(), batch.size);
+  positions.resize(std::max(positions.size(), batch.size));
+  delays.resize(positions.size());
   const InputGeometry geometry = *geometry_;  // a copy that the stores below cannot alias
   const std::uint32_t first = hands_over_ ? 0 : share_.first_position(reader);
   for (std::size_t i = 0; i < addresses.size(); ++i) {

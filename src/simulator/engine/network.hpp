@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/delivery_batch.hpp"
 #include "simulator/engine/engine.hpp"
 #include "simulator/engine/input_geometry.hpp"
 #include "simulator/engine/share.hpp"
@@ -29,17 +30,12 @@ class Network {
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
   const InputGeometry& geometry() const { return *geometry_; }
-  const CellTable& cells() const { return *cells_; }
   std::span<SynapseStore> stores() { return stores_; }
 
-  /// The position in the share of the target at `address`, for a synapse that `reader` reads.
-  std::uint32_t target_position(Worker reader, std::uint32_t address) const {
-    return share_.first_position(hands_over_ ? geometry_->owner(address) : reader) +
-           geometry_->index(address);
-  }
-  /// The same for many addresses, with their delays.
-  void unpack(Worker reader, std::span<const std::uint32_t> addresses, std::uint32_t* positions,
-              Step* delays) const;
+  /// The targets' positions in the share and the delays, for synapses that `reader` unpacked. The vectors
+  /// only grow.
+  void find_targets(Worker reader, const DeliveryBatch& batch, std::vector<std::uint32_t>& positions,
+                    std::vector<Step>& delays) const;
   /// The number of learning synapses onto the neuron at a position.
   std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
   /// Calls visit(type, row) for the rows that `worker` is to look after, of the types that `select` picks.
@@ -66,7 +62,6 @@ class Network {
   Exchange exchange_;
   bool hands_over_ = false;
   std::optional<InputGeometry> geometry_;
-  std::optional<CellTable> cells_;
   std::vector<SynapseStore> stores_;
   std::vector<std::uint32_t> learning_onto_;
   Digest digest_ = 0;

@@ -1,16 +1,13 @@
 #include "simulator/engine/pending_input.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
-
-#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 /// Up to this size, adding into the ring beats queueing (journal/pending-input.md).
-constexpr std::uint64_t largest_summed_ring_bytes = 3 << 20;
+constexpr std::uint64_t largest_summed_ring_bytes = 2 << 20;
 /// Queues may take this many times the ring's memory.
 constexpr std::size_t queue_allowance = 3;
 
@@ -23,7 +20,6 @@ constexpr unsigned ahead_shift = 2;
 
 PendingInput::Form PendingInput::form_for(const InputGeometry& geometry, const InputGrid& grid) {
   if (grid.wide()) return Form::wide;
-  if (const char* e = std::getenv("SMX_FORM")) return *e == 'q' ? Form::queued : Form::summed;
   return geometry.ring_cells() * sizeof(double) <= largest_summed_ring_bytes ? Form::summed : Form::queued;
 }
 
@@ -41,17 +37,36 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, Form form, dou
 }
 
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Form form)
-    : geometry_(geometry),
-      grid_(grid),
-      form_(form),
-      ring_(geometry.ring_cells()),
-      block_inverse_(~std::uint64_t{0} / geometry.block_cells() + 1) {
+    : geometry_(geometry), grid_(grid), form_(form), ring_(geometry.ring_cells()) {
   if (form == Form::wide) fine_ = LargeArray<double>(ring_.size());
   if (form == Form::queued) {
     chunks_ = LargeArray<Delivery>(chunk_limit(geometry) * chunk_size);
     tails_.resize(geometry.blocks());
     in_ring_.resize(geometry.blocks());
     scratch_ = LargeArray<double>(geometry.block_cells());
+  }
+}
+
+void PendingInput::add(const DeliveryBatch& batch) {
+  const std::size_t size = batch.size;
+  const Cell* cells = batch.cells.data();
+  const float* weights = batch.weights.data();
+  if (form_ == Form::summed) {
+    double* ring = ring_.data();
+    constexpr std::size_t ahead = DeliveryBatch::slack / 2;
+    const Cell* later = cells + ahead;
+    for (std::size_t i = 0; i < ahead; ++i) prefetch_to_write(ring + cells[i]);
+#pragma GCC unroll 4
+    for (std::size_t i = 0; i < size; ++i) {
+      prefetch_to_write(ring + later[i]);
+      ring[cells[i]] += weights[i];
+    }
+  } else if (form_ == Form::queued) {
+    const std::uint32_t* blocks = batch.blocks.data();
+    Delivery** tails = tails_.data();
+    for (std::size_t i = 0; i < size; ++i) append(tails, blocks[i], {cells[i], weights[i]});
+  } else {
+    for (std::size_t i = 0; i < size; ++i) add({cells[i], weights[i]});
   }
 }
 

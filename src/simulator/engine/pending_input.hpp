@@ -5,8 +5,9 @@
 
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/engine/input_geometry.hpp"
+#include "simulator/engine/delivery_batch.hpp"
 #include "spikemux/large_array.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -33,41 +34,18 @@ class PendingInput {
 
   PendingInput(const InputGeometry& geometry, const InputGrid& grid, Form form);
 
-  Form form() const { return form_; }
-
-  /// A copy of the little that adding needs, for a loop to keep in registers.
-  template <Form form>
-  class Adder {
-   public:
-    explicit Adder(PendingInput& input)
-        : input_(&input),
-          ring_(input.ring_.data()),
-          tails_(input.tails_.data()),
-          inverse_(input.block_inverse_) {}
-
-    void add(Delivery delivery) const {
-      if constexpr (form == Form::summed) {
-        ring_[delivery.cell] += delivery.weight;
-      } else if constexpr (form == Form::queued) {
-        const auto block = static_cast<std::uint32_t>(__uint128_t{inverse_} * delivery.cell >> 64);
-        Delivery* tail = tails_[block];
-        if (reinterpret_cast<std::uintptr_t>(tail) % chunk_bytes == 0) [[unlikely]]
-          tail = input_->extend(block);
-        *tail = delivery;
-        tails_[block] = tail + 1;
-      } else {
-        const double coarse = input_->grid_.coarse_part(delivery.weight);
-        ring_[delivery.cell] += coarse;
-        input_->fine_[delivery.cell] += delivery.weight - coarse;
-      }
+  void add(const DeliveryBatch& batch);
+  void add(Delivery delivery) {
+    if (form_ == Form::summed) {
+      ring_[delivery.cell] += delivery.weight;
+    } else if (form_ == Form::queued) {
+      append(tails_.data(), delivery.cell / geometry_.block_cells(), delivery);
+    } else {
+      const double coarse = grid_.coarse_part(delivery.weight);
+      ring_[delivery.cell] += coarse;
+      fine_[delivery.cell] += delivery.weight - coarse;
     }
-
-   private:
-    PendingInput* input_;
-    double* ring_;
-    Delivery** tails_;
-    std::uint64_t inverse_;
-  };
+  }
 
   /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows.
   InputRows take(Interval steps, std::uint32_t tile);
@@ -88,6 +66,15 @@ class PendingInput {
   static constexpr std::uint32_t no_chunk = ~0U;
 
   static std::size_t chunk_limit(const InputGeometry& geometry);
+  void append(Delivery** tails, std::uint32_t block, Delivery delivery) {
+    Delivery* tail = tails[block];
+    if (reinterpret_cast<std::uintptr_t>(tail) % chunk_bytes == 0) [[unlikely]] {
+      tail = extend(block);
+    }
+    *tail = delivery;
+    tails[block] = tail + 1;
+    prefetch_to_write(tail + 32);
+  }
   Delivery* extend(std::uint32_t block);
   void drain(std::uint32_t block, double* sums);
   void drain_into_ring(std::uint32_t block);
@@ -106,7 +93,6 @@ class PendingInput {
   std::uint32_t free_ = no_chunk;      // most recently used first, since that one is still in the cache
   std::vector<std::uint8_t> in_ring_;  // by block: whether the ring holds some of its input
   LargeArray<double> scratch_;
-  std::uint64_t block_inverse_;  // 2^64 / block_cells, rounded up: divides by multiplying
 };
 
 }  // namespace spikemux::sim

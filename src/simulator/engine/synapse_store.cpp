@@ -1,5 +1,7 @@
 #include "simulator/engine/synapse_store.hpp"
 
+#include <cstring>
+
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -17,21 +19,6 @@ void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
 }
 
 }  // namespace
-
-void SynapseStore::get(const Row& row, std::uint32_t* addresses, float* weights) const {
-  const std::size_t size = record_bytes_;
-  const std::uint32_t count = row.count;
-  const std::uint32_t mask = ~0U >> (32 - 8 * (size - address_at_));
-  const std::byte* first = record(row.first);
-  if (learns(type_)) {
-    for (std::uint32_t i = 0; i < count; ++i) addresses[i] = read<std::uint32_t>(first + i * size) & mask;
-    return;
-  }
-  for (std::uint32_t i = 0; i < count; ++i) {
-    weights[i] = weight_in(first + i * size);
-    addresses[i] = address_after_weight(first + i * size) & mask;
-  }
-}
 
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
                        std::span<const float> weights) {

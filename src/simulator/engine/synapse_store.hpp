@@ -1,8 +1,6 @@
 // The synapses of one type, in the exchange's slot order.
 #pragma once
 
-#include <cstring>
-
 #include "simulator/dynamics/synapses.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"
@@ -22,8 +20,7 @@ class SynapseStore {
       : type_(type),
         address_at_(learns(type) ? 0 : sizeof(float)),
         record_bytes_(address_at_ + address_bytes),
-        records_(slots * record_bytes_ +
-                 sizeof(std::uint32_t)),  // so that the last address can be read whole
+        records_(slots * record_bytes_ + slack_bytes),
         learned_(learns(type) ? slots : 0),
         traces_(has_trace(type) ? rows : 0) {}
 
@@ -40,14 +37,6 @@ class SynapseStore {
   std::size_t record_bytes() const { return record_bytes_; }
   const std::byte* record(Slot slot) const { return records_.data() + slot * record_bytes_; }
 
-  static float weight_in(const std::byte* record) { return read<float>(record); }
-  /// The bits above the address belong to the next record.
-  static std::uint32_t address_after_weight(const std::byte* record) {
-    return read<std::uint32_t>(record + sizeof(float));
-  }
-  /// A row's addresses and, unless they learn, its weights.
-  void get(const Row& row, std::uint32_t* addresses, float* weights) const;
-
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
   std::span<SourceTrace> traces() { return traces_; }
@@ -57,12 +46,8 @@ class SynapseStore {
            std::span<const float> weights);
 
  private:
-  template <class T>
-  static T read(const std::byte* at) {
-    T value;
-    std::memcpy(&value, at, sizeof value);
-    return value;
-  }
+  /// Vector loads may reach this far past a row.
+  static constexpr std::size_t slack_bytes = 256;
 
   const SynapseTypeSpec& type_;
   std::size_t address_at_;

@@ -3,8 +3,33 @@
 #include <algorithm>
 #include <bitset>
 
+#include "simulator/engine/row_prefetcher.hpp"
+
 namespace spikemux::sim {
 namespace {
+
+/// Enough to fill the vectors of the STDP rule, and few enough to stay in the cache.
+constexpr std::size_t learning_batch_synapses = 1024;
+constexpr std::size_t batch_synapses = 256;
+/// In synapses.
+constexpr std::size_t prefetch_lead = 512;
+
+std::size_t rows_for_batch(std::span<const RowSpike> rows, bool learning) {
+  std::size_t taken = 0;
+  std::size_t synapses = 0;
+  if (!learning) {
+    while (taken < rows.size() && synapses < batch_synapses) synapses += rows[taken++].count;
+    return taken;
+  }
+  // A learning synapse may be in a batch only once. One bit for each remainder of the ids may end a batch
+  // too early, but never too late.
+  std::bitset<16 * learning_batch_synapses> seen;
+  while (taken < rows.size() && synapses < learning_batch_synapses && !seen[rows[taken].id % seen.size()]) {
+    seen.set(rows[taken].id % seen.size());
+    synapses += rows[taken++].count;
+  }
+  return taken;
+}
 
 /// The first of some ascending ranges that does not end at or before `neuron`.
 const NeuronRange* first_reaching(const std::vector<NeuronRange>& ranges, SourceId neuron) {
@@ -32,60 +57,41 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
       reaches_parrots_[projection.type] = 1;
     }
   }
-  for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
-    needed_.push_back(audit || reaches_parrots_[type] != 0 || has_trace(model.synapse_types[type]));
-  }
 }
 
-std::span<const RowSpike> Transmitter::transmit(SynapseType type, std::span<const RowSpike>& rows) {
+void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
+                           const std::function<void(const DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
-  const std::span<const RowSpike> batch = take_batch(store, rows);
-  decode(store, batch);
-  if (learns(store.type())) {
-    apply_stdp(type, batch);
-  } else if (has_trace(store.type())) {
-    apply_release(store, batch);
+  const bool learning = learns(store.type());
+  RowPrefetcher records(rows, store.record(0), store.record_bytes(), prefetch_lead);
+  RowPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double),
+                        prefetch_lead);
+  if (has_trace(store.type())) {
+    for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
   }
-  if (audit_) audit(type, batch);
-  if (reaches_parrots_[type] != 0) count_for_parrots();
-  return batch;
-}
+  while (!rows.empty()) {
+    const std::span<const RowSpike> batch = rows.first(rows_for_batch(rows, learning));
+    rows = rows.subspan(batch.size());
+    batch_.unpack(store, batch, network_.geometry());
+    records.advance(batch_.size);
+    learned.advance(batch_.size);
 
-std::span<const RowSpike> Transmitter::take_batch(SynapseStore& store, std::span<const RowSpike>& rows) {
-  // A learning synapse may be in a batch only once. One bit for each remainder of the ids may end a batch
-  // too early, but never too late.
-  std::bitset<16 * batch_synapses> seen;
-  const bool once = learns(store.type());
-  std::size_t taken = 0;
-  for (size_ = 0; taken < rows.size() && size_ < batch_synapses; size_ += rows[taken++].count) {
-    if (!once) continue;
-    auto bit = seen[rows[taken].id % seen.size()];
-    if (bit) break;
-    bit = true;
-  }
-  if (size_ > addresses_.size()) {
-    addresses_.resize(size_);
-    weights_.resize(size_);
-    positions_.resize(size_);
-    delays_.resize(size_);
-  }
-  const std::span<const RowSpike> batch = rows.first(taken);
-  rows = rows.subspan(taken);
-  return batch;
-}
-
-void Transmitter::decode(const SynapseStore& store, std::span<const RowSpike> batch) {
-  std::uint32_t* address = addresses_.data();
-  float* weight = weights_.data();
-  for (const RowSpike& row : batch) {
-    store.get(row, address, weight);
-    address += row.count;
-    weight += row.count;
+    if (learning || audit_ || reaches_parrots_[type] != 0)
+      network_.find_targets(worker_, batch_, positions_, delays_);
+    if (learning) {
+      apply_stdp(type, batch);
+    } else if (has_trace(store.type())) {
+      apply_release(store, batch);
+    }
+    if (audit_) audit(type, batch);
+    if (reaches_parrots_[type] != 0) count_for_parrots();
+    batch_.locate(network_.geometry());
+    deliver(batch_);
   }
 }
 
 void Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> batch) {
-  float* weight = weights_.data();
+  float* weight = batch_.weights.data();
   for (const RowSpike& row : batch) {
     SourceTrace& trace = store.traces()[row.id];
     advance_trace(store.type(), network_.model().step_ms, row.step, trace);
@@ -97,7 +103,6 @@ void Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> b
 void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) {
   SynapseStore& store = network_.stores()[type];
   const double step_ms = network_.model().step_ms;
-  network_.unpack(worker_, {addresses_.data(), size_}, positions_.data(), delays_.data());
 
   stdp_rows_.clear();
   std::size_t at = 0;
@@ -116,7 +121,7 @@ void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) 
   }
   rules_[type]->transmit(stdp_rows_);
 
-  float* effective = weights_.data();
+  float* effective = batch_.weights.data();
   for (const StdpRow& row : stdp_rows_) {
     network_.grid().round(row.weights, effective);
     effective += row.weights.size();
@@ -125,12 +130,12 @@ void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) 
 
 void Transmitter::audit(SynapseType type, std::span<const RowSpike> batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
-  network_.unpack(worker_, {addresses_.data(), size_}, positions_.data(), delays_.data());
   Digest sum = 0;
   std::size_t i = 0;
   for (const RowSpike& row : batch) {
     for (const std::size_t end = i + row.count; i < end; ++i) {
-      sum += delivery_digest(row.source, neurons[positions_[i]], type, row.step + delays_[i], weights_[i]);
+      sum +=
+          delivery_digest(row.source, neurons[positions_[i]], type, row.step + delays_[i], batch_.weights[i]);
     }
   }
   digest_ += sum;
@@ -138,10 +143,10 @@ void Transmitter::audit(SynapseType type, std::span<const RowSpike> batch) {
 
 void Transmitter::count_for_parrots() {
   const std::span<const SourceId> neurons = network_.share().neurons();
-  for (std::size_t i = 0; i < size_; ++i) {
-    const SourceId target = neurons[network_.target_position(worker_, addresses_[i])];
+  for (std::size_t i = 0; i < batch_.size; ++i) {
+    const SourceId target = neurons[positions_[i]];
     const NeuronRange* range = first_reaching(parrots_, target);
-    if (range != nullptr && range->contains(target)) weights_[i] = 1;
+    if (range != nullptr && range->contains(target)) batch_.weights[i] = 1;
   }
 }
 

@@ -22,26 +22,10 @@ WorkerState::WorkerState(Network& network, Worker worker, SpikeHistory* history,
   }
 }
 
-template <PendingInput::Form form>
-void WorkerState::deliver_as() {
-  DeliveryVisitor<form> visitor(network_, transmitter_, input_);
-  network_.exchange().deliver(worker_, visitor);
-}
-
 void WorkerState::deliver() {
-  using enum PendingInput::Form;
   const TimePoint start = Clock::now();
-  switch (input_.form()) {
-    case summed:
-      deliver_as<summed>();
-      break;
-    case queued:
-      deliver_as<queued>();
-      break;
-    case wide:
-      deliver_as<wide>();
-      break;
-  }
+  DeliveryVisitor visitor(network_.geometry(), transmitter_, input_);
+  network_.exchange().deliver(worker_, visitor);
   deliver_time_ += Clock::now() - start;
 }
 

@@ -37,8 +37,6 @@ class alignas(64) WorkerState {
   std::size_t bytes() const;
 
  private:
-  template <PendingInput::Form form>
-  void deliver_as();
   void remember_spikes();
   NeuronGroup& tile_of(std::uint32_t index) { return tiles_[index >> network_.geometry().tile_bits]; }
   std::uint32_t in_tile(std::uint32_t index) const { return index % network_.geometry().tile_size(); }
