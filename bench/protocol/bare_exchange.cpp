@@ -95,7 +95,7 @@ int main(int argc, char** argv) {
   app.add_option("--machine-radix", variant.shape.machine_radix)->check(CLI::Range(2, 65536));
   app.add_option("--local-radix", variant.shape.local_radix)->check(CLI::Range(2, 65536));
   app.add_option("--fan-in", variant.shape.fan_in)->check(CLI::Range(1, 65536));
-  app.add_flag("--via-leader", variant.shape.pool_on_one_machine, "On one machine, pool at its first rank");
+  app.add_option("--most-unpooled", variant.shape.most_unpooled, "More on one machine go by way of a leader");
   app.add_flag("--ack-round", variant.acknowledgement_round,
                "Acknowledge each interval in a round of its own");
   app.add_option("--plain-entries", variant.plain_entries,

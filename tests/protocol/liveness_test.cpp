@@ -22,13 +22,16 @@ struct Outage {
 
 class Silence : public testing::TestWithParam<Outage> {};
 
-INSTANTIATE_TEST_SUITE_P(Of, Silence,
-                         testing::Values(Outage{"RankZero", {4, 1}, Routing::direct, {0}},
-                                         Outage{"TwoRelays", {20, 1}, Routing::routed, {3, 11}},
-                                         Outage{"ALeader", {27, 9}, Routing::routed, {12}},
-                                         Outage{"AWholeMachine", {27, 9}, Routing::routed, {0, 1, 2}},
-                                         Outage{"ALeaderAndOneBehindIt", {24, 2}, Routing::routed, {12, 14}}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Of, Silence,
+    testing::Values(Outage{"RankZero", {4, 1}, Routing::direct, {0}},
+                    Outage{"TwoRelays", {20, 1}, Routing::routed, {3, 11}},
+                    Outage{"ALeader", {27, 9}, Routing::routed, {12}},
+                    Outage{"AWholeMachine", {27, 9}, Routing::routed, {0, 1, 2}},
+                    Outage{"ALeaderAndOneBehindIt", {24, 2}, Routing::routed, {12, 14}},
+                    Outage{"TheRootOfALargeMachine", {70, 1}, Routing::routed, {0, 10}},
+                    Outage{"MachinesOfALargeRun", {96, 16}, Routing::routed, {6, 7, 8, 9, 10, 11, 48}}),
+    testing::PrintToStringParamName());
 
 TEST_P(Silence, StopsAllAtOneStepAndNamesTheMissing) {
   const Outage& outage = GetParam();

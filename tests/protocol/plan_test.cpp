@@ -68,7 +68,7 @@ std::size_t most_messages_between_machines(const Machines& machines) {
 TEST(Plan, ReachesEveryoneOnceForAnyCount) {
   for (Rank count = 1; count <= 70; ++count) {
     check_routed(test::make_machines(count));
-    check_routed(test::make_machines(count), {.pool_on_one_machine = true});
+    check_routed(test::make_machines(count), {.most_unpooled = 0});
     check_routed(test::make_machines(count, count));
     check_routed(test::make_machines(3 * count + 1, count));
   }

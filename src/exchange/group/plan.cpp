@@ -115,7 +115,7 @@ Plan Layout::routed(Rank rank, const Shape& shape) const {
   const Position self = position_of(rank);
   const auto machines = static_cast<std::uint32_t>(machine_starts_.size() - 1);
   Plan plan;
-  if (machines == 1 && !shape.pool_on_one_machine) {
+  if (machines == 1 && size() <= shape.most_unpooled) {
     add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.local_radix);
     return plan;
   }

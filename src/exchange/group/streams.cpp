@@ -14,6 +14,9 @@ struct Pace {
 constexpr Pace foreground{256 << 10, 4 << 20, 1 << 20, 1 << 20};
 constexpr Pace background{64 << 10, 512 << 10, 0, 128 << 10};
 
+constexpr unsigned eager_queries = 2;
+constexpr unsigned calls_between_late_queries = 8;
+
 const Pace& pace_of(Lane lane) { return channel_of(lane) == Channel::main ? foreground : background; }
 
 /// What a fragment counts for in all limits. The excess bounds how many small ones are kept.
@@ -180,6 +183,7 @@ void Streams::query_overdue(unsigned patience) {
     for (Lane lane = 0; lane < lane_count; ++lane) {
       Outgoing& out = peers_[to]->out[lane];
       if (out.kept.empty() || ++out.age <= patience) continue;
+      if (out.queries >= eager_queries && out.age % calls_between_late_queries != 0) continue;
       ++out.queries;
       post(to, lane, Kind::query);
     }
@@ -197,8 +201,8 @@ std::vector<Rank> Streams::unresponsive() const {
   std::vector<Rank> ranks;
   for (const Rank rank : active_) {
     const auto& lanes = peers_[rank]->out;
-    const auto asked_twice = [](const Outgoing& out) { return out.queries > 1; };
-    if (std::any_of(lanes.begin(), lanes.end(), asked_twice)) ranks.push_back(rank);
+    const auto was_asked = [](const Outgoing& out) { return out.queries >= eager_queries; };
+    if (std::any_of(lanes.begin(), lanes.end(), was_asked)) ranks.push_back(rank);
   }
   return ranks;
 }

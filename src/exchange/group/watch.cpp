@@ -16,6 +16,11 @@ constexpr Duration silent_after = 600ms;
 constexpr Duration deadlocked_after = 3s;
 /// Bounds the links that one process opens to look behind late peers.
 constexpr std::size_t max_extra_peers = 64;
+/// Of the peers that a direct exchange waits for. The rest have neighbours to watch them.
+constexpr std::size_t max_probed_strangers = 16;
+/// Up to here a process may as well probe all others.
+constexpr Rank small_run = 32;
+constexpr Duration longest_slack = 5s;
 constexpr std::size_t max_silent = 4096;
 constexpr std::size_t max_slow = 64;
 
@@ -51,6 +56,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
                                             const std::vector<Rank>& unresponsive) {
   clock_ += std::min(elapsed, longest_tick);
   find_stall(activities);
+  measure_slack();
   choose_watched(activities, unresponsive);
   if (stall_) accuse();
   forget_faded(silent_, max_silent);
@@ -84,13 +90,13 @@ void Watch::find_stall(const Activities& activities) {
 void Watch::choose_watched(const Activities& activities, const std::vector<Rank>& unresponsive) {
   std::vector<Rank> ranks;
   const auto add = [&](const std::vector<Rank>& more) {
-    ranks.insert(ranks.end(), more.begin(), more.end());
+    ranks.insert(ranks.end(), more.begin(), more.begin() + std::min(more.size(), max_probed_strangers));
   };
   for (std::size_t i = 0; i < channel_count; ++i) {
     if (clock_ - unchanged_since_[i] >= stalled_after) add(activities[i].missing);
   }
   if (stall_) {
-    add(roster_.neighbours());
+    ranks.insert(ranks.end(), roster_.neighbours().begin(), roster_.neighbours().end());
     add(unresponsive);
     sort_unique(ranks);
     look_behind_late_peers(ranks);
@@ -103,27 +109,53 @@ void Watch::choose_watched(const Activities& activities, const std::vector<Rank>
   watched_ = std::move(ranks);
 }
 
+// On an overloaded machine or network every peer is late, and more links and probes would make that worse.
+void Watch::measure_slack() {
+  std::vector<Duration> delays;
+  for (const Rank rank : watched_) {
+    const Peer& peer = peers_[rank];
+    if (stall_ && peer.answered && *peer.answered > stall_->since) delays.push_back(peer.last_delay);
+  }
+  const auto median = delays.begin() + (std::max<std::size_t>(delays.size(), 1) - 1) / 2;
+  std::nth_element(delays.begin(), median, delays.end());
+  slack_ = delays.empty() ? Duration{} : std::min(2 * *median, longest_slack);
+}
+
+// The neighbours of a late peer form a ring. In a large run each probes only the next few that might answer.
 void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
-  // While a large run starts most peers are late, and searching across machines would only add links.
-  const bool across_machines = roster_.joined() != 0 || layout_.size() <= max_extra_peers;
+  const bool is_small = layout_.size() <= small_run;
+  const bool is_starting = !is_small && roster_.joined() == 0;  // so most peers are late
+  const Duration patience = is_starting ? longest_slack : late_after + slack_;
+  const auto is_late = [&](Rank rank) { return unanswered_for(rank) >= patience; };
   const std::size_t limit = ranks.size() + max_extra_peers;
-  for (std::size_t i = 0; i < ranks.size() && ranks.size() < limit; ++i) {
+  for (std::size_t i = 0; i < ranks.size(); ++i) {
     const Rank late = ranks[i];
-    if (unanswered_for(late) < late_after) continue;
-    std::vector<Rank>& behind = peers_[late].neighbours;
-    if (behind.empty()) behind = layout_.neighbours(late);
-    for (const Rank rank : behind) {
-      const bool in_reach = across_machines || machines_.of(rank) == machines_.of(late);
-      if (in_reach && ranks.size() < limit && !has(ranks, rank)) ranks.push_back(rank);
+    if (!is_late(late)) continue;
+    const std::vector<Rank>& ring = ring_around(late);
+    std::size_t reach = is_small ? ring.size() : 2;
+    for (std::size_t j = 0; j < std::min(reach, ring.size()) && ranks.size() < limit; ++j) {
+      const bool is_near = machines_.of(ring[j]) == machines_.of(late);
+      if (is_late(ring[j])) reach += 4;
+      if (is_near && machines_.of(late) != machines_.of(roster_.rank())) ++reach;  // machines fail whole
+      if ((is_near || !is_starting) && !has(ranks, ring[j])) ranks.push_back(ring[j]);
     }
   }
+}
+
+const std::vector<Rank>& Watch::ring_around(Rank rank) {
+  std::vector<Rank>& ring = peers_[rank].ring;
+  if (ring.empty()) {
+    ring = layout_.neighbours(rank);
+    std::rotate(ring.begin(), std::upper_bound(ring.begin(), ring.end(), roster_.rank()), ring.end());
+  }
+  return ring;
 }
 
 Duration Watch::unanswered_for(Rank rank) { return clock_ - peers_[rank].unanswered_since.value_or(clock_); }
 
 void Watch::accuse() {
   for (const Rank rank : watched_) {
-    if (unanswered_for(rank) >= std::min(silent_after, timeout_)) note(silent_, rank, clock_);
+    if (unanswered_for(rank) >= std::min(silent_after + slack_, timeout_)) note(silent_, rank, clock_);
   }
   for (const Rank rank : missing_) {
     const Peer& peer = peers_[rank];
@@ -184,6 +216,7 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
   peer.stamp = status.stamp;
   if (status.echo > peer.echo && status.echo <= stamp_) {
     peer.echo = status.echo;
+    peer.last_delay = unanswered_for(from);
     peer.answered = clock_;
     peer.unanswered_since.reset();
   }

@@ -68,7 +68,8 @@ class Watch {
     std::optional<Duration> answered;
     std::optional<Duration> probed;
     std::optional<Duration> unanswered_since;
-    std::vector<Rank> neighbours;  // once they were needed
+    Duration last_delay{};
+    std::vector<Rank> ring;  // its neighbours, from the one after this process on, once they were needed
   };
 
   /// When each rank was last seen to be at fault.
@@ -76,7 +77,9 @@ class Watch {
 
   void find_stall(const Activities& activities);
   void choose_watched(const Activities& activities, const std::vector<Rank>& unresponsive);
+  void measure_slack();
   void look_behind_late_peers(std::vector<Rank>& ranks);
+  const std::vector<Rank>& ring_around(Rank rank);
   void accuse();
   void note(Accused& accused, Rank rank, Duration seen);
   void forget_faded(Accused& accused, std::size_t limit) const;
@@ -97,6 +100,7 @@ class Watch {
   std::array<std::uint64_t, channel_count> waits_seen_{};
   std::array<Duration, channel_count> unchanged_since_{};
   std::optional<Stall> stall_;
+  Duration slack_{};           // added to the patience with each peer
   std::vector<Rank> missing_;  // in the stall
   std::vector<Rank> watched_;  // ascending
   std::map<Rank, Peer> peers_;
