@@ -55,11 +55,12 @@ void transmit(benchmark::State& state) {
                     {&weights[first], row_size}});
   }
 
-  StdpRule rule(std::get<StdpSynapse>(model.synapse_types.back().model), model.step_ms, history);
+  const auto& parameters = std::get<StdpSynapse>(model.synapse_types.back().model);
+  StdpRule rule(model.step_ms, history);
   for ([[maybe_unused]] auto iteration : state) {
     std::fill(weights.begin(), weights.end(), 15);
     for (std::size_t first = 0; first < rows.size(); first += call_size)
-      rule.transmit({&rows[first], call_size});
+      rule.transmit(parameters, {&rows[first], call_size});
   }
   state.counters["each"] = {static_cast<double>(synapses),
                             benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};

@@ -91,7 +91,7 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
   const auto& parameters = std::get<StdpSynapse>(type.model);
   std::vector<Source> sources = make_sources(type);
   SpikeHistory history(model, all_neurons(model));
-  StdpRule rule(parameters, model.step_ms, history);
+  StdpRule rule(model.step_ms, history);
   for (Step step = 1; step <= last_step; ++step) {
     for (Step ahead = step; step % interval_steps == 1 && ahead < step + interval_steps; ++ahead) {
       for (SourceId target = 0; target < targets; ++target) {
@@ -105,7 +105,7 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
         rows.push_back(sources[s].row(step));
         advance_trace(type, model.step_ms, step, sources[s].trace);
       }
-      rule.transmit(rows);
+      rule.transmit(parameters, rows);
     }
     if (tidy_up && step % (20 * interval_steps) == 0) tidy(step, sources, history);
   }
@@ -140,9 +140,10 @@ double weight_after(const StdpSynapse& parameters, double weight, SourceTrace tr
   const Model model = target_model();
   SpikeHistory history(model, std::array<SourceId, 1>{targets - 1});
   for (const Step spike : target_spikes) history.add(0, spike);
-  StdpRule(parameters, model.step_ms, history)
-      .transmit(std::array{
-          StdpRow{trace, step, std::array<std::uint32_t, 1>{0}, std::array<Step, 1>{10}, {&weight, 1}}});
+  StdpRule(model.step_ms, history)
+      .transmit(parameters,
+                std::array{StdpRow{
+                    trace, step, std::array<std::uint32_t, 1>{0}, std::array<Step, 1>{10}, {&weight, 1}}});
   return weight;
 }
 

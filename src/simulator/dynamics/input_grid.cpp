@@ -74,6 +74,13 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   return needs;
 }
 
+/// The mean, but a file may well have a hub that every source reaches.
+double indegree_of(const Projection& projection, const ProjectionBounds& bounds) {
+  const double mean = bounds.expected_connections / projection.targets.size;
+  if (projection.rule != Rule::from_file) return mean;
+  return std::max(mean, std::min<double>(bounds.expected_connections, projection.sources.size) / volleys);
+}
+
 /// What the model asks of the grid.
 struct Demand {
   double sum = 0;         ///< To hold ...
@@ -94,7 +101,7 @@ Demand demand_of(const Model& model) {
     const std::size_t last = &population_of(model, projection.targets.first + projection.targets.size - 1) -
                              model.populations.data();
     const Needs needs = needs_of(model, projection, bounds);
-    const double indegree = bounds.expected_connections / projection.targets.size;
+    const double indegree = indegree_of(projection, bounds);
     for (std::size_t p = first; p <= last; ++p) {
       if (model.populations[p].model == NeuronModel::parrot_neuron || needs.largest == 0) continue;
       sums[p] += indegree * needs.large;

@@ -268,12 +268,19 @@ namespace spikemux::sim {
 
 HWY_EXPORT(learn);
 
+StdpRule::StdpRule(double step_ms, const SpikeHistory& history)
+    : step_ms_(step_ms), work_(new StdpWork{history.impl()}) {}
 StdpRule::StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history)
-    : work_(new StdpWork{parameters, trace_exponent(step_ms, parameters.tau_plus),
-                         stdp_horizon(parameters, step_ms), history.impl()}) {}
+    : StdpRule(step_ms, history) {
+  work_->parameters = parameters;
+}
+void StdpRule::transmit(std::span<const StdpRow> rows) { transmit(work_->parameters, rows); }
 StdpRule::~StdpRule() = default;
 
-void StdpRule::transmit(std::span<const StdpRow> rows) {
+void StdpRule::transmit(const StdpSynapse& parameters, std::span<const StdpRow> rows) {
+  work_->parameters = parameters;
+  work_->source_exponent = trace_exponent(step_ms_, parameters.tau_plus);
+  work_->horizon = stdp_horizon(parameters, step_ms_);
   constexpr std::size_t part_size = 8192;  // so that the scratch space stays in the cache
   while (!rows.empty()) {
     std::size_t taken = 0;

@@ -45,10 +45,10 @@ struct StdpQueue {
 };
 
 struct StdpWork {
-  StdpSynapse parameters;
-  double source_exponent;  ///< trace_exponent() of tau_plus.
-  Step horizon;
   const SpikeHistory::Impl& history;
+  StdpSynapse parameters = {};
+  double source_exponent = 0;  ///< trace_exponent() of tau_plus.
+  Step horizon = 0;
 
   /// For each synapse that was looked up, its target's trace, which is still to decay by the exponent.
   std::size_t looked_up = 0;

@@ -65,18 +65,21 @@ struct StdpRow {
 
 struct StdpWork;
 
-/// stdp_pl_synapse_hom, with vector instructions. One for each worker and type: it has scratch space.
+/// stdp_pl_synapse_hom, with vector instructions. One for each worker: it has scratch space.
 class StdpRule {
  public:
+  StdpRule(double step_ms, const SpikeHistory& history);
   StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history);
   ~StdpRule();
 
   /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later ones
   /// up to two intervals after the step. No synapse may be in two of the rows. A synapse's potentiations are
   /// a serial chain, so only many of them fill the vectors: pass a few thousand synapses at once.
+  void transmit(const StdpSynapse& parameters, std::span<const StdpRow> rows);
   void transmit(std::span<const StdpRow> rows);
 
  private:
+  double step_ms_;
   std::unique_ptr<StdpWork> work_;
 };
 
