@@ -9,7 +9,10 @@ spikemux_set_flags(fault_simulation)
 target_include_directories(fault_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fault_simulation PRIVATE spikemux::checkpoint spikemux::exchange fmt::fmt)
 
-add_test(NAME simulation.KeepsThePromises
-         COMMAND fault_simulation --count $<IF:$<BOOL:${SPIKEMUX_SANITIZE}>,200,3000>)
+set(seeds 3000)
+if(SPIKEMUX_SANITIZE)
+  set(seeds 200)
+endif()
+add_test(NAME simulation.KeepsThePromises COMMAND fault_simulation --count ${seeds})
 add_test(NAME simulation.ReplaysExactly COMMAND fault_simulation --first 5001 --count 50 --twice)
 set_tests_properties(simulation.KeepsThePromises simulation.ReplaysExactly PROPERTIES LABELS simulation TIMEOUT 900)

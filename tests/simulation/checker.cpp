@@ -87,6 +87,15 @@ void Checker::check_start(Step step, Step floor) {
       fmt::format("resume: the run goes on after step {}, but {} was reported as saved", step, floor));
 }
 
+void Checker::check_disk_use(const Volume& volume) {
+  constexpr std::size_t most_checkpoints = 2;
+  std::set<Path> folders;
+  for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints"))
+    folders.insert(file.parent_path());
+  if (folders.size() <= most_checkpoints) return;
+  timeline_.fail(fmt::format("saved: {} checkpoints are kept", folders.size()));
+}
+
 void Checker::forgive_newest_checkpoint() {
   if (resume_floor() > 0) saved_.erase(resume_floor());
   trusts_marks_ = false;

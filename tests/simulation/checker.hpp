@@ -36,6 +36,8 @@ class Checker {
   /// No epoch that begins from now on may start before it.
   Step resume_floor() const { return *saved_.rbegin(); }
   void check_start(Step step, Step floor);
+  /// At the end of a run that has saved past every fault.
+  void check_disk_use(const Volume& volume);
   /// More was destroyed than the run has to survive.
   void forgive_newest_checkpoint();
   void forgive_all_checkpoints();

@@ -71,8 +71,7 @@ void Cluster::move_to(Machine machines) {
     places_[chance_.below(machines)].volume->import(*places_.back().volume, run_folder, copy);
   }
   while (places_.size() < machines) places_.push_back(new_place());
-  has_recovered_ = false;
-  first_since_change_ = all_processes_.size();
+  note_change_of_disks();
 }
 
 void Cluster::start_job(Duration delay) {
@@ -125,7 +124,7 @@ bool Cluster::has_replaced_processes() const {
 
 bool Cluster::has_result() const {
   return std::any_of(all_processes_.begin() + first_process_, all_processes_.end(),
-                                    [](const Process& process) { return process.result.has_value(); });
+                     [](const Process& process) { return process.result.has_value(); });
 }
 
 void Cluster::crash(Rank rank, Duration downtime) {
@@ -157,6 +156,10 @@ void Cluster::change_disk(Machine machine, Volume volume) {
   for (Place& other : places_) {
     if (has_shared_disk_) other.volume = places_[machine].volume;
   }
+  note_change_of_disks();
+}
+
+void Cluster::note_change_of_disks() {
   has_recovered_ = false;
   first_since_change_ = all_processes_.size();
 }
@@ -185,8 +188,10 @@ void Cluster::on_exit(Process& process) {
   if (!std::all_of(current_.begin(), current_.end(), has_exited)) return;
   if (std::all_of(current_.begin(), current_.end(),
                   [](const Process* other) { return other->exit_status == 0; })) {
+    if (process.has_saved_since_start) around_.checker.check_disk_use(*process.volume);
     if (last_step_ == around_.model.last_step) return timeline_.finish();
     last_step_ = around_.model.last_step;
+    plans_.push_back(plans_.back());  // a longer run is another, and refuses the shorter one's processes
   }
   start_job(chance_.spread(1ms, 300ms));
 }

@@ -37,6 +37,7 @@ class Cluster {
   void end_job(bool lose_power, Duration downtime);
   /// For a machine that is down.
   void change_disk(Machine machine, Volume volume);
+  void note_change_of_disks();
   /// Starts the machine's ranks on a new computer, and leaves the old processes as they are.
   void replace_machine(Machine machine, Duration downtime);
   /// Timeouts are to be expected until then.

@@ -2,45 +2,11 @@
 
 #include <algorithm>
 
-#include "checkpoint/names.hpp"
-
 namespace spikemux::simulation {
 namespace {
 
 /// After a fault, links and restarts may take this long.
 constexpr Duration aftermath = 1s;
-
-std::vector<Rank> ranks_where(const Machines& machines, const std::function<bool(Rank)>& holds) {
-  std::vector<Rank> ranks;
-  for (Rank rank = 0; rank < machines.processes(); ++rank) {
-    if (holds(rank)) ranks.push_back(rank);
-  }
-  return ranks;
-}
-
-std::vector<Rank> ranks_on(const Machines& machines, const std::vector<Machine>& some) {
-  return ranks_where(machines,
-                     [&](Rank rank) { return std::count(some.begin(), some.end(), machines.of(rank)) > 0; });
-}
-
-Outage outage_of(const Machines& machines, const std::vector<Rank>& missing, Duration duration) {
-  const auto is_present = [&](Rank rank) {
-    return !std::binary_search(missing.begin(), missing.end(), rank);
-  };
-  return {{{ranks_where(machines, is_present), missing}}, duration};
-}
-
-/// `one`, perhaps with company, and the rest; or else `one` and one other.
-std::array<std::vector<Machine>, 2> draw_sides(Chance& chance, Machine machines, Machine one) {
-  const Machine other = (one + 1 + chance.below(machines - 1)) % machines;
-  std::array<std::vector<Machine>, 2> sides{{{one}, {other}}};
-  if (chance.one_in(3)) return sides;
-  const bool has_company = chance.one_in(3);
-  for (Machine machine = 0; machine < machines; ++machine) {
-    if (machine != one && machine != other) sides[has_company && chance.one_in(2) ? 0 : 1].push_back(machine);
-  }
-  return sides;
-}
 
 }  // namespace
 
@@ -72,6 +38,7 @@ Faults::Faults(Timeline& timeline, Network& network, Checker& checker, Cluster& 
                                   &Faults::lose_disk,
                                   &Faults::spoil_newest_checkpoint,
                                   &Faults::spoil_all_disks,
+                                  &Faults::spoil_file_in_use,
                                   &Faults::outage,
                                   &Faults::outage}));
   }
@@ -184,6 +151,20 @@ std::optional<Duration> Faults::pause(Process& victim) {
   return duration;
 }
 
+std::array<std::vector<Machine>, 2> Faults::draw_sides(const Process& victim) {
+  const Machine machines = cluster_.machines().count();
+  const Machine one = machine_of(victim);
+  const Machine other = (one + 1 + chance_.below(machines - 1)) % machines;
+  std::array<std::vector<Machine>, 2> sides{{{one}, {other}}};
+  if (chance_.one_in(3)) return sides;
+  const bool has_company = chance_.one_in(3);
+  for (Machine machine = 0; machine < machines; ++machine) {
+    if (machine != one && machine != other)
+      sides[has_company && chance_.one_in(2) ? 0 : 1].push_back(machine);
+  }
+  return sides;
+}
+
 void Faults::cut_for(const std::vector<Machine>& side, const std::vector<Machine>& other_side,
                      Duration duration) {
   const auto directions = chance_.pick<std::string_view>({"->", "<-", "<->", "<->"});
@@ -204,7 +185,7 @@ void Faults::cut_for(const std::vector<Machine>& side, const std::vector<Machine
 std::optional<Duration> Faults::cut(Process& victim) {
   if (cluster_.machines().count() == 1) return std::nullopt;
   const Duration duration = draw_duration();
-  const auto sides = draw_sides(chance_, cluster_.machines().count(), machine_of(victim));
+  const auto sides = draw_sides(victim);
   cut_for(sides[0], sides[1], duration);
   return duration;
 }
@@ -245,116 +226,6 @@ std::optional<Duration> Faults::replace_living_machine(Process& victim) {
   has_lost_files_ |= !cluster_.has_shared_disk();
   cluster_.replace_machine(machine_of(victim), downtime);
   return asleep;
-}
-
-std::optional<Duration> Faults::fill_disk(Process& victim) {
-  const Duration duration = chance_.spread(1ms, 1s);
-  timeline_.trace(Detail::events, "FAULT the disk of {} is full for {:.3f} s", victim.name,
-                  to_seconds(duration));
-  victim.volume->full_until = timeline_.now() + duration;
-  return duration;
-}
-
-std::optional<Duration> Faults::fail_write(Process& victim) {
-  victim.fails_next_write = true;
-  return 0s;
-}
-
-Volume Faults::spoilt_copy_of(const Volume& volume) {
-  Volume copy = volume.clone();
-  const unsigned one_in = chance_.pick({1, 3, 10});
-  for (const Path& file : copy.files_in(run_folder)) {
-    if (!chance_.one_in(one_in)) continue;
-    timeline_.trace(Detail::events, "spoils {}", file.native());
-    copy.spoil(file, chance_);
-  }
-  return copy;
-}
-
-std::optional<Duration> Faults::lose_disk(Process& victim) {
-  if (cluster_.has_shared_disk() || cluster_.machines().count() == 1 || !cluster_.has_recovered())
-    return std::nullopt;
-  const std::optional<Duration> downtime = lose_power(victim);
-  const auto backup = backups_.find(victim.computer);
-  const auto fate =
-      chance_.pick<std::string_view>({"empty", "damaged", backup == backups_.end() ? "empty" : "old"});
-  timeline_.trace(Detail::events, "FAULT and comes back with a disk that is {}", fate);
-  Volume volume = fate == "empty" ? Volume()
-                  : fate == "old" ? backup->second.clone()
-                                  : spoilt_copy_of(*victim.volume);
-  volume.lose_power(&chance_);
-  cluster_.change_disk(machine_of(victim), std::move(volume));
-  has_lost_files_ = true;
-  return downtime;
-}
-
-std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
-  const Step newest = checker_.resume_floor();
-  if (newest == 0 || has_lost_files_ || !cluster_.has_recovered()) return std::nullopt;
-  timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is damaged everywhere", newest);
-  for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
-    Volume volume = cluster_.place(machine).volume->clone();
-    for (const Path& file : volume.files_in(run_folder)) {
-      const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
-      if (id && id->step == newest) volume.spoil(file, chance_);
-    }
-    cluster_.change_disk(machine, std::move(volume));
-  }
-  checker_.forgive_newest_checkpoint();
-  has_lost_files_ = true;
-  return end_job(victim);
-}
-
-std::optional<Duration> Faults::spoil_all_disks(Process& victim) {
-  timeline_.trace(Detail::events, "FAULT all disks are damaged");
-  for (Machine machine = 0; machine < (cluster_.has_shared_disk() ? 1 : cluster_.machines().count());
-       ++machine) {
-    cluster_.change_disk(machine, spoilt_copy_of(*cluster_.place(machine).volume));
-  }
-  checker_.forgive_all_checkpoints();
-  has_lost_files_ = true;
-  return end_job(victim);
-}
-
-std::optional<Duration> Faults::outage(Process& victim) {
-  if (timeline_.now() < troubled_until_ || cluster_.has_replaced_processes()) return std::nullopt;
-  if (!cluster_.is_complete() || cluster_.is_ending()) return std::nullopt;
-  const Duration duration = chance_.one_in(5) ? peer_timeout + 4s : 3s;
-  const bool is_cut = cluster_.machines().count() > 1 && chance_.one_in(2);
-  onlooker_.watch(is_cut ? cut_outage(victim, duration) : pause_outage(victim, duration));
-  quiet_until_ = timeline_.now() + duration;
-  return duration;
-}
-
-Outage Faults::pause_outage(Process& victim, Duration duration) {
-  const Machines& machines = cluster_.machines();
-  if (trigger_ == Stage::compute && chance_.one_in(2)) {
-    timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
-    victim.next_compute_delay = duration;
-    Outage outage = outage_of(machines, {victim.rank}, duration);
-    outage.times_out = false;
-    return outage;
-  }
-  const bool dies = chance_.one_in(3);
-  std::vector<Rank> missing;
-  for (Process* process : victims_around(victim)) {
-    missing.push_back(process->rank);
-    if (dies)
-      timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process->name, to_seconds(duration));
-    dies ? cluster_.crash(process->rank, duration) : pause_for(*process, duration);
-  }
-  return outage_of(machines, missing, duration);
-}
-
-Outage Faults::cut_outage(Process& victim, Duration duration) {
-  const Machines& machines = cluster_.machines();
-  const auto sides = draw_sides(chance_, machines.count(), machine_of(victim));
-  cut_for(sides[0], sides[1], duration);
-  const std::vector<Rank> one = ranks_on(machines, sides[0]);
-  const std::vector<Rank> other = ranks_on(machines, sides[1]);
-  if (one.size() + other.size() == machines.processes()) return {{{one, other}, {other, one}}, duration};
-  const std::vector<Rank> all = ranks_where(machines, [](Rank) { return true; });
-  return {{{all, ranks_on(machines, {sides[0][0], sides[1][0]}), false}}, duration};
 }
 
 }  // namespace spikemux::simulation

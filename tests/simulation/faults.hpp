@@ -32,14 +32,17 @@ class Faults {
   std::optional<Duration> request_stop(Process& victim);
   std::optional<Duration> replace_living_machine(Process& victim);
 
-  // Disks.
+  // disk_faults.cpp
+  bool may_lose_a_disk() const;
+  Volume spoilt_copy_of(const Volume& volume);
   std::optional<Duration> fill_disk(Process& victim);
   std::optional<Duration> fail_write(Process& victim);
   std::optional<Duration> lose_disk(Process& victim);
   std::optional<Duration> spoil_newest_checkpoint(Process& victim);
   std::optional<Duration> spoil_all_disks(Process& victim);
+  std::optional<Duration> spoil_file_in_use(Process& victim);
 
-  // A long fault with no other beside it, so that it is clear whom the processes must name.
+  // outages.cpp
   std::optional<Duration> outage(Process& victim);
   Outage pause_outage(Process& victim, Duration duration);
   Outage cut_outage(Process& victim, Duration duration);
@@ -49,7 +52,8 @@ class Faults {
   std::vector<Process*> victims_around(Process& victim);
   void pause_for(Process& process, Duration duration);
   void cut_for(const std::vector<Machine>& side, const std::vector<Machine>& other_side, Duration duration);
-  Volume spoilt_copy_of(const Volume& volume);
+  /// The victim's machine, perhaps with company, and the rest; or else that machine and one other.
+  std::array<std::vector<Machine>, 2> draw_sides(const Process& victim);
 
   Timeline& timeline_;
   Chance& chance_;

@@ -42,7 +42,8 @@ void Onlooker::look() {
                     fmt::join(liveness->waiting_for, " "), liveness->done_step);
   }
   const Duration standstill = timeline_.now() - last_activity_;
-  if (timeline_.now() >= outage_ends_ || cluster_.jobs_started() != outage_job_ || cluster_.has_result()) return;
+  if (timeline_.now() >= outage_ends_ || cluster_.jobs_started() != outage_job_ || cluster_.has_result())
+    return;
   for (const Outage::Side& side : outage_.sides) {
     if (outage_.times_out && standstill > peer_timeout + report_within) judge_timeout(side);
     if (standstill >= report_within && standstill < peer_timeout - report_within) judge(side);

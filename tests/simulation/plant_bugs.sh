@@ -26,11 +26,12 @@ fi
 
 status=0
 for bug in "$here"/planted/*.patch; do
-  patch --silent -d "$copy" -p1 <"$bug"
+  patch --silent --backup -d "$copy" -p1 <"$bug"
   failing_seeds >"$copy/found"
   echo "$(basename "$bug" .patch): caught by $(wc -l <"$copy/found") of $seeds seeds"
   head -n 1 "$copy/found"
   [ -s "$copy/found" ] || status=1
-  patch --silent --reverse -d "$copy" -p1 <"$bug"
+  file=$copy/$(sed -n 's|^+++ b/||p' "$bug")
+  cp "$file.orig" "$file"
 done
 exit $status

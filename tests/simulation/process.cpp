@@ -63,7 +63,8 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
       in_run_ = nullptr;
       timeline_.trace(Detail::events, "has run to step {}", result->last_step);
       around_.checker.check_result(*result, last_step_);
-      if (result->finished && rank == 0) around_.checker.check_durable_record(*volume, last_step_);
+      if (result->finished && rank == 0 && !volume->is_spoilt)
+        around_.checker.check_durable_record(*volume, last_step_);
       reach(Stage::leave);
       return communicator.leave();
     } catch (const EpochEnded&) {  // a successor starts with run(), so all must
@@ -108,6 +109,7 @@ void Process::on_connect() {
   epoch_ = in_run_->liveness().epoch;
   resume_floor_ = around_.checker.resume_floor();
   received_ = 0;
+  intervals_since_request_ = 0;
   has_joined = true;
   timeline_.trace(Detail::events, "joined epoch {:x}", epoch_);
   reach(Stage::connect);
@@ -116,6 +118,8 @@ void Process::on_connect() {
 void Process::on_compute(Interval interval) {
   timeline_.trace(Detail::disk, "computes steps {} to {}", interval.first, interval.last);
   around_.checker.check_all_received(epoch_, received_before_last_, "a process is two intervals past");
+  if (is_asked_to_stop && ++intervals_since_request_ > 1)
+    timeline_.fail("stop: a request to stop is ignored");
   reach(Stage::compute);
   timeline_.sleep(std::exchange(next_compute_delay, {}) + timeline_.chance().up_to(plan_.longest_compute));
 }
@@ -138,7 +142,8 @@ void Process::on_start(Step step) {
 
 void Process::on_saved(Step step) {
   timeline_.trace(rank == 0 ? Detail::events : Detail::disk, "saved step {}", step);
-  if (step > started_after_) around_.checker.check_all_received(epoch_, step, "a process reports as saved");
+  has_saved_since_start = step > started_after_;
+  if (has_saved_since_start) around_.checker.check_all_received(epoch_, step, "a process reports as saved");
   around_.checker.note_saved(step);
   reach(Stage::saved);
 }

@@ -70,6 +70,7 @@ class Process final : public Actor, HostWitness, RunObserver {
 
   bool has_seen_disk_error = false;
   bool has_joined = false;
+  bool has_saved_since_start = false;
   std::optional<RunResult> result;
   std::optional<int> exit_status;
   std::string failure;
@@ -103,6 +104,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   Step started_after_ = 0;
   Step received_before_last_ = 0;
   Step received_ = 0;
+  unsigned intervals_since_request_ = 0;
 };
 
 }  // namespace spikemux::simulation

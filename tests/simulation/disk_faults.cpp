@@ -1,0 +1,98 @@
+// Full, failing, lost and damaged disks.
+#include "checkpoint/names.hpp"
+#include "checkpoint/sealed_file.hpp"
+#include "simulation/faults.hpp"
+
+namespace spikemux::simulation {
+
+bool Faults::may_lose_a_disk() const {
+  return !cluster_.has_shared_disk() && cluster_.machines().count() > 1 && cluster_.has_recovered();
+}
+
+std::optional<Duration> Faults::fill_disk(Process& victim) {
+  const Duration duration = chance_.spread(1ms, 1s);
+  timeline_.trace(Detail::events, "FAULT the disk of {} is full for {:.3f} s", victim.name,
+                  to_seconds(duration));
+  victim.volume->full_until = timeline_.now() + duration;
+  return duration;
+}
+
+std::optional<Duration> Faults::fail_write(Process& victim) {
+  victim.fails_next_write = true;
+  return 0s;
+}
+
+Volume Faults::spoilt_copy_of(const Volume& volume) {
+  Volume copy = volume.clone();
+  const unsigned one_in = chance_.pick({1, 3, 10});
+  for (const Path& file : copy.files_in(run_folder)) {
+    if (!chance_.one_in(one_in)) continue;
+    timeline_.trace(Detail::events, "spoils {}", file.native());
+    copy.spoil(file, chance_);
+  }
+  return copy;
+}
+
+std::optional<Duration> Faults::lose_disk(Process& victim) {
+  if (!may_lose_a_disk()) return std::nullopt;
+  const std::optional<Duration> downtime = lose_power(victim);
+  const auto backup = backups_.find(victim.computer);
+  const auto fate =
+      chance_.pick<std::string_view>({"empty", "damaged", backup == backups_.end() ? "empty" : "old"});
+  timeline_.trace(Detail::events, "FAULT and comes back with a disk that is {}", fate);
+  Volume volume = fate == "empty" ? Volume()
+                  : fate == "old" ? backup->second.clone()
+                                  : spoilt_copy_of(*victim.volume);
+  volume.lose_power(&chance_);
+  cluster_.change_disk(machine_of(victim), std::move(volume));
+  has_lost_files_ = true;
+  return downtime;
+}
+
+std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
+  const Step newest = checker_.resume_floor();
+  if (newest == 0 || has_lost_files_ || !cluster_.has_recovered()) return std::nullopt;
+  timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is damaged everywhere", newest);
+  for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
+    Volume volume = cluster_.place(machine).volume->clone();
+    for (const Path& file : volume.files_in(run_folder)) {
+      const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
+      if (id && id->step == newest) volume.spoil(file, chance_);
+    }
+    cluster_.change_disk(machine, std::move(volume));
+  }
+  checker_.forgive_newest_checkpoint();
+  has_lost_files_ = true;
+  return end_job(victim);
+}
+
+std::optional<Duration> Faults::spoil_all_disks(Process& victim) {
+  timeline_.trace(Detail::events, "FAULT all disks are damaged");
+  for (Machine machine = 0; machine < (cluster_.has_shared_disk() ? 1 : cluster_.machines().count());
+       ++machine) {
+    cluster_.change_disk(machine, spoilt_copy_of(*cluster_.place(machine).volume));
+  }
+  checker_.forgive_all_checkpoints();
+  has_lost_files_ = true;
+  return end_job(victim);
+}
+
+std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
+  std::vector<Path> files = victim.volume->files_in(run_folder);
+  // Only what is saved: a file that is spoilt before it was copied is spoilt on both machines.
+  std::erase_if(files, [&](const Path& file) {
+    const auto state = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
+    const auto spikes = checkpoint::SegmentId::parse(file.filename().string());
+    const Step step = state ? state->step : spikes ? spikes->range.last : max_step;
+    return step > checker_.resume_floor() || file.extension() == checkpoint::unfinished_suffix;
+  });
+  if (!may_lose_a_disk() || files.empty()) return std::nullopt;
+  const Path file = chance_.pick(files);
+  timeline_.trace(Detail::events, "FAULT {} rots on c{}", file.native(), victim.computer);
+  victim.volume->spoil(file, chance_);
+  cluster_.note_change_of_disks();
+  has_lost_files_ = true;
+  return 0s;
+}
+
+}  // namespace spikemux::simulation

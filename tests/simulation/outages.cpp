@@ -1,0 +1,72 @@
+// A long fault with no other beside it, so that it is clear whom the processes must name.
+#include <algorithm>
+
+#include "simulation/faults.hpp"
+
+namespace spikemux::simulation {
+namespace {
+
+std::vector<Rank> ranks_where(const Machines& machines, const std::function<bool(Rank)>& holds) {
+  std::vector<Rank> ranks;
+  for (Rank rank = 0; rank < machines.processes(); ++rank) {
+    if (holds(rank)) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+std::vector<Rank> ranks_on(const Machines& machines, const std::vector<Machine>& some) {
+  return ranks_where(machines,
+                     [&](Rank rank) { return std::count(some.begin(), some.end(), machines.of(rank)) > 0; });
+}
+
+Outage outage_of(const Machines& machines, const std::vector<Rank>& missing, Duration duration) {
+  const auto is_present = [&](Rank rank) {
+    return !std::binary_search(missing.begin(), missing.end(), rank);
+  };
+  return {{{ranks_where(machines, is_present), missing}}, duration};
+}
+
+}  // namespace
+
+std::optional<Duration> Faults::outage(Process& victim) {
+  if (timeline_.now() < troubled_until_ || cluster_.has_replaced_processes()) return std::nullopt;
+  if (!cluster_.is_complete() || cluster_.is_ending()) return std::nullopt;
+  const Duration duration = chance_.one_in(5) ? peer_timeout + 4s : 3s;
+  const bool is_cut = cluster_.machines().count() > 1 && chance_.one_in(2);
+  onlooker_.watch(is_cut ? cut_outage(victim, duration) : pause_outage(victim, duration));
+  quiet_until_ = timeline_.now() + duration;
+  return duration;
+}
+
+Outage Faults::pause_outage(Process& victim, Duration duration) {
+  const Machines& machines = cluster_.machines();
+  if (trigger_ == Stage::compute && chance_.one_in(2)) {
+    timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
+    victim.next_compute_delay = duration;
+    Outage outage = outage_of(machines, {victim.rank}, duration);
+    outage.times_out = false;
+    return outage;
+  }
+  const bool dies = chance_.one_in(3);
+  std::vector<Rank> missing;
+  for (Process* process : victims_around(victim)) {
+    missing.push_back(process->rank);
+    if (dies)
+      timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process->name, to_seconds(duration));
+    dies ? cluster_.crash(process->rank, duration) : pause_for(*process, duration);
+  }
+  return outage_of(machines, missing, duration);
+}
+
+Outage Faults::cut_outage(Process& victim, Duration duration) {
+  const Machines& machines = cluster_.machines();
+  const auto sides = draw_sides(victim);
+  cut_for(sides[0], sides[1], duration);
+  const std::vector<Rank> one = ranks_on(machines, sides[0]);
+  const std::vector<Rank> other = ranks_on(machines, sides[1]);
+  if (one.size() + other.size() == machines.processes()) return {{{one, other}, {other, one}}, duration};
+  const std::vector<Rank> all = ranks_where(machines, [](Rank) { return true; });
+  return {{{all, ranks_on(machines, {sides[0][0], sides[1][0]}), false}}, duration};
+}
+
+}  // namespace spikemux::simulation
