@@ -47,6 +47,7 @@ struct ExchangeOptions {
 
 struct ExchangeStats {
   /// Entries addressed to this process, and synapses reached. Summed over processes, they give the run's.
+  /// They cover the intervals delivered so far.
   std::uint64_t entries = 0;
   std::uint64_t deliveries = 0;
   Duration busy{};

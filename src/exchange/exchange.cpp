@@ -55,7 +55,6 @@ struct alignas(64) Reader {
   explicit Reader(const tables::Tables& tables) : batcher(tables) {}
 
   tables::Batcher batcher;
-  tables::ReadPosition position;
   std::uint64_t last_exchange = 0;  ///< The one that it delivered last.
 };
 
@@ -115,7 +114,6 @@ class Exchange::Impl {
   std::vector<Reader> readers;  // by worker
   std::uint64_t exchanges = 0;
   Interval interval;
-  bool anything_arrived = false;
   ExchangeStats stats;
 };
 
@@ -169,7 +167,7 @@ void Exchange::finish() {
                    ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
                    : make_compressed_inbox(self.tables, self.router, self.options.placement, self.workers);
   const Worker workers = self.tables.workers;
-  if (sharing() == Sharing::by_source && workers > 1) self.handover.emplace(workers);
+  if (self.tables.hands_over()) self.handover.emplace(workers);
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
   self.phase = Phase::finished;
@@ -202,9 +200,6 @@ Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballo
   }
   self.check_spikes(interval, fired);
   const Ballot tally = self.inbox->exchange(interval, fired, ballot, idle);
-  const std::uint64_t entries = self.inbox->entries();
-  self.stats.entries += entries;
-  self.anything_arrived = entries > 0;
   if (self.handover) self.handover->prepare();
   self.interval = interval;
   ++self.exchanges;
@@ -221,16 +216,16 @@ detail::Handover* Exchange::begin_delivery(Worker worker) {
   self.require(reader.last_exchange != self.exchanges,
                "a worker must deliver() only once after each exchange()");
   reader.last_exchange = self.exchanges;
-  reader.position = {};
+  self.inbox->rewind(worker);
   reader.batcher.restart();
-  return self.handover && self.anything_arrived ? &*self.handover : nullptr;
+  return self.handover && !self.inbox->empty() ? &*self.handover : nullptr;
 }
 
 detail::RowBatch Exchange::next_batch(Worker worker) {
   Reader& reader = impl_->readers[worker];
   for (;;) {
     const detail::RowBatch batch = reader.batcher.next();
-    if (!batch.rows.empty() || !impl_->inbox->gather(worker, reader.position, reader.batcher)) return batch;
+    if (!batch.rows.empty() || !impl_->inbox->gather(worker, reader.batcher)) return batch;
     reader.batcher.sort_by_type();
   }
 }
@@ -245,11 +240,13 @@ ExchangeStats Exchange::stats() const {
   const Impl& self = *impl_;
   ExchangeStats stats = self.stats;
   const RouterTimes times = self.router.times();
-  stats.busy = times.busy + (self.inbox ? self.inbox->busy() : Duration{});
+  stats.busy = times.busy;
   stats.waiting = times.waiting;
   stats.table_bytes = self.tables.bytes() + self.router.table_bytes();
   stats.buffer_bytes = self.router.buffer_bytes() + (self.handover ? self.handover->bytes() : 0);
   if (self.inbox) {
+    stats.entries = self.inbox->entries();
+    stats.busy += self.inbox->busy();
     stats.table_bytes += self.inbox->table_bytes();
     stats.buffer_bytes += self.inbox->buffer_bytes();
   }

@@ -90,6 +90,14 @@ TEST(Scenario, ABurstTakesBoundedBuffers) {
   EXPECT_LT(outcome.stats[0].buffer_bytes, 2'000'000U);  // the deliveries are 8 MB
 }
 
+TEST(Scenario, WorkersUnpackManySendersAndShareOutASingleOne) {
+  Network network = random_network(2000, 2, 6000);
+  fire_all(network, 30);
+  fire_all(network, 15);
+  for (SourceId source = 3; source < network.neurons; source += 12) network.spikes.push_back({40, source});
+  expect_exact(network, {12, 3, 3, Compression::automatic, Sharing::by_source});
+}
+
 TEST(Scenario, SimultaneousInputsArriveInOneOrderOnEveryLayout) {
   Network network = random_network(300, 3, 9000);
   network.connections.insert(network.connections.end(), 3, {7, 9, 1});

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "exchange/tables/inbox.hpp"
-#include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 namespace {
@@ -42,6 +41,11 @@ struct Entry {
 };
 static_assert(sizeof(Target) == 8 && sizeof(Entry) == 8);
 
+struct alignas(64) ReadPosition {
+  std::size_t sender = 0;
+  std::size_t entry = 0;
+};
+
 Digest digest_of(const Announcement& row, Rank receiver, Rank sender) {
   return mix(mix(std::uint64_t{row.source_index} << 32 | row.row) ^
              (std::uint64_t{row.thread} << 32 | receiver << 16 | sender));
@@ -55,7 +59,8 @@ class AddressedInbox final : public Inbox {
         placement_(std::move(placement)),
         communicator_(communicator),
         outgoing_(communicator.size()),
-        filled_(communicator.size()) {
+        filled_(communicator.size()),
+        positions_(tables.workers) {
     for (Thread thread = 0; thread < max_threads; ++thread) worker_of_[thread] = thread % tables.workers;
   }
 
@@ -78,17 +83,21 @@ class AddressedInbox final : public Inbox {
     }
     first_step_ = interval.first;
     timed([&] { address(fired); });
-    return router_.exchange_addressed(interval, outgoing_, ballot, incoming_, idle);
+    const Ballot tally = router_.exchange_addressed(interval, outgoing_, ballot, incoming_, idle);
+    for (const Bytes& message : incoming_) entries_ += message.size() / sizeof(Entry);
+    return tally;
   }
 
-  std::uint64_t entries() const override {
-    std::uint64_t bytes = 0;
-    for (const Bytes& message : incoming_) bytes += message.size();
-    return bytes / sizeof(Entry);
+  bool empty() const override {
+    return std::all_of(incoming_.begin(), incoming_.end(),
+                       [](const Bytes& message) { return message.empty(); });
   }
+  void rewind(Worker worker) override { positions_[worker] = {}; }
+  std::uint64_t entries() const override { return entries_; }
 
   /// Every worker reads all entries, and keeps those for its threads.
-  bool gather(Worker worker, ReadPosition& position, Batcher& batcher) override {
+  bool gather(Worker worker, Batcher& batcher) override {
+    ReadPosition& position = positions_[worker];
     std::vector<Hit>& hits = batcher.restart();
     std::array<Entry, 256> own;
     while (position.sender < incoming_.size() && !batcher.full()) {
@@ -200,8 +209,6 @@ class AddressedInbox final : public Inbox {
     }
     const RowTable& table = tables_.rows[entry.thread()];
     const std::uint32_t section = table.section_of(entry.row);
-    prefetch(table.address_of(entry.row));
-    prefetch(&table.listed_source(table.sections()[section], entry.row));
     return {{first_step_ + entry.lag(), 0},
             entry.row,
             static_cast<std::uint16_t>(section),
@@ -222,6 +229,8 @@ class AddressedInbox final : public Inbox {
   std::vector<Bytes> outgoing_;
   std::vector<std::size_t> filled_;
   std::vector<Bytes> incoming_;
+  std::vector<ReadPosition> positions_;  // by worker
+  std::uint64_t entries_ = 0;
 };
 
 }  // namespace

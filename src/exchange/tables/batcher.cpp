@@ -8,10 +8,11 @@
 namespace spikemux::tables {
 namespace {
 
-constexpr std::size_t longest_batch = 512;
+constexpr std::size_t longest_batch = 256;
 constexpr std::size_t fewest_hits = 1024;
 constexpr std::size_t most_hits = 8192;
 constexpr std::size_t hits_per_type = 32;
+constexpr std::size_t hits_ahead = 64;
 
 }  // namespace
 
@@ -24,7 +25,7 @@ std::vector<Hit>& Batcher::restart() {
   for (const SynapseType type : types_) ends_[type] = 0;
   types_.clear();
   hits_.clear();
-  next_type_ = next_hit_ = 0;
+  next_type_ = next_hit_ = fetched_hits_ = 0;
   return hits_;
 }
 
@@ -45,12 +46,24 @@ detail::RowBatch Batcher::next() {
   while (next_type_ < types_.size()) {
     const SynapseType type = types_[next_type_];
     const std::size_t length = std::min(ends_[type] - next_hit_, longest_batch);
+    prefetch_rows(next_hit_ + length + hits_ahead);
     const std::size_t rows = resolve(std::span(hits_).subspan(next_hit_, length));
     next_hit_ += length;
     if (next_hit_ == ends_[type]) ++next_type_;
     if (rows > 0) return {type, std::span(rows_).first(rows)};
   }
   return {};
+}
+
+void Batcher::prefetch_rows(std::size_t end) {
+  const bool lacks_source = tables_.grouping == Grouping::per_thread;
+  end = std::min(end, hits_.size());
+  for (const Hit& hit : std::span(hits_).first(end).subspan(fetched_hits_)) {
+    const RowTable& table = tables_.rows[hit.table];
+    prefetch(table.address_of(hit.row));
+    if (lacks_source) prefetch(&table.listed_source(section_of(hit), hit.row));
+  }
+  fetched_hits_ = end;
 }
 
 /// Reads the hits' rows into `rows_`, leaves out the empty ones, and returns how many remain.

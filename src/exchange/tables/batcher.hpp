@@ -29,6 +29,7 @@ class Batcher {
 
  private:
   const Section& section_of(const Hit& hit) const { return tables_.rows[hit.table].sections()[hit.section]; }
+  void prefetch_rows(std::size_t end);
   std::size_t resolve(std::span<const Hit> hits);
 
   const Tables& tables_;
@@ -39,6 +40,7 @@ class Batcher {
   std::vector<std::uint32_t> ends_;  // by type: where its hits end; 0 for the others
   std::size_t next_type_ = 0;
   std::size_t next_hit_ = 0;
+  std::size_t fetched_hits_ = 0;
   std::vector<RowSpike> rows_;
   std::uint64_t deliveries_ = 0;
 };

@@ -232,8 +232,7 @@ void Builder::place(const Tables& tables, Thread thread, SynapseType type, std::
   if (found == nullptr) refuse_uncounted(thread, type, sources[0]);
   const Section section = *found;
 
-  const bool shared = tables.grouping == Grouping::per_process && tables.workers > 1;
-  tallies_[table][type].tally->take(sources, slots, shared);
+  tallies_[table][type].tally->take(sources, slots, tables.hands_over());
   for (std::size_t i = 0; i < slots.size(); ++i) {
     Slot offset = slots[i] - 1;
     if (is_long(section) && slots[i] != 0) {

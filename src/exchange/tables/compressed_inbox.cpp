@@ -1,3 +1,4 @@
+// Compression::on and automatic. An entry names its source, and the receiver looks up the rows.
 #include <algorithm>
 #include <atomic>
 #include <numeric>
@@ -8,57 +9,90 @@ namespace spikemux::tables {
 namespace {
 
 /// Enough to overlap their cache misses.
-constexpr std::size_t spikes_per_lookup = 64;
-/// More claims balance the workers better, but make shorter batches.
-constexpr std::size_t claims_per_worker = 4;
-constexpr std::size_t longest_claim = 512;
+constexpr std::size_t spikes_per_lookup = 128;
 
-class CompressedInbox final : public Inbox {
+class CompressedInbox : public Inbox {
  public:
   CompressedInbox(const Tables& tables, SpikeRouter& router, const Placement& placement, Workers& workers)
-      : tables_(tables), router_(router), sources_(placement.sources()), workers_(workers) {}
+      : router_(router),
+        readers_(tables.workers),
+        tables_(tables),
+        sources_(placement.sources()),
+        workers_(workers) {}
 
   void connect() override { router_.subscribe(tables_.wanted(sources_, workers_).words()); }
 
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  const SpikeRouter::IdleWork& idle) override {
-    const Ballot tally = router_.exchange(interval, fired, ballot, received_, idle);
-    if (is_shared_out()) {
-      claim_length_ = std::min(received_.size() / (tables_.workers * claims_per_worker) + 1, longest_claim);
-      unclaimed_.store(0, std::memory_order_relaxed);
-    } else {
-      timed([&] { sort_by_step(interval); });
+  bool gather(Worker worker, Batcher& batcher) override {
+    std::vector<Hit>& hits = batcher.restart();
+    std::span<const Spike>& unread = readers_[worker].unread;
+    if (unread.empty() && !claim(readers_[worker])) return false;
+    const std::size_t table = tables_.table_of(worker);
+    while (!unread.empty() && !batcher.full()) {
+      const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup));
+      tables_.indices[table].find(spikes, tables_.rows[table], static_cast<std::uint16_t>(table), hits);
+      unread = unread.subspan(spikes.size());
     }
-    return tally;
+    return true;
   }
 
-  std::uint64_t entries() const override { return received_.size(); }
-
-  bool gather(Worker worker, ReadPosition& position, Batcher& batcher) override {
-    std::vector<Hit>& hits = batcher.restart();
-    if (is_shared_out()) {
-      const std::size_t first = unclaimed_.fetch_add(claim_length_, std::memory_order_relaxed);
-      for (std::size_t at = source_boundary(first), end = source_boundary(first + claim_length_); at < end;) {
-        at = look_up(0, at, end, hits);
-      }
-      return first < received_.size();
-    }
-    const std::size_t first = position.entry;
-    while (position.entry < received_.size() && !batcher.full()) {
-      position.entry = look_up(worker, position.entry, received_.size(), hits);
-    }
-    return first < received_.size();
+  std::uint64_t entries() const override {
+    std::uint64_t total = entries_;
+    for (const Reader& reader : readers_) total += reader.entries;
+    return total;
   }
 
   std::size_t table_bytes() const override { return 0; }
 
   std::size_t buffer_bytes() const override {
-    return (received_.capacity() + sorted_.capacity()) * sizeof(Spike) +
+    std::size_t spikes = received_.capacity();
+    for (const Reader& reader : readers_) spikes += reader.unpacked.capacity();
+    return spikes * sizeof(Spike);
+  }
+
+ protected:
+  struct alignas(64) Reader {
+    std::span<const Spike> unread;
+    std::vector<Spike> unpacked;
+    std::uint64_t entries = 0;  ///< That it unpacked itself.
+  };
+
+  /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
+  virtual bool claim(Reader& reader) = 0;
+
+  SpikeRouter& router_;
+  std::vector<Spike> received_;
+  std::vector<Reader> readers_;  // by worker
+  std::uint64_t entries_ = 0;
+
+ private:
+  const Tables& tables_;
+  std::uint64_t sources_;
+  Workers& workers_;
+};
+
+/// Every worker looks up all spikes in a table of its own.
+class BroadcastInbox final : public CompressedInbox {
+ public:
+  using CompressedInbox::CompressedInbox;
+
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                  const SpikeRouter::IdleWork& idle) override {
+    const Ballot tally = router_.exchange(interval, fired, ballot, received_, idle);
+    entries_ += received_.size();
+    timed([&] { sort_by_step(interval); });
+    return tally;
+  }
+
+  bool empty() const override { return received_.empty(); }
+  void rewind(Worker worker) override { readers_[worker].unread = received_; }
+
+  std::size_t buffer_bytes() const override {
+    return CompressedInbox::buffer_bytes() + sorted_.capacity() * sizeof(Spike) +
            step_starts_.capacity() * sizeof(std::size_t);
   }
 
  private:
-  bool is_shared_out() const { return tables_.grouping == Grouping::per_process && tables_.workers > 1; }
+  bool claim(Reader&) override { return false; }
 
   /// The host's input for a few steps then stays in the cache, instead of the whole interval's.
   void sort_by_step(Interval interval) {
@@ -72,27 +106,78 @@ class CompressedInbox final : public Inbox {
     received_.swap(sorted_);
   }
 
-  /// The first position from `at` on that splits no source's spikes. The router keeps those adjacent.
-  std::size_t source_boundary(std::size_t at) const {
-    while (at > 0 && at < received_.size() && received_[at].source == received_[at - 1].source) ++at;
-    return std::min(at, received_.size());
-  }
-
-  /// Looks up some of the spikes from `first` on, and returns where it stopped.
-  std::size_t look_up(std::size_t table, std::size_t first, std::size_t end, std::vector<Hit>& hits) const {
-    const std::span<const Spike> spikes =
-        std::span(received_).subspan(first, std::min(end - first, spikes_per_lookup));
-    tables_.indices[table].find(spikes, tables_.rows[table], static_cast<std::uint16_t>(table), hits);
-    return first + spikes.size();
-  }
-
-  const Tables& tables_;
-  SpikeRouter& router_;
-  std::uint64_t sources_;
-  Workers& workers_;
-  std::vector<Spike> received_;
   std::vector<Spike> sorted_;
   std::vector<std::size_t> step_starts_;
+};
+
+/// Workers claim parts of the spikes as they become free, and never split a source's. Where the senders'
+/// blocks are small enough to serve as such parts, the workers unpack them too, so that no core waits for
+/// that.
+class SharedOutInbox final : public CompressedInbox {
+ public:
+  using CompressedInbox::CompressedInbox;
+
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                  const SpikeRouter::IdleWork& idle) override {
+    const Ballot tally = router_.exchange_packed(interval, fired, ballot, idle);
+    timed([&] { divide(); });
+    return tally;
+  }
+
+  bool empty() const override { return parts_ == 0; }
+  void rewind(Worker worker) override { readers_[worker].unread = {}; }
+
+ private:
+  /// More claims balance the workers better, but make shorter batches.
+  static constexpr std::size_t claims_per_worker = 4;
+  static constexpr std::size_t most_spikes_per_claim = 512;
+  /// Delivering a spike takes about this many times as long as unpacking it.
+  static constexpr std::size_t delivery_per_unpacking = 32;
+
+  void divide() {
+    const std::size_t blocks = router_.packed_blocks();
+    std::size_t spikes = 0;
+    std::size_t largest = 0;
+    for (std::size_t block = 0; block < blocks; ++block) {
+      spikes += router_.packed_count(block);
+      largest = std::max(largest, router_.packed_count(block));
+    }
+    packed_ = largest <= spikes / readers_.size() + spikes / delivery_per_unpacking;
+    received_.clear();
+    for (std::size_t block = 0; block < blocks && !packed_; ++block) router_.unpack(block, received_);
+    entries_ += received_.size();
+
+    parts_ = packed_ ? blocks : received_.size();
+    const std::size_t longest_claim =
+        packed_ ? most_spikes_per_claim * blocks / (spikes + 1) : most_spikes_per_claim;
+    claim_length_ =
+        std::max<std::size_t>(1, std::min(parts_ / (readers_.size() * claims_per_worker), longest_claim));
+    unclaimed_.store(0, std::memory_order_relaxed);
+  }
+
+  bool claim(Reader& reader) override {
+    const std::size_t first = unclaimed_.fetch_add(claim_length_, std::memory_order_relaxed);
+    if (first >= parts_) return false;
+    const std::size_t end = std::min(first + claim_length_, parts_);
+    if (packed_) {
+      reader.unpacked.clear();
+      for (std::size_t block = first; block < end; ++block) router_.unpack(block, reader.unpacked);
+      reader.entries += reader.unpacked.size();
+      reader.unread = reader.unpacked;
+    } else {
+      reader.unread = {source_boundary(first), source_boundary(end)};
+    }
+    return true;
+  }
+
+  /// The first position from `at` on that splits no source's spikes. The router keeps those adjacent.
+  const Spike* source_boundary(std::size_t at) const {
+    while (at > 0 && at < received_.size() && received_[at].source == received_[at - 1].source) ++at;
+    return received_.data() + at;
+  }
+
+  bool packed_ = false;
+  std::size_t parts_ = 0;  // blocks if packed_, else spikes
   std::size_t claim_length_ = 1;
   alignas(64) std::atomic<std::size_t> unclaimed_{0};
 };
@@ -101,7 +186,8 @@ class CompressedInbox final : public Inbox {
 
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
                                              const Placement& placement, Workers& workers) {
-  return std::make_unique<CompressedInbox>(tables, router, placement, workers);
+  if (tables.hands_over()) return std::make_unique<SharedOutInbox>(tables, router, placement, workers);
+  return std::make_unique<BroadcastInbox>(tables, router, placement, workers);
 }
 
 }  // namespace spikemux::tables

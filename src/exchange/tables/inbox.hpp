@@ -8,12 +8,6 @@
 
 namespace spikemux::tables {
 
-/// How far one worker has come in an interval's arrivals.
-struct ReadPosition {
-  std::size_t sender = 0;
-  std::size_t entry = 0;
-};
-
 class Inbox {
  public:
   virtual ~Inbox() = default;
@@ -22,11 +16,16 @@ class Inbox {
   /// Collective. Replaces what the last call brought.
   virtual Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
                           const SpikeRouter::IdleWork& idle) = 0;
-  /// The entries that the last exchange brought.
-  virtual std::uint64_t entries() const = 0;
+  /// Whether the last exchange brought nothing.
+  virtual bool empty() const = 0;
+  /// Makes the next gather() of this worker its first of the interval.
+  virtual void rewind(Worker worker) = 0;
   /// Restarts `batcher` with this worker's next hits. False if none were left.
-  virtual bool gather(Worker worker, ReadPosition& position, Batcher& batcher) = 0;
+  virtual bool gather(Worker worker, Batcher& batcher) = 0;
 
+  /// Of all intervals that were delivered.
+  virtual std::uint64_t entries() const = 0;
+  /// The sender's own.
   virtual std::size_t table_bytes() const = 0;
   virtual std::size_t buffer_bytes() const = 0;
   /// The time that exchange() took outside the router.

@@ -11,6 +11,7 @@ namespace spikemux::tables {
 namespace {
 
 constexpr std::uint64_t max_rows = std::numeric_limits<std::uint32_t>::max() - 1;
+constexpr std::size_t hints_per_section = 16;
 
 struct Survey {
   std::vector<std::uint32_t> strip_blocks;
@@ -54,6 +55,7 @@ RowTable::RowTable(std::span<const CountedType> types, StripRule rule, Workers& 
   lay_out(types, rule, workers);
   for_each_index(workers, types.size(), [&](std::size_t i) { fill(sections_[i], *types[i].tally, rule); });
   accumulate();
+  make_hints();
 }
 
 void RowTable::lay_out(std::span<const CountedType> types, StripRule rule, Workers& workers) {
@@ -112,6 +114,18 @@ void RowTable::accumulate() {
   }
 }
 
+void RowTable::make_hints() {
+  if (sections_.empty()) return;
+  hint_bits_ = std::bit_width(rows() / (hints_per_section * sections_.size()));
+  section_hints_.resize((std::uint64_t{rows()} >> hint_bits_) + 2);
+  std::uint16_t section = 0;
+  for (std::uint64_t hint = 0; hint < section_hints_.size(); ++hint) {
+    while (section + 1U < sections_.size() && sections_[section + 1].first_row <= hint << hint_bits_)
+      ++section;
+    section_hints_[hint] = section;
+  }
+}
+
 Slot RowTable::high_part(std::uint32_t row) const {
   return static_cast<Slot>(std::upper_bound(wraps_.begin(), wraps_.end(), row) - wraps_.begin()) << 32;
 }
@@ -144,7 +158,8 @@ Row RowTable::search(const Section& section, SourceId source) const {
 }
 
 std::size_t RowTable::bytes() const {
-  return sections_.size() * sizeof(Section) + starts_.bytes() + listed_sources_.bytes() +
+  return sections_.size() * sizeof(Section) + section_hints_.size() * sizeof(std::uint16_t) +
+         starts_.bytes() + listed_sources_.bytes() +
          (wraps_.size() + strip_blocks_.size()) * sizeof(std::uint32_t);
 }
 

@@ -67,11 +67,12 @@ class RowTable {
 
   /// The index of the section that holds `row`.
   std::uint32_t section_of(std::uint32_t row) const {
-    const Section* first = sections_.data();
-    for (std::size_t length = sections_.size(); length > 1; length -= length / 2) {
-      first += first[length / 2].first_row <= row ? length / 2 : 0;
+    const std::size_t hint = std::uint64_t{row} >> hint_bits_;
+    std::uint32_t first = section_hints_[hint];
+    for (std::uint32_t length = section_hints_[hint + 1] - first + 1; length > 1; length -= length / 2) {
+      first += sections_[first + length / 2].first_row <= row ? length / 2 : 0;
     }
-    return static_cast<std::uint32_t>(first - sections_.data());
+    return first;
   }
 
   /// Each strip's first source, divided by strip_rows.
@@ -120,9 +121,12 @@ class RowTable {
   void lay_out(std::span<const CountedType> types, StripRule rule, Workers& workers);
   void fill(const Section& section, const Tally& tally, StripRule rule);
   void accumulate();
+  void make_hints();
   Slot high_part(std::uint32_t row) const;
 
   std::vector<Section> sections_;
+  std::vector<std::uint16_t> section_hints_;  // the section of every 2^hint_bits_th row
+  unsigned hint_bits_ = 0;
   LargeArray<std::uint32_t> starts_{1};  // the low 32 bits, and one more than there are rows
   std::vector<std::uint32_t> wraps_;     // the first row after each multiple of 2^32
   std::vector<std::uint32_t> strip_blocks_;

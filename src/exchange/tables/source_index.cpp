@@ -151,7 +151,6 @@ void SourceIndex::find_listed(std::span<const Spike> spikes, const RowTable& tab
 void SourceIndex::find(std::span<const Spike> spikes, const RowTable& table, std::uint16_t table_number,
                        std::vector<Hit>& hits) const {
   const auto found = [&](Spike spike, std::uint32_t row, std::uint32_t section) {
-    prefetch(table.address_of(row));
     Hit& hit = hits.emplace_back();
     hit = {spike, row, static_cast<std::uint16_t>(section), table_number};
   };

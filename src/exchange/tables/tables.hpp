@@ -19,6 +19,8 @@ struct Tables {
   std::vector<Slot> slot_counts;     ///< By type.
   std::vector<std::uint32_t> row_counts;
 
+  bool hands_over() const { return grouping == Grouping::per_process && workers > 1; }
+
   std::size_t table_of(Thread thread) const {
     if (grouping == Grouping::per_process) return 0;
     return grouping == Grouping::per_thread ? thread : thread % workers;
