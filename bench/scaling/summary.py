@@ -13,6 +13,7 @@ from typing import Any
 import cost_model
 import stand_in
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator
 from study import SETTINGS
 
 PHASES = ["update", "deliver", "exchange", "wait", "checkpoint"]
@@ -116,6 +117,8 @@ def plot(runs: list[Run], file: Path) -> None:
             axes.loglog([run.machines for run in own], list(map(value_of, own)), marker=marker, label=setting)
         axes.set(title=title, xlabel="Machines", xticks=sizes, xticklabels=sizes)
         axes.set_xticks([], minor=True)
+        axes.yaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
+        axes.yaxis.set_minor_formatter("")
         axes.yaxis.set_major_formatter("{x:g}")
         axes.grid(alpha=0.3)
     figure.axes[0].legend()
