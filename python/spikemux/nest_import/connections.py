@@ -21,7 +21,7 @@ SYNAPSE_PARAMETERS: dict[str, list[str]] = {
 VARIANTS = {name + suffix: name for name in SYNAPSE_PARAMETERS for suffix in ("", "_hpc", "_lbl")} | {
     "static_synapse_hom_w" + suffix: "static_synapse" for suffix in ("", "_hpc", "_lbl")
 }
-CONNECTIONS_PER_QUERY = 500_000
+CONNECTIONS_PER_QUERY = 200_000
 MOST_KINDS = 4096
 
 Columns = dict[str, NDArray[np.float64]]

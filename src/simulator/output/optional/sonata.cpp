@@ -21,6 +21,12 @@ Result checked(Result result) {
     return 0;
   };
   H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &cause);
+  // The system's reason, if there is one, stands in quotes among buffer addresses and offsets.
+  constexpr std::string_view marker = "error message = '";
+  if (const std::size_t at = cause.find(marker); at != std::string::npos) {
+    cause.erase(0, at + marker.size());
+    cause.resize(std::min(cause.size(), cause.find('\'')));
+  }
   throw Error("cannot write the SONATA file: " + cause);
 }
 
