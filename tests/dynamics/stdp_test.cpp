@@ -4,6 +4,7 @@
 
 #include "dynamics/models.hpp"
 #include "numerics/every_target.hpp"
+#include "simulator/dynamics/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -157,6 +158,17 @@ TEST(Stdp, FollowsTheWrittenRule) {
     w -= 0.1 * w * target_trace;
     // The synapse sees the first at its previous spike, and the last two at and after its present one.
     EXPECT_NEAR(weight_after({}, start, {1.5, 0, 100}, {90, 150, 150, 390, 490, 491}, 500), w, w * 1e-11);
+  }
+}
+
+TEST(Stdp, PowersAreAsAccurateAsStated) {
+  EXPECT_EQ(HWY_NAMESPACE::decayed(1.5, 0), 1.5);
+  for (int i = -30000; i <= 30000; ++i) {
+    const double x = i * 1.003e-3;
+    ASSERT_NEAR(HWY_NAMESPACE::decayed(1, x) / std::exp2(x), 1, 3e-12) << x;
+    const double weight = std::exp2(x);
+    const double change = HWY_NAMESPACE::potentiated(weight, 1e6, 0.4, -1) - weight;
+    ASSERT_NEAR(change / (1e6 * std::pow(weight, 0.4) / 2), 1, 4e-12) << x;
   }
 }
 
