@@ -14,10 +14,9 @@
 namespace spikemux::cli {
 namespace {
 
-launch::Manifest manifest_of(const Path& folder) {
-  auto manifest = launch::read_manifest(folder);
-  if (!manifest) throw InputError(fmt::format("{} holds no run", folder.string()));
-  return std::move(*manifest);
+const Path& run_in(const Path& folder) {
+  if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
+  return folder;
 }
 
 SynapseType synapse_type_named(const sim::Model& model, const std::string& name) {
@@ -41,30 +40,28 @@ void note_if_unfinished(const Path& folder, Step last_held) {
 }  // namespace
 
 int compare(const Arguments& arguments) {
-  for (const Path& folder : {arguments.request.folder, arguments.second_folder}) manifest_of(folder);
-  const sim::Comparison comparison = sim::compare_runs(arguments.request.folder, arguments.second_folder);
+  const sim::Comparison comparison =
+      sim::compare_runs(run_in(arguments.request.folder), run_in(arguments.second_folder));
   fmt::print("{}\n", comparison.summary);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
 }
 
 int spikes(const Arguments& arguments) {
-  const Path& folder = arguments.request.folder;
-  manifest_of(folder);
+  const Path& folder = run_in(arguments.request.folder);
   note_if_unfinished(folder,
                      sim::export_spikes(folder, arguments.format, arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
 int plot(const Arguments& arguments) {
-  const Path& folder = arguments.request.folder;
-  manifest_of(folder);
+  const Path& folder = run_in(arguments.request.folder);
   note_if_unfinished(folder, sim::plot_run(folder, arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
 int weights(const Arguments& arguments) {
-  const Path& folder = arguments.request.folder;
-  const sim::Model model = launch::load_model_copy(folder, manifest_of(folder));
+  const Path& folder = run_in(arguments.request.folder);
+  const sim::Model model = launch::load_model_copy(folder, launch::read_manifest(folder).value());
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   Step step = 0;
   sim::export_weights(model.step_ms, arguments.output,

@@ -1,7 +1,7 @@
 // Cores, memory, hosts and the environment.
 #include <gmock/gmock.h>
-#include <sched.h>
 
+#include <barrier>
 #include <map>
 #include <set>
 #include <thread>
@@ -9,6 +9,7 @@
 #include "launch/folder.hpp"
 #include "launch/start/hosts.hpp"
 #include "launch/start/task_environment.hpp"
+#include "launch/system/binding.hpp"
 #include "launch/system/limits.hpp"
 
 namespace spikemux::launch {
@@ -27,26 +28,49 @@ TEST(Cores, TwoRunsAreNeverBoundToTheSameCores) {
   const Thread all = usable_core_count();
   const Cores first({}, all, 0);
   const Cores second({}, all, 0);
-  EXPECT_FALSE(first.bound() && second.bound());
-  if (!first.bound()) GTEST_SKIP() << "another run has these cores, or there is only one";
-  std::set<unsigned> used;
-  for (Worker worker = 0; worker < first.workers(); ++worker) {
-    std::thread([&] {
-      first.bind(0, worker);
-      ASSERT_EQ(allowed_cores().size(), 1);
-      used.insert(allowed_cores().front());
-    }).join();
-  }
+  EXPECT_TRUE(first.of(0).empty() || second.of(0).empty());
+  if (first.of(0).empty()) GTEST_SKIP() << "another run has these cores, or there is only one";
+  const std::set<unsigned> used(first.of(0).begin(), first.of(0).end());
   EXPECT_EQ(used.size(), all);
   EXPECT_THAT(used, testing::IsSubsetOf(allowed_cores()));
 }
 
+TEST(Binding, LetsGoOfACoreWhileAnotherThreadWantsIt) {
+  if (!std::filesystem::exists("/proc/thread-self/schedstat"))
+    GTEST_SKIP() << "the kernel keeps no statistics";
+  const std::vector<unsigned> allowed = allowed_cores();
+  const std::vector<unsigned> one_core_twice(2, allowed.front());
+  Binding binding(one_core_twice);
+  std::barrier enrolled(3);
+  const auto work = [&](const std::stop_token& end, Worker worker) {
+    binding.enrol(worker);
+    EXPECT_THAT(allowed_cores(), testing::ElementsAre(allowed.front()));
+    enrolled.arrive_and_wait();
+    while (!end.stop_requested()) continue;
+    EXPECT_EQ(allowed_cores(), allowed);
+  };
+  std::jthread first(work, 0);
+  std::jthread second(work, 1);
+  enrolled.arrive_and_wait();
+  for (int turn = 0; turn < 100 && binding.holds(); ++turn) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    binding.review(std::chrono::steady_clock::now());
+  }
+  EXPECT_FALSE(binding.holds());
+  first.request_stop();
+  second.request_stop();
+  first.join();
+  second.join();
+  binding.review(std::chrono::steady_clock::now() + std::chrono::hours(1));
+  EXPECT_TRUE(binding.holds());
+}
+
 TEST(Cores, SmallAndCrowdedRunsStayUnbound) {
-  EXPECT_FALSE(Cores({}, std::max(1U, usable_core_count() / 2), 0).bound());
+  EXPECT_TRUE(Cores({}, std::max(1U, usable_core_count() / 2), 0).of(0).empty());
   const Rank many = usable_core_count() + 1;
   const Cores crowded({0, many, many}, 48, 0);
   EXPECT_EQ(crowded.workers(), 1);
-  EXPECT_FALSE(crowded.bound());
+  EXPECT_TRUE(crowded.of(0).empty());
   EXPECT_FALSE(crowded.plentiful());
 }
 

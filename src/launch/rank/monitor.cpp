@@ -16,8 +16,13 @@ constexpr Duration patience_while_waiting = 10s;
 
 }  // namespace
 
-Monitor::Monitor(Communicator& communicator, StatusFile& status, Progress progress, EndNow end_now)
-    : communicator_(communicator), status_(status), progress_(progress), end_now_(std::move(end_now)) {
+Monitor::Monitor(Communicator& communicator, StatusFile& status, Binding& binding, Progress progress,
+                 EndNow end_now)
+    : communicator_(communicator),
+      status_(status),
+      binding_(binding),
+      progress_(progress),
+      end_now_(std::move(end_now)) {
   if (const auto signal = signals_.wait(0s)) note_signal(*signal);
   thread_ = std::jthread([this](const std::stop_token& end) {
     while (!end.stop_requested()) watch();
@@ -49,13 +54,15 @@ void Monitor::on_notice(const std::string& text) { say(text); }
 void Monitor::watch() {
   const Liveness liveness = refresh_status();
   progress_.update(status_.status(), liveness.waited, Clock::now());
+  binding_.review(Clock::now());
   give_up_if_stuck(liveness);
   give_up_if_failed(liveness);
   if (const auto signal = signals_.wait(refresh_period)) note_signal(*signal);
 }
 
 void Monitor::note_signal(int number) {
-  if (!stop_requested_.exchange(true)) stop_requested_at_ = Clock::now();
+  stop_requested_ = true;
+  if (!signalled_at_) signalled_at_ = Clock::now();
   stop_is_urgent_ |= number != SIGUSR1;
 }
 
@@ -73,8 +80,8 @@ Liveness Monitor::refresh_status() {
 }
 
 void Monitor::give_up_if_stuck(const Liveness& liveness) {
-  if (!stop_requested_) return;
-  const Duration asked = Clock::now() - stop_requested_at_;
+  if (!signalled_at_) return;
+  const Duration asked = Clock::now() - *signalled_at_;
   std::string when;
   if (!started_ && asked > patience_while_building) {
     when = "while building";

@@ -8,6 +8,7 @@
 #include "launch/outcome.hpp"
 #include "launch/rank/histogram.hpp"
 #include "launch/status/progress.hpp"
+#include "launch/system/binding.hpp"
 #include "launch/system/signals.hpp"
 
 namespace spikemux::launch {
@@ -18,11 +19,14 @@ class Monitor final : public RunObserver {
   using EndNow = std::function<void(const Outcome&)>;
 
   /// Nobody else may use `status` while the monitor exists.
-  Monitor(Communicator& communicator, StatusFile& status, Progress progress, EndNow end_now);
+  Monitor(Communicator& communicator, StatusFile& status, Binding& binding, Progress progress,
+          EndNow end_now);
   ~Monitor() override;
 
   /// Also when the build has failed.
   void on_built() { building_ = false; }
+  /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
+  void keep_stopping() { stop_requested_ = true; }
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;
@@ -41,10 +45,11 @@ class Monitor final : public RunObserver {
 
   Communicator& communicator_;
   StatusFile& status_;
+  Binding& binding_;
   Progress progress_;
   EndNow end_now_;
   SignalQueue signals_;
-  TimePoint stop_requested_at_;
+  std::optional<TimePoint> signalled_at_;
   bool stop_is_urgent_ = false;
 
   Histogram interval_times_;

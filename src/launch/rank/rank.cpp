@@ -24,7 +24,7 @@ class RankRun {
         communicator_(context.transport, *scheduler_,
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
                        job.settings.progress_timeout}),
-        monitor_(communicator_, context.status,
+        monitor_(communicator_, context.status, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now) {}
 
@@ -42,8 +42,7 @@ class RankRun {
  private:
   void build() {
     const TimePoint began = scheduler_->now();
-    workers_ = make_thread_pool(context_.cores.workers(),
-                                [&](Worker worker) { context_.cores.bind(context_.core_share, worker); });
+    workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
     engine_.emplace(job_.model, communicator_, *workers_, job_.settings.engine);
     monitor_.on_built();
     build_time_ = scheduler_->now() - began;
@@ -55,10 +54,11 @@ class RankRun {
                              job_.model.interval_steps, job_.model.last_step,
                              checkpoint_policy(job_.settings, job_.model.step_ms)};
     const RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
+    if (!result.finished) monitor_.keep_stopping();
     result_ = result_ ? with_times_of(*result_, result) : result;
     const Report report = gather_report(communicator_, job_.model, job_.manifest.options,
                                         {*result_, build_time_, engine_->stats(), monitor_.interval_times(),
-                                         workers_->size(), context_.cores.bound()});
+                                         workers_->size(), binding_.holds()});
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
@@ -84,6 +84,7 @@ class RankRun {
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
   std::unique_ptr<Disk> disk_ = make_system_disk();
   Communicator communicator_;  // before the build, so that it answers peers meanwhile
+  Binding binding_{context_.cores.of(context_.core_share)};
   Monitor monitor_;
   std::unique_ptr<Workers> workers_;
   std::optional<sim::Engine> engine_;

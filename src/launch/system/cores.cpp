@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <hwloc.h>
-#include <sched.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -87,13 +86,8 @@ Cores::Cores(CoreSharers sharers, Thread threads, Worker forced_workers) {
   }
 }
 
-void Cores::bind(Rank rank, Worker worker) const {
-  if (!bound()) return;
-  const unsigned core = cores_[rank * workers_ + worker];
-  std::vector<cpu_set_t> set(core / CPU_SETSIZE + 1);
-  const std::size_t size = set.size() * sizeof(cpu_set_t);
-  CPU_SET_S(core, size, set.data());
-  sched_setaffinity(0, size, set.data());  // only speed depends on it
+std::span<const unsigned> Cores::of(Rank rank) const {
+  return cores_.empty() ? cores_ : std::span(cores_).subspan(rank * workers_, workers_);
 }
 
 }  // namespace spikemux::launch

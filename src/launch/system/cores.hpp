@@ -1,6 +1,7 @@
 // How many workers each rank gets, and where they run.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "launch/system/descriptor.hpp"
@@ -26,11 +27,10 @@ class Cores {
   Cores(CoreSharers sharers, Thread threads, Worker forced_workers);
 
   Worker workers() const { return workers_; }
-  bool bound() const { return !cores_.empty(); }
   /// Whether a waiting process may keep its core busy.
   bool plentiful() const { return plentiful_; }
-  /// Binds the calling thread. `rank` counts from CoreSharers::first.
-  void bind(Rank rank, Worker worker) const;
+  /// The reserved ones, by worker. `rank` counts from CoreSharers::first.
+  std::span<const unsigned> of(Rank rank) const;
 
  private:
   Worker workers_ = 1;

@@ -1,0 +1,75 @@
+#include "launch/system/binding.hpp"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <array>
+#include <sstream>
+
+#include "launch/system/limits.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration shortest_review = 50ms;
+constexpr double crowded_share = 0.25;
+constexpr double calm_share = 0.1;
+constexpr Duration calm_before_binding = 2s;
+
+/// How long a thread has been ready without a core. 0 where the kernel does not tell.
+Duration time_queued(const Descriptor& statistics) {
+  std::array<char, 96> text{};
+  if (pread(statistics.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  Duration::rep running_ns = 0;
+  Duration::rep queued_ns = 0;
+  std::istringstream(text.data()) >> running_ns >> queued_ns;
+  return Duration(queued_ns);
+}
+
+}  // namespace
+
+Binding::Binding(std::span<const unsigned> cores)
+    : cores_(cores), allowed_(allowed_cores()), holds_(!cores.empty()) {}
+
+void Binding::enrol(Worker worker) {
+  if (cores_.empty()) return;
+  Member member{gettid(), cores_[worker],
+                Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC))};
+  member.queued = time_queued(member.statistics);
+  const std::lock_guard lock(mutex_);
+  apply(members_.emplace_back(std::move(member)));
+}
+
+void Binding::review(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (now - reviewed_ < shortest_review) return;
+  Duration longest{};
+  for (Member& member : members_) {
+    const Duration before = std::exchange(member.queued, time_queued(member.statistics));
+    longest = std::max(longest, member.queued - before);
+  }
+  const double share = to_seconds(longest) / to_seconds(now - std::exchange(reviewed_, now));
+  if (share > calm_share) calm_since_ = now;
+  const bool flips = holds_ ? share > crowded_share : now - calm_since_ > calm_before_binding;
+  if (members_.empty() || !flips) return;
+  holds_ = !holds_;
+  for (const Member& member : members_) apply(member);
+}
+
+bool Binding::holds() const {
+  const std::lock_guard lock(mutex_);
+  return holds_;
+}
+
+void Binding::apply(const Member& member) const {
+  std::vector<cpu_set_t> set(allowed_.back() / CPU_SETSIZE + 1);
+  const std::size_t size = set.size() * sizeof(cpu_set_t);
+  for (const unsigned core : holds_ ? std::span(&member.core, 1) : allowed_)
+    CPU_SET_S(core, size, set.data());
+  sched_setaffinity(member.thread, size, set.data());  // only speed depends on it
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,47 @@
+// Keeps a rank's workers on their cores, but only while nothing else wants those.
+//
+// All workers meet several times in each interval. One that is bound to a core with another program on it
+// makes all wait for whole time slices, which is tens of times slower than letting the system move it.
+#pragma once
+
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "launch/system/descriptor.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::launch {
+
+class Binding {
+ public:
+  /// A core for each worker, or none at all. Call it on a thread that is not yet bound.
+  explicit Binding(std::span<const unsigned> cores);
+
+  /// On the worker's own thread.
+  void enrol(Worker worker);
+  /// From any thread, several times a second: lets go if a worker had to queue for its core, and binds again
+  /// after a calm while.
+  void review(TimePoint now);
+  bool holds() const;
+
+ private:
+  struct Member {
+    pid_t thread = 0;
+    unsigned core = 0;
+    Descriptor statistics;
+    Duration queued{};
+  };
+
+  void apply(const Member& member) const;
+
+  std::span<const unsigned> cores_;
+  std::vector<unsigned> allowed_;
+  mutable std::mutex mutex_;
+  std::vector<Member> members_;
+  bool holds_;
+  TimePoint reviewed_ = std::chrono::steady_clock::now();
+  TimePoint calm_since_;
+};
+
+}  // namespace spikemux::launch
