@@ -21,6 +21,9 @@ that `status` of a dead run never shows less than was reported.
 Renaming after the sync looks needless beside checksums. But after a failed `fsync`, Linux may keep the pages in its
 cache, marked clean: a resume on the same boot would verify them and call them saved.
 
+The fault simulation found one hole: only newly made ancestors of the run's folder were synced. A process killed between
+`mkdir` and the sync left one unsynced for ever, and a later power loss took the whole run. Now every start syncs them all.
+
 | Carrying the acknowledgement | Verdict |
 | --- | --- |
 | In the ballot's `least`, with the next frames | No messages, but the news stops when the intervals do: the final save and a simulation that waits for the previous checkpoint would need a second mechanism. Not built. |

@@ -20,6 +20,20 @@ the process peaked at 69 MB.
 A wrong guess: that eight workers would write eight times as fast. They took 0.40 s. Buffered writes to one ext4 file
 take the inode's lock, so only the host's own packing and the checksums run in parallel.
 
+A throwaway probe wrote 2 GB from eight threads in pieces of 256 KB:
+
+| Way | GB/s |
+| --- | ---: |
+| One file | 1.8 to 2.2 |
+| One file, allocated first | 2.2 to 3.7 |
+| One file through `mmap` | 0.14 |
+| A file for each thread | 7 to 11 |
+
+Several files for each part would make the pause about four times shorter. They were left out: automatic checkpoints
+cost 3% either way, only more or less often, and a part that is one file is renamed, copied and checked in one step.
+`bench_checkpoint --processes 8` shows the gain (0.11 s against 0.49 s for 1 GB), and it is the first thing to build if
+the span between checkpoints of a large plastic process must shrink.
+
 ## The record
 
 | Option | Verdict |

@@ -42,6 +42,12 @@ class Disk {
   /// The names in a folder, sorted. Empty if there is no such folder.
   virtual std::vector<std::string> list(const Path& folder) = 0;
   virtual bool is_folder(const Path& path) = 0;
+  /// Those of list() that are folders.
+  virtual std::vector<std::string> list_folders(const Path& folder) {
+    std::vector<std::string> names = list(folder);
+    std::erase_if(names, [&](const std::string& name) { return !is_folder(folder / name); });
+    return names;
+  }
   /// Atomic, and replaces `to`.
   virtual void rename(const Path& from, const Path& to) = 0;
   /// A file or an empty folder. Does nothing if it is gone already, or if the folder is not empty.

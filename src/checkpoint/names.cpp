@@ -31,12 +31,12 @@ std::optional<T> if_named(const T& value, std::string_view name) {
 void add_run_folders(Disk& disk, const Path& parent, int levels, std::vector<Path>& found) {
   std::vector<std::string> names;
   try {
-    names = disk.list(parent);
+    names = disk.list_folders(parent);
   } catch (const DiskError&) {  // someone else's, such as lost+found
   }
   for (const std::string& name : names) {
     const Path folder = parent / name;
-    if (folder == checkpoints_in(parent) || folder == record_in(parent) || !disk.is_folder(folder)) continue;
+    if (folder == checkpoints_in(parent) || folder == record_in(parent)) continue;
     if (disk.is_folder(checkpoints_in(folder)) || disk.is_folder(record_in(folder))) found.push_back(folder);
     if (levels > 1) add_run_folders(disk, folder, levels - 1, found);
   }

@@ -31,6 +31,20 @@ int open_path(const Path& path, int flags) {
 
 bool is_absent(int error) { return error == ENOENT || error == ENOTDIR || error == ESTALE; }
 
+using Entry = std::filesystem::directory_entry;
+
+std::vector<std::string> names_in(const Path& folder, bool (*wanted)(const Entry&)) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    if (wanted(*entry)) names.push_back(entry->path().filename());
+  }
+  if (error && !is_absent(error.value())) fail("list", folder, error.value());
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
 class SystemFile final : public File {
  public:
   SystemFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -104,15 +118,15 @@ class SystemDisk final : public Disk {
   }
 
   std::vector<std::string> list(const Path& folder) override {
-    std::vector<std::string> names;
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(folder, error), end; !error && entry != end;
-         entry.increment(error)) {
-      names.push_back(entry->path().filename());
-    }
-    if (error && !is_absent(error.value())) fail("list", folder, error.value());
-    std::sort(names.begin(), names.end());
-    return names;
+    return names_in(folder, [](const Entry&) { return true; });
+  }
+
+  // The listing tells the kind, which spares a network file system one request for each name.
+  std::vector<std::string> list_folders(const Path& folder) override {
+    return names_in(folder, [](const Entry& entry) {
+      std::error_code ignored;
+      return entry.is_directory(ignored);
+    });
   }
 
   bool is_folder(const Path& path) override {

@@ -26,6 +26,7 @@ class WatchedDisk final : public Disk {
   std::unique_ptr<File> open(const Path& file) override { return disk_->open(file); }
   void make_folder(const Path& folder) override { disk_->make_folder(folder); }
   std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+  std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
   void remove(const Path& path) override { disk_->remove(path); }
 
