@@ -112,6 +112,21 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
                     choose_checkpoint(context, options, saved, record.whole_through(), observer));
 }
 
+/// Keeps the newest whole checkpoint before `newest`, and all after it. There are others only if `newest` was
+/// rewritten, or if a crash came between a save and its clean-up.
+void remove_outdated(const Context& context, const CheckpointId& newest, const RecoveryOptions& options,
+                     RunObserver& observer) {
+  std::vector<CheckpointId> older = list_checkpoints(context);
+  std::erase_if(older, [&](const CheckpointId& id) { return id.step >= newest.step; });
+  std::optional<CheckpointId> kept;
+  for (std::size_t i = 0; older.size() > 1 && i < older.size() && !kept; ++i) {
+    if (survey_parts(context, older[i], options.distrusted, observer).missing.empty()) kept = older[i];
+  }
+  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+    return id.step == newest.step ? id != newest : id.step < newest.step && kept && id != *kept;
+  });
+}
+
 }  // namespace
 
 StartingPoint recover(const Context& context, Simulation& simulation, const RecoveryOptions& options,
@@ -127,9 +142,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.step, .recoveries = start.recoveries});
-  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
-    return start.checkpoint && id.step == start.step && id != *start.checkpoint;
-  });
+  if (start.checkpoint) remove_outdated(context, *start.checkpoint, options, observer);
   return start;
 }
 

@@ -90,6 +90,18 @@ TEST_F(Faults, ARestartAfterAnUncleanEndCountsAsARecovery) {
   EXPECT_EQ(outcome.result.recoveries, 1U);
 }
 
+TEST_F(Faults, ARecoveryFinishesAnInterruptedCleanUp) {
+  using std::filesystem::copy_options;
+  finish(2, 1, 40);
+  std::filesystem::copy(folder() / "checkpoints", scratch.path() / "early", copy_options::recursive);
+  finish(2, 1, 80);
+  const std::vector<Path> newest = checkpoints();
+  std::filesystem::copy(scratch.path() / "early", folder() / "checkpoints", copy_options::recursive);
+  ASSERT_THAT(checkpoints(), SizeIs(4));
+  finish(2, 1, 80);
+  EXPECT_EQ(checkpoints(), newest);
+}
+
 TEST_F(Faults, OneDiskAfterAnotherMayBeLost) {
   finish(7, 3, 110);
   for (const Machine machine : {0, 1, 2, 1, 0}) {
