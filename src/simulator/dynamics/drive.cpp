@@ -147,6 +147,24 @@ void Drive::count_listed(const Feed& feed, std::int64_t first_step, Counts& coun
     std::fill_n(&counts.at(row, 1), feed.size - 1, counts.at(row, 0));
 }
 
+void Drive::add_arrivals(const Feed& feed, std::int64_t first_step) {
+  if (!std::exchange(active_, true)) {
+    for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
+  }
+  Counts counts;
+  if (feed.poisson != nullptr) {
+    count_poisson(feed, first_step, counts);
+  } else {
+    count_listed(feed, first_step, counts);
+  }
+  const auto add = HWY_DYNAMIC_DISPATCH(add_weighted);
+  for (std::size_t sign = 0; sign < 2; ++sign) {
+    if (feed.weights[sign].empty()) continue;
+    add(counts.cells.data(), Counts::stride, feed.weights[sign].view(), feed.size, &sums_[sign][feed.first],
+        stride_);
+  }
+}
+
 bool Drive::fill(std::uint32_t block) {
   if (block < block_) {  // the first, or after going back to a checkpoint
     std::fill(wakes_.begin(), wakes_.end(), 0);
@@ -157,24 +175,11 @@ bool Drive::fill(std::uint32_t block) {
   if (block < wake_) return false;
 
   const std::int64_t first_step = std::int64_t{block} * block_steps;
-  Counts counts;
   wake_ = no_block;
-  for (std::size_t i = 0; i < feeds_.size(); wake_ = std::min(wake_, wakes_[i++])) {
-    if (block < wakes_[i]) continue;
-    const Feed& feed = feeds_[i];
-    wakes_[i] = next_arrival(feed, first_step) / block_steps;
-    if (block < wakes_[i]) continue;
-    if (!std::exchange(active_, true)) {
-      for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
-    }
-    feed.poisson != nullptr ? count_poisson(feed, first_step, counts)
-                            : count_listed(feed, first_step, counts);
-    for (std::size_t sign = 0; sign < 2; ++sign) {
-      if (feed.weights[sign].empty()) continue;
-      HWY_DYNAMIC_DISPATCH(add_weighted)
-      (counts.cells.data(), Counts::stride, feed.weights[sign].view(), feed.size, &sums_[sign][feed.first],
-       stride_);
-    }
+  for (std::size_t i = 0; i < feeds_.size(); ++i) {
+    if (wakes_[i] <= block) wakes_[i] = next_arrival(feeds_[i], first_step) / block_steps;
+    if (wakes_[i] <= block) add_arrivals(feeds_[i], first_step);
+    wake_ = std::min(wake_, wakes_[i]);
   }
   return active_;
 }

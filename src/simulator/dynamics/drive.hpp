@@ -57,8 +57,9 @@ class Drive {
     return active_ && sums.size() > 0 ? &sums[step % block_steps * stride_] : zeros.data();
   }
 
-  void add_feed(const Model& model, PoissonTables& tables, std::uint32_t stimulus, bool parrots);
+  void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index, bool parrots);
   bool fill(std::uint32_t block);
+  void add_arrivals(const Feed& feed, std::int64_t first_step);
   void count_poisson(const Feed& feed, std::int64_t first_step, Counts& counts) const;
   static void count_listed(const Feed& feed, std::int64_t first_step, Counts& counts);
   static std::int64_t next_arrival(const Feed& feed, std::int64_t step);

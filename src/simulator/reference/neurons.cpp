@@ -50,11 +50,12 @@ std::vector<SourceId> all_of(NeuronRange range) {
   return neurons;
 }
 
-/// How many spikes a spike_generator sends at that step.
-std::size_t listed_spikes(const Stimulus& stimulus, std::int64_t sent) {
-  if (sent <= stimulus.start || sent > stimulus.stop) return 0;
-  const auto [first, last] = std::equal_range(stimulus.spike_steps.begin(), stimulus.spike_steps.end(), sent);
-  return last - first;
+/// How many spikes a spike_generator sends at the steps first ... last.
+std::size_t listed_spikes(const Stimulus& stimulus, std::int64_t first, std::int64_t last) {
+  const std::vector<Step>& steps = stimulus.spike_steps;
+  const auto begin =
+      std::lower_bound(steps.begin(), steps.end(), std::max<std::int64_t>(first, stimulus.start + 1));
+  return std::upper_bound(begin, steps.end(), std::min<std::int64_t>(last, stimulus.stop)) - begin;
 }
 
 }  // namespace
@@ -69,9 +70,11 @@ Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimulated_(
   }
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
     const std::vector<SourceId> targets = all_of(model.stimuli[index].targets);
+    const std::vector<Step> delays = stimulus_delays(model, index, targets);
     generators_.push_back({model.stimuli[index],
                            stimulus_weights(model, index, targets),
-                           stimulus_delays(model, index, targets),
+                           delays,
+                           *std::max_element(delays.begin(), delays.end()),
                            stimulus_counts(model, index),
                            {}});
   }
@@ -80,6 +83,7 @@ Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimulated_(
 void Neurons::add_stimulus(Generator& generator, Step step) {
   const Stimulus& stimulus = generator.stimulus;
   const bool random = stimulus.kind == Stimulus::Kind::poisson_generator;
+  if (!random && listed_spikes(stimulus, std::int64_t{step} - generator.max_delay, step) == 0) return;
   if (random && (step == 1 || step % block_steps == 0)) {
     generator.drawn.resize(stimulus.targets.size);
     for (std::uint32_t i = 0; i < stimulus.targets.size; ++i) {
@@ -91,7 +95,7 @@ void Neurons::add_stimulus(Generator& generator, Step step) {
     const std::int64_t sent = std::int64_t{step} - generator.delays[i];
     if (random && (sent - 1 <= stimulus.start || sent - 1 > stimulus.stop)) continue;
     if (!random && (i == 0 || generator.delays[i] != generator.delays[i - 1]))
-      listed = listed_spikes(stimulus, sent);
+      listed = listed_spikes(stimulus, sent, sent);
     const auto count = static_cast<double>(random ? generator.drawn[i][step % block_steps] : listed);
     const SourceId target = stimulus.targets.first + i;
     const double weight = neurons_[target].model == NeuronModel::parrot_neuron ? 1 : generator.weights[i];

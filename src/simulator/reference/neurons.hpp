@@ -37,6 +37,7 @@ class Neurons {
     const Stimulus& stimulus;
     std::vector<double> weights;
     std::vector<Step> delays;
+    Step max_delay;
     PoissonCounts poisson;
     std::vector<std::array<std::uint32_t, block_steps>>
         drawn;  ///< Each target's counts in the present block.
