@@ -88,7 +88,7 @@ void Checker::check_start(Step step, Step floor) {
 }
 
 void Checker::check_disk_use(const Volume& volume) {
-  constexpr std::size_t most_checkpoints = 2;
+  constexpr std::size_t most_checkpoints = 3;  // the two newest, and one that a replaced process began
   std::set<Path> folders;
   for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints"))
     folders.insert(file.parent_path());
