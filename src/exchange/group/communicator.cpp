@@ -19,21 +19,21 @@ Communicator::Communicator(Transport& transport, Scheduler& scheduler, const Com
 
 Communicator::~Communicator() = default;
 
-Rank Communicator::rank() const { return impl_->rank(); }
-Rank Communicator::size() const { return impl_->layout().size(); }
-const Machines& Communicator::machines() const { return impl_->machines(); }
-Scheduler& Communicator::scheduler() const { return impl_->scheduler(); }
-Liveness Communicator::liveness() const { return impl_->liveness(); }
-Traffic Communicator::traffic() const { return impl_->traffic(); }
-void Communicator::end_epoch() { impl_->end_epoch(); }
-void Communicator::abort(int code, const std::string& reason) { impl_->abort(code, reason); }
+Rank Communicator::rank() const { return impl_->member.rank(); }
+Rank Communicator::size() const { return impl_->member.layout().size(); }
+const Machines& Communicator::machines() const { return impl_->member.machines(); }
+Scheduler& Communicator::scheduler() const { return impl_->member.scheduler(); }
+Liveness Communicator::liveness() const { return impl_->member.liveness(); }
+Traffic Communicator::traffic() const { return impl_->member.traffic(); }
+void Communicator::end_epoch() { impl_->member.end_epoch(); }
+void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
 Epoch Communicator::join(Epoch newest_on_disk) {
   while (true) {
     try {
-      impl_->enter(newest_on_disk);
+      impl_->member.enter(newest_on_disk);
       barrier(Channel::main);
-      return impl_->confirm_joined();
+      return impl_->member.confirm_joined();
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.
     }
@@ -44,33 +44,33 @@ void Communicator::leave() {
   try {
     barrier(Channel::main);
   } catch (const Fault&) {
-    if (!impl_->has_finished()) throw;  // else a peer got through the barrier first
+    if (!impl_->member.has_finished()) throw;  // else a peer got through the barrier first
   }
-  impl_->finish();
+  impl_->member.finish();
 }
 
 void Communicator::send(Channel channel, Rank to, ByteView message) {
   check_peer(to, size());
-  impl_->send(group::message_lane(channel), to, message);
+  impl_->member.send(group::message_lane(channel), to, message);
 }
 
 Bytes Communicator::receive(Channel channel, Rank from) {
   check_peer(from, size());
   const group::Transfer sender{from, {}};
   Bytes message;
-  impl_->receive(group::message_lane(channel), {&sender, 1}, {&message, 1});
+  impl_->member.receive(group::message_lane(channel), {&sender, 1}, {&message, 1});
   return message;
 }
 
 Bytes Communicator::all_reduce(Channel channel, Bytes value, const Combine& combine) {
   const group::Lane lane = group::collective_lane(channel);
-  if (size() == 1) impl_->check();
+  if (size() == 1) impl_->member.check();
   std::vector<Bytes> parts;
-  for (const group::Stage& stage : impl_->plan()) {
-    for (const group::Transfer& transfer : stage.sends) impl_->send(lane, transfer.peer, value);
+  for (const group::Stage& stage : impl_->member.plan()) {
+    for (const group::Transfer& transfer : stage.sends) impl_->member.send(lane, transfer.peer, value);
     if (stage.receives.empty()) continue;
     parts.resize(stage.receives.size());
-    impl_->receive(lane, stage.receives, parts);
+    impl_->member.receive(lane, stage.receives, parts);
     if (stage.from_above) {
       value.swap(parts.front());
     } else {
@@ -111,7 +111,7 @@ std::vector<Parcel> Communicator::all_to_all(Channel channel, std::vector<Parcel
     travelling.push_back({rank(), parcel.peer, parcel.bytes});
   }
   group::Preamble none;
-  group::ParcelPost post(*impl_, group::collective_lane(channel), impl_->plan());
+  group::ParcelPost post(impl_->member, group::collective_lane(channel), impl_->member.plan());
   post.deliver(travelling, none);
 
   std::vector<Parcel> arrived;

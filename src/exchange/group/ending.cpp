@@ -2,7 +2,32 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 namespace spikemux::group {
+namespace {
+
+/// A new process cannot tell a survivor from a sleeper. It gives the sleeper's successor this long to show.
+constexpr Duration doubt_lasts = std::chrono::seconds(5);
+
+}  // namespace
+
+bool Ending::believes(Rank from, const Verdict& verdict) {
+  if (verdict_ || verdict.joined == roster_.joined()) return true;
+  if (roster_.joined() != 0) return roster_.is_neighbour(from);
+  if (!doubt_) doubt_ = Doubt{from, roster_.incarnation_of(from), verdict, {}};
+  return false;
+}
+
+std::optional<Verdict> Ending::on_tick(Duration elapsed) {
+  if (!doubt_) return std::nullopt;
+  doubt_->age += elapsed;
+  const bool is_replaced = roster_.incarnation_of(doubt_->from) != doubt_->incarnation;
+  if (!is_replaced && roster_.joined() == 0 && doubt_->age < doubt_lasts) return std::nullopt;
+  const Verdict verdict = std::exchange(doubt_, std::nullopt)->verdict;
+  const bool holds = !is_replaced && (roster_.joined() == 0 || roster_.joined() == verdict.joined);
+  return holds ? std::optional(verdict) : std::nullopt;
+}
 
 void Ending::declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent) {
   if (verdict_) return;
@@ -20,6 +45,7 @@ void Ending::on_verdict(Rank from, bool wants_reply) {
 
 void Ending::tell(Rank to, bool wants_reply) {
   if (!verdict_) return;
+  verdict_->joined = roster_.joined();
   verdict_->wants_reply = wants_reply;
   roster_.post(to, Kind::verdict, encode(*verdict_));
 }

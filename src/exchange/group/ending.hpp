@@ -15,6 +15,10 @@ class Ending {
   const std::optional<Verdict>& verdict() const { return verdict_; }
   /// Tells the neighbours and `others`. Does not wait for the `silent` to confirm it.
   void declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent);
+  /// Whether to take over a peer's verdict now. It may come from a process that slept and was replaced.
+  bool believes(Rank from, const Verdict& verdict);
+  /// A verdict that was in doubt and no longer is.
+  std::optional<Verdict> on_tick(Duration elapsed);
   /// After declare(): `from` has a verdict too.
   void on_verdict(Rank from, bool wants_reply);
   void tell(Rank to, bool wants_reply = true);
@@ -23,7 +27,15 @@ class Ending {
   const std::set<Rank>& unconfirmed() const { return unconfirmed_; }
 
  private:
+  struct Doubt {
+    Rank from;
+    Incarnation incarnation;
+    Verdict verdict;
+    Duration age;
+  };
+
   Roster& roster_;
+  std::optional<Doubt> doubt_;
   std::optional<Verdict> verdict_;
   std::set<Rank> unconfirmed_;
 };

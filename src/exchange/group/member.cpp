@@ -209,6 +209,7 @@ void Member::dispatch(Rank from, const Message& message) {
 }
 
 void Member::on_verdict(Rank from, Verdict verdict) {
+  if (!ending_.believes(from, verdict)) return;
   const bool was_over = ending_.verdict().has_value();
   const bool wants_reply = verdict.wants_reply;
   // The sender may be the one that is cut off, so what this process saw for itself comes first.
@@ -233,6 +234,7 @@ void Member::time_out(const Watch::Expiry& expiry) {
 
 void Member::on_tick(Duration elapsed) {
   if (failure_) return;
+  if (std::optional<Verdict> verdict = ending_.on_tick(elapsed)) declare(std::move(*verdict));
   since_repeat_ += elapsed;
   if (since_repeat_ >= Watch::probe_period) {
     since_repeat_ = {};

@@ -12,7 +12,7 @@
 
 namespace spikemux::group {
 
-class Member : Pump::Client, Roster::Listener {
+class Member final : Pump::Client, Roster::Listener {
  public:
   /// Runs without the lock whenever a receive would block, until it returns false.
   using IdleWork = std::function<bool()>;
@@ -101,9 +101,11 @@ class Member : Pump::Client, Roster::Listener {
 
 namespace spikemux {
 
-class Communicator::Impl final : public group::Member {
+class Communicator::Impl {
  public:
-  using Member::Member;
+  Impl(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
+      : member(transport, scheduler, options) {}
+  group::Member member;
 };
 
 }  // namespace spikemux

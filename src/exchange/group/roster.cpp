@@ -32,7 +32,9 @@ Roster::Roster(Transport& transport, Scheduler& scheduler, std::uint64_t run, st
       rank_(transport.rank()),
       incarnation_(std::max<Incarnation>(1, static_cast<Incarnation>(mix(scheduler.random())))),
       neighbours_(std::move(neighbours)),
-      peers_(transport.machines().processes()) {}
+      peers_(transport.machines().processes()) {
+  for (const Rank neighbour : neighbours_) peers_[neighbour].is_neighbour = true;
+}
 
 void Roster::propose(Epoch floor) {
   const Epoch counter = (std::max(epoch_, floor) >> epoch_random_bits) + 1;
@@ -42,7 +44,7 @@ void Roster::propose(Epoch floor) {
 
 void Roster::adopt(Epoch epoch) {
   epoch_ = epoch;
-  for (Peer& peer : peers_) peer.heard = false;
+  for (Peer& peer : peers_) peer.heard = peer.greeted = false;
   listener_.on_new_epoch();
   for (const Rank neighbour : neighbours_) {
     greet(neighbour, peers_[neighbour].incarnation, knows(neighbour) ? 0 : handshake_replies);
@@ -51,10 +53,8 @@ void Roster::adopt(Epoch epoch) {
 
 void Roster::confirm_joined() {
   joined_ = epoch_;
-  // Any of them may have been replaced unseen. Meeting the successor must not end this epoch.
-  for (Rank rank = 0; rank < peers_.size(); ++rank) {
-    const bool is_neighbour = std::binary_search(neighbours_.begin(), neighbours_.end(), rank);
-    if (!peers_[rank].heard && !is_neighbour) peers_[rank] = {};
+  for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
+    if (peers_[rank].heard && !is_neighbour(rank)) greet(rank, peers_[rank].incarnation, handshake_replies);
   }
 }
 
@@ -72,10 +72,14 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
   } else if (!from_known || header.to != incarnation_) {
     greet_once(from, header.from);
   } else if (header.kind == Kind::dismissal) {
-    listener_.on_dismissal(from);
+    if (is_neighbour(from)) listener_.on_dismissal(from);
   } else {
     hear(from, header.epoch);
     if (header.epoch < epoch_) greet_once(from, header.from);
+    if (header.epoch == epoch_ && is_of_stream(header.kind) && !is_partner(from)) {
+      peers_[from].joined = epoch_;  // or it would send no such thing
+      listener_.on_contact(from);
+    }
     return message;
   }
   return std::nullopt;
@@ -90,6 +94,7 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
   Peer& peer = peers_[from];
   const bool for_this_process = header.to == incarnation_;
   const bool was_known = header.from == peer.incarnation;
+  const bool was_partner = is_partner(from);
   if (for_this_process && !was_known) consider(from, header, hello);
 
   const bool accepted = for_this_process && header.from == peer.incarnation;
@@ -102,7 +107,7 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
   if (has_news && hello.replies_left > 0) {
     greet(from, header.from, std::min(hello.replies_left, handshake_replies) - 1, hello.holds);
   }
-  if (accepted && !in_touch) listener_.on_contact(from);
+  if (accepted && (!in_touch || is_partner(from) != was_partner)) listener_.on_contact(from);
 }
 
 // Decides whether a stranger is now the process of rank `from`. Messages can be late and a paused process can
@@ -110,12 +115,14 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
 void Roster::consider(Rank from, const Header& header, const Hello& hello) {
   Peer& peer = peers_[from];
   const auto admit = [&](bool ends_epoch) {
-    peer = {header.from, false, false, hello.joined};
+    peer = {header.from, peer.is_neighbour, false, false, hello.joined};
     if (ends_epoch) propose(header.epoch);
   };
 
   if (peer.incarnation == 0) {
-    if (may_be_first(header, hello)) admit(false);
+    admit(false);
+  } else if (!peer.is_neighbour) {
+    if (peer.joined == 0 || peer.joined != epoch_) admit(false);
   } else if (hello.joined == 0) {
     // By naming the process that it replaces, a newcomer shows that it was alive after that one was admitted.
     if (hello.replaces != peer.incarnation) return;
@@ -127,15 +134,9 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     admit(peer.heard);
   } else if (joined_ == 0 && peer.joined != 0 && hello.joined > peer.joined) {
     admit(true);
-  } else if (joined_ == epoch_ && peer.heard && hello.joined < joined_ && peer.joined > hello.joined) {
+  } else if (hello.joined < joined_) {
     transmit(from, header.from, header_of(Kind::dismissal), {});
   }
-}
-
-// A stranger that was a member of some epoch must share one with this process, or it has slept through it.
-bool Roster::may_be_first(const Header& header, const Hello& hello) const {
-  return joined_ == 0 || hello.joined == 0 || hello.joined == joined_ || hello.joined == epoch_ ||
-         header.epoch == epoch_;
 }
 
 bool Roster::is_outcast(Rank from, Incarnation incarnation) const {
@@ -147,7 +148,7 @@ void Roster::post(Rank to, Header header, ByteView payload) {
   if (knows(to)) {
     transmit(to, peers_[to].incarnation, header, payload);
   } else {
-    greet_once(to, 0);
+    introduce(to);
   }
 }
 

@@ -1,7 +1,9 @@
 // Which start of each rank's process counts, and which epoch the group is in or trying to begin.
 //
 // The largest epoch that anyone has proposed floods along the neighbours, so there is no master. A process
-// proposes a new one when a peer that it knew is replaced.
+// proposes a new one when a neighbour is replaced. Joining takes a message over every link between
+// neighbours, so they know each other for certain. Any other peer counts only once it says that it has joined
+// the epoch.
 #pragma once
 
 #include <map>
@@ -30,7 +32,12 @@ class Roster {
   Epoch epoch() const { return epoch_; }
   /// The last epoch that all processes, this one among them, were known to have entered. 0 at first.
   Epoch joined() const { return joined_; }
-  bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
+  Incarnation incarnation_of(Rank peer) const { return peers_[peer].incarnation; }
+  bool is_neighbour(Rank peer) const { return peers_[peer].is_neighbour; }
+  /// Whether the process known as `peer` is the one to share this epoch's streams with.
+  bool is_partner(Rank peer) const {
+    return knows(peer) && (is_neighbour(peer) || peers_[peer].joined == epoch_);
+  }
 
   /// Begins an epoch later than the present one and than `floor`.
   void propose(Epoch floor = 0);
@@ -42,6 +49,8 @@ class Roster {
   /// Sends to a known peer, or else greets it. Fills in the header's run, epoch and incarnations.
   void post(Rank to, Header header, ByteView payload = {});
   void post(Rank to, Kind kind, ByteView payload);
+  /// Asks who has the rank now, and what it has joined.
+  void introduce(Rank to) { greet_once(to, peers_[to].incarnation); }
   void on_link(Rank peer);
   /// Greets again the neighbours that have not been heard in this epoch.
   void repeat_greetings();
@@ -49,14 +58,16 @@ class Roster {
  private:
   struct Peer {
     Incarnation incarnation = 0;
+    bool is_neighbour = false;
     bool heard = false;    // in this epoch
     bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
     Epoch joined = 0;
   };
 
+  bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
   void on_hello(Rank from, const Header& header, const Hello& hello);
   void consider(Rank from, const Header& header, const Hello& hello);
-  bool may_be_first(const Header& header, const Hello& hello) const;
+
   bool is_outcast(Rank from, Incarnation incarnation) const;
   void hear(Rank from, Epoch epoch);
   void adopt(Epoch epoch);

@@ -56,7 +56,7 @@ bool Streams::push(Rank to, Lane lane, ByteView& message) {
 void Streams::transmit(Rank to, Lane lane) {
   Outgoing& out = peer(to).out[lane];
   if (out.sent == out.kept.size()) return;
-  if (!roster_.knows(to)) return post(to, lane, Kind::query);  // becomes a greeting
+  if (!roster_.is_partner(to)) return roster_.introduce(to);
 
   const Pace& pace = pace_of(lane);
   std::size_t backlog = transport_.backlog(to);
@@ -91,6 +91,7 @@ void Streams::flush() {
 }
 
 void Streams::post(Rank to, Lane lane, Kind kind, ByteView payload) {
+  if (!roster_.is_partner(to)) return roster_.introduce(to);
   Peer& state = peer(to);
   Header header;
   header.kind = kind;

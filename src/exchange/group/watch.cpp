@@ -186,7 +186,8 @@ Status Watch::make_status(std::uint8_t blocked_channels, bool wants_reply) {
     }
     return accusations;
   };
-  return {++stamp_, 0, done_step(), blocked_channels, wants_reply, list(silent_), list(slow_)};
+  stamp_ = std::max<std::uint64_t>(stamp_ + 1, clock_.count());
+  return {stamp_, 0, done_step(), blocked_channels, wants_reply, list(silent_), list(slow_)};
 }
 
 void Watch::probe(std::uint8_t blocked_channels) {
@@ -208,15 +209,19 @@ void Watch::probe(std::uint8_t blocked_channels) {
 
 void Watch::on_contact(Rank peer) {
   const auto found = peers_.find(peer);
-  if (found != peers_.end()) found->second.probed.reset();
+  if (found == peers_.end()) return;
+  found->second.probed.reset();
+  found->second.stamp = 0;  // a new process starts its clock anew
 }
 
 void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels) {
   Peer& peer = peers_[from];
+  if (status.stamp <= peer.stamp) return;  // late, or a duplicate
   peer.stamp = status.stamp;
+  const Duration echo_age = clock_ - Duration(std::min(status.echo, stamp_));
   if (status.echo > peer.echo && status.echo <= stamp_) {
     peer.echo = status.echo;
-    peer.last_delay = unanswered_for(from);
+    peer.last_delay = status.wants_reply ? unanswered_for(from) : echo_age;
     peer.answered = clock_;
     peer.unanswered_since.reset();
   }
@@ -224,8 +229,8 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     set_done_step(status.done_step);
     has_news_ = true;
   }
-  // A peer that hears nobody accuses everybody.
-  if (peer.answered && clock_ - *peer.answered < silent_after) {
+  // Without a fresh echo it was long under way, or its sender hears nobody and so accuses everybody.
+  if (status.echo != 0 && echo_age < silent_after + slack_) {
     peer.blocked_channels = status.blocked_channels;
     for (const Accusation& silent : status.silent) note(silent_, silent.rank, clock_ - silent.age_ms * 1ms);
     for (const Accusation& slow : status.slow) note(slow_, slow.rank, clock_ - slow.age_ms * 1ms);

@@ -71,6 +71,7 @@ Bytes encode(const Verdict& verdict) {
   writer.put(verdict.code);
   writer.array(verdict.missing);
   writer.array(verdict.reason);
+  writer.put(verdict.joined);
   writer.varint(verdict.wants_reply);
   return bytes;
 }
@@ -83,6 +84,7 @@ Verdict decode_verdict(ByteView bytes, Rank size) {
   verdict.code = reader.get<std::int32_t>();
   verdict.missing = reader.array<Rank>();
   verdict.reason = reader.text();
+  verdict.joined = reader.get<Epoch>();
   verdict.wants_reply = reader.varint() != 0;
   if (verdict.cause > Verdict::Cause::timed_out) throw FormatError("a verdict has an unknown cause");
   check_rank(verdict.origin, size);

@@ -82,8 +82,8 @@ struct Accusation {
 };
 
 struct Status {
-  std::uint64_t stamp = 0;
-  std::uint64_t echo = 0;  ///< The last stamp that the sender got from the receiver.
+  std::uint64_t stamp = 0;  ///< The sender's clock, in nanoseconds. It grows with each status.
+  std::uint64_t echo = 0;   ///< The last stamp that the sender got from the receiver.
   Step done_step = 0;
   std::uint8_t blocked_channels = 0;  ///< A bit for each.
   bool wants_reply = false;
@@ -99,6 +99,8 @@ struct Verdict {
   std::int32_t code = 0;
   std::vector<Rank> missing;
   std::string reason;
+  // Of the process that passes it on.
+  Epoch joined = 0;
   bool wants_reply = false;
 };
 

@@ -28,7 +28,7 @@ class SpikeRouter::Impl {
  public:
   Impl(Communicator& communicator, Placement placement, const group::Shape& shape)
       : communicator_(communicator),
-        member_(communicator.impl()),
+        member_(communicator.impl().member),
         scheduler_(communicator.scheduler()),
         plan_(make_plan(member_, is_direct(member_), shape)),
         addressed_plan_(make_plan(member_, member_.options().routing != Routing::routed, shape)),
