@@ -36,20 +36,20 @@ void Member::enter(Epoch floor) {
   if (failure_) std::rethrow_exception(failure_);
   if (ending_.verdict()) throw_verdict(*ending_.verdict());
   pump_.poll();  // a neighbour's proposal saves one of our own
-  if (roster_.epoch() <= std::max(floor, entered_)) roster_.propose(floor);
-  entered_ = roster_.epoch();
+  roster_.enter(floor);
 }
 
 Epoch Member::confirm_joined() {
   const Pump::Lock lock = pump_.lock();
-  if (roster_.epoch() != entered_) throw EpochEnded("the epoch ended as it began");
+  if (roster_.epoch() != roster_.entered()) throw EpochEnded("the epoch ended as it began");
   roster_.confirm_joined();
-  return entered_;
+  return roster_.entered();
 }
 
 void Member::end_epoch() {
   const Pump::Lock lock = pump_.lock();
-  if (entered_ != 0 && roster_.epoch() == entered_ && !failure_ && !ending_.verdict()) roster_.propose();
+  if (roster_.entered() != 0 && roster_.epoch() == roster_.entered() && !failure_ && !ending_.verdict())
+    roster_.propose();
 }
 
 void Member::finish() {
@@ -80,14 +80,15 @@ void Member::declare(Verdict verdict) {
 Epoch Member::check() const {
   const Pump::Lock lock = pump_.lock();
   throw_if_over();
-  return entered_;
+  return roster_.entered();
 }
 
 void Member::throw_if_over() const {
   if (failure_) std::rethrow_exception(failure_);
   if (ending_.verdict()) throw_verdict(*ending_.verdict());
-  if (entered_ == 0) throw UsageError("the communicator is used before join()");
-  if (entered_ != roster_.epoch()) throw EpochEnded("the epoch ended because a process was replaced");
+  if (roster_.entered() == 0) throw UsageError("the communicator is used before join()");
+  if (roster_.entered() != roster_.epoch())
+    throw EpochEnded("the epoch ended because a process was replaced");
 }
 
 void Member::throw_verdict(const Verdict& verdict) const {

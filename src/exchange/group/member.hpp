@@ -92,7 +92,7 @@ class Member final : Pump::Client, Roster::Listener {
   Ending ending_;
   Pump pump_;
   std::array<Wait, channel_count> waits_;
-  Epoch entered_ = 0;
+
   std::exception_ptr failure_;  // of this process alone
   Duration since_repeat_{};
 };

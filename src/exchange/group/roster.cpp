@@ -51,6 +51,11 @@ void Roster::adopt(Epoch epoch) {
   }
 }
 
+void Roster::enter(Epoch floor) {
+  if (epoch_ <= std::max(floor, entered_)) propose(floor);
+  entered_ = epoch_;
+}
+
 void Roster::confirm_joined() {
   joined_ = epoch_;
   for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
@@ -75,7 +80,7 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
     if (is_neighbour(from)) listener_.on_dismissal(from);
   } else {
     hear(from, header.epoch);
-    if (header.epoch < epoch_) greet_once(from, header.from);
+    if (header.epoch != epoch_) greet_once(from, header.from);
     if (header.epoch == epoch_ && is_of_stream(header.kind) && !is_partner(from)) {
       peers_[from].joined = epoch_;  // or it would send no such thing
       listener_.on_contact(from);
@@ -86,8 +91,11 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
 }
 
 void Roster::hear(Rank from, Epoch epoch) {
-  if (epoch > epoch_) adopt(epoch);
-  if (epoch == epoch_) peers_[from].heard = true;
+  Peer& peer = peers_[from];
+  const bool may_have_slept =
+      !peer.is_neighbour && joined_ != 0 && peer.joined != 0 && peer.joined != joined_;
+  if (epoch > epoch_ && !may_have_slept) adopt(epoch);
+  if (epoch == epoch_) peer.heard = true;
 }
 
 void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
@@ -101,6 +109,8 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
   if (accepted) {
     peer.joined = std::max(peer.joined, hello.joined);
     hear(from, header.epoch);
+    const bool was_joined_by_predecessor = joined_ == 0 && hello.joined == epoch_ && entered_ != epoch_;
+    if (was_joined_by_predecessor) propose();
   }
   const bool in_touch = accepted && was_known && hello.holds == incarnation_;
   const bool has_news = !in_touch || header.epoch < epoch_ || hello.replies_left == handshake_replies;
@@ -130,12 +140,10 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     if (outcasts.size() == outcasts_per_rank) outcasts.erase(outcasts.begin());
     outcasts.push_back(peer.incarnation);
     admit(true);
-  } else if (hello.joined == epoch_) {  // an epoch has one member of each rank
-    admit(peer.heard);
-  } else if (joined_ == 0 && peer.joined != 0 && hello.joined > peer.joined) {
-    admit(true);
-  } else if (hello.joined < joined_) {
+  } else if (joined_ != 0) {  // a successor would have had to join with this process
     transmit(from, header.from, header_of(Kind::dismissal), {});
+  } else if (peer.joined != 0 && hello.joined > peer.joined) {
+    admit(true);
   }
 }
 

@@ -30,6 +30,7 @@ class Roster {
   Rank rank() const { return rank_; }
   const std::vector<Rank>& neighbours() const { return neighbours_; }
   Epoch epoch() const { return epoch_; }
+  Epoch entered() const { return entered_; }
   /// The last epoch that all processes, this one among them, were known to have entered. 0 at first.
   Epoch joined() const { return joined_; }
   Incarnation incarnation_of(Rank peer) const { return peers_[peer].incarnation; }
@@ -41,10 +42,11 @@ class Roster {
 
   /// Begins an epoch later than the present one and than `floor`.
   void propose(Epoch floor = 0);
+  /// Takes part in the present epoch, or in a new one if it has before or `floor` is not earlier.
+  void enter(Epoch floor);
   void confirm_joined();
 
   /// Handles greetings, and returns any other message if it is whole, and from and for the right process.
-  /// Its epoch is then at most epoch().
   std::optional<Message> screen(Rank from, ByteView bytes);
   /// Sends to a known peer, or else greets it. Fills in the header's run, epoch and incarnations.
   void post(Rank to, Header header, ByteView payload = {});
@@ -85,6 +87,7 @@ class Roster {
   std::vector<Peer> peers_;
   std::map<Rank, std::vector<Incarnation>> outcasts_;
   Epoch epoch_ = 0;
+  Epoch entered_ = 0;
   Epoch joined_ = 0;
 };
 

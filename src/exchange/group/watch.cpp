@@ -159,7 +159,8 @@ void Watch::accuse() {
   }
   for (const Rank rank : missing_) {
     const Peer& peer = peers_[rank];
-    const bool is_blocked = (peer.blocked_channels >> index_of(stall_->channel) & 1) != 0;
+    // Stuck on an earlier channel, it may never have come to start its task on this one.
+    const bool is_blocked = peer.blocked_channels % (2U << index_of(stall_->channel)) != 0;
     if (peer.answered && *peer.answered > stall_->since && !is_blocked) note(slow_, rank, *peer.answered);
   }
 }
