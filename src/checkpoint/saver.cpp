@@ -204,6 +204,7 @@ void Saver::commit(const Commit& commit) {
     final_counts_ = final_counts;
   });
   if (stored) keep_two_newest(*stored);
+  if (job.ends_run) remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
 }
 
 void Saver::keep_two_newest(const CheckpointId& newest) {
