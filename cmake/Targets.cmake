@@ -5,7 +5,7 @@ function(spikemux_set_flags target)
   set_target_properties(${target} PROPERTIES CXX_EXTENSIONS OFF POSITION_INDEPENDENT_CODE ON)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   # A fused multiply-add rounds once, so results would depend on the processor.
-  target_compile_options(${target} PRIVATE -ffp-contract=off -fno-math-errno -Wall -Wextra
+  target_compile_options(${target} PRIVATE -ffp-contract=off -fno-math-errno -fno-semantic-interposition -Wall -Wextra
                                            $<$<BOOL:${SPIKEMUX_WERROR}>:-Werror>)
   if(SPIKEMUX_SANITIZE)
     target_compile_options(${target} PRIVATE -fsanitize=${SPIKEMUX_SANITIZE} -fno-sanitize-recover=all -g1)

@@ -270,11 +270,6 @@ HWY_EXPORT(learn);
 
 StdpRule::StdpRule(double step_ms, const SpikeHistory& history)
     : step_ms_(step_ms), work_(new StdpWork{history.impl()}) {}
-StdpRule::StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history)
-    : StdpRule(step_ms, history) {
-  work_->parameters = parameters;
-}
-void StdpRule::transmit(std::span<const StdpRow> rows) { transmit(work_->parameters, rows); }
 StdpRule::~StdpRule() = default;
 
 void StdpRule::transmit(const StdpSynapse& parameters, std::span<const StdpRow> rows) {

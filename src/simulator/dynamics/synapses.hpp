@@ -69,14 +69,12 @@ struct StdpWork;
 class StdpRule {
  public:
   StdpRule(double step_ms, const SpikeHistory& history);
-  StdpRule(const StdpSynapse& parameters, double step_ms, const SpikeHistory& history);
   ~StdpRule();
 
   /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later ones
   /// up to two intervals after the step. No synapse may be in two of the rows. A synapse's potentiations are
   /// a serial chain, so only many of them fill the vectors: pass a few thousand synapses at once.
   void transmit(const StdpSynapse& parameters, std::span<const StdpRow> rows);
-  void transmit(std::span<const StdpRow> rows);
 
  private:
   double step_ms_;

@@ -9,7 +9,7 @@ namespace spikemux::sim {
 namespace {
 
 /// Enough to fill the vectors of the STDP rule, and few enough to stay in the cache.
-constexpr std::size_t learning_batch_synapses = 1024;
+constexpr std::size_t learning_batch_synapses = 4096;
 constexpr std::size_t batch_synapses = 256;
 /// In synapses.
 constexpr std::size_t prefetch_lead = 512;
@@ -23,7 +23,7 @@ std::size_t rows_for_batch(std::span<const RowSpike> rows, bool learning) {
   }
   // A learning synapse may be in a batch only once. One bit for each remainder of the ids may end a batch
   // too early, but never too late.
-  std::bitset<16 * learning_batch_synapses> seen;
+  std::bitset<4 * learning_batch_synapses> seen;
   while (taken < rows.size() && synapses < learning_batch_synapses && !seen[rows[taken].id % seen.size()]) {
     seen.set(rows[taken].id % seen.size());
     synapses += rows[taken++].count;
@@ -41,12 +41,8 @@ const NeuronRange* first_reaching(const std::vector<NeuronRange>& ranges, Source
 }  // namespace
 
 Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit)
-    : network_(network),
-      worker_(worker),
-      history_(history),
-      audit_(audit),
-      reaches_parrots_(network.stores().size()),
-      rules_(network.stores().size()) {
+    : network_(network), worker_(worker), audit_(audit), reaches_parrots_(network.stores().size()) {
+  if (history != nullptr) stdp_.emplace(network.model().step_ms, *history);
   const Model& model = network.model();
   for (const Population& population : model.populations) {
     if (population.model == NeuronModel::parrot_neuron) parrots_.push_back(population.neurons);
@@ -63,9 +59,9 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
                            const std::function<void(const DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
   const bool learning = learns(store.type());
-  RowPrefetcher records(rows, store.record(0), store.record_bytes(), prefetch_lead);
-  RowPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double),
-                        prefetch_lead);
+  RowPrefetcher records(rows, store.record(0), store.record_bytes(),
+                        learning ? learning_batch_synapses : prefetch_lead);
+  RowPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double), 0);
   if (has_trace(store.type())) {
     for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
   }
@@ -116,10 +112,7 @@ void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) 
     advance_trace(store.type(), step_ms, row.step, trace);
     at += row.count;
   }
-  if (!rules_[type]) {
-    rules_[type] = std::make_unique<StdpRule>(std::get<StdpSynapse>(store.type().model), step_ms, *history_);
-  }
-  rules_[type]->transmit(stdp_rows_);
+  stdp_->transmit(std::get<StdpSynapse>(store.type().model), stdp_rows_);
 
   float* effective = batch_.weights.data();
   for (const StdpRow& row : stdp_rows_) {

@@ -1,7 +1,7 @@
 // Passes spikes through synapses of any model, a batch of rows at a time.
 #pragma once
 
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "simulator/engine/network.hpp"
@@ -31,12 +31,11 @@ class Transmitter {
 
   Network& network_;
   Worker worker_;
-  const SpikeHistory* history_;
   bool audit_;
   Digest digest_ = 0;
-  std::vector<std::uint8_t> reaches_parrots_;     // by type
-  std::vector<NeuronRange> parrots_;              // ascending
-  std::vector<std::unique_ptr<StdpRule>> rules_;  // by type, made when first used
+  std::vector<std::uint8_t> reaches_parrots_;  // by type
+  std::vector<NeuronRange> parrots_;           // ascending
+  std::optional<StdpRule> stdp_;
 
   DeliveryBatch batch_;
   std::vector<std::uint32_t> positions_;
