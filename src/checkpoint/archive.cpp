@@ -10,7 +10,8 @@ namespace {
 /// A segment is rewritten only into one that is this much larger, so a spike is rewritten few times.
 constexpr std::uint64_t growth = 8;
 constexpr std::uint64_t least_counted_bytes = 4096;
-constexpr std::uint64_t final_segment_bytes = 16 << 20;
+/// The largest runs deliver segments above this size, so their first machine never rewrites one.
+constexpr std::uint64_t final_segment_bytes = 4 << 20;
 
 }  // namespace
 
