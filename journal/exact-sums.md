@@ -32,7 +32,7 @@ before a grid turns wide. Spare bits go half to the limit and half to precision.
 | `microcircuit` | 2^-23 | 2^30 |
 
 - "Large" is the value that 99.9% of the draws stay below. With the largest possible draw, a lognormal weight with
-  a std of 1 would span 2^13.6 and turn wide. That draw still fits four times.
+  a std of 1 would span 2^13.6 and often turn wide. That draw still fits four times.
 - A constant static weight asks only for the digits that it has, so 1, 100 and 1e6 share a narrow grid.
 - An edge file's largest indegree is unknown, so every source in its range counts once.
 
