@@ -44,8 +44,8 @@ void run_process(const Workload& workload, const Setting& setting) {
 
 /// One process that holds all sources, with as many of them as `connections` allows.
 Workload sized(Thread threads, double fan_out, double connections) {
-  const auto sources = static_cast<std::uint32_t>(std::min(4e6, connections / fan_out / threads));
-  return {.sources = sources, .processes = 1, .threads = threads, .fan_out = fan_out};
+  const auto sources = static_cast<std::uint32_t>(std::min(2e6, connections / fan_out / threads));
+  return {.sources = sources, .processes = 1, .threads = threads, .fan_out = fan_out, .intervals = 60};
 }
 
 void compare_layouts(Worker workers) {
@@ -53,7 +53,7 @@ void compare_layouts(Worker workers) {
   fmt::print("{:>8} {:>9} {:>16} {:>16} {:>16} {:>8}\n", "fan-out", "sources", "by target", "masked rows",
              "by source", "auto");
   for (const double fan_out : {0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0}) {
-    const Workload workload = sized(workers, fan_out, 172e6);
+    const Workload workload = sized(workers, fan_out, 5.4e6 * workers);
     fmt::print("{:>8} {:>9}", fan_out, workload.sources);
     for (const Setting& setting : {Setting{.workers = workers, .sharing = Sharing::by_target},
                                    Setting{.workers = workers, .host = Host::masked_rows},
@@ -93,7 +93,7 @@ void sweep(Worker most_workers) {
     for (const auto& [types, hubs] : {std::pair{1U, false}, {1U, true}, {16U, false}, {300U, false}}) {
       for (const double fan_out : {0.01, 0.1, 1.0, 10.0, 100.0}) {
         const Worker workers = std::min(threads, most_workers);
-        Workload workload = sized(threads, fan_out, 2e6 * workers);
+        Workload workload = sized(threads, fan_out, 1e6 * workers);
         workload.types = types;
         // With hubs, one source in a thousand fires half of all spikes.
         workload.rate_hz = hubs ? 2.5 : 5;
@@ -114,7 +114,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
   app.fallthrough();
   Workload workload;
-  Setting setting;
+  Setting setting{.with_floor = true};
   app.add_option("--workers", setting.workers, "Operating-system threads")->check(CLI::Range(1, 256));
 
   CLI::App* process = app.add_subcommand("process", "One process of a large run; by default, of 4M neurons");

@@ -63,7 +63,7 @@ class Trial {
   Trial(const Workload& workload, const Setting& setting)
       : workload_(workload),
         setting_(setting),
-        floor_intervals_(setting.host == Host::visitor ? workload.intervals / 2 : 0),
+        floor_intervals_(setting.with_floor && setting.host == Host::visitor ? workload.intervals / 2 : 0),
         cores_(cores_for(setting.workers)),
         meeting_(workload.processes),
         fired_(workload.processes) {}

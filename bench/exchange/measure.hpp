@@ -14,6 +14,7 @@ struct Setting {
   Compression compression = Compression::automatic;
   Sharing sharing = Sharing::automatic;
   Host host = Host::visitor;
+  bool with_floor = false;
 };
 
 /// Times for each delivery are the median interval's, in nanoseconds of wall time x cores in use.

@@ -94,9 +94,7 @@ class Dispatcher {
   static constexpr std::size_t rows_ahead = 8;
 
   template <class Receive>
-  class Pipeline;
-  template <class Receive>
-  class AnyOrder;
+  class Visitor;
   class Collector;
 
   TypeInfo& type_at(SynapseType type);
@@ -106,7 +104,8 @@ class Dispatcher {
   template <class Receive>
   void walk_own(std::span<const Pass> passes, Receive& receive) const;
   template <class Receive>
-  void walk_shared(Worker worker, std::span<const Pass> passes, Pipeline<Receive>& pipeline) const;
+  void walk_shared(Worker worker, std::span<const Pass> passes,
+                   detail::DirectOut<Visitor<Receive>>& out) const;
 
   Exchange& exchange_;
   Order order_;

@@ -129,7 +129,7 @@ class Exchange {
   ///   using Item = ...;  // a delivery: trivially copyable, and best 8 bytes
   ///   template <class Out> void read(SynapseType, std::span<const RowSpike>, Out& out);
   ///   void apply(const Item&);
-  ///   void prefetch(const Item&);  // optional: then each apply comes some hundred items after it
+  ///   void prefetch(const Item&);  // optional: called some dozen items ahead; apply then always comes later
   ///
   /// read goes through the rows' slots and calls out.send(owner, item) for each, where `owner` is the worker
   /// that serves the target. The owner's visitor then gets apply(item). `Out::hands_over` is a constant:
@@ -157,24 +157,26 @@ class Exchange {
 
 template <class Visitor>
 void Exchange::deliver(Worker worker, Visitor& visitor) {
-  const auto read_all = [&](auto out) {
+  const auto read_all = [&](auto& out) {
     for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker)) {
       visitor.read(batch.type, batch.rows, out);
     }
   };
-  detail::Applier<Visitor> applier(visitor);
-  if (detail::Handover* const handover = begin_delivery(worker)) {
-    std::exception_ptr error;
-    try {
-      read_all(detail::LaneOut<Visitor>(*handover, worker, applier));
-    } catch (...) {
-      error = std::current_exception();
-    }
-    handover->finish(worker, error);
-  } else {
-    read_all(detail::DirectOut<Visitor>(applier));
+  detail::Handover* const handover = begin_delivery(worker);
+  if (handover == nullptr) {
+    detail::DirectOut<Visitor> out(visitor);
+    read_all(out);
+    return out.flush();
   }
-  applier.flush();
+
+  std::exception_ptr error;
+  try {
+    detail::LaneOut<Visitor> out(*handover, worker, visitor);
+    read_all(out);
+  } catch (...) {
+    error = std::current_exception();
+  }
+  handover->finish(worker, error);
 }
 
 }  // namespace spikemux

@@ -126,6 +126,9 @@ class Process {
       }
     }
 
+    void prefetch(const Delivery& delivery) const {
+      check(delivery.step > 0, "only real items are prefetched");
+    }
     void apply(const Delivery& delivery) { process.receive(worker, delivery); }
 
     Process& process;

@@ -7,46 +7,17 @@
 
 namespace spikemux {
 
-/// Holds scattered deliveries back, in order, while their synapses are fetched.
 template <class Receive>
-class Dispatcher::Pipeline {
- public:
-  Pipeline(const Dispatcher& dispatcher, Receive& receive)
-      : types_(dispatcher.types_.data()), receive_(receive) {}
-
-  void push(const Delivery& delivery) {
-    types_[delivery.type].storage.prefetch(delivery.slot);
-    Delivery& place = waiting_[pushed_ % depth];
-    if (pushed_++ >= depth) pass_on(place);
-    place = delivery;
-  }
-
-  void flush() {
-    for (std::size_t i = pushed_ - std::min(pushed_, depth); i < pushed_; ++i) pass_on(waiting_[i % depth]);
-  }
-
- private:
-  static constexpr std::size_t depth = 64;
-
-  void pass_on(const Delivery& delivery) { receive_(delivery.type, delivery.slot, delivery.step); }
-
-  const TypeInfo* types_;
-  Receive& receive_;
-  std::size_t pushed_ = 0;
-  std::array<Delivery, depth> waiting_;
-};
-
-template <class Receive>
-class Dispatcher::AnyOrder {
+class Dispatcher::Visitor {
  public:
   using Item = Delivery;
 
-  AnyOrder(const Dispatcher& dispatcher, Receive& receive, Pipeline<Receive>& pipeline)
-      : dispatcher_(dispatcher), receive_(receive), pipeline_(pipeline) {}
+  Visitor(const Dispatcher& dispatcher, Receive& receive)
+      : types_(dispatcher.types_.data()), receive_(receive) {}
 
   template <class Out>
   void read(SynapseType type, std::span<const RowSpike> rows, Out& out) {
-    const TypeInfo& info = dispatcher_.types_[type];
+    const TypeInfo& info = types_[type];
     const Storage storage = Out::hands_over ? info.owner_storage() : info.storage;
     for (const Row& row : rows.first(std::min(rows.size(), rows_ahead))) storage.prefetch(row);
     for (std::size_t i = 0; i < rows.size(); ++i) {
@@ -62,12 +33,12 @@ class Dispatcher::AnyOrder {
     }
   }
 
-  void apply(const Delivery& delivery) { pipeline_.push(delivery); }
+  void prefetch(const Delivery& delivery) const { types_[delivery.type].storage.prefetch(delivery.slot); }
+  void apply(const Delivery& delivery) { receive_(delivery.type, delivery.slot, delivery.step); }
 
  private:
-  const Dispatcher& dispatcher_;
+  const TypeInfo* types_;
   Receive& receive_;
-  Pipeline<Receive>& pipeline_;
 };
 
 template <class Receive>
@@ -84,7 +55,8 @@ void Dispatcher::walk_own(std::span<const Pass> passes, Receive& receive) const 
 }
 
 template <class Receive>
-void Dispatcher::walk_shared(Worker worker, std::span<const Pass> passes, Pipeline<Receive>& pipeline) const {
+void Dispatcher::walk_shared(Worker worker, std::span<const Pass> passes,
+                             detail::DirectOut<Visitor<Receive>>& out) const {
   for (std::size_t i = 0; i < passes.size(); ++i) {
     if (i + 2 * rows_ahead < passes.size()) {
       types_[passes[i + 2 * rows_ahead].type].owner_storage().prefetch(passes[i + 2 * rows_ahead].row);
@@ -98,23 +70,21 @@ void Dispatcher::walk_shared(Worker worker, std::span<const Pass> passes, Pipeli
     for (const Owner* at = find(end - pass.row.count); at != nullptr; at = find(at + 1)) {
       const Slot slot = at - info.owners.data();
       if (info.owner_of(slot) != worker) continue;
-      for (std::uint32_t n = 0; n < pass.repeats; ++n) pipeline.push({slot, pass.step, pass.type});
+      for (std::uint32_t n = 0; n < pass.repeats; ++n) out.send(worker, {slot, pass.step, pass.type});
     }
   }
 }
 
 template <class Receive>
 void Dispatcher::deliver(Worker worker, Receive&& receive) {
-  Pipeline<Receive> pipeline(*this, receive);
-  if (order_ == Order::any) {
-    AnyOrder<Receive> visitor(*this, receive, pipeline);
-    exchange_.deliver(worker, visitor);
-  } else {
-    collect(worker);
-    if (!shared_rows_) return walk_own(passes_[worker].list, receive);
-    for (const Passes& part : passes_) walk_shared(worker, part.list, pipeline);
-  }
-  pipeline.flush();
+  Visitor<Receive> visitor(*this, receive);
+  if (order_ == Order::any) return exchange_.deliver(worker, visitor);
+
+  collect(worker);
+  if (!shared_rows_) return walk_own(passes_[worker].list, receive);
+  detail::DirectOut<Visitor<Receive>> out(visitor);
+  for (const Passes& part : passes_) walk_shared(worker, part.list, out);
+  out.flush();
 }
 
 }  // namespace spikemux

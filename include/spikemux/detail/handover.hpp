@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <exception>
 #include <new>
+#include <span>
 #include <type_traits>
 #include <vector>
 
@@ -27,12 +28,15 @@ class Handover {
     void* end = nullptr;
   };
 
-  /// Applies the items from `first` up to `end` to `applier`.
+  /// Applies the items from `first` up to `end` to `visitor`.
   struct Consumer {
-    void* applier;
-    void (*apply)(void* applier, const void* first, const void* end);
+    void* visitor;
+    void (*apply)(void* visitor, const void* first, const void* end);
     std::size_t item_bytes;
   };
+
+  /// How far a consumer fetches ahead in a lane, whose lines come from another core.
+  static constexpr std::size_t prefetched_lane_bytes = 1536;
 
   explicit Handover(Worker workers);
 
@@ -69,22 +73,26 @@ class Handover {
   alignas(64) std::atomic<Worker> finished_{0};
 };
 
-/// Applies items in the order given. If the visitor can prefetch for them, it holds them back meanwhile.
 template <class Visitor>
-class Applier {
+concept Prefetching = requires(Visitor& visitor, const typename Visitor::Item& item) {
+  visitor.prefetch(item);
+};
+
+/// What a visitor's read() sends to when the reading worker owns every target.
+template <class Visitor>
+class DirectOut {
   using Item = typename Visitor::Item;
-  static constexpr bool prefetches = requires(Visitor & visitor, const Item& item) {
-    visitor.prefetch(item);
-  };
 
  public:
-  explicit Applier(Visitor& visitor) : visitor_(visitor) {}
+  static constexpr bool hands_over = false;
 
-  void push(const Item& item) {
-    if constexpr (prefetches) {
+  explicit DirectOut(Visitor& visitor) : visitor_(visitor) {}
+
+  void send(Worker /*owner*/, const Item& item) {
+    if constexpr (Prefetching<Visitor>) {
       visitor_.prefetch(item);
-      Item& oldest = waiting_[pushed_ % depth];
-      if (pushed_++ >= depth) visitor_.apply(oldest);
+      Item& oldest = waiting_[sent_ % depth];
+      if (sent_++ >= depth) visitor_.apply(oldest);
       oldest = item;
     } else {
       visitor_.apply(item);
@@ -93,31 +101,18 @@ class Applier {
 
   /// Once, at the end.
   void flush() {
-    if constexpr (prefetches) {
-      for (std::size_t i = pushed_ - std::min(pushed_, depth); i < pushed_; ++i)
+    if constexpr (Prefetching<Visitor>) {
+      for (std::size_t i = sent_ - std::min(sent_, depth); i < sent_; ++i)
         visitor_.apply(waiting_[i % depth]);
     }
   }
 
  private:
-  static constexpr std::size_t depth = prefetches ? 128 : 0;
+  static constexpr std::size_t depth = Prefetching<Visitor> ? 128 : 0;
 
   Visitor& visitor_;
-  std::size_t pushed_ = 0;
+  std::size_t sent_ = 0;
   std::array<Item, depth> waiting_;
-};
-
-/// What a visitor's read() sends to when the reading worker owns every target.
-template <class Visitor>
-class DirectOut {
- public:
-  static constexpr bool hands_over = false;
-
-  explicit DirectOut(Applier<Visitor>& applier) : applier_(applier) {}
-  void send(Worker /*owner*/, const typename Visitor::Item& item) { applier_.push(item); }
-
- private:
-  Applier<Visitor>& applier_;
 };
 
 /// What a visitor's read() sends to when another worker may own the target.
@@ -129,8 +124,8 @@ class LaneOut {
  public:
   static constexpr bool hands_over = true;
 
-  LaneOut(Handover& handover, Worker worker, Applier<Visitor>& applier)
-      : lanes_(handover.begin(worker, {&applier, apply, sizeof(Item)})),
+  LaneOut(Handover& handover, Worker worker, Visitor& visitor)
+      : lanes_(handover.begin(worker, {&visitor, apply, sizeof(Item)})),
         workers_(handover.workers()),
         handover_(handover),
         worker_(worker) {}
@@ -150,9 +145,18 @@ class LaneOut {
   }
 
  private:
-  static void apply(void* applier, const void* first, const void* end) {
-    for (const auto* item = static_cast<const Item*>(first); item != end; ++item) {
-      static_cast<Applier<Visitor>*>(applier)->push(*item);
+  static void apply(void* its_visitor, const void* first, const void* end) {
+    constexpr std::size_t items_ahead = 64;
+    Visitor& visitor = *static_cast<Visitor*>(its_visitor);
+    const std::span items(static_cast<const Item*>(first), static_cast<const Item*>(end));
+    if constexpr (Prefetching<Visitor>) {
+      for (const Item& item : items.first(std::min(items_ahead, items.size()))) visitor.prefetch(item);
+    }
+    for (std::size_t i = 0; i < items.size(); ++i) {
+      prefetch(reinterpret_cast<const std::byte*>(&items[i]) + Handover::prefetched_lane_bytes);
+      if constexpr (Prefetching<Visitor>)
+        visitor.prefetch(items[std::min(i + items_ahead, items.size() - 1)]);
+      visitor.apply(items[i]);
     }
   }
 

@@ -11,10 +11,10 @@ namespace tables {
 namespace {
 
 // Core-nanoseconds, fitted to bench/exchange's sweep. Only their ratios matter.
-constexpr double lookup_ns = 4;
-constexpr double row_ns = 14;
-constexpr double handover_ns = 2;
-constexpr double barrier_ns = 2000;
+constexpr double lookup_ns = 8;
+constexpr double row_ns = 56;
+constexpr double handover_ns = 4.5;
+constexpr double barrier_ns = 5000;
 constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
 
 /// Counting per worker leaves the choice open until all is known. It may take this much memory.

@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t line_bytes = 64;
 /// What a worker writes in a round should still be in its cache when it is read.
 constexpr std::size_t most_bytes_per_sender = 512 << 10;
-constexpr std::size_t prefetched_lane_bytes = 16 * line_bytes;
 
 /// An odd number of cache lines, so that the lanes' heads fall into different cache sets.
 std::size_t odd_lines(std::size_t bytes) { return ((bytes + line_bytes - 1) / line_bytes | 1) * line_bytes; }
@@ -92,7 +91,7 @@ void Handover::consume(Worker owner) {
   for (Worker turn = 0; turn < workers(); ++turn) {
     const Sender& sender = senders_[(owner + turn) % workers()];
     prefetch_lane(senders_[(owner + turn + 1) % workers()]);
-    consumer.apply(consumer.applier, first_of(sender), sender.lanes[owner].next);
+    consumer.apply(consumer.visitor, first_of(sender), sender.lanes[owner].next);
   }
 }
 
