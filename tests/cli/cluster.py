@@ -36,7 +36,9 @@ class Cluster:
 
     def run(self, machine, *options, model=MODEL):
         folder = self.folders[machine]
-        return self.lab.start("run", model, "--out", folder, "--audit", *self.seat(machine), *options, folder=folder)
+        return self.lab.start(
+            "run", model, "--out", folder, "--audit", *self.seat(machine), *options, folder=folder
+        )
 
     def resume(self, machine, *options):
         folder = self.folders[machine]

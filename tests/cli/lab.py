@@ -90,7 +90,9 @@ class Command:
         return self.when(lambda s: s["state"] == "running" and len(s["pids"]) >= ranks, "the run to go")
 
     def when_waiting_for(self, ranks):
-        return self.when(lambda s: s["state"] == "waiting" and s["waiting_for"] == ranks, f"a wait for {ranks}")
+        return self.when(
+            lambda s: s["state"] == "waiting" and s["waiting_for"] == ranks, f"a wait for {ranks}"
+        )
 
     def when_saved_again(self):
         before = self.when(lambda s: True, "a status")["done_step"]

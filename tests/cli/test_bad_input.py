@@ -78,7 +78,9 @@ def test_mistakes_in_the_options(lab, options, cause):
     assert cause in refusal(lab, "run", MODEL, "--out", "run", *options)
 
 
-@pytest.mark.parametrize("words", [("resume",), ("status",), ("spikes",), ("compare", "."), ("plot", "--output=a.svg")])
+@pytest.mark.parametrize(
+    "words", [("resume",), ("status",), ("spikes",), ("compare", "."), ("plot", "--output=a.svg")]
+)
 def test_a_folder_without_a_run(lab, words):
     assert "holds no run" in refusal(lab, *words, "nothing")
 
@@ -118,6 +120,10 @@ def test_a_reference_is_not_resumed(lab):
 
 def test_a_bad_draw_on_one_rank_ends_all_with_one_message(lab):
     copy_model(lab)
-    edit(lab.path / "plastic.toml", "I_e = 330.0", 'C_m = { distribution = "normal", mean = 250.0, std = 400.0 }')
+    edit(
+        lab.path / "plastic.toml",
+        "I_e = 330.0",
+        'C_m = { distribution = "normal", mean = 250.0, std = 400.0 }',
+    )
     message = lab.call("run", "plastic.toml", "--out", "run", "--processes", 13, expect=2).stderr
     assert "C_m" in message and len(message.splitlines()) == 1

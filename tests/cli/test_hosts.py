@@ -61,7 +61,11 @@ def test_a_machine_that_never_comes(lab, end):
 
 @pytest.mark.parametrize(
     "mistake, cause",
-    [(("--seed", 1), "different models"), (("--threads", 3), "--threads is 3 here and 2 there"), (("--duration", 9), "9")],
+    [
+        (("--seed", 1), "different models"),
+        (("--threads", 3), "--threads is 3 here and 2 there"),
+        (("--duration", 9), "9"),
+    ],
 )
 def test_machines_that_disagree_say_so(lab, mistake, cause):
     cluster = Cluster(lab, 2)

@@ -53,13 +53,17 @@ def test_routing_and_sharing(lab, routing, sharing):
 
 
 def test_many_more_processes_than_neurons(lab):
-    lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 80 if SANITIZED else 256, "--duration", 20)
+    lab.call(
+        "run", MODEL, "--out", "run", "--audit", "--processes", 80 if SANITIZED else 256, "--duration", 20
+    )
     lab.check()
 
 
 def test_a_network_that_never_fires(lab):
     model = lab.path / "silent.toml"
-    model.write_text('[simulation]\nduration_ms = 10\n[[population]]\nname = "A"\nsize = 2\nmodel = "iaf_psc_exp"\n')
+    model.write_text(
+        '[simulation]\nduration_ms = 10\n[[population]]\nname = "A"\nsize = 2\nmodel = "iaf_psc_exp"\n'
+    )
     lab.call("run", model, "--out", "run", "--audit", "--processes", 5, "--threads", 4)
     lab.call("resume", "run", "--duration", 20)
     lab.check(model=model)
@@ -91,7 +95,13 @@ def test_report(lab):
     assert report["resend_rounds"] == report["recoveries"] == 0
     assert all(report["memory_bytes"][key] > 0 for key in ("synapses", "tables", "buffers", "peak_rss"))
     assert report["total_peak_rss_bytes"] > report["memory_bytes"]["peak_rss"]
-    finished = {"state": "finished", "done_step": 2000, "last_saved_step": 2000, "waiting_for": [], "pids": []}
+    finished = {
+        "state": "finished",
+        "done_step": 2000,
+        "last_saved_step": 2000,
+        "waiting_for": [],
+        "pids": [],
+    }
     assert lab.status() == finished
 
 
@@ -126,7 +136,9 @@ def test_plan(lab):
 def test_progress_is_a_plain_line_in_a_log(lab):
     run = lab.start_endless(2)
     run.when_logged(" left\n")
-    assert re.fullmatch(r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+", run.log)
+    assert re.fullmatch(
+        r"(spikemux: [\d.]+ of 100000000 ms, real-time factor .* saved until .* left\n)+", run.log
+    )
 
 
 def test_progress_stays_in_place_on_a_terminal(lab):

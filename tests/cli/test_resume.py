@@ -16,7 +16,9 @@ def test_a_signal_to_any_process_saves_and_stops(lab, number, receiver):
     assert run.end() == 3
     status = run.status()
     assert (status["state"], status["pids"]) == ("stopped", [])
-    assert status["last_saved_step"] == status["done_step"] == lab.report()["last_step"] >= before["done_step"]
+    assert (
+        status["last_saved_step"] == status["done_step"] == lab.report()["last_step"] >= before["done_step"]
+    )
     assert "resume run" in run.log
     lab.finish()
 
@@ -43,7 +45,12 @@ def test_a_second_interrupt_stops_at_once(lab):
 
 def test_resume_on_other_layouts(lab):
     lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 4, "--threads", 3, "--duration", 50.2)
-    changes = [("--processes", 1), ("--threads", 8, "--compression", "off"), ("--processes", 7, "--threads", 1), ()]
+    changes = [
+        ("--processes", 1),
+        ("--threads", 8, "--compression", "off"),
+        ("--processes", 7, "--threads", 1),
+        (),
+    ]
     for turn, change in enumerate(changes, 1):
         lab.call("resume", "run", "--duration", f"{50 * turn + 50}.2", *change)
         assert lab.report()["first_step"] == 500 * turn + 2
@@ -72,7 +79,19 @@ def test_the_same_command_goes_on(lab):
 
 @pytest.mark.parametrize("every", [0.3, 1, "never"])
 def test_checkpoint_periods(lab, every):
-    lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 2, "--duration", 30, "--checkpoint-every", every)
+    lab.call(
+        "run",
+        MODEL,
+        "--out",
+        "run",
+        "--audit",
+        "--processes",
+        2,
+        "--duration",
+        30,
+        "--checkpoint-every",
+        every,
+    )
     lab.check()
     lab.call("resume", "run", "--duration", 40)
     lab.check()

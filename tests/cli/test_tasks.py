@@ -7,7 +7,9 @@ import pytest
 from lab import ENDLESS, MODEL, SANITIZED, is_gone, send, until
 
 MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
-needs_mpi = pytest.mark.skipif(not MPIEXEC or SANITIZED, reason="needs MPI, and MPI is not clean under sanitizers")
+needs_mpi = pytest.mark.skipif(
+    not MPIEXEC or SANITIZED, reason="needs MPI, and MPI is not clean under sanitizers"
+)
 OPEN_MPI = {
     "OMPI_ALLOW_RUN_AS_ROOT": "1",
     "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1",
@@ -23,7 +25,9 @@ def mpirun(lab, ranks, *words):
 
 
 def start_endless(lab, *options):
-    run = mpirun(lab, 3, "run", MODEL, "--out", "run", "--audit", *ENDLESS, "--checkpoint-every", 30, *options)
+    run = mpirun(
+        lab, 3, "run", MODEL, "--out", "run", "--audit", *ENDLESS, "--checkpoint-every", 30, *options
+    )
     return run, run.when_saved_again()["pids"]
 
 
@@ -39,7 +43,9 @@ def finish(lab, pids):
 @needs_mpi
 @pytest.mark.parametrize("ranks, transport", [(1, "mpi"), (5, "mpi"), (5, "tcp")])
 def test_under_mpirun(lab, ranks, transport):
-    run = mpirun(lab, ranks, "run", MODEL, "--out", "run", "--audit", "--threads", 3, "--transport", transport)
+    run = mpirun(
+        lab, ranks, "run", MODEL, "--out", "run", "--audit", "--threads", 3, "--transport", transport
+    )
     assert run.end() == 0 and run.log.count("finished") == 1
     assert lab.report()["layout"]["processes"] == ranks
     lab.check()
@@ -87,7 +93,9 @@ def test_a_paused_rank_under_mpirun(lab):
 def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):
     def srun(tasks, *words):
         step = {"SLURM_STEP_NUM_TASKS": str(tasks), "SLURM_STEP_NUM_NODES": "1", "SLURM_CPUS_PER_TASK": "3"}
-        ranks = [lab.start(*words, env=os.environ | step | {"SLURM_PROCID": str(task)}) for task in range(tasks)]
+        ranks = [
+            lab.start(*words, env=os.environ | step | {"SLURM_PROCID": str(task)}) for task in range(tasks)
+        ]
         assert [rank.end() for rank in ranks] == [0] * tasks
 
     command = ("run", MODEL, "--out", "run", "--audit", "--resume")

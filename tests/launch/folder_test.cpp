@@ -50,6 +50,13 @@ TEST_F(Status, WaitingForASlowerBuilderIsBuilding) {
   EXPECT_THAT(read().waiting_for, ElementsAre(1));
 }
 
+TEST_F(Status, ARestartedRankIsWaitedForAtOnce) {
+  const auto survivor = process({.index = 0, .state = State::running, .epoch = 1});
+  const auto restarted = process({.index = 1});
+  EXPECT_EQ(read().state, State::waiting);
+  EXPECT_THAT(read().waiting_for, ElementsAre(1));
+}
+
 TEST_F(Status, RanksDoNotOutliveTheirLauncher) {
   auto parent = launcher();
   const auto rank = process({.launcher = 1, .state = State::running});

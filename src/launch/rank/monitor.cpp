@@ -71,8 +71,8 @@ Liveness Monitor::refresh_status() {
   status.state = started_ ? State::running : State::building;
   Liveness liveness = communicator_.liveness();
   status.epoch = liveness.epoch;
-  status.done_step = liveness.done_step;
   status.last_saved_step = std::max(status.last_saved_step, saved_step_.load());
+  status.done_step = liveness.done_step > 0 ? liveness.done_step : status.last_saved_step;  // 0 in a recovery
   status.waiting_for = liveness.waiting_for;
   std::sort(status.waiting_for.begin(), status.waiting_for.end());
   status_.publish();

@@ -63,7 +63,7 @@ void Progress::tell_of_waiting(const ProcessStatus& status, Duration waited) {
     return;
   }
   if (!speaks_for_machine(rank_, machines_, status.waiting_for) || !next_complaint_.due(waited)) return;
-  const std::string where = status.state == State::building ? "before the first interval"
+  const std::string where = status.state == State::building ? "during setup"
                             : status.done_step >= model_.last_step
                                 ? "after the last interval"
                                 : "at " + name_interval(model_, status.done_step + 1);

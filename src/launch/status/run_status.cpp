@@ -62,6 +62,15 @@ bool is_over(const Statuses& current, bool reported) {
   return current.empty() || a_rank_ended || reported;
 }
 
+/// Whether `rank` has yet to join others that were running before it last wrote.
+bool is_rebuilding(const ProcessStatus& rank, const Statuses& current) {
+  return rank.state == State::building && rank.epoch == 0 &&
+         std::any_of(current.begin(), current.end(), [&](const ProcessStatus& other) {
+           return other.role == Role::rank && other.state == State::running && other.boot == rank.boot &&
+                  other.written < rank.written;
+         });
+}
+
 void describe_live_run(const Statuses& current, RunStatus& run) {
   const Digest boot = this_boot();
   std::set<Rank> awaited;
@@ -71,7 +80,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
     const bool is_rank = status.role == Role::rank;
     if (is_rank && status.boot == boot) run.pids.push_back(status.pid);
     if (has_ended(status.state)) continue;
-    if (is_rank && (!status.alive || is_paused(status, boot))) {
+    if (is_rank && (!status.alive || is_paused(status, boot) || is_rebuilding(status, current))) {
       awaited.insert(status.index);
       continue;
     }
