@@ -54,12 +54,13 @@ void Roster::adopt(Epoch epoch) {
 void Roster::enter(Epoch floor) {
   if (epoch_ <= std::max(floor, entered_)) propose(floor);
   entered_ = epoch_;
-unconfirmed_.push_back(epoch_); }
+  unconfirmed_.push_back(epoch_);
+}
 
 void Roster::confirm_joined() {
   joined_ = epoch_;
-unconfirmed_.clear();
- for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
+  unconfirmed_.clear();
+  for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
     if (peers_[rank].heard && !is_neighbour(rank)) greet(rank, peers_[rank].incarnation, handshake_replies);
   }
 }
@@ -142,8 +143,8 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     outcasts.push_back(peer.incarnation);
     admit(true);
   } else if (std::count(unconfirmed_.begin(), unconfirmed_.end(), hello.joined) > 0) {
-admit(peer.heard);  // it got through a join that this process has not
-} else if (joined_ != 0) { // a successor would have had to join with this process
+    admit(peer.heard);        // it got through a join that this process has not
+  } else if (joined_ != 0) {  // a successor would have had to join with this process
     transmit(from, header.from, header_of(Kind::dismissal), {});
   } else if (peer.joined != 0 && hello.joined > peer.joined) {
     admit(true);

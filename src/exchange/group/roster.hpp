@@ -89,7 +89,7 @@ class Roster {
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;
-std::vector<Epoch> unconfirmed_;  // entered since then
+  std::vector<Epoch> unconfirmed_;  // entered since then
 };
 
 }  // namespace spikemux::group

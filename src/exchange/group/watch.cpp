@@ -24,11 +24,9 @@ constexpr Duration longest_slack = 5s;
 constexpr std::size_t max_silent = 4096;
 constexpr std::size_t max_slow = 64;
 
-std::vector<Rank> keys_of(const std::map<Rank, Duration>& accused) {
-  std::vector<Rank> ranks;
-  ranks.reserve(accused.size());
-  for (const auto& entry : accused) ranks.push_back(entry.first);
-  return ranks;
+/// A renewal takes up to one period for each stage that it crosses.
+Duration accusation_lifetime(const Layout& layout) {
+  return Watch::probe_period * static_cast<int>(layout.routed(0).size() + 3);
 }
 
 bool has(const std::vector<Rank>& ranks, Rank rank) {
@@ -49,8 +47,8 @@ Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
       machines_(machines),
       timeout_(options.timeout),
       progress_timeout_(options.progress_timeout),
-      // A renewal takes up to one period for each stage that it crosses.
-      accusations_last_(probe_period * static_cast<int>(layout.routed(0).size() + 3)) {}
+      silent_(accusation_lifetime(layout), max_silent),
+      slow_(accusation_lifetime(layout), max_slow) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
                                             const std::vector<Rank>& unresponsive) {
@@ -58,9 +56,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
   find_stall(activities);
   measure_slack();
   choose_watched(activities, unresponsive);
-  if (stall_) accuse();
-  forget_faded(silent_, max_silent);
-  forget_faded(slow_, max_slow);
+  accuse();
 
   std::uint8_t blocked_channels = 0;
   for (std::size_t i = 0; i < channel_count; ++i) blocked_channels |= activities[i].blocked << i;
@@ -79,6 +75,7 @@ void Watch::find_stall(const Activities& activities) {
     if (!stall_ && activities[i].blocked && clock_ - since >= stalled_after) {
       stall_ = Stall{static_cast<Channel>(i), activities[i].waits, since};
       missing_ = activities[i].missing;
+      sort_unique(missing_);
     }
   }
   if (was_stalled && !stall_) {
@@ -154,44 +151,39 @@ const std::vector<Rank>& Watch::ring_around(Rank rank) {
 Duration Watch::unanswered_for(Rank rank) { return clock_ - peers_[rank].unanswered_since.value_or(clock_); }
 
 void Watch::accuse() {
+  std::vector<Rank> silent;
   for (const Rank rank : watched_) {
-    if (unanswered_for(rank) >= std::min(silent_after + slack_, timeout_)) note(silent_, rank, clock_);
+    const Duration limit = stall_ ? std::min(silent_after + slack_, timeout_) : timeout_;
+    if (unanswered_for(rank) >= limit) silent.push_back(rank);
   }
+  silent_.renew(std::move(silent), clock_);
+
+  std::vector<Rank> slow;
   for (const Rank rank : missing_) {
-    const Peer& peer = peers_[rank];
-    // Stuck on an earlier channel, it may never have come to start its task on this one.
-    const bool is_blocked = peer.blocked_channels % (2U << index_of(stall_->channel)) != 0;
-    if (peer.answered && *peer.answered > stall_->since && !is_blocked) note(slow_, rank, *peer.answered);
+    if (stall_ && is_slow(rank)) slow.push_back(rank);
   }
+  slow_.renew(std::move(slow), clock_);
 }
 
-void Watch::note(Accused& accused, Rank rank, Duration seen) {
-  if (clock_ - seen > accusations_last_) return;
-  const auto [entry, is_new] = accused.try_emplace(rank, seen);
-  entry->second = std::max(entry->second, seen);
-  // While processes build or load, the slow ones change all the time. That is not worth extra messages.
-  if (is_new && (&accused == &silent_ || accused.size() == 1)) has_news_ = true;
-}
-
-void Watch::forget_faded(Accused& accused, std::size_t limit) const {
-  std::erase_if(accused, [&](const auto& entry) { return clock_ - entry.second > accusations_last_; });
-  while (accused.size() > limit) accused.erase(std::prev(accused.end()));
+bool Watch::is_slow(Rank rank) const {
+  const auto found = peers_.find(rank);
+  if (found == peers_.end()) return false;
+  const Peer& peer = found->second;
+  const bool answers = peer.answered > stall_->since && clock_ - *peer.answered < 2 * (silent_after + slack_);
+  // Stuck on an earlier channel, it may never have come to start its task on this one.
+  return answers && peer.blocked_channels % (2U << index_of(stall_->channel)) == 0;
 }
 
 Status Watch::make_status(std::uint8_t blocked_channels, bool wants_reply) {
-  const auto list = [&](const Accused& accused) {
-    std::vector<Accusation> accusations;
-    for (const auto& [rank, seen] : accused) {
-      // Time on the way is not measured. Counting some keeps two processes from renewing it for each other.
-      accusations.push_back({rank, static_cast<std::uint32_t>((clock_ - seen + 50ms) / 1ms)});
-    }
-    return accusations;
-  };
   stamp_ = std::max<std::uint64_t>(stamp_ + 1, clock_.count());
-  return {stamp_, 0, done_step(), blocked_channels, wants_reply, list(silent_), list(slow_)};
+  return {
+      stamp_, 0, done_step(), blocked_channels, wants_reply, silent_.to_send(clock_), slow_.to_send(clock_)};
 }
 
 void Watch::probe(std::uint8_t blocked_channels) {
+  // In a large run the slow ranks change all the time while it builds or loads. That is not worth messages.
+  has_news_ |= silent_.take_news() ||
+               (slow_.take_news() && (layout_.size() <= small_run || slow_.ranks().size() == 1));
   const bool has_news = std::exchange(has_news_, false) && stall_;
   std::optional<Status> status;
   for (const Rank rank : watched_) {
@@ -233,8 +225,8 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
   // Without a fresh echo it was long under way, or its sender hears nobody and so accuses everybody.
   if (status.echo != 0 && echo_age < silent_after + slack_) {
     peer.blocked_channels = status.blocked_channels;
-    for (const Accusation& silent : status.silent) note(silent_, silent.rank, clock_ - silent.age_ms * 1ms);
-    for (const Accusation& slow : status.slow) note(slow_, slow.rank, clock_ - slow.age_ms * 1ms);
+    silent_.merge(status.silent, clock_);
+    slow_.merge(status.slow, clock_);
   }
   if (status.wants_reply) {
     Status reply = make_status(blocked_channels, false);
@@ -245,25 +237,17 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
 
 std::optional<Watch::Expiry> Watch::check_limits() {
   for (const Rank rank : watched_) {
-    if (unanswered_for(rank) < timeout_) continue;
-    note(silent_, rank, clock_);
-    return Expiry{true, silent()};
+    if (unanswered_for(rank) >= timeout_ && !silent().empty()) return Expiry{true, silent()};
   }
   if (!stall_ || waited() < progress_timeout_) return std::nullopt;
   const std::vector<Rank> ranks = culprits();
   return Expiry{false, ranks.empty() ? missing_ : ranks};
 }
 
-std::vector<Rank> Watch::silent() const { return keys_of(silent_); }
-
-std::vector<Rank> Watch::watched() const { return watched_; }
-
 std::vector<Rank> Watch::culprits() const {
-  if (!silent_.empty()) return silent();  // those that look slow may only be waiting for these
-  if (!slow_.empty()) return keys_of(slow_);
-  std::vector<Rank> ranks = waited() >= deadlocked_after ? missing_ : std::vector<Rank>{};
-  sort_unique(ranks);
-  return ranks;
+  std::vector<Rank> ranks = silent();
+  if (ranks.empty()) ranks = slow_.ranks();  // which otherwise may only be waiting for the silent
+  return ranks.empty() && waited() >= deadlocked_after ? missing_ : ranks;
 }
 
 }  // namespace spikemux::group

@@ -3,7 +3,7 @@
 // A blocked process probes its neighbours and those it waits for. One that completes no round trip is silent,
 // and its own neighbours are then probed too: that finds the ranks behind it, and a way around it. One that
 // is waited for and answers, but is not blocked itself, is slow. Probes and replies spread these accusations,
-// which fade unless they are renewed, and the highest done step.
+// and the highest done step.
 #pragma once
 
 #include <array>
@@ -12,6 +12,7 @@
 #include <optional>
 #include <vector>
 
+#include "exchange/group/accusations.hpp"
 #include "exchange/group/plan.hpp"
 #include "exchange/group/roster.hpp"
 
@@ -57,8 +58,8 @@ class Watch {
   const std::optional<Stall>& stall() const { return stall_; }
   Duration waited() const { return stall_ ? clock_ - stall_->since : Duration{}; }
   std::vector<Rank> culprits() const;
-  std::vector<Rank> silent() const;
-  std::vector<Rank> watched() const;
+  std::vector<Rank> silent() const { return silent_.ranks(); }
+  const std::vector<Rank>& watched() const { return watched_; }
 
  private:
   struct Peer {
@@ -72,17 +73,13 @@ class Watch {
     std::vector<Rank> ring;  // its neighbours, from the one after this process on, once they were needed
   };
 
-  /// When each rank was last seen to be at fault.
-  using Accused = std::map<Rank, Duration>;
-
   void find_stall(const Activities& activities);
   void choose_watched(const Activities& activities, const std::vector<Rank>& unresponsive);
   void measure_slack();
   void look_behind_late_peers(std::vector<Rank>& ranks);
   const std::vector<Rank>& ring_around(Rank rank);
   void accuse();
-  void note(Accused& accused, Rank rank, Duration seen);
-  void forget_faded(Accused& accused, std::size_t limit) const;
+  bool is_slow(Rank rank) const;
   void probe(std::uint8_t blocked_channels);
   Status make_status(std::uint8_t blocked_channels, bool wants_reply);
   std::optional<Expiry> check_limits();
@@ -93,7 +90,7 @@ class Watch {
   const Machines& machines_;
   Duration timeout_;
   Duration progress_timeout_;
-  Duration accusations_last_;
+
   std::atomic<Step> done_step_{0};
 
   Duration clock_{};  // stands nearly still while this process is paused, so it blames nobody for that time
@@ -104,8 +101,8 @@ class Watch {
   std::vector<Rank> missing_;  // in the stall
   std::vector<Rank> watched_;  // ascending
   std::map<Rank, Peer> peers_;
-  Accused silent_;
-  Accused slow_;
+  Accusations silent_;
+  Accusations slow_;
   std::uint64_t stamp_ = 0;
   bool has_news_ = false;
 };

@@ -78,7 +78,8 @@ struct Hello {
 
 struct Accusation {
   Rank rank = 0;
-  std::uint32_t age_ms = 0;  ///< Since a process last saw it for itself.
+  std::int16_t age_ms = 0;  ///< Since a process last saw it for itself.
+  std::uint16_t is_withdrawn = 0;
 };
 
 struct Status {

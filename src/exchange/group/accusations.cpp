@@ -1,0 +1,61 @@
+#include "exchange/group/accusations.hpp"
+
+#include <algorithm>
+
+namespace spikemux::group {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Time on the way is not measured. Counting some keeps two processes from renewing a word for each other.
+constexpr Duration age_per_hop = 50ms;
+/// Clocks advance in ticks, so a withdrawal could otherwise seem older than what it withdraws.
+constexpr Duration withdrawal_lead = 100ms;
+
+}  // namespace
+
+void Accusations::renew(std::vector<Rank> own, Duration now) {
+  for (const Rank rank : own_) {
+    if (!std::binary_search(own.begin(), own.end(), rank)) note(rank, {now + withdrawal_lead, true});
+  }
+  own_ = std::move(own);
+  for (const Rank rank : own_) note(rank, {now, false});
+
+  std::erase_if(words_, [&](const auto& entry) { return now - entry.second.time > lifetime_; });
+  std::size_t standing = 0;  // all keep the lowest ranks, so that they agree
+  std::erase_if(words_, [&](const auto& entry) { return !entry.second.is_withdrawn && ++standing > limit_; });
+}
+
+void Accusations::merge(const std::vector<Accusation>& heard, Duration now) {
+  for (const Accusation& accusation : heard) {
+    const Duration age = std::max<Duration>(accusation.age_ms * 1ms, -withdrawal_lead);
+    if (age <= lifetime_) note(accusation.rank, {now - age, accusation.is_withdrawn != 0});
+  }
+}
+
+void Accusations::note(Rank rank, Word word) {
+  Word& known = words_.try_emplace(rank, Word{Duration::min(), true}).first->second;
+  if (word.time <= known.time) return;
+  has_news_ |= word.is_withdrawn != known.is_withdrawn;
+  known = word;
+}
+
+std::vector<Rank> Accusations::ranks() const {
+  std::vector<Rank> ranks;
+  for (const auto& [rank, word] : words_) {
+    if (!word.is_withdrawn && ranks.size() < limit_) ranks.push_back(rank);
+  }
+  return ranks;
+}
+
+std::vector<Accusation> Accusations::to_send(Duration now) const {
+  std::vector<Accusation> accusations;
+  for (const auto& [rank, word] : words_) {
+    if (accusations.size() == 2 * limit_) break;
+    const auto age_ms = static_cast<std::int16_t>((now - word.time + age_per_hop) / 1ms);
+    accusations.push_back({rank, age_ms, word.is_withdrawn});
+  }
+  return accusations;
+}
+
+}  // namespace spikemux::group
