@@ -43,7 +43,8 @@ namespace {
 
 class ThreadPool final : public Workers {
  public:
-  explicit ThreadPool(Worker size) : done_(size), errors_(size) {
+  explicit ThreadPool(Worker size) : done_(size) {
+    errors_.resize(size);
     for (Worker worker = 1; worker < size; ++worker) threads_.emplace_back([this, worker] { serve(worker); });
   }
 
