@@ -103,8 +103,8 @@ def test_a_one_way_cut(lab, lasts):
     cable = Cable(cluster)
     runs = cluster.start_endless(2, "--timeout", 4 if lasts == "long" else 300)
     cable.zero_to_one.clear()
-    for run, other in zip(runs, (1, 0)):
-        run.when(lambda status: other in status["waiting_for"], "the wait")
+    runs[0].when(lambda status: 1 in status["waiting_for"], "the sender to wait")
+    runs[1].when(lambda status: 0 in status["waiting_for"], "the receiver to wait")
     if lasts == "short":
         time.sleep(2)
         assert runs[0].status()["done_step"] <= runs[1].status()["done_step"] + INTERVAL_STEPS

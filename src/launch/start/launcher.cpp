@@ -35,7 +35,7 @@ Seat checked_seat(const Request& request) {
 }
 
 std::string resume_command(const Request& request) {
-  const std::string command = fmt::format("{} resume {}", request.program, shell_word(request.folder));
+  std::string command = fmt::format("{} resume {}", request.program, shell_word(request.folder));
   const Seat& seat = request.seat;
   if (seat.hosts.empty()) return command;
   return fmt::format("{} --hosts {} --host-index {} --secret-file {}  # and likewise on the other machines",
