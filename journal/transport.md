@@ -55,7 +55,7 @@ get one dependency fewer. Both Asio loops are in the benchmark (`--way asio`, `-
 
 ## Links that die silently
 
-After a cut TCP doubles its pause between retries, so a cut of 28 s can cost 24 s more. A machine that lost power
+After a cut TCP doubles its pause between retries, so a cut of 28 s can cost over 20 s more. A machine that lost power
 sends no reset at all.
 
 - `TCP_USER_TIMEOUT` was rejected unbuilt: it also ends a link to a paused peer whose window is full, and any fixed

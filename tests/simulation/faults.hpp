@@ -44,6 +44,7 @@ class Faults {
 
   // outages.cpp
   std::optional<Duration> outage(Process& victim);
+  Outage slow_outage(Process& victim, Duration duration);
   Outage pause_outage(Process& victim, Duration duration);
   Outage cut_outage(Process& victim, Duration duration);
 

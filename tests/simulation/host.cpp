@@ -93,7 +93,7 @@ Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& recor
     }
   }
   record.insert(record.end(), fired.begin(), fired.end());
-  const Ballot tally = exchange_.exchange(interval, fired, ballot);
+  const Ballot tally = exchange_.exchange(interval, fired, ballot, [this] { return witness_.on_idle(); });
   Visitor visitor{*this};
   exchange_.deliver(0, visitor);
   arrive_at(interval.last);

@@ -12,6 +12,8 @@ class HostWitness {
   virtual ~HostWitness() = default;
   virtual void on_connect() = 0;
   virtual void on_compute(Interval interval) = 0;
+  /// Returns whether there is more to do while frames are under way.
+  virtual bool on_idle() = 0;
   /// The host has all spikes up to `step`.
   virtual void on_received(Step step) = 0;
   virtual void on_state(Step step, SourceId id, std::uint64_t state) = 0;

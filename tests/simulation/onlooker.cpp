@@ -45,8 +45,8 @@ void Onlooker::look() {
   if (timeline_.now() >= outage_ends_ || cluster_.jobs_started() != outage_job_ || cluster_.has_result())
     return;
   for (const Outage::Side& side : outage_.sides) {
-    if (outage_.times_out && standstill > peer_timeout + report_within) judge_timeout(side);
-    if (standstill >= report_within && standstill < peer_timeout - report_within) judge(side);
+    if (standstill > outage_.timeout + report_within) judge_timeout(side);
+    if (standstill >= report_within && standstill < outage_.timeout - report_within) judge(side);
   }
 }
 

@@ -16,7 +16,7 @@ struct Outage {
 
   std::vector<Side> sides;
   Duration duration{};
-  bool times_out = true;
+  Duration timeout = peer_timeout;
 };
 
 class Onlooker {

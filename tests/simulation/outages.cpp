@@ -31,22 +31,24 @@ Outage outage_of(const Machines& machines, const std::vector<Rank>& missing, Dur
 std::optional<Duration> Faults::outage(Process& victim) {
   if (timeline_.now() < troubled_until_ || cluster_.has_replaced_processes()) return std::nullopt;
   if (!cluster_.is_complete() || cluster_.is_ending()) return std::nullopt;
-  const Duration duration = chance_.one_in(5) ? peer_timeout + 4s : 3s;
+  const bool is_slow = trigger_ == Stage::compute && chance_.one_in(2);
   const bool is_cut = cluster_.machines().count() > 1 && chance_.one_in(2);
-  onlooker_.watch(is_cut ? cut_outage(victim, duration) : pause_outage(victim, duration));
+  const Duration duration = chance_.one_in(5) ? (is_slow ? progress_timeout : peer_timeout) + 4s : 3s;
+  const auto begin = is_slow ? &Faults::slow_outage : is_cut ? &Faults::cut_outage : &Faults::pause_outage;
+  onlooker_.watch((this->*begin)(victim, duration));
   quiet_until_ = timeline_.now() + duration;
   return duration;
 }
 
+Outage Faults::slow_outage(Process& victim, Duration duration) {
+  timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
+  victim.next_compute_delay = duration;
+  Outage outage = outage_of(cluster_.machines(), {victim.rank}, duration);
+  outage.timeout = progress_timeout;
+  return outage;
+}
+
 Outage Faults::pause_outage(Process& victim, Duration duration) {
-  const Machines& machines = cluster_.machines();
-  if (trigger_ == Stage::compute && chance_.one_in(2)) {
-    timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
-    victim.next_compute_delay = duration;
-    Outage outage = outage_of(machines, {victim.rank}, duration);
-    outage.times_out = false;
-    return outage;
-  }
   const bool dies = chance_.one_in(3);
   std::vector<Rank> missing;
   for (Process* process : victims_around(victim)) {
@@ -55,7 +57,7 @@ Outage Faults::pause_outage(Process& victim, Duration duration) {
       timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process->name, to_seconds(duration));
     dies ? cluster_.crash(process->rank, duration) : pause_for(*process, duration);
   }
-  return outage_of(machines, missing, duration);
+  return outage_of(cluster_.machines(), missing, duration);
 }
 
 Outage Faults::cut_outage(Process& victim, Duration duration) {

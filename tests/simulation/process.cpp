@@ -34,8 +34,9 @@ void Process::main() {
   const auto disk = make_disk(volume, computer, std::bind_front(&Process::on_disk_step, this));
   int status = 0;
   {
-    Communicator communicator(transport, *scheduler,
-                              {.run = 1, .routing = plan_.routing, .timeout = peer_timeout});
+    Communicator communicator(
+        transport, *scheduler,
+        {.run = 1, .routing = plan_.routing, .timeout = peer_timeout, .progress_timeout = progress_timeout});
     try {
       simulate(communicator, *disk);
       status = result->finished ? 0 : 3;
@@ -122,6 +123,12 @@ void Process::on_compute(Interval interval) {
     timeline_.fail("stop: a request to stop is ignored");
   reach(Stage::compute);
   timeline_.sleep(std::exchange(next_compute_delay, {}) + timeline_.chance().up_to(plan_.longest_compute));
+}
+
+bool Process::on_idle() {
+  if (timeline_.chance().one_in(2)) return false;
+  timeline_.sleep(timeline_.chance().spread(1us, 1ms));
+  return true;
 }
 
 void Process::on_received(Step step) {

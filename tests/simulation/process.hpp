@@ -7,6 +7,7 @@
 namespace spikemux::simulation {
 
 inline constexpr Duration peer_timeout = 10s;
+inline constexpr Duration progress_timeout = 20s;
 
 /// The points at which a fault can strike, in the middle of whatever the process is doing.
 enum class Stage {
@@ -83,6 +84,7 @@ class Process final : public Actor, HostWitness, RunObserver {
 
   void on_connect() override;
   void on_compute(Interval interval) override;
+  bool on_idle() override;
   void on_received(Step step) override;
   void on_state(Step step, SourceId id, std::uint64_t state) override;
   void on_close() override { reach(Stage::close); }
