@@ -10,3 +10,10 @@ endforeach()
 add_executable(bench_blocks blocks.cpp)
 spikemux_set_flags(bench_blocks)
 target_link_libraries(bench_blocks PRIVATE spikemux::exchange benchmark::benchmark_main)
+
+set(simulation ${PROJECT_SOURCE_DIR}/tests/simulation)
+add_executable(bench_large_run large_run.cpp ${simulation}/fiber.cpp ${simulation}/network.cpp
+                               ${simulation}/timeline.cpp)
+spikemux_set_flags(bench_large_run)
+target_include_directories(bench_large_run PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(bench_large_run PRIVATE spikemux::exchange CLI11::CLI11 fmt::fmt)

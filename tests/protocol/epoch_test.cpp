@@ -104,7 +104,7 @@ TEST(Abort, WorksBeforeJoining) {
 
 TEST(Streams, GetThroughLossDuplicationAndDamage) {
   LiveRun run({5, 3});
-  run.network.set_mangle([](Bytes message, std::mt19937_64& random) {
+  run.network.set_mangle([](const Bytes& message, std::mt19937_64& random) {
     Bytes damaged = message;
     damaged[random() % damaged.size()] ^= std::byte{1} << random() % 8;
     const std::uint64_t draw = random() % 40;

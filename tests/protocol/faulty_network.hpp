@@ -5,7 +5,6 @@
 #include <list>
 #include <mutex>
 #include <random>
-#include <set>
 
 #include "spikemux/transport.hpp"
 
@@ -14,7 +13,7 @@ namespace spikemux::test {
 class FaultyNetwork {
  public:
   /// Turns a message that was sent into those that arrive.
-  using Mangle = std::function<std::vector<Bytes>(Bytes message, std::mt19937_64& random)>;
+  using Mangle = std::function<std::vector<Bytes>(const Bytes& message, std::mt19937_64& random)>;
 
   class Port final : public Transport {
    public:
@@ -42,9 +41,9 @@ class FaultyNetwork {
       for (const ByteView part : parts) ByteWriter(message).raw(part);
       const std::lock_guard lock(network_.mutex_);
       ++network_.messages_;
-      network_.links_.emplace(std::min(rank_, to), std::max(rank_, to));
+
       if (isolated_ || network_.is_cut_(rank_, to)) return;
-      for (const Bytes& copy : network_.mangle_(std::move(message), network_.random_)) {
+      for (const Bytes& copy : network_.mangle_(message, network_.random_)) {
         for (Port* port : network_.ports_[to]) {
           if (!port->isolated_) port->inbox_.emplace_back(rank_, copy);
           port->changed_.notify_one();
@@ -100,20 +99,15 @@ class FaultyNetwork {
     const std::lock_guard lock(mutex_);
     return messages_;
   }
-  std::size_t links() const {
-    const std::lock_guard lock(mutex_);
-    return links_.size();
-  }
 
  private:
   mutable std::mutex mutex_;
   Machines machines_;
   std::vector<std::list<Port*>> ports_;
   std::function<bool(Rank, Rank)> is_cut_ = [](Rank, Rank) { return false; };
-  Mangle mangle_ = [](Bytes message, std::mt19937_64&) { return std::vector<Bytes>{std::move(message)}; };
+  Mangle mangle_ = [](const Bytes& message, std::mt19937_64&) { return std::vector<Bytes>{message}; };
   std::mt19937_64 random_{1};
   std::uint64_t messages_ = 0;
-  std::set<std::pair<Rank, Rank>> links_;
 };
 
 }  // namespace spikemux::test

@@ -62,7 +62,7 @@ TEST(Fuzz, ReadersRefuseOrStayWithinBounds) {
 
 TEST(Fuzz, MutatedCopiesOfRealMessagesDoNotDisturbARun) {
   LiveRun run({6, 3});
-  run.network.set_mangle([](Bytes message, std::mt19937_64& random) {
+  run.network.set_mangle([](const Bytes& message, std::mt19937_64& random) {
     return std::vector<Bytes>{mutate(message, random), mutate(message, random), message,
                               mutate(message, random)};
   });

@@ -104,7 +104,8 @@ std::vector<Bytes> Communicator::all_gather(Channel channel, Bytes value) {
 std::vector<Parcel> Communicator::all_to_all(Channel channel, std::vector<Parcel> parcels) {
   std::vector<group::Addressed> travelling;
   std::vector<bool> addressed(size());
-  for (const Parcel& parcel : parcels) {
+  const std::vector<Parcel> outgoing = std::move(parcels);
+  for (const Parcel& parcel : outgoing) {
     check_peer(parcel.peer, size());
     if (addressed[parcel.peer]) throw UsageError(fmt::format("two parcels are for rank {}", parcel.peer));
     addressed[parcel.peer] = true;

@@ -12,6 +12,8 @@ constexpr Duration longest_tick = 200ms;
 constexpr Duration stalled_after = 200ms;
 constexpr Duration late_after = 250ms;
 constexpr Duration silent_after = 600ms;
+/// Well short of that, so that a peer that has stopped hearing is no longer believed when it starts accusing.
+constexpr Duration fresh_for = 400ms;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
 /// Bounds the links that one process opens to look behind late peers.
@@ -223,7 +225,7 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     has_news_ = true;
   }
   // Without a fresh echo it was long under way, or its sender hears nobody and so accuses everybody.
-  if (status.echo != 0 && echo_age < silent_after + slack_) {
+  if (status.echo != 0 && echo_age < fresh_for + slack_ / 2) {
     peer.blocked_channels = status.blocked_channels;
     silent_.merge(status.silent, clock_);
     slow_.merge(status.slow, clock_);
