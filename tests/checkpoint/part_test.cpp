@@ -1,0 +1,62 @@
+#include "checkpoint/part.hpp"
+
+#include <gtest/gtest.h>
+
+#include "checkpoint/scratch.hpp"
+#include "spikemux/workers.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using namespace checkpoint;
+
+class Part : public testing::Test {
+ protected:
+  /// Mostly small, some empty, and a few too large for a batch.
+  static Bytes item_of(SourceId id) {
+    return Bytes(id % 500 == 1 ? 300'000 : mix(id) % 5 * 211, static_cast<std::byte>(id));
+  }
+
+  Scratch scratch;
+  Path path = scratch.path() / "part";
+  std::unique_ptr<Disk> disk = make_system_disk();
+};
+
+TEST_F(Part, TakesAndGivesItemsOnManyWorkersAtOnce) {
+  constexpr SourceId sources = 20'000;
+  const auto workers = make_thread_pool(70);
+  const auto for_each_odd_source = [&](const auto& visit) {
+    workers->run([&](Worker worker) {
+      for (SourceId id = 2 * worker + 1; id < sources; id += 2 * workers->size()) visit(id);
+    });
+  };
+  PartWriter writer(*disk, path, Placement::round_robin(sources, 2), 1);
+  for_each_odd_source([&](SourceId id) { writer.add(id, item_of(id)); });
+  writer.seal({.checkpoint = {}, .sources = sources}, {}, {});
+  writer.output().publish();
+
+  PartReader reader(*disk, path);
+  reader.verify();
+  for_each_odd_source([&](SourceId id) {
+    Bytes item;
+    reader.read(id, item);
+    EXPECT_EQ(item, item_of(id));
+  });
+  Bytes item;
+  EXPECT_THROW(reader.read(2, item), UsageError);
+}
+
+TEST_F(Part, RefusesForeignRepeatedAndMissingItemsAndLeavesNoFile) {
+  {
+    PartWriter writer(*disk, path, Placement::round_robin(4, 2), 1);
+    writer.add(1, {});
+    EXPECT_THROW(writer.add(1, {}), UsageError);
+    EXPECT_THROW(writer.add(2, {}), UsageError);
+    EXPECT_THROW(writer.add(5, {}), UsageError);
+    EXPECT_THROW(writer.seal({}, {}, {}), UsageError);
+  }
+  EXPECT_TRUE(disk->list(scratch.path()).empty());
+}
+
+}  // namespace
+}  // namespace spikemux::test
