@@ -127,6 +127,13 @@ bool Cluster::has_result() const {
                      [](const Process& process) { return process.result.has_value(); });
 }
 
+bool Cluster::is_ending() const { return is_excused_ || has_result() || has_seen_disk_error(); }
+
+bool Cluster::has_seen_disk_error() const {
+  return std::any_of(all_processes_.begin() + first_process_, all_processes_.end(),
+                     std::mem_fn(&Process::has_seen_disk_error));
+}
+
 void Cluster::crash(Rank rank, Duration downtime) {
   if (current_[rank] == nullptr || !current_[rank]->is_alive()) return;
   current_[rank]->kill(false);
@@ -198,9 +205,7 @@ void Cluster::on_exit(Process& process) {
 
 void Cluster::judge_exit(const Process& process) {
   if (process.failure.empty()) return;
-  const auto had_disk_error = [](const Process& other) { return other.has_seen_disk_error; };
-  is_excused_ = (has_seen_faults_ && is_ending()) || timeline_.now() < excused_until_ ||
-                std::any_of(all_processes_.begin() + first_process_, all_processes_.end(), had_disk_error);
+  is_excused_ = (has_seen_faults_ && is_ending()) || timeline_.now() < excused_until_;
   if (process.exit_status != 3) {
     timeline_.fail(fmt::format("resume: exit status {}: {}", *process.exit_status, process.failure));
   } else if (!is_excused_) {

@@ -27,7 +27,8 @@ class Cluster {
   unsigned jobs_started() const { return jobs_started_; }
   /// Whether some process of the present job has returned from run().
   bool has_result() const;
-  bool is_ending() const { return is_excused_ || has_result(); }
+  /// The same, or else the job has cause to fail.
+  bool is_ending() const;
   /// Whether a recovery has completed since the last change of disks or machines.
   bool has_recovered() const { return has_recovered_; }
 
@@ -45,6 +46,7 @@ class Cluster {
   void note_fault() { has_seen_faults_ = true; }
 
  private:
+  bool has_seen_disk_error() const;
   Plan draw_plan();
   void move_to(Machine machines);
   Place new_place();
