@@ -19,4 +19,8 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark) {
   }
 }
 
+void ensure_mark(Disk& disk, const Path& run_folder) {
+  if (!newest_mark(disk.list(record_in(run_folder)))) put_mark(disk, run_folder, {});
+}
+
 }  // namespace spikemux::checkpoint

@@ -11,4 +11,7 @@ std::optional<Mark> newest_mark(const std::vector<std::string>& names);
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark);
 
+/// Comes before a folder's first segment, so that a reader can take segments without a mark for damage.
+void ensure_mark(Disk& disk, const Path& run_folder);
+
 }  // namespace spikemux::checkpoint

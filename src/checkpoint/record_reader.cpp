@@ -15,9 +15,12 @@ class RecordReader::Impl {
  public:
   Impl(Disk& disk, const Path& folder) : disk_(disk), folder_(record_in(folder)), names_(disk.list(folder_)) {
     despite_compaction([&] {
-      const Mark mark = newest_mark(names_).value_or(Mark());
-      last_step_ = covered_through(parse_all<SegmentId>(names_), {0, std::max(mark.saved, mark.held)});
-      if (last_step_ < mark.held) throw_gap(last_step_);
+      const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
+      const std::optional<Mark> mark = newest_mark(names_);
+      if (!mark && segments.empty()) return;
+      if (!mark) throw Damage(folder_, "the file that says how far it is saved is missing");
+      last_step_ = covered_through(segments, {0, std::max(mark->saved, mark->held)});
+      if (last_step_ < mark->held) throw_gap(last_step_);
     });
   }
 

@@ -17,6 +17,7 @@ class RecordWriter::Impl {
     if (!disk.list(record_in(folder)).empty()) {
       throw InputError(fmt::format("{} already holds a record", folder.string()));
     }
+    ensure_mark(disk, folder);
   }
 
   void add(std::span<const Spike> spikes) {

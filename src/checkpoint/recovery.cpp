@@ -72,6 +72,7 @@ Choice choose_checkpoint(const Context& context, const RecoveryOptions& options,
 void restore_record(const Context& context, const RecordSurvey& record, Step step,
                     std::span<const Path> parts) {
   remove_unfinished_files(context);
+  if (step > 0 && context.keeps_record()) ensure_mark(context.disk, context.folder);
   const StepRange only_in_tails = {std::min(record.whole_through(), step), step};
   Archive archive(context);
   record.restore(archive, only_in_tails.after);

@@ -79,6 +79,12 @@ TEST_F(Record, ReportsDamageAndLoss) {
   EXPECT_THROW(read_record(folder), FormatError);
 }
 
+TEST_F(Record, ReportsALostMark) {
+  write(sorted(random_spikes(1000, 100, 5000)), 100);
+  std::filesystem::remove(files_in(folder, ".ended").at(0));
+  EXPECT_THROW(read_record(folder), FormatError);
+}
+
 TEST_F(Record, RefusesSpikesOutOfOrderAndASecondRecord) {
   RecordWriter writer(*disk, folder);
   writer.add(std::vector<Spike>{{5, 1}});
