@@ -1,6 +1,9 @@
 // Times the exchange with no simulation around it, on one machine or several, and checks what arrives.
 #include <fmt/core.h>
 
+#include <atomic>
+#include <future>
+
 #include "exchange/spike_router.hpp"
 #include "processes.hpp"
 
@@ -13,6 +16,7 @@ struct Variant {
   group::Shape shape;
   bool acknowledgement_round = false;
   std::uint32_t plain_entries = 0;
+  bool bulk = false;
   unsigned compute_us = 0;
   Step warm_up = 20;
 };
@@ -42,6 +46,19 @@ class PlainEntries {
   std::vector<Bytes> incoming_;
 };
 
+/// Passes data round the ring of processes on the checkpoint channel until `done`. Returns its MB/s.
+double copy_in_bulk(Communicator& communicator, const std::atomic<bool>& done) {
+  const Rank size = communicator.size();
+  const Bytes piece(8 << 20);
+  const TimePoint start = Clock::now();
+  double bytes = 0;
+  while (all_reduce(communicator, Channel::checkpoint, {done ? 1U : 0U}, Reduction::max)[0] == 0) {
+    communicator.send(Channel::checkpoint, (communicator.rank() + 1) % size, piece);
+    bytes += communicator.receive(Channel::checkpoint, (communicator.rank() + size - 1) % size).size();
+  }
+  return bytes * 1e-6 / to_seconds(Clock::now() - start);
+}
+
 void report(Communicator& communicator, const std::vector<Duration>& times, Duration busy, Step intervals) {
   const std::string summary = summarize(communicator, times);
   const Traffic traffic = communicator.traffic();
@@ -62,6 +79,9 @@ void run(const Setup& setup, const Variant& variant, Communicator& communicator)
   std::vector<Spike> received;
   std::vector<Duration> times;
   Audit audit;
+  std::atomic<bool> done = false;
+  std::future<double> bulk;
+  if (variant.bulk) bulk = std::async(std::launch::async, [&] { return copy_in_bulk(communicator, done); });
   const Step intervals = variant.warm_up + setup.intervals;
   for (Step k = 0; k < intervals; ++k) {
     setup.fire(communicator.rank(), k, fired);
@@ -78,6 +98,9 @@ void run(const Setup& setup, const Variant& variant, Communicator& communicator)
     if (k >= variant.warm_up) times.push_back(Clock::now() - start);
     audit.add(fired, received);
   }
+  done = true;
+  const double bulk_rate = bulk.valid() ? bulk.get() : 0;
+  if (variant.bulk && communicator.rank() == 0) fmt::print("beside {:.0f} MB/s of bulk data: ", bulk_rate);
   router.close();
   audit.check(communicator);
   report(communicator, times, router.times().busy, intervals);
@@ -100,6 +123,7 @@ int main(int argc, char** argv) {
                "Acknowledge each interval in a round of its own");
   app.add_option("--plain-entries", variant.plain_entries,
                  "Send so many 8-byte entries per spike and process instead (28 is like --compression off)");
+  app.add_flag("--bulk", variant.bulk, "Copy data between the processes meanwhile, as checkpoints do");
   app.add_option("--compute-us", variant.compute_us, "Busy time between exchanges");
   app.add_option("--warm-up", variant.warm_up, "Intervals that are not timed");
   CLI11_PARSE(app, argc, argv);

@@ -12,6 +12,13 @@ constexpr unsigned ack_patience = 4;
 constexpr Duration longest_farewell = 5s;
 constexpr std::size_t max_reason_bytes = 16 << 10;
 
+void append_all(Bytes& message, std::vector<Bytes> fragments) {
+  std::size_t size = message.size();
+  for (const Bytes& fragment : fragments) size += fragment.size();
+  message.reserve(size);
+  for (Bytes& fragment : fragments) ByteWriter(message).raw(std::exchange(fragment, {}));
+}
+
 }  // namespace
 
 Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
@@ -153,7 +160,14 @@ void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes>
     if (channel_of(lane) != Channel::main) pump_.hasten();
     block(lock, {0, true, false, lane, from}, idle, ready);
   }
-  for (std::size_t i = 0; i < from.size(); ++i) streams_.take(from[i].peer, lane, messages[i]);
+  for (std::size_t i = 0; i < from.size(); ++i) {
+    std::vector<Bytes> rest = streams_.take(from[i].peer, lane, messages[i]);
+    if (rest.empty()) continue;
+    lock.unlock();  // a long copy must not hold spike frames up
+    append_all(messages[i], std::move(rest));
+    lock.lock();
+    throw_if_over();
+  }
   pump_.on_return(channel_of(lane));
 }
 

@@ -16,7 +16,11 @@ constexpr Duration longest_linger = 3s;
 }  // namespace
 
 Pump::Pump(Transport& transport, Scheduler& scheduler, Client& client)
-    : transport_(transport), scheduler_(scheduler), client_(client), last_tick_(scheduler.now()) {
+    : transport_(transport),
+      scheduler_(scheduler),
+      client_(client),
+      phase_(mix(transport.machines().of(transport.rank())) % tick.count()),
+      last_tick_(scheduler.now()) {
   for (Sleeper& task : tasks_) task.signal = scheduler.make_signal();
   service_.signal = scheduler.make_signal();
 }
@@ -97,22 +101,27 @@ void Pump::serve() {
   }
 }
 
+// A machine's processes tick together. They exchange in lockstep, so each interruption holds all of them up.
+TimePoint Pump::next_tick() const {
+  return last_tick_ + tick - (last_tick_.time_since_epoch() + phase_) % tick;
+}
+
 void Pump::serve_once(Lock& lock) {
   if (!on_transport_) poll();
   const TimePoint now = scheduler_.now();
-  if (now - last_tick_ >= tick) client_.on_tick(now - std::exchange(last_tick_, now));
+  if (now >= next_tick()) client_.on_tick(now - std::exchange(last_tick_, now));
   if (std::exchange(hastened_, false)) hasty_until_ = now + haste_lasts;
 
   const bool main_is_still = std::exchange(visits_seen_, main_visits_) == main_visits_;
   const bool main_is_driving = on_transport_ != nullptr;
-  const Duration until_tick = last_tick_ + tick - now;
+  const Duration until_tick = next_tick() - now;
   if (main_is_still && !main_is_driving) {
     block(service_, State::on_transport, stopping_ ? hasty_nap : until_tick, lock);
     if (main_task().state == State::on_signal && visits_seen_ != main_visits_) rouse(main_task());
   } else if (!main_is_still && (now < hasty_until_ || client_.is_congested())) {
     block(service_, State::on_signal, hasty_nap, lock);
   } else {
-    block(service_, State::napping, tick, lock);
+    block(service_, State::napping, until_tick, lock);
   }
 }
 

@@ -61,6 +61,7 @@ class Pump {
 
   void serve();
   void serve_once(Lock& lock);
+  TimePoint next_tick() const;
   void block(Sleeper& sleeper, State state, Duration limit, Lock& lock);
   void rouse(Sleeper& sleeper);
   Sleeper& main_task() { return tasks_[index_of(Channel::main)]; }
@@ -77,6 +78,7 @@ class Pump {
   bool hastened_ = false;
   bool stopping_ = false;
   TimePoint hasty_until_;
+  Duration phase_;
   TimePoint last_tick_;
   std::unique_ptr<Task> task_;
 };

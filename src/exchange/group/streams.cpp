@@ -102,8 +102,17 @@ void Streams::post(Rank to, Lane lane, Kind kind, ByteView payload) {
   roster_.post(to, header, payload);
 }
 
-void Streams::take(Rank from, Lane lane, Bytes& message) {
-  pool_.recycle(std::exchange(message, peers_[from]->in[lane].messages.pop()));
+std::vector<Bytes> Streams::take(Rank from, Lane lane, Bytes& first) {
+  Incoming& in = peers_[from]->in[lane];
+  --in.messages;
+  Fragment fragment = in.fragments.pop();
+  pool_.recycle(std::exchange(first, std::move(fragment.bytes)));
+  std::vector<Bytes> others;
+  while (!fragment.is_last) {
+    fragment = in.fragments.pop();
+    others.push_back(std::move(fragment.bytes));
+  }
+  return others;
 }
 
 bool Streams::on_message(Rank from, const Message& message) {
@@ -160,12 +169,8 @@ bool Streams::on_fragment(Rank from, const Message& message) {
 }
 
 bool Streams::append(Incoming& in, ByteView fragment, bool is_last) {
-  if (is_last && in.partial.empty()) {
-    in.messages.push(pool_.copy_of(fragment));
-    return true;
-  }
-  in.partial.insert(in.partial.end(), fragment.begin(), fragment.end());
-  if (is_last) in.messages.push(std::exchange(in.partial, {}));
+  in.fragments.push({pool_.copy_of(fragment), is_last});
+  in.messages += is_last;
   return is_last;
 }
 

@@ -20,11 +20,9 @@ class Streams {
   /// Queues the next fragment of `message`, and removes it from there. Returns whether it was the last.
   bool push(Rank to, Lane lane, ByteView& message);
   bool is_full(Rank to, Lane lane) { return peer(to).out[lane].kept_bytes > max_kept_bytes; }
-  bool has_message(Rank from, Lane lane) const {
-    return peers_[from] && !peers_[from]->in[lane].messages.empty();
-  }
-  /// Replaces `message`, whose memory is used again.
-  void take(Rank from, Lane lane, Bytes& message);
+  bool has_message(Rank from, Lane lane) const { return peers_[from] && peers_[from]->in[lane].messages > 0; }
+  /// Replaces `first`, whose memory is used again, by the next message's first fragment. Returns the others.
+  std::vector<Bytes> take(Rank from, Lane lane, Bytes& first);
 
   /// Returns whether a task that waits on the message's lane may now go on.
   bool on_message(Rank from, const Message& message);
@@ -62,8 +60,8 @@ class Streams {
   };
 
   struct Incoming {
-    Fifo<Bytes> messages;
-    Bytes partial;
+    Fifo<Fragment> fragments;
+    std::size_t messages = 0;  // whole ones among them
     Sequence expected = 0;
     std::size_t unacknowledged_bytes = 0;
     bool gap_reported = false;
