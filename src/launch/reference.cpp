@@ -69,7 +69,7 @@ int simulate_reference(Request request) {
   const std::string resume = fmt::format("{} resume {}", request.program, shell_word(request.folder));
   Session session(std::move(request), {.role = Role::rank, .command = random_id(), .resume_command = resume},
                   true);
-  session.agree(nullptr);
+  session.agree();
   const Report report = reference_report(session.job(), session.status());
   write_report(session.job().folder, report);
   session.tell(outcome_of(ending_of(report)));

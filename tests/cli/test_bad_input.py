@@ -118,12 +118,11 @@ def test_a_reference_is_not_resumed(lab):
     assert "reference" in lab.call("resume", "run", expect=2).stderr
 
 
-def test_a_bad_draw_on_one_rank_ends_all_with_one_message(lab):
+def test_a_bad_draw(lab):
     copy_model(lab)
     edit(
         lab.path / "plastic.toml",
         "I_e = 330.0",
         'C_m = { distribution = "normal", mean = 250.0, std = 400.0 }',
     )
-    message = lab.call("run", "plastic.toml", "--out", "run", "--processes", 13, expect=2).stderr
-    assert "C_m" in message and len(message.splitlines()) == 1
+    assert "C_m" in refusal(lab, "run", "plastic.toml", "--out", "run", "--processes", 13)

@@ -7,7 +7,7 @@ import signal
 import time
 
 import pytest
-from lab import MODEL, is_gone, send, until
+from lab import MODEL, ROOT, SANITIZED, is_gone, send, until
 
 
 def kill(run, ranks):
@@ -146,3 +146,31 @@ def test_a_folder_that_cannot_be_filled_holds_no_run(lab):
     assert failed.returncode != 0 and "File too large" in failed.stderr
     lab.call("run", MODEL, "--out", "run", "--audit")
     lab.check()
+
+
+def test_an_overflow_on_one_rank_ends_all_with_one_message(lab):
+    model = lab.path / "overflow.toml"
+    model.write_text(f"""
+        population = [
+          {{ name = "many", size = 500, model = "parrot_neuron" }},
+          {{ name = "one", size = 1, model = "parrot_neuron" }},
+          {{ name = "target", size = 1, model = "iaf_psc_exp" }}]
+        projection = [
+          {{ source = "many", target = "one", rule = "all_to_all" }},
+          {{ source = "one", target = "target", rule = "all_to_all", weight = 400.0 }},
+          {{ source = "one", target = "target", rule = "all_to_all", weight = 0.1 }}]
+        stimulus = [{{ model = "spike_generator", target = "many", spike_times = {[1.0] * 600} }}]
+        simulation = {{ duration_ms = 10 }}""")
+    cause = lab.call("reference", model, "--out", "reference", expect=2).stderr.partition("model.toml")[2]
+    message = lab.call("run", model, "--out", "run", "--processes", 5, expect=2).stderr
+    assert "step 31" in cause and message.endswith(cause) and len(message.splitlines()) == 1
+    assert lab.status()["state"] == "failed"
+
+
+@pytest.mark.skipif(SANITIZED, reason="sanitizers reserve terabytes of addresses")
+def test_memory_that_runs_out_ends_all_with_one_message(lab):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_AS, (1 << 29, 1 << 29))
+
+    words = ("run", ROOT / "models/cortex_62k.toml", "--out", "run", "--processes", 2, "--threads", 1)
+    assert lab.call(*words, expect=1, preexec_fn=limit).stderr.count("out of memory") == 1

@@ -76,6 +76,15 @@ def test_machines_that_disagree_say_so(lab, mistake, cause):
     lab.check()
 
 
+def test_a_port_that_is_taken(lab):
+    cluster = Cluster(lab, 2)
+    with socket.create_server(("127.0.0.1", cluster.ports[0])):
+        refused = cluster.run(0)
+        assert refused.end() == 3 and str(cluster.ports[0]) in refused.log
+    assert [run.end() for run in [cluster.resume(0), cluster.run(1)]] == [0, 0]
+    lab.check()
+
+
 def rejoin(lab, how):
     """Each machine in turn, so that every recovery must have restored the second copies."""
     cluster = Cluster(lab, 3)

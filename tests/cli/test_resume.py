@@ -72,7 +72,7 @@ def test_the_folder_is_all_that_resume_needs(lab):
 def test_the_same_command_goes_on(lab):
     command = ("run", MODEL, "--out", "run", "--audit", "--processes", 2, "--resume")
     lab.call(*command, "--duration", 100)
-    lab.call(*command, "--duration", 200)
+    lab.call(*command)
     assert lab.report()["first_step"] == 1000
     lab.check()
 

@@ -53,7 +53,7 @@ class Launcher {
   int run() {
     Outcome outcome;
     try {
-      session_.agree(alone() ? nullptr : connect_launchers().get());
+      session_.agree([this] { return connect_launchers(); });
       outcome = run_ranks();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);

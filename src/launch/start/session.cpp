@@ -38,14 +38,18 @@ Session::Session(Request request, Group group, bool reference)
   inspect_folder();
 }
 
+sim::Model Session::load_requested_model() {
+  request_.overrides.duration_ms = settings_from(request_.options).duration_ms;
+  sim::Model model = sim::load_model(*request_.model_file, request_.overrides);
+  requested_model_ = model.digest;
+  request_.options.emplace("duration", number_text(model.last_step * model.step_ms));
+  return model;
+}
+
 void Session::check_new_run() {
   refuse_if_taken(group_.members == 1);
-
+  const sim::Model model = load_requested_model();
   Options& options = request_.options;
-  request_.overrides.duration_ms = settings_from(options).duration_ms;
-  const sim::Model model = sim::load_model(*request_.model_file, request_.overrides);
-  requested_model_ = model.digest;
-  options.emplace("duration", number_text(model.last_step * model.step_ms));
   options.emplace("processes", std::to_string(group_.members));
   options = completed(options);
   defaults_["threads"] = std::to_string(default_threads(model, settings_from(options).processes, group_));
@@ -54,8 +58,7 @@ void Session::check_new_run() {
 }
 
 void Session::check_resumption() {
-  if (request_.model_file)
-    requested_model_ = sim::load_model(*request_.model_file, request_.overrides).digest;
+  if (request_.model_file) load_requested_model();
   if (request_.options.contains("processes")) group_.ranks_here(settings_from(request_.options).processes);
   if (group_.members == 1 && !has_manifest(job_.folder)) {
     throw InputError(fmt::format("{} holds no run to resume", job_.folder.string()));
@@ -126,8 +129,8 @@ Duration Session::timeout() const {
   return settings_from(changed(stored_ ? stored_->options : Options(), request_.options)).timeout;
 }
 
-void Session::agree(Transport* transport) try {
-  if (transport != nullptr) return meet(*transport);
+void Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
+  if (group_.members > 1) return meet(*connect());
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with");
   adopt(decide(*stored_));

@@ -15,8 +15,8 @@ class Session {
   /// it.
   Session(Request request, Group group, bool reference = false);
 
-  /// Settles the job with the other members. `transport` joins them, and is null if there are none.
-  void agree(Transport* transport);
+  /// Settles the job with the other members, if there are any; `connect` then gives a transport to them.
+  void agree(const std::function<std::unique_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
   StatusFile& status() { return *status_; }
@@ -27,6 +27,7 @@ class Session {
   void tell(const Outcome& outcome) const;
 
  private:
+  sim::Model load_requested_model();
   void check_new_run();
   void check_resumption();
   void refuse_if_taken(bool alone) const;

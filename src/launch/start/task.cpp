@@ -54,7 +54,7 @@ class StartedRank {
     take_processes_from_environment();
     session_.emplace(request_, group());
     if (!mpi_) rendezvous_.emplace(request_.folder, task_, session_->timeout());
-    session_->agree(task_.size == 1 ? nullptr : connect(Rendezvous::agreeing, 0, false).get());
+    session_->agree([this] { return connect(Rendezvous::agreeing, 0, false); });
   }
 
   void join_mpi() {
