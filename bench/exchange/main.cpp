@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
-#include "measure.hpp"
+#include "process.hpp"
 
 namespace spikemux::bench {
 namespace {
@@ -23,6 +23,12 @@ const std::map<std::string, Host> hosts{{"visitor", Host::visitor},
 
 const char* name_of(Sharing sharing) { return sharing == Sharing::by_source ? "source" : "target"; }
 
+ExchangeForecast forecast_for(const Workload& workload, const Setting& setting) {
+  const double firing_share = static_cast<double>(workload.spikes(0).size()) / workload.sources;
+  return Exchange::predict(options_for(workload, setting), setting.workers, workload.fan_outs(),
+                           firing_share);
+}
+
 void run_process(const Workload& workload, const Setting& setting) {
   const Measurement result = measure(workload, setting);
   const ExchangeStats& stats = result.stats;
@@ -38,6 +44,10 @@ void run_process(const Workload& workload, const Setting& setting) {
       "{:.0f}\n",
       stats.table_bytes / megabyte, stats.buffer_bytes / megabyte, result.extra_bytes / megabyte,
       result.setup_bytes / megabyte);
+  const ExchangeForecast forecast = forecast_for(workload, setting);
+  fmt::print("MB predicted: tables {:.1f}, buffers {:.1f}, peak of the build {:.0f}\n",
+             forecast.table_bytes / megabyte, forecast.buffer_bytes / megabyte,
+             (forecast.table_bytes + forecast.setup_bytes) / megabyte);
   fmt::print("sources: {} plain, {} sparse, {} dense; core-ns to build a connection: {:.1f}\n",
              stats.plain_sources, stats.sparse_sources, stats.dense_sources, result.build_ns);
 }
@@ -62,9 +72,7 @@ void compare_layouts(Worker workers) {
       const double bytes = setting.host == Host::masked_rows ? result.extra_bytes : result.stats.table_bytes;
       fmt::print(" {:>16}", fmt::format("{:.1f} ({:.1f})", result.deliver_ns, bytes / megabyte));
     }
-    const FanOut all{static_cast<double>(workload.sources), static_cast<double>(workload.connections())};
-    const ExchangeOptions options{Placement::round_robin(workload.sources, 1), workers};
-    fmt::print(" {:>8}\n", name_of(Exchange::predict(options, workers, {&all, 1}, 0).sharing));
+    fmt::print(" {:>8}\n", name_of(forecast_for(workload, {workers}).sharing));
     std::fflush(stdout);
   }
 }

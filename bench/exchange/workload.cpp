@@ -12,19 +12,32 @@ std::uint32_t below(std::uint64_t bits, std::uint64_t end) {
   return static_cast<std::uint32_t>((bits >> 32) * end >> 32);
 }
 
+/// The part of `whole` that falls to the types before `type`.
+std::uint64_t share_before(SynapseType types, SynapseType type, std::uint64_t whole) {
+  return types == 2 && type == 1 ? whole * 4 / 5 : whole * type / types;
+}
+
 }  // namespace
 
+std::vector<FanOut> Workload::fan_outs() const {
+  std::vector<FanOut> result;
+  for (SynapseType type = 0; type < types; ++type) {
+    const auto share = [&](std::uint64_t whole) {
+      return static_cast<double>(share_before(types, type + 1, whole) - share_before(types, type, whole));
+    };
+    result.push_back({types == 2 ? share(sources) : sources, share(connections())});
+  }
+  return result;
+}
+
 void Workload::for_each_batch(Thread thread, const std::function<void(const Batch&)>& take) const {
-  const auto share_before = [&](SynapseType type, std::uint64_t whole) {
-    return types == 2 && type == 1 ? whole * 4 / 5 : whole * type / types;
-  };
   const std::uint64_t base = thread * connections_per_thread();
   std::vector<SourceId> batch;
   for (SynapseType type = 0; type < types; ++type) {
-    const std::uint64_t lowest = types == 2 ? share_before(type, sources) : 0;
-    const std::uint64_t range = types == 2 ? share_before(type + 1, sources) - lowest : sources;
-    const std::uint64_t end = base + share_before(type + 1, connections_per_thread());
-    for (std::uint64_t first = base + share_before(type, connections_per_thread()); first < end;
+    const std::uint64_t lowest = types == 2 ? share_before(types, type, sources) : 0;
+    const std::uint64_t range = types == 2 ? share_before(types, type + 1, sources) - lowest : sources;
+    const std::uint64_t end = base + share_before(types, type + 1, connections_per_thread());
+    for (std::uint64_t first = base + share_before(types, type, connections_per_thread()); first < end;
          first += batch_length) {
       batch.resize(std::min(batch_length, end - first));
       for (std::size_t i = 0; i < batch.size(); ++i) batch[i] = lowest + below(mix(first + i), range);

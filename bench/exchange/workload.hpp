@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "spikemux/digest.hpp"
-#include "spikemux/types.hpp"
+#include "spikemux/exchange.hpp"
 
 namespace spikemux::bench {
 
@@ -43,6 +43,8 @@ struct Workload {
 
   std::uint64_t connections_per_thread() const { return static_cast<std::uint64_t>(fan_out * sources); }
   std::uint64_t connections() const { return connections_per_thread() * threads; }
+  /// By type.
+  std::vector<FanOut> fan_outs() const;
   void for_each_batch(Thread thread, const std::function<void(const Batch&)>& take) const;
 
   Contact contact(std::uint64_t connection) const {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -29,7 +30,7 @@ class Dispatcher {
   /// As Exchange::place.
   void place(Thread thread, SynapseType type, std::span<const SourceId> sources, std::span<Slot> slots);
 
-  /// Optional, and worth several times the speed: says where the synapses of `type` lie, by slot, so that
+  /// Optional, and faster: says where the synapses of `type` lie, by slot, so that
   /// they are in the cache when they are needed.
   template <class Synapse>
   void prefetch_from(SynapseType type, const Synapse* synapses) {
@@ -98,6 +99,7 @@ class Dispatcher {
   class Collector;
 
   TypeInfo& type_at(SynapseType type);
+  void check_all_placed() const;
   /// Leaves the interval's passes in `passes_`, in canonical order: each worker's own, or if rows are shared,
   /// consecutive parts of them all.
   void collect(Worker worker);
@@ -112,6 +114,7 @@ class Dispatcher {
   bool shared_rows_;
   std::vector<TypeInfo> types_;
   std::vector<Passes> passes_;  // by worker
+  std::atomic<Slot> unplaced_{0};
   Barrier sorted_;
 };
 

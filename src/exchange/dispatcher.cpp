@@ -57,8 +57,9 @@ Dispatcher::Dispatcher(Exchange& exchange, Order order)
       types_(exchange.options().synapse_types),
       passes_(exchange.workers().size()),
       sorted_(exchange.workers().size()) {
-  if (!shared_rows_) return;
   for (SynapseType type = 0; type < types_.size(); ++type) {
+    unplaced_ += exchange.slot_count(type);
+    if (!shared_rows_) continue;
     types_[type].owners = LargeArray<Owner>(exchange.slot_count(type));
     if (passes_.size() > 256) types_[type].owners_high = LargeArray<Owner>(exchange.slot_count(type));
   }
@@ -72,12 +73,18 @@ Dispatcher::TypeInfo& Dispatcher::type_at(SynapseType type) {
 void Dispatcher::place(Thread thread, SynapseType type, std::span<const SourceId> sources,
                        std::span<Slot> slots) {
   exchange_.place(thread, type, sources, slots);
+  unplaced_.fetch_sub(slots.size(), std::memory_order_relaxed);
   if (!shared_rows_) return;
   TypeInfo& info = types_[type];
   const auto worker = static_cast<Worker>(thread % passes_.size());
   for (const Slot slot : slots) info.owners[slot] = static_cast<Owner>(worker);
   if (worker < 256) return;
   for (const Slot slot : slots) info.owners_high[slot] = static_cast<Owner>(worker / 256);
+}
+
+void Dispatcher::check_all_placed() const {
+  if (unplaced_.load(std::memory_order_relaxed) == 0) return;
+  throw UsageError("a dispatcher delivers only if all connections went through its own place()");
 }
 
 void Dispatcher::collect(Worker worker) {

@@ -133,6 +133,16 @@ TEST(Misuse, PlacingWhatWasNotCounted) {
   }
 }
 
+TEST(Misuse, PlacingPastTheDispatcher) {
+  with_exchanges(2, [](Exchange& exchange) {
+    build(exchange, {1});
+    Dispatcher dispatcher(exchange);
+    exchange.connect();
+    exchange.exchange({1, 15}, {});
+    EXPECT_REFUSED(dispatcher.deliver(0, [](SynapseType, Slot, Step) {}), "its own place()");
+  });
+}
+
 TEST(Misuse, SpikesFromElsewhereOrOutsideTheInterval) {
   with_communicators(2, [](Communicator& communicator) {
     const std::unique_ptr<Workers> pool = make_thread_pool(1);

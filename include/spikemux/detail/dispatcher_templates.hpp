@@ -77,6 +77,7 @@ void Dispatcher::walk_shared(Worker worker, std::span<const Pass> passes,
 
 template <class Receive>
 void Dispatcher::deliver(Worker worker, Receive&& receive) {
+  check_all_placed();
   Visitor<Receive> visitor(*this, receive);
   if (order_ == Order::any) return exchange_.deliver(worker, visitor);
 

@@ -58,6 +58,23 @@ double tally_bytes(const FanOut& fan_out, double groups) {
   return fan_out.sources * (filled > 0.25 ? 4 : 12 * filled);
 }
 
+/// The sender's keys and their sorting space, and the frames that are received and passed on.
+double frame_bytes(const ExchangeOptions& options, double entries, double own_spikes) {
+  return own_spikes * 16 + (options.placement.processes() > 1 ? entries * 2 : 0);
+}
+
+/// With more senders than workers, each worker holds only one sender's spikes at a time.
+double shared_out_bytes(const ExchangeOptions& options, Worker workers, double entries, double own_spikes) {
+  const double unpacked_share = std::min(1.0, static_cast<double>(workers) / options.placement.processes());
+  return frame_bytes(options, entries, own_spikes) + entries * unpacked_share * sizeof(Spike);
+}
+
+/// For 8-byte items. Lanes grow to the fullest that they have been, and past it.
+double lane_bytes(Worker workers, double deliveries) {
+  const double lanes = static_cast<double>(workers) * workers;
+  return std::min(2 * 8 * deliveries, lanes * static_cast<double>(detail::Handover::longest_lane(workers)));
+}
+
 }  // namespace
 
 Sharing cheaper_sharing(const Shape& shape) {
@@ -107,14 +124,17 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
           : sources / 4;  // subscriptions, as receiver and as sender
 
   forecast.entries = firing_share * (off ? forecast.rows : shape.wanted_sources);
-  // With off, what is sent and what is received; else the frames, their spikes, and these sorted by step.
-  const double bytes_per_entry = off ? 16 : by_source ? 10 : 18;
-  const double hits_per_worker = firing_share * forecast.rows / workers;
-  forecast.buffer_bytes = forecast.entries * bytes_per_entry + workers * Batcher::bytes_for(hits_per_worker);
-  if (by_source && workers > 1) {
-    const double lane_bytes = 2 * firing_share * shape.connections * 8 / workers / workers;
+  const double own_spikes = firing_share * sources / options.placement.processes();
+  forecast.buffer_bytes = workers * Batcher::bytes_for(firing_share * forecast.rows / workers);
+  if (off) {
+    forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * 16;  // as sent and as received
+  } else if (by_source && workers > 1) {
+    forecast.buffer_bytes += shared_out_bytes(options, workers, forecast.entries, own_spikes) +
+                             lane_bytes(workers, firing_share * shape.connections);
+  } else {
+    // Unpacked, and once more sorted by step.
     forecast.buffer_bytes +=
-        workers * workers * std::min<double>(lane_bytes, detail::Handover::longest_lane(workers));
+        frame_bytes(options, forecast.entries, own_spikes) + forecast.entries * 2 * sizeof(Spike);
   }
   return forecast;
 }
