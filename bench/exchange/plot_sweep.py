@@ -28,8 +28,8 @@ class Point:
         return float(row["table_bytes"]) + float(row["buffer_bytes"])
 
     def time(self, compression: str, sharing: str = "auto") -> float:
-        row = self.rows[compression, sharing]
-        return float(row["frames_ns"]) + float(row["deliver_ns"])
+        """At the receiver. Sending is left out: one process does all of it here, which would flatter auto."""
+        return float(self.rows[compression, sharing]["deliver_ns"])
 
     def memory_share(self, processes: int = 1) -> float:
         """Of off's, whose index of its own sources shrinks when they are spread over more processes."""
@@ -37,7 +37,7 @@ class Point:
         return self.memory("auto") / (self.memory("off") - spread_bytes)
 
     def regret(self) -> float:
-        """The time of the sharing that auto chose, over that of the best setting with off's memory at most."""
+        """The time of auto's choice, over that of the best setting that needs no more memory than off."""
         chosen = self.time("auto", self.rows["auto", "auto"]["shared_by"])
         fixed = [("auto", "target"), ("auto", "source"), ("off", "auto")]
         return chosen / min(self.time(*each) for each in fixed if self.memory(*each) <= self.memory("off"))
@@ -80,7 +80,7 @@ def draw(points: list[Point], output: Path) -> None:
             panel.axhline(limit, color="black", linewidth=0.8)
             panel.grid(alpha=0.3)
     axes[0][0].set_ylabel(f"memory, auto / off\n(dotted: as on {MANY_PROCESSES} processes)")
-    axes[1][0].set_ylabel("time, auto / off")
+    axes[1][0].set_ylabel("delivery time, auto / off")
     axes[2][0].set_ylabel("time, auto's choice / best choice")
     axes[0][0].legend()
     figure.tight_layout()

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "exchange/tables/inbox.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 namespace {
@@ -178,29 +179,35 @@ class AddressedInbox final : public Inbox {
     return parcels;
   }
 
-  std::span<const Target> targets_of(Spike spike) const {
-    const std::uint32_t index = placement_.index_of(spike.source);
-    return {targets_.data() + first_target_[index], targets_.data() + first_target_[index + 1]};
+  template <class Visit>
+  void for_each_target(Visit&& visit) const {
+    constexpr std::size_t spikes_ahead = 16;
+    const auto first_of = [&](std::size_t i) {
+      return &first_target_[placement_.index_of(fired_[std::min(i, fired_.size() - 1)].source)];
+    };
+    for (std::size_t i = 0; i < fired_.size(); ++i) {
+      prefetch(first_of(i + 2 * spikes_ahead));
+      prefetch(targets_.data() + *first_of(i + spikes_ahead));
+      const std::size_t* first = first_of(i);
+      for (const Target& target : std::span(targets_.data() + first[0], first[1] - first[0]))
+        visit(fired_[i], target);
+    }
   }
 
   void address(std::span<const Spike> fired) {
     fired_.assign(fired.begin(), fired.end());
     std::sort(fired_.begin(), fired_.end());
     std::fill(filled_.begin(), filled_.end(), 0);
-    for (const Spike spike : fired_) {
-      for (const Target& target : targets_of(spike)) filled_[target.rank] += sizeof(Entry);
-    }
+    for_each_target([&](Spike, const Target& target) { filled_[target.rank] += sizeof(Entry); });
     for (Rank rank = 0; rank < outgoing_.size(); ++rank) {
       outgoing_[rank].reserve(filled_[rank]);
       outgoing_[rank].resize(std::exchange(filled_[rank], 0));
     }
-    for (const Spike spike : fired_) {
-      for (const Target& target : targets_of(spike)) {
-        const Entry entry{target.row, (spike.step - first_step_) << thread_bits | target.thread};
-        std::memcpy(outgoing_[target.rank].data() + filled_[target.rank], &entry, sizeof entry);
-        filled_[target.rank] += sizeof entry;
-      }
-    }
+    for_each_target([&](Spike spike, const Target& target) {
+      const Entry entry{target.row, (spike.step - first_step_) << thread_bits | target.thread};
+      std::memcpy(outgoing_[target.rank].data() + filled_[target.rank], &entry, sizeof entry);
+      filled_[target.rank] += sizeof entry;
+    });
   }
 
   Hit hit_of(Entry entry) const {

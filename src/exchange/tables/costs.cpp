@@ -123,6 +123,9 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
       off ? forecast.rows * uncompressed_row_bytes + 8 * sources / options.placement.processes()
           : sources / 4;  // subscriptions, as receiver and as sender
 
+  // The sender's half of those tables is made only when the tallies are gone.
+  if (off) forecast.setup_bytes = std::max(0.0, forecast.setup_bytes - forecast.rows * 8);
+
   forecast.entries = firing_share * (off ? forecast.rows : shape.wanted_sources);
   const double own_spikes = firing_share * sources / options.placement.processes();
   forecast.buffer_bytes = workers * Batcher::bytes_for(firing_share * forecast.rows / workers);
