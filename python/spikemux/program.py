@@ -106,6 +106,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
         except BaseException:
             process.send_signal(signal.SIGINT)
             process.wait()
+            reader.join()  # it must relay the last lines before the pipe is closed
             raise
     if process.returncode != 0:
         raise error_for(process.returncode, "".join(last_lines))
