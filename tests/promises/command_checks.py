@@ -1,0 +1,98 @@
+"""The promises on exit statuses, processes and access."""
+
+import ipaddress
+import math
+import signal
+
+from evidence import BLOCKING, Evidence, Violations
+from history import Exit, Line, Listeners, Refusal, Sample
+
+ALIVE = ("building", "running", "waiting")
+
+
+def _has_cause(evidence: Evidence, ending: Exit) -> bool:
+    """Whether a stop was asked for, or the command sat through a whole timeout that a fault had begun."""
+    history = evidence.history
+    if any(ending.begin <= stop.begin <= ending.end for stop in history.faults(["stop"])):
+        return True
+    timeout_s = evidence.timeout_s(ending.begin)
+    # Silence counts from the last answer, which came a little before the fault.
+    return any(
+        fault.end - fault.begin > timeout_s - 3
+        and fault.begin + timeout_s - 3 <= ending.end <= fault.end + 2 * timeout_s
+        for fault in history.faults(BLOCKING)
+    )
+
+
+def exit_statuses(evidence: Evidence) -> Violations:
+    """A command ends with 0, or with 3 after a stop or a timeout. Shorter faults cost only the wait."""
+    history = evidence.history
+    for ending in history.of(Exit):
+        faults = [fault for fault in history.faults(["kill_launcher", "kill"]) if ending.begin <= fault.begin]
+        killed = {fault.kind for fault in faults if fault.begin <= ending.end}
+        if evidence.under_mpi(ending.begin):
+            allowed = bool(killed) or _has_cause(evidence, ending)
+        elif ending.status == -signal.SIGKILL:
+            allowed = "kill_launcher" in killed
+        else:
+            allowed = ending.status == 3 and _has_cause(evidence, ending)
+        if ending.status != 0 and not allowed:
+            yield ending, f"exit status {ending.status} without a cause for it"
+
+
+def failures_say_how_to_go_on(evidence: Evidence) -> Violations:
+    """A command that exits with 3 names what was last saved and the command that goes on."""
+    for ending in evidence.history.of(Exit):
+        if ending.status == 3 and not evidence.under_mpi(ending.begin):
+            lines = evidence.history.within(Line, ending.begin, ending.end)
+            text = "\n".join([line.text for line in lines if line.machine == ending.machine][-5:])
+            if "saved" not in text or " resume " not in text:
+                yield ending, f"its last words were: {text}"
+
+
+def a_stop_saves_one_step(evidence: Evidence) -> Violations:
+    """After a signal to one process, all machines have stopped at one step and saved it."""
+    history = evidence.history
+    for stop in history.faults(["stop"]):
+        later = [sample for sample in history.within(Sample, stop.begin, math.inf) if sample.idle]
+        first = {sample.machine: sample for sample in reversed(later)}.values()
+        outcomes = {(s.state, step) for s in first for step in (s.done_step, s.last_saved_step)}
+        if len(first) != len(history.machines()) or [state for state, _ in outcomes] != ["stopped"]:
+            yield stop, f"{len(first)} machines ended as {sorted(outcomes)}"
+
+
+def dead_is_not_alive(evidence: Evidence) -> Violations:
+    """No process outlives its command, and a run without processes never shows as alive."""
+    for ending in evidence.history.of(Exit):
+        if ending.lingering:
+            yield ending, f"processes {ending.lingering} linger"
+    for sample in evidence.history.of(Sample):
+        if sample.idle and (sample.state in ALIVE or sample.pids):
+            yield sample, f"a dead run shows as {sample.state}, with pids {sample.pids}"
+
+
+def one_run_to_a_folder(evidence: Evidence) -> Violations:
+    """`run` and `resume` refuse a folder that is in use."""
+    for attempt in evidence.history.of(Refusal):
+        if attempt.command in ("run", "resume") and (attempt.status != 2 or not attempt.message):
+            yield attempt, f"a second {attempt.command} exited with {attempt.status}: {attempt.message}"
+
+
+def loopback_only(evidence: Evidence) -> Violations:
+    """A run on one machine listens on loopback at most."""
+    for listeners in evidence.history.of(Listeners):
+        for address in listeners.addresses:
+            alone = evidence.history.command_at(listeners.end).option("--hosts") is None
+            local = ipaddress.ip_address(address.rpartition(":")[0]).is_loopback
+            if alone and not local and not evidence.under_mpi(listeners.end):
+                yield listeners, f"listens on {address}"
+
+
+CHECKS = (
+    exit_statuses,
+    failures_say_how_to_go_on,
+    a_stop_saves_one_step,
+    dead_is_not_alive,
+    one_run_to_a_folder,
+    loopback_only,
+)

@@ -1,0 +1,70 @@
+"""A history beside its reference, and what several checks need to read from them."""
+
+import math
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from history import Event, Fault, History, Line, Read, Sample
+from reference import Reference
+
+DISK_FAULTS = ("empty_disk", "old_disk", "damaged_disk")
+MACHINE_DOWN = ("crash", "power_loss", *DISK_FAULTS)
+CUTS = ("cut", "one_way_cut")
+BLOCKING = ("pause", *CUTS, *MACHINE_DOWN)
+HARMLESS = ("garbage", "second_command")
+
+Violations = Iterator[tuple[Event | None, str]]
+
+
+@dataclass
+class Evidence:
+    history: History
+    reference: Reference
+
+    @property
+    def last_step(self) -> int:
+        return int(self.reference.report["last_step"])
+
+    @property
+    def interval_steps(self) -> int:
+        return int(self.reference.report["interval_steps"])
+
+    def under_mpi(self, time: float) -> bool:
+        return self.history.command_at(time).arguments[1] not in ("run", "resume")
+
+    def timeout_s(self, time: float) -> float:
+        return float(self.history.command_at(time).option("--timeout") or 300)
+
+    def checkpoint_steps(self, time: float) -> int | None:
+        """The steps between checkpoints, if they are fixed."""
+        every = self.history.command_at(time).option("--checkpoint-every") or "auto"
+        if every in ("auto", "never"):
+            return None
+        steps = round(float(every) / self.reference.report["step_ms"])
+        return math.ceil(steps / self.interval_steps) * self.interval_steps
+
+    def ranks_of(self, machines: list[int], time: float) -> set[int]:
+        """Ranks lie on the machines in blocks, as `pids` last showed."""
+        samples = self.history.within(Sample, -math.inf, time)
+        counts = {s.machine: len(s.pids) for s in samples if s.state == "running"}
+        owners = [machine for machine in sorted(counts) for _ in range(counts[machine])]
+        return {rank for rank, machine in enumerate(owners) if machine in machines}
+
+    def hit_ranks(self, fault: Fault) -> set[int]:
+        return set(fault.ranks) | self.ranks_of(fault.machines, fault.begin)
+
+    def saved_claims(self) -> list[tuple[float, int]]:
+        """Each time at which a step had been reported as saved by any means, in order."""
+        claims = [(sample.end, sample.last_saved_step) for sample in self.history.of(Sample)]
+        claims += [(read.end, read.step) for read in self.history.of(Read) if read.step]
+        for line in self.history.of(Line):
+            if said := re.search(r"last saved is .*steps \d+-(\d+)", line.text):
+                claims.append((line.end, int(said[1])))
+        return sorted(claims)
+
+    def disk_was_hit(self, machine: int, begin: float, end: float) -> bool:
+        faults = self.history.faults(DISK_FAULTS)
+        return any(
+            machine in fault.machines and begin <= fault.end and fault.begin <= end for fault in faults
+        )

@@ -1,0 +1,150 @@
+"""The faults that need no privileges, aimed at the processes and folders of one `Site`."""
+
+import contextlib
+import random
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+
+from history import Fault, Log, Refusal
+from machines import MODEL, PATIENCE_S, Machine, Site, send
+from processes import listening_addresses
+
+
+class Faults:
+    """Each public method causes one fault, ends it, and logs it under its own name."""
+
+    def __init__(self, site: Site, seed: int, hold_s: float, timeout_s: float) -> None:
+        self._site = site
+        self._random = random.Random(seed)
+        self._hold_s = hold_s
+        self._timeout_s = timeout_s
+        self._log = Log(site.root / "faults.jsonl")
+
+    def kill(self) -> None:
+        self._kill(1)
+
+    def kill_several(self) -> None:
+        self._kill(self._random.choice([2, len(self._site.ranks())]))
+
+    def kill_twice(self) -> None:
+        """The second crash falls into the recovery from the first."""
+        self._kill(1)
+        time.sleep(self._random.uniform(0.0, 0.3))
+        self._kill(1)
+
+    def kill_launcher(self) -> None:
+        machine = self._any_machine()
+        with self._logged("kill_launcher", machines=[machine.index]):
+            ranks = machine.ranks()
+            send([pid for pid in machine.processes() if pid not in ranks], signal.SIGKILL)
+
+    def pause(self) -> None:
+        self._pause_ranks(self._random.choice([1, 1, 2]), self._hold_s)
+
+    def long_pause(self) -> None:
+        self._pause_ranks(1, self._timeout_s + 2 * self._hold_s)
+
+    def pause_machine(self) -> None:
+        machine = self._any_machine()
+        self._pause(machine.processes(), self._hold_s, machines=[machine.index])
+
+    def crash(self) -> None:
+        self._crash("crash", lambda _: None)
+
+    def empty_disk(self) -> None:
+        self._crash("empty_disk", lambda machine: shutil.rmtree(machine.folder))
+
+    def damaged_disk(self) -> None:
+        self._crash("damaged_disk", self._damage)
+
+    def old_disk(self) -> None:
+        machine = self._any_machine()
+        backup = self._site.root / "backup"
+        self._crash("crash", lambda _: shutil.copytree(machine.folder, backup), machine)
+        self._site.wait_for_a_new_save()
+        self._site.wait_for_a_new_save()
+
+        def restore(_: Machine) -> None:
+            shutil.rmtree(machine.folder)
+            backup.rename(machine.folder)
+
+        self._crash("old_disk", restore, machine)
+
+    def garbage(self) -> None:
+        """Random bytes to each port that the run's own processes listen on."""
+        with self._logged("garbage"):
+            for address in listening_addresses(self._any_machine().processes()):
+                port = int(address.rpartition(":")[2])
+                with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port), 5) as peer:
+                    peer.sendall(self._random.randbytes(self._random.choice([3, 100, 100_000])))
+
+    def second_command(self) -> None:
+        machine = self._any_machine()
+        folder, options = str(machine.folder), [*self._site.options, *machine.host_options]
+        for command in (["run", str(MODEL), "--out", folder], ["resume", folder]):
+            with self._logged("second_command"):
+                begin = time.time()
+                arguments = [str(machine.program), *command, *options]
+                answer = subprocess.run(arguments, capture_output=True, text=True, timeout=PATIENCE_S)
+                outcome = (command[0], answer.returncode, answer.stderr)
+                self._log.add(Refusal(machine.index, begin, time.time(), *outcome))
+
+    def stop(self) -> None:
+        pid = self._random.choice(self._site.ranks())
+        with self._logged("stop"):
+            send([pid], self._random.choice([signal.SIGINT, signal.SIGTERM, signal.SIGUSR1]))
+            self._site.wait_for_the_end()
+
+    @contextlib.contextmanager
+    def _logged(self, kind: str, **targets: list[int]) -> Iterator[None]:
+        begin = time.time()
+        try:
+            yield
+        finally:
+            self._log.add(Fault(-1, begin, time.time(), kind, **targets))
+
+    def _any_machine(self) -> Machine:
+        """The first machine has more duties than the others, so it is drawn more often."""
+        return self._random.choice([self._site.machines[0], *self._site.machines])
+
+    def _some_ranks(self, count: int) -> tuple[list[int], list[int]]:
+        pids = self._site.ranks()
+        ranks = sorted(self._random.sample(range(len(pids)), min(count, len(pids))))
+        return ranks, [pids[rank] for rank in ranks]
+
+    def _kill(self, count: int) -> None:
+        ranks, pids = self._some_ranks(count)
+        with self._logged("kill", ranks=ranks):
+            send(pids, signal.SIGKILL)
+
+    def _pause_ranks(self, count: int, seconds: float) -> None:
+        ranks, pids = self._some_ranks(count)
+        self._pause(pids, seconds, ranks=ranks)
+
+    def _pause(self, pids: list[int], seconds: float, **targets: list[int]) -> None:
+        send(pids, signal.SIGSTOP)
+        with self._logged("pause", **targets):
+            time.sleep(seconds)
+        alive = {pid for machine in self._site.machines for pid in machine.processes()}
+        send([pid for pid in pids if pid in alive], signal.SIGCONT)
+
+    def _crash(self, kind: str, change: Callable[[Machine], object], machine: Machine | None = None) -> None:
+        machine = machine or self._any_machine()
+        machine.crash()
+        with self._logged(kind, machines=[machine.index]):
+            change(machine)
+            time.sleep(self._random.choice([0.0, self._hold_s]))
+        self._site.boot(machine)
+
+    def _damage(self, machine: Machine) -> None:
+        """Flips a bit in, or cuts short, about half of the stored files."""
+        for path in sorted([*machine.folder.rglob("*.state"), *machine.folder.rglob("*.spikes")]):
+            data = bytearray(path.read_bytes())
+            if data and self._random.random() < 0.5:
+                position = self._random.randrange(len(data))
+                data[position] ^= 0x10
+                path.write_bytes(data[: self._random.choice([position, len(data)])])

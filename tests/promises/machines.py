@@ -1,0 +1,130 @@
+"""Several "machines" on this one: each is a folder, some loopback ports and a recorder."""
+
+import contextlib
+import json
+import os
+import random
+import secrets
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from processes import processes_of
+
+HERE = Path(__file__).resolve().parent
+MODEL = HERE / "bursting.toml"
+PATIENCE_S = 120.0
+PORTS_PER_MACHINE = 16
+
+
+class StuckError(Exception):
+    """The run did not get to where it should."""
+
+
+def wait_until(condition: Callable[[], bool], what: str) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise StuckError(f"waited {PATIENCE_S:.0f} s for {what}")
+        time.sleep(0.05)
+
+
+def send(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def _free_ports(count: int) -> int:
+    """The first of `count` free ports in a row, below those that the kernel hands out."""
+    while True:
+        first = random.SystemRandom().randrange(10_000, 30_000)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+            for port in range(first, first + count):
+                sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first
+
+
+@dataclass
+class Machine:
+    index: int
+    program: Path
+    folder: Path
+    history: Path
+    host_options: list[str]
+    recorder: "subprocess.Popen[bytes] | None" = None
+
+    def boot(self, recorder_options: list[str], options: list[str]) -> None:
+        own = ["--program", self.program, "--folder", self.folder, "--history", self.history]
+        command = [sys.executable, HERE / "recorder.py", *own, "--machine", self.index, *recorder_options]
+        command += ["--", *options, *self.host_options]
+        self.recorder = subprocess.Popen([str(word) for word in command], start_new_session=True)
+
+    def is_up(self) -> bool:
+        return self.recorder is not None and self.recorder.poll() is None
+
+    def crash(self) -> None:
+        if self.recorder is not None and self.is_up():
+            os.killpg(self.recorder.pid, signal.SIGKILL)
+            self.recorder.wait()
+        while pids := self.processes():
+            send(pids, signal.SIGKILL)
+
+    def processes(self) -> list[int]:
+        return processes_of(self.folder, self.program)
+
+    def status(self) -> dict[str, Any]:
+        answer = subprocess.run([self.program, "status", self.folder, "--json"], capture_output=True)
+        return json.loads(answer.stdout) if answer.returncode == 0 else {"state": "absent", "pids": []}
+
+    def ranks(self) -> list[int]:
+        """The pids in rank order; only such as really belong to this run."""
+        ours = self.processes()
+        return [pid for pid in self.status()["pids"] if pid in ours]
+
+
+class Site:
+    """The machines of one run, and the options that all of them are started with."""
+
+    def __init__(self, program: Path, root: Path, count: int) -> None:
+        self.root = root
+        self.recorder_options: list[str] = []
+        self.options: list[str] = []
+        secret = root / "secret"
+        secret.touch(0o600)
+        secret.write_text(secrets.token_hex(16))
+        first = _free_ports(count * PORTS_PER_MACHINE)
+        hosts = ",".join(f"127.0.0.1:{first + i * PORTS_PER_MACHINE}" for i in range(count))
+        self.machines = []
+        for i in range(count):
+            joint = ["--hosts", hosts, "--host-index", str(i), "--secret-file", str(secret)]
+            history = root / f"machine{i}.jsonl"
+            self.machines.append(Machine(i, program, root / f"disk{i}", history, joint if count > 1 else []))
+
+    def boot(self, machine: Machine, fresh: bool = False) -> None:
+        machine.boot([*self.recorder_options, *(["--model", str(MODEL)] if fresh else [])], self.options)
+
+    def ranks(self) -> list[int]:
+        return [pid for machine in self.machines for pid in machine.ranks()]
+
+    def saved_step(self) -> int:
+        return max(machine.status().get("last_saved_step", 0) for machine in self.machines)
+
+    def wait_for_a_new_save(self) -> None:
+        before = self.saved_step()
+
+        def has_saved(machine: Machine) -> bool:
+            status = machine.status()
+            return status["state"] == "running" and status["last_saved_step"] > before
+
+        for machine in self.machines:
+            wait_until(lambda: has_saved(machine), f"a save after step {before}")  # noqa: B023
+
+    def wait_for_the_end(self) -> None:
+        wait_until(lambda: not any(machine.is_up() for machine in self.machines), "all commands to end")

@@ -1,0 +1,125 @@
+"""The promises on the record and on what is saved."""
+
+import bisect
+import itertools
+import math
+import re
+from collections.abc import Callable
+
+from evidence import Evidence, Violations
+from history import Exit, Line, Read, Refusal, Sample
+
+COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
+# The clocks of two machines differ, and each machine hears of a save at its own time.
+NEWS_DELAY_S = 1.0
+
+
+def final_record(evidence: Evidence) -> Violations:
+    """The run finishes everywhere, and the first machine then prints the reference's record."""
+    for machine in evidence.history.machines():
+        exits = evidence.history.of(Exit, machine)
+        if not exits or exits[-1].status != 0:
+            yield None, f"machine {machine} never finished"
+    reads = evidence.history.of(Read, 0)
+    whole = evidence.reference.prefixes([evidence.last_step])[evidence.last_step]
+    if not reads or reads[-1].step is not None or (reads[-1].count, reads[-1].sha256) != whole:
+        yield None, "the first machine's last record is not the reference's"
+
+
+def final_report(evidence: Evidence) -> Violations:
+    """The digests and counts cover every spike and delivery once, and no burst cost a round."""
+    expected = {key: evidence.reference.report[key] for key in COUNTS}
+    expected |= {"resend_rounds": 0, "last_saved_step": evidence.last_step}
+    for ending in evidence.history.of(Exit):
+        if ending.status == 0 and (ending.report or ending.machine == 0):
+            for key, value in expected.items():
+                if (found := (ending.report or {}).get(key)) != value:
+                    yield ending, f"{key} is {found}, not {value}"
+
+
+def reads_are_prefixes(evidence: Evidence) -> Violations:
+    """Every record, read at any time on any machine, is the reference's up to the step that it names."""
+    reads = evidence.history.of(Read)
+    steps = [evidence.last_step if read.step is None else read.step for read in reads]
+    prefixes = evidence.reference.prefixes(steps)
+    for read, step in zip(reads, steps, strict=True):
+        if (read.count, read.sha256) != prefixes[step]:
+            yield read, f"{read.count} spikes up to step {step} are not the reference's {prefixes[step][0]}"
+
+
+def readers_answer(evidence: Evidence) -> Violations:
+    """`status` and `spikes` work whenever the folder holds a run that is intact."""
+    for refusal in evidence.history.of(Refusal):
+        if refusal.command not in ("status", "spikes"):
+            continue
+        samples = evidence.history.of(Sample, refusal.machine)
+        running = [s.begin for s in samples if s.state == "running" and s.end <= refusal.begin]
+        unready = not running or evidence.disk_was_hit(refusal.machine, running[-1], refusal.end)
+        elsewhere = refusal.machine != 0 and "machine" in refusal.message
+        if refusal.status < 0 or not (unready or elsewhere):
+            yield refusal, f"{refusal.command} exited with {refusal.status}: {refusal.message}"
+
+
+def saved_never_goes_back(evidence: Evidence) -> Violations:
+    """A machine's `last_saved_step` falls only when its own disk was swapped or damaged."""
+    for machine in evidence.history.machines():
+        for earlier, later in itertools.pairwise(evidence.history.of(Sample, machine)):
+            fell = later.last_saved_step < earlier.last_saved_step and earlier.end <= later.begin
+            if fell and not evidence.disk_was_hit(machine, earlier.begin, later.end):
+                yield later, f"last_saved_step fell from {earlier.last_saved_step} to {later.last_saved_step}"
+
+
+def _saved_by(evidence: Evidence) -> Callable[[float], int]:
+    claims = evidence.saved_claims()
+    highest = [0, *itertools.accumulate((step for _, step in claims), max)]
+    return lambda time: highest[bisect.bisect(claims, (time, math.inf))]
+
+
+def resumes_at_saved(evidence: Evidence) -> Violations:
+    """No command or recovery starts before a step that any machine had reported as saved."""
+    saved_by = _saved_by(evidence)
+    endings = evidence.history.of(Exit)
+    for ending in endings:
+        # A report covers the oldest of the commands that ended together.
+        begin = min(other.begin for other in endings if other.end >= ending.begin)
+        if ending.report and ending.report["first_step"] < saved_by(begin - NEWS_DELAY_S):
+            yield ending, f"began at step {ending.report['first_step']}, before a saved one"
+    for machine in evidence.history.machines():
+        for earlier, later in itertools.pairwise(evidence.history.of(Sample, machine)):
+            # A machine that is held up shows old news; one that has moved since must be past the save.
+            moved = later.state == "running" and later.done_step != earlier.done_step
+            saved = saved_by(earlier.begin - NEWS_DELAY_S)
+            if moved and later.done_step < saved:
+                yield later, f"running at step {later.done_step}, although {saved} was saved"
+    for line in evidence.history.of(Line):
+        if re.search(r"\blost\b|recomput", line.text):
+            yield line, f"one disk at most was lost, yet: {line.text}"
+
+
+def saved_is_done(evidence: Evidence) -> Violations:
+    """Both steps are ends of intervals, and nothing is saved that is not done."""
+    for sample in evidence.history.of(Sample):
+        steps = (sample.last_saved_step, sample.done_step)
+        off_grid = any(step % evidence.interval_steps and step != evidence.last_step for step in steps)
+        if off_grid or sample.last_saved_step > sample.done_step:
+            yield sample, f"saved step {steps[0]} with done step {steps[1]}"
+
+
+def two_checkpoints_are_kept(evidence: Evidence) -> Violations:
+    """A finished run leaves its two newest checkpoints, and room for three is enough."""
+    for ending in evidence.history.of(Exit):
+        newest = any(name.startswith(f"step{evidence.last_step:010}-") for name in ending.checkpoints)
+        if ending.status == 0 and not (newest and len(ending.checkpoints) in (2, 3)):
+            yield ending, f"left {ending.checkpoints}"
+
+
+CHECKS = (
+    final_record,
+    final_report,
+    reads_are_prefixes,
+    readers_answer,
+    saved_never_goes_back,
+    resumes_at_saved,
+    saved_is_done,
+    two_checkpoints_are_kept,
+)

@@ -1,0 +1,107 @@
+"""Runs a model through seeded faults on this machine, and judges the history.
+
+The run has no end in sight while the faults last, so that each finds it under load on any computer.
+It is then stopped by a signal, and resumed on another layout with an end a little further on.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import checker
+from faults import Faults
+from machines import MODEL, Site, StuckError
+
+FAR_END_MS = 10_000_000
+STEPS_PER_MS = 10
+PROCESS_FAULTS = ("kill", "pause", "kill_twice", "kill_several", "kill_launcher", "garbage", "second_command")
+MACHINE_FAULTS = ("pause_machine", "crash", "empty_disk", "old_disk", "damaged_disk")
+
+
+@dataclass(frozen=True)
+class Scenario:
+    machines: int
+    processes: tuple[int, int]  # Before and after the stop.
+    routing: str
+    faults: tuple[str, ...]
+
+
+SCENARIOS = {
+    "one_machine": Scenario(1, (4, 3), "auto", (*PROCESS_FAULTS, "pause_machine", "crash")),
+    "direct": Scenario(3, (4, 6), "direct", (*PROCESS_FAULTS, *MACHINE_FAULTS)),
+    "routed": Scenario(5, (7, 5), "routed", (*PROCESS_FAULTS, *MACHINE_FAULTS)),
+    "mpi": Scenario(1, (3, 4), "auto", ("kill", "pause", "crash")),
+}
+
+
+def set_layout(site: Site, settings: argparse.Namespace, leg: int, duration_ms: int) -> None:
+    scenario = SCENARIOS[settings.scenario]
+    processes = str(scenario.processes[leg])
+    site.options = ["--audit", "--routing", scenario.routing, "--duration", str(duration_ms)]
+    site.options += ["--threads", ("3", "2")[leg], "--compression", ("auto", "off")[leg], "--workers", "1"]
+    site.options += ["--checkpoint-every", settings.checkpoint_every, "--timeout", str(settings.timeout)]
+    if settings.scenario == "mpi":
+        site.recorder_options = ["--wrapper", f"{settings.mpirun} -n {processes}"]
+    else:
+        site.options += ["--processes", processes]
+
+
+def play(site: Site, settings: argparse.Namespace) -> None:
+    draws = random.Random(settings.seed)
+    faults = Faults(site, settings.seed, 3.5 if settings.long else 0.5, settings.timeout)
+    kinds = [*SCENARIOS[settings.scenario].faults, *(["long_pause"] if settings.long else [])]
+    set_layout(site, settings, 0, FAR_END_MS)
+    for machine in site.machines:
+        site.boot(machine, fresh=True)
+    for _ in range(settings.rounds):
+        for kind in draws.sample(kinds, len(kinds)):
+            site.wait_for_a_new_save()
+            time.sleep(draws.uniform(0.3, 0.8) if settings.long else draws.uniform(0.0, 0.1))
+            getattr(faults, kind)()
+            site.wait_for_a_new_save()
+    faults.stop()
+    set_layout(site, settings, 1, site.saved_step() // STEPS_PER_MS + 110)
+    for machine in site.machines:
+        site.boot(machine)
+    site.wait_for_the_end()
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--program", type=Path, required=True)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault occurs")
+    parser.add_argument("--long", action="store_true", help="longer faults, and judge the time limits too")
+    parser.add_argument("--checkpoint-every", default="1.5", metavar="MS")
+    parser.add_argument("--mpirun", default="mpirun", help="the MPI launcher, with its options")
+    parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
+    settings = parser.parse_args()
+    settings.timeout = 10 if settings.long else 100
+    root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))
+    root.mkdir(parents=True, exist_ok=True)
+    program = settings.program.resolve()
+    site = Site(program, root, SCENARIOS[settings.scenario].machines)
+    try:
+        play(site, settings)
+    except StuckError as error:
+        print(f"stuck: {error}")
+    finally:
+        for machine in site.machines:
+            machine.crash()
+    kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, MODEL, settings.long)
+    if kept and not settings.keep:
+        shutil.rmtree(root)
+    else:
+        print(f"the histories are in {root}")
+    return 0 if kept else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

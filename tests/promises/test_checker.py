@@ -1,0 +1,127 @@
+"""Each check accepts an honest history, and rejects one that is doctored in a single place."""
+
+import hashlib
+import unittest
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+import checker
+import waiting_checks
+from evidence import Evidence
+from history import Event, Exit, Fault, History, Line, Listeners, Read, Refusal, Sample, Start
+from reference import Reference
+
+RECORD = b"1 3\n2 20\n1 50\n2 149\n"
+REPORT = {"record_digest": "aa", "delivery_digest": "bb", "spikes": 4, "synaptic_events": 8, "neurons": 2}
+REPORT |= {"synapses": 4, "intervals": 10, "last_step": 150, "interval_steps": 15, "step_ms": 0.1}
+OPTIONS = ["--timeout", "10", "--checkpoint-every", "1.5"]
+KEPT = ["step0000000135-parts2-epoch3", "step0000000150-parts2-epoch3"]
+
+Doctoring = Callable[[list[Event]], list[Event]]
+
+
+def sample(machine: int, time: float, state: str, step: int, missing: list[int] | None = None) -> Sample:
+    idle = state not in ("running", "waiting")
+    return Sample(machine, time, time, idle, step, state, step, step, missing or [], [] if idle else [7])
+
+
+def read(machine: int, time: float, step: int | None, text: bytes) -> Read:
+    return Read(machine, time, time, step, text.count(b"\n"), hashlib.sha256(text).hexdigest())
+
+
+def honest() -> list[Event]:
+    """Two machines: the second is paused past the timeout; then a resume, a stop, and a resume to the end."""
+    events: list[Event] = [
+        Listeners(0, 1, 1, ["127.0.0.1:7600"]),
+        Refusal(0, 1.5, 1.5, "resume", 2, "the folder is in use"),
+        Fault(-1, 3, 20, "pause", machines=[1]),
+        Line(0, 4, 4, "waiting for rank 1 at interval 4"),
+        sample(0, 6, "waiting", 45, [1]),
+        sample(0, 7, "waiting", 45, [1]),
+        sample(1, 8, "running", 45),
+        read(0, 7, 45, b"1 3\n2 20\n"),
+        Fault(-1, 30, 31, "stop"),
+        read(0, 50, None, RECORD),
+    ]
+    for m, failed in enumerate((13.0, 21.0)):
+        report = REPORT | {"first_step": 90, "last_saved_step": 150, "resend_rounds": 0}
+        events += [Start(m, time, time, ["spikemux", "resume", *OPTIONS]) for time in (0, 22, 40)]
+        events += [Line(m, time, time, "saved; to go on: spikemux resume run") for time in (failed, 31)]
+        events += [sample(m, 1, "running", 15), sample(m, 2, "running", 30)]
+        events += [Exit(m, 0, failed, 3, [], [], None), sample(m, failed, "failed", 45)]
+        events += [sample(m, 25, "running", 60), sample(m, 27, "running", 75)]
+        events += [Exit(m, 22, 31, 3, [], [], None), sample(m, 31, "stopped", 90)]
+        events += [Exit(m, 40, 45, 0, [], KEPT, report), sample(m, 45, "finished", 150)]
+    return events
+
+
+def change(kind: type[Event], time: float, /, **fields: Any) -> Doctoring:
+    """Alters the first machine's event that ended at `time`."""
+    return lambda events: [
+        replace(e, **fields) if isinstance(e, kind) and e.end == time and e.machine <= 0 else e
+        for e in events
+    ]
+
+
+def add(event: Event) -> Doctoring:
+    return lambda events: [*events, event]
+
+
+def change_report(**values: Any) -> Doctoring:
+    honest_report = next(e.report for e in honest() if isinstance(e, Exit) and e.report)
+    return change(Exit, 45, report=honest_report | values)
+
+
+DOCTORED: list[tuple[str, Doctoring]] = [
+    ("final_record", change(Read, 50, sha256=hashlib.sha256(RECORD.replace(b"50", b"51")).hexdigest())),
+    ("final_record", change(Exit, 45, status=3)),
+    ("final_report", change_report(delivery_digest="bc")),
+    ("final_report", change_report(resend_rounds=1)),
+    ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n"))),
+    ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n2 20\n2 20\n"))),
+    ("readers_answer", add(Refusal(0, 8, 8, "spikes", 1, "a segment is missing"))),
+    ("saved_never_goes_back", change(Sample, 13, last_saved_step=30)),
+    ("resumes_at_saved", change_report(first_step=75)),
+    ("resumes_at_saved", change(Sample, 25, done_step=30)),
+    ("resumes_at_saved", add(Line(0, 23, 23, "rank 1's state is lost; recomputing from the start"))),
+    ("saved_is_done", change(Sample, 27, last_saved_step=90)),
+    ("saved_is_done", change(Sample, 27, done_step=76)),
+    ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=KEPT[1:])),
+    ("exit_statuses", change(Exit, 13, status=1)),
+    ("exit_statuses", change(Fault, 20, end=5)),
+    ("failures_say_how_to_go_on", change(Line, 13, text="failed")),
+    ("a_stop_saves_one_step", change(Sample, 31, last_saved_step=75)),
+    ("dead_is_not_alive", change(Sample, 13, state="waiting")),
+    ("dead_is_not_alive", change(Exit, 13, lingering=[7])),
+    ("one_run_to_a_folder", change(Refusal, 1.5, status=0)),
+    ("loopback_only", change(Listeners, 1, addresses=["0.0.0.0:7600"])),
+    ("done_stays_behind", change(Sample, 7, done_step=75)),
+    ("agree_within_two_seconds", change(Sample, 6, done_step=30)),
+    ("agree_within_two_seconds", change(Sample, 6, state="running")),
+    ("name_the_missing", change(Sample, 7, waiting_for=[0, 1])),
+    ("waits_are_said", change(Line, 4, text="")),
+    ("timeouts_end_the_wait", change(Exit, 13, end=19)),
+]
+
+
+def judge(events: list[Event]) -> dict[str, list[str]]:
+    return checker.judge(Evidence(History(events), Reference(REPORT, RECORD)), timed=True)
+
+
+class CheckerTest(unittest.TestCase):
+    def test_accepts_the_honest_history(self) -> None:
+        self.assertEqual(judge(honest()), {})
+
+    def test_rejects_each_doctored_history(self) -> None:
+        for number, (check, doctor) in enumerate(DOCTORED):
+            with self.subTest(check, number=number):
+                self.assertIn(check, judge(doctor(honest())))
+
+    def test_every_check_has_a_doctored_history(self) -> None:
+        checks = {check.__name__ for check in (*checker.CHECKS, *waiting_checks.TIMED_CHECKS)}
+        self.assertEqual(checks, {check for check, _ in DOCTORED})
+
+
+if __name__ == "__main__":
+    unittest.main()

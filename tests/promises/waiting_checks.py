@@ -1,0 +1,97 @@
+"""The promises on what a run shows while a fault holds it up. All but the first rest on wall time."""
+
+import math
+from collections.abc import Iterator
+
+from evidence import BLOCKING, CUTS, HARMLESS, Evidence, Violations
+from history import Exit, Fault, Line, Sample
+
+AGREEMENT_S = 2.0
+GRACE_S = 5.0
+
+
+def done_stays_behind(evidence: Evidence) -> Violations:
+    """No machine's `done_step` passes what a paused or cut-off process could have received.
+
+    The witness is that process's folder, not its word: it cannot have sent its spikes from beyond a
+    checkpoint that it has not begun to write. With a checkpoint in each interval, the bound is exact.
+    """
+    for fault in evidence.history.faults(["pause", *CUTS]):
+        period = evidence.checkpoint_steps(fault.begin)
+        samples = evidence.history.within(Sample, fault.begin, _end_of_wait(evidence, fault))
+        if period is None or not _finds_run_going(evidence, fault):
+            continue
+        for machine in {sample.machine for sample in samples}:
+            witness = [sample for sample in samples if sample.machine == machine][-1]
+            if witness.written_step is not None:
+                limit = witness.written_step + period
+                past = [s for s in samples if s.end <= witness.begin and s.done_step > limit]
+                if past:
+                    yield past[0], f"done_step {past[0].done_step} is past machine {machine}'s {limit}"
+
+
+def _end_of_wait(evidence: Evidence, fault: Fault) -> float:
+    return min(fault.end, fault.begin + evidence.timeout_s(fault.begin) - AGREEMENT_S)
+
+
+def _finds_run_going(evidence: Evidence, fault: Fault) -> bool:
+    """Whether the fault struck a running simulation, and had it to itself."""
+    history = evidence.history
+    others = [f for f in history.of(Fault) if f is not fault and f.kind not in HARMLESS]
+    if any(f.begin <= fault.end and fault.begin <= f.end for f in others):
+        return False
+    since = max((f.end for f in others if f.end < fault.begin), default=-math.inf)
+    before = {s.machine: s.state for s in history.within(Sample, since, fault.begin)}
+    return [before.get(machine) for machine in history.machines()] == ["running"] * len(history.machines())
+
+
+def settled_groups(evidence: Evidence) -> Iterator[tuple[Fault, list[Sample], set[int]]]:
+    """For each lone fault and each group that can still talk: its samples after 2 s, and whom it misses."""
+    machines = evidence.history.machines()
+    for fault in evidence.history.faults(BLOCKING):
+        if not _finds_run_going(evidence, fault):
+            continue
+        samples = evidence.history.within(Sample, fault.begin + AGREEMENT_S, _end_of_wait(evidence, fault))
+        everyone, hit = evidence.ranks_of(machines, fault.begin), evidence.hit_ranks(fault)
+        for group in [everyone - hit, *([hit] if fault.kind in CUTS else [])]:
+            hosts = [machine for machine in machines if evidence.ranks_of([machine], fault.begin) & group]
+            if seen := [sample for sample in samples if sample.machine in hosts]:
+                yield fault, seen, everyone - group
+
+
+def agree_within_two_seconds(evidence: Evidence) -> Violations:
+    """All that can still talk are waiting, at the same done step."""
+    for fault, samples, _ in settled_groups(evidence):
+        shown = {(sample.state, sample.done_step) for sample in samples}
+        if [state for state, _ in shown] != ["waiting"]:
+            yield fault, f"2 s into a {fault.kind} of {fault.machines or fault.ranks}: {sorted(shown)}"
+
+
+def name_the_missing(evidence: Evidence) -> Violations:
+    """They name the ranks that are missing, and not the relays in between."""
+    for fault, samples, missing in settled_groups(evidence):
+        if wrong := [sample for sample in samples if set(sample.waiting_for) != missing]:
+            text = f"names {wrong[0].waiting_for}, not {sorted(missing)}, in a {fault.kind}"
+            yield wrong[0], f"{text}, until {wrong[-1].begin - fault.begin:.1f} s after it began"
+
+
+def waits_are_said(evidence: Evidence) -> Violations:
+    """Each machine also says so on standard error, with the interval."""
+    for fault, samples, _ in settled_groups(evidence):
+        lines = evidence.history.within(Line, fault.begin, fault.end)
+        said = {line.machine for line in lines if "waiting for" in line.text and "interval" in line.text}
+        if silent := {sample.machine for sample in samples} - said:
+            yield fault, f"machines {sorted(silent)} waited in silence"
+
+
+def timeouts_end_the_wait(evidence: Evidence) -> Violations:
+    """A fault that outlasts the timeout ends the command on every machine that it spared."""
+    for fault, samples, _ in settled_groups(evidence):
+        deadline = fault.begin + evidence.timeout_s(fault.begin) + GRACE_S
+        ended = {e.machine for e in evidence.history.of(Exit) if fault.begin <= e.end <= deadline}
+        if fault.end > deadline and (late := {sample.machine for sample in samples} - ended):
+            yield fault, f"machines {sorted(late)} waited past the timeout"
+
+
+CHECKS = (done_stays_behind,)
+TIMED_CHECKS = (agree_within_two_seconds, name_the_missing, waits_are_said, timeouts_end_the_wait)
