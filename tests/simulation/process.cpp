@@ -123,6 +123,7 @@ void Process::on_compute(Interval interval) {
     timeline_.fail("stop: a request to stop is ignored");
   reach(Stage::compute);
   timeline_.sleep(std::exchange(next_compute_delay, {}) + timeline_.chance().up_to(plan_.longest_compute));
+  reach(Stage::exchange);
 }
 
 bool Process::on_idle() {

@@ -21,6 +21,7 @@ enum class Stage {
   connect,
   started,
   compute,
+  exchange,
   saved,
   rollback,
   close,
