@@ -21,7 +21,8 @@ void* map_zeroed(std::size_t bytes) {
 
   // A huge page must be aligned, so map one more and trim both ends.
   const std::size_t size = mapped_size(bytes);
-  void* mapped = mmap(nullptr, size + huge_page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  void* mapped = mmap(nullptr, size + huge_page, PROT_READ | PROT_WRITE,
+                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapped == MAP_FAILED) throw std::bad_alloc();
   const std::size_t head = -reinterpret_cast<std::uintptr_t>(mapped) % huge_page;
   std::byte* start = static_cast<std::byte*>(mapped) + head;

@@ -30,7 +30,11 @@ class InputGrid {
   /// infinity, which is past the limit.
   float effective(double weight) const;
   /// For a wide grid: the coarse part of an effective weight, towards zero. The rest is the fine part.
-  double coarse_part(float weight) const { return std::trunc(weight / coarse_) * coarse_; }
+  double coarse_part(float weight) const {
+    const double quanta = weight / coarse_;  // cut off by a cast, since std::trunc would be a call
+    return std::abs(quanta) < 0x1p52 ? static_cast<double>(static_cast<std::int64_t>(quanta)) * coarse_
+                                     : weight;
+  }
   /// For a wide grid: what the neuron gets. The fine parts of a sum have one sign, too, so their last value
   /// shows whether they stayed exact. If not, the total is NaN, which is not within the limit.
   double total(double coarse, double fine) const {

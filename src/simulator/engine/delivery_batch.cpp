@@ -19,7 +19,7 @@ constexpr std::size_t most_lanes = hn::MaxLanes(words);
 /// Loads the first and the second four bytes of as many records as a vector has lanes.
 class RecordLoader {
  public:
-  explicit RecordLoader(std::size_t record_bytes) : record_bytes_(record_bytes) {
+  explicit constexpr RecordLoader(std::size_t record_bytes) : record_bytes_(record_bytes) {
     // Bytes can be shuffled only within 16, so first move each pair of records' words there.
     for (std::size_t pair = 0; pair < most_lanes / 4; ++pair) {
       const std::size_t start = 2 * pair * record_bytes;
@@ -66,10 +66,15 @@ class RecordLoader {
   std::uint8_t byte_order_[4 * most_lanes] = {};
 };
 
+/// By the size of a record.
+constexpr RecordLoader loaders[] = {RecordLoader(0), RecordLoader(1), RecordLoader(2),
+                                    RecordLoader(3), RecordLoader(4), RecordLoader(5),
+                                    RecordLoader(6), RecordLoader(7), RecordLoader(8)};
+
 void unpack_rows(const SynapseStore& store, std::span<const RowSpike> rows, const InputGeometry& geometry,
                  DeliveryBatch& batch) {
   const std::size_t record_bytes = store.record_bytes();
-  const RecordLoader loader(record_bytes);
+  const RecordLoader loader = loaders[record_bytes];
   const bool has_weights = !learns(store.type());
   const WordVector mask = hn::Set(words, ~0U >> (32 - 8 * geometry.address_bytes));
   std::uint32_t* addresses = batch.addresses.data();

@@ -8,6 +8,7 @@
 //   address = | owning worker | delay - shortest delay | neuron's index: tile, neuron in tile |
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "spikemux/types.hpp"
@@ -39,6 +40,10 @@ struct InputGeometry {
   std::uint64_t ring_cells() const { return std::uint64_t{block_cells()} * windows * tiles; }
   Step ring_steps() const { return windows * window_steps; }
 
+  /// From `first` to the end of its window, or to `last` if that is earlier.
+  Interval part_of_window(Step first, Step last) const {
+    return {first, std::min(last, ((first - 1) / window_steps + 1) * window_steps)};
+  }
   std::uint32_t block_of(Step arrival, std::uint32_t tile) const {
     return (arrival - 1) / window_steps % windows * tiles + tile;
   }

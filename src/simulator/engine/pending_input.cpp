@@ -11,40 +11,67 @@ constexpr std::uint64_t largest_summed_ring_bytes = 2 << 20;
 /// Queues may take this many times the ring's memory.
 constexpr std::size_t queue_allowance = 3;
 
-/// A stored sum's key holds the steps until it arrives, then these two bits.
+/// A stored sum's key holds the steps until it arrives, then these two bits. Key 0 ends a neuron's sums.
 constexpr std::uint64_t inhibitory_bit = 1;
 constexpr std::uint64_t fine_bit = 2;
 constexpr unsigned ahead_shift = 2;
 
+std::size_t plane_bytes(const InputGeometry& geometry) { return geometry.ring_cells() * sizeof(double); }
+
+void save_row(std::uint64_t key, const double* sums, std::vector<Bytes>& neurons) {
+  for (std::size_t neuron = 0; neuron < neurons.size(); ++neuron) {
+    if (sums[neuron] == 0) continue;
+    ByteWriter out(neurons[neuron]);
+    out.varint(key);
+    out.put(sums[neuron]);
+  }
+}
+
+/// The leading 24 bits of a number, which a float32 holds exactly.
+float leading_part(double sum) {
+  constexpr std::uint64_t dropped_bits = (std::uint64_t{1} << 29) - 1;
+  return static_cast<float>(std::bit_cast<double>(std::bit_cast<std::uint64_t>(sum) & ~dropped_bits));
+}
+
 }  // namespace
 
 PendingInput::Form PendingInput::form_for(const InputGeometry& geometry, const InputGrid& grid) {
-  if (grid.wide()) return Form::wide;
-  return geometry.ring_cells() * sizeof(double) <= largest_summed_ring_bytes ? Form::summed : Form::queued;
+  return grid.wide() || plane_bytes(geometry) > largest_summed_ring_bytes ? Form::queued : Form::summed;
 }
 
-std::size_t PendingInput::chunk_limit(const InputGeometry& geometry) {
-  // Enough for mapped, and so page-aligned, memory.
-  constexpr std::size_t fewest = 512;
-  return std::max(fewest, queue_allowance * geometry.ring_cells() * sizeof(double) / chunk_bytes);
-}
-
-double PendingInput::predict_bytes(const InputGeometry& geometry, Form form, double deliveries) {
-  const double ring = sizeof(double) * static_cast<double>(geometry.ring_cells());
-  if (form != Form::queued) return form == Form::wide ? 2 * ring : ring;
-  const double chunks = std::min<double>(deliveries / chunk_size + geometry.blocks(), chunk_limit(geometry));
-  return ring + sizeof(double) * geometry.block_cells() + chunks * chunk_bytes;
+double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, double deliveries) {
+  const auto plane = static_cast<double>(plane_bytes(geometry));
+  if (form_for(geometry, grid) == Form::summed) return plane;
+  const double planes = grid.wide() ? 2 : 1;
+  const double scratch = planes * sizeof(double) * geometry.block_cells();
+  const double started_chunks = std::min<double>(deliveries / 2, geometry.blocks()) / 2;
+  const double queues = deliveries * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
+  return scratch + (queues < queue_allowance * plane ? queues : (queue_allowance + planes) * plane);
 }
 
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Form form)
-    : geometry_(geometry), grid_(grid), form_(form), ring_(geometry.ring_cells()) {
-  if (form == Form::wide) fine_ = LargeArray<double>(ring_.size());
+    : geometry_(geometry), grid_(grid), form_(form), planes_(grid.wide() ? 2 : 1) {
   if (form == Form::queued) {
-    chunks_ = LargeArray<Delivery>(chunk_limit(geometry) * chunk_size);
-    tails_.resize(geometry.blocks());
-    in_ring_.resize(geometry.blocks());
-    scratch_ = LargeArray<double>(geometry.block_cells());
+    scratch_ = LargeArray<double>(planes_ * geometry.block_cells());
+    queues_ = BlockQueues(geometry.blocks(), queue_allowance * plane_bytes(geometry));
   }
+  clear();
+}
+
+void PendingInput::clear() {
+  ring_ = LargeArray<double>(planes_ * geometry_.ring_cells());
+  in_ring_.assign(geometry_.blocks(), form_ == Form::summed ? InRing::now : InRing::never);
+  for (std::uint32_t block = 0; form_ == Form::queued && block < geometry_.blocks(); ++block)
+    queues_.clear(block);
+}
+
+PendingInput::Sums PendingInput::ring_block(std::uint32_t block) {
+  double* coarse = &ring_[std::size_t{block} * geometry_.block_cells()];
+  return {coarse, planes_ == 1 ? nullptr : coarse + geometry_.ring_cells()};
+}
+
+PendingInput::Sums PendingInput::scratch() {
+  return {scratch_.data(), planes_ == 1 ? nullptr : scratch_.data() + geometry_.block_cells()};
 }
 
 void PendingInput::add(const DeliveryBatch& batch) {
@@ -54,136 +81,143 @@ void PendingInput::add(const DeliveryBatch& batch) {
   if (form_ == Form::summed) {
     double* ring = ring_.data();
     constexpr std::size_t ahead = DeliveryBatch::slack / 2;
-    const Cell* later = cells + ahead;
-    for (std::size_t i = 0; i < ahead; ++i) prefetch_to_write(ring + cells[i]);
+    for (std::size_t i = 0; i < std::min(ahead, size); ++i) prefetch_to_write(ring + cells[i]);
 #pragma GCC unroll 4
     for (std::size_t i = 0; i < size; ++i) {
-      prefetch_to_write(ring + later[i]);
+      prefetch_to_write(ring + cells[i + ahead]);
       ring[cells[i]] += weights[i];
     }
-  } else if (form_ == Form::queued) {
-    const std::uint32_t* blocks = batch.blocks.data();
-    Delivery** tails = tails_.data();
-    for (std::size_t i = 0; i < size; ++i) append(tails, blocks[i], {cells[i], weights[i]});
-  } else {
-    for (std::size_t i = 0; i < size; ++i) add({cells[i], weights[i]});
+    return;
+  }
+  const std::uint32_t* blocks = batch.blocks.data();
+  for (std::size_t i = 0; i < size;) {
+    const std::size_t end = std::min(size, i + BlockQueues::most_at_once);
+    make_room(end - i);
+    for (; i < end; ++i) queues_.append(blocks[i], {cells[i], weights[i]});
   }
 }
 
-Delivery* PendingInput::extend(std::uint32_t block) {
-  if (free_ == no_chunk && next_.size() * chunk_size == chunks_.size()) settle();
-  if (free_ == no_chunk) {
-    free_ = static_cast<std::uint32_t>(next_.size());
-    next_.push_back(no_chunk);
+void PendingInput::add_queue(std::uint32_t block, Sums sums) const {
+  const Cell first = block * geometry_.block_cells();
+  if (sums.fine == nullptr) {
+    queues_.for_each(block,
+                     [=](Delivery delivery) { sums.coarse[delivery.cell - first] += delivery.weight; });
+    return;
   }
-  const std::uint32_t chunk = free_;
-  free_ = next_[chunk];
-  const Delivery* tail = tails_[block];
-  next_[chunk] =
-      tail == nullptr ? no_chunk : static_cast<std::uint32_t>((tail - 1 - chunks_.data()) / chunk_size);
-  return &chunks_[chunk * chunk_size];
+  queues_.for_each(block, [sums, first, grid = grid_](Delivery delivery) {
+    const double coarse = grid.coarse_part(delivery.weight);
+    sums.coarse[delivery.cell - first] += coarse;
+    sums.fine[delivery.cell - first] += delivery.weight - coarse;
+  });
 }
 
-void PendingInput::drain(std::uint32_t block, double* sums) {
-  const Delivery* end = std::exchange(tails_[block], nullptr);
-  if (end == nullptr) return;
-  const Cell first_cell = block * geometry_.block_cells();
-  auto chunk = static_cast<std::uint32_t>((end - 1 - chunks_.data()) / chunk_size);
-  while (true) {
-    const std::uint32_t older = std::exchange(next_[chunk], std::exchange(free_, chunk));
-    const Delivery* begin = &chunks_[chunk * chunk_size];
-    const Delivery* following = older == no_chunk ? begin : &chunks_[older * chunk_size];
-    const auto count = static_cast<std::size_t>(end - begin);
-    constexpr std::size_t line = 64 / sizeof(Delivery);
-    std::size_t i = 0;
-    for (; i + line <= count; i += line) {
-      prefetch(following + i);
-      for (std::size_t j = i; j < i + line; ++j) sums[begin[j].cell - first_cell] += begin[j].weight;
-    }
-    for (; i < count; ++i) sums[begin[i].cell - first_cell] += begin[i].weight;
-    if (older == no_chunk) return;
-    chunk = older;
-    end = following + chunk_size;
+void PendingInput::fold_queues() {
+  for (std::uint32_t block = 0; block < geometry_.blocks(); ++block) {
+    if (queues_.empty(block)) continue;
+    in_ring_[block] = InRing::now;
+    add_queue(block, ring_block(block));
+    queues_.clear(block);
   }
-}
-
-void PendingInput::drain_into_ring(std::uint32_t block) {
-  if (tails_[block] != nullptr) in_ring_[block] = 1;
-  drain(block, ring_block(block));
-}
-
-void PendingInput::settle() {
-  for (std::uint32_t block = 0; block < tails_.size(); ++block) drain_into_ring(block);
 }
 
 InputRows PendingInput::take(Interval steps, std::uint32_t tile) {
   const std::uint32_t block = geometry_.block_of(steps.first, tile);
   const std::uint32_t row_cells = 2 * geometry_.sign_cells;
-  double* sums = ring_block(block);
+  Sums sums = ring_block(block);
   if (form_ == Form::queued) {
     // A part of a window leaves input in the block's other rows: its own, or that of the ring's next turn.
-    const bool partial = steps.steps() < geometry_.window_steps;
-    if (std::exchange(in_ring_[block], partial) == 0 && !partial) sums = scratch_.data();
-    drain(block, sums);
-  } else if (form_ == Form::wide) {
-    for (Step step = steps.first; step <= steps.last; ++step) {
-      const Cell row = geometry_.cell_of(step, tile << geometry_.tile_bits);
-      for (Cell cell = row; cell < row + row_cells; ++cell) {
-        ring_[cell] = grid_.total(ring_[cell], std::exchange(fine_[cell], 0));
-      }
+    const bool whole = steps.steps() == geometry_.window_steps;
+    const bool in_ring = in_ring_[block] == InRing::now;
+    if (!in_ring) sums = scratch();
+    add_queue(block, sums);
+    queues_.clear(block);
+    if (in_ring && whole) in_ring_[block] = InRing::once;
+    if (!in_ring && !whole) put_back_other_rows(steps, block);
+  }
+  for (Step step = steps.first; sums.fine != nullptr && step <= steps.last; ++step) {
+    const Cell row = step % geometry_.window_steps * row_cells;
+    for (Cell cell = row; cell < row + row_cells; ++cell) {
+      sums.coarse[cell] = grid_.total(sums.coarse[cell], std::exchange(sums.fine[cell], 0));
     }
   }
-  return {.excitatory = sums,
-          .inhibitory = sums + geometry_.sign_cells,
+  return {.excitatory = sums.coarse,
+          .inhibitory = sums.coarse + geometry_.sign_cells,
           .stride = row_cells,
           .rows = geometry_.window_steps,
           .limit = grid_.limit()};
 }
 
-void PendingInput::save(Step step, std::uint32_t index, ByteWriter& out) const {
-  const auto put = [&](std::uint64_t key, double sum) {
-    if (sum == 0) return;
-    out.varint(key);
-    out.put(sum);
-  };
-  for (Step ahead = 1; ahead <= geometry_.max_delay; ++ahead) {
-    const Cell cell = geometry_.cell_of(step + ahead, index);
-    const std::uint64_t key = std::uint64_t{ahead} << ahead_shift;
-    put(key, ring_[cell]);
-    put(key | inhibitory_bit, ring_[cell + geometry_.sign_cells]);
-    if (form_ != Form::wide) continue;
-    put(key | fine_bit, fine_[cell]);
-    put(key | fine_bit | inhibitory_bit, fine_[cell + geometry_.sign_cells]);
+void PendingInput::put_back_other_rows(Interval steps, std::uint32_t block) {
+  const Sums sums = scratch();
+  const std::uint32_t row_cells = 2 * geometry_.sign_cells;
+  const Cell first = block * geometry_.block_cells();
+  for (Step step = steps.last + 1; step < steps.first + geometry_.window_steps; ++step) {
+    const Cell row = step % geometry_.window_steps * row_cells;
+    for (Cell cell = row; cell < row + row_cells; ++cell) {
+      add_sum(first + cell, false, std::exchange(sums.coarse[cell], 0));
+      if (sums.fine != nullptr) add_sum(first + cell, true, std::exchange(sums.fine[cell], 0));
+    }
   }
-  out.varint(0);
+}
+
+void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neurons) {
+  neurons.resize(std::min(geometry_.tile_size(), geometry_.sign_cells));
+  for (Bytes& bytes : neurons) bytes.clear();
+  const Step window = geometry_.window_steps;
+  for (Interval steps{0, step}; steps.last - step < geometry_.max_delay;) {
+    steps = geometry_.part_of_window(steps.last + 1, step + geometry_.max_delay);
+    const std::uint32_t block = geometry_.block_of(steps.first, tile);
+    const bool queued = form_ == Form::queued && !queues_.empty(block);
+    if (!queued && in_ring_[block] != InRing::now) continue;
+
+    Sums sums = ring_block(block);
+    if (queued) {  // summed in scratch space, so that saving does not make the ring take memory
+      if (in_ring_[block] == InRing::now) {
+        std::copy_n(sums.coarse, geometry_.block_cells(), scratch().coarse);
+        if (sums.fine != nullptr) std::copy_n(sums.fine, geometry_.block_cells(), scratch().fine);
+      }
+      sums = scratch();
+      add_queue(block, sums);
+    }
+    for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
+      for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
+        const std::uint64_t key = std::uint64_t{arrival - step} << ahead_shift | sign;
+        const std::size_t row = (arrival % window * 2 + sign) * geometry_.sign_cells;
+        save_row(key, sums.coarse + row, neurons);
+        if (sums.fine != nullptr) save_row(key | fine_bit, sums.fine + row, neurons);
+      }
+    }
+    if (queued) std::fill(scratch_.begin(), scratch_.end(), 0);
+  }
+  for (Bytes& bytes : neurons) ByteWriter(bytes).varint(0);
 }
 
 void PendingInput::load(Step step, std::uint32_t index, ByteReader& in) {
   while (const std::uint64_t key = in.varint()) {
     const std::uint64_t ahead = key >> ahead_shift;
     const bool fine = (key & fine_bit) != 0;
-    if (ahead == 0 || ahead > geometry_.max_delay || (fine && form_ != Form::wide)) {
+    if (ahead == 0 || ahead > geometry_.max_delay || (fine && planes_ == 1)) {
       throw FormatError("a neuron's pending input does not fit the model");
     }
-    const auto arrival = static_cast<Step>(step + ahead);
-    const Cell cell =
-        geometry_.cell_of(arrival, index) + ((key & inhibitory_bit) != 0 ? geometry_.sign_cells : 0);
-    (fine ? fine_ : ring_)[cell] = in.get<double>();
-    if (form_ == Form::queued) in_ring_[cell / geometry_.block_cells()] = 1;
+    const Cell sign = (key & inhibitory_bit) != 0 ? geometry_.sign_cells : 0;
+    add_sum(geometry_.cell_of(static_cast<Step>(step + ahead), index) + sign, fine, in.get<double>());
   }
 }
 
-void PendingInput::clear() {
-  ring_ = LargeArray<double>(ring_.size());
-  fine_ = LargeArray<double>(fine_.size());
-  std::fill(tails_.begin(), tails_.end(), nullptr);
-  std::fill(in_ring_.begin(), in_ring_.end(), 0);
-  next_.clear();
-  free_ = no_chunk;
+void PendingInput::add_sum(Cell cell, bool fine, double sum) {
+  // As up to three deliveries where that is exact, so that the ring need not take memory.
+  while (form_ == Form::queued && planes_ == 1 && sum != 0 && std::isnormal(leading_part(sum))) {
+    add({cell, leading_part(sum)});
+    sum -= leading_part(sum);
+  }
+  if (sum == 0) return;
+  ring_[(fine ? geometry_.ring_cells() : 0) + cell] += sum;
+  in_ring_[cell / geometry_.block_cells()] = InRing::now;
 }
 
 std::size_t PendingInput::bytes() const {
-  return ring_.bytes() + fine_.bytes() + scratch_.bytes() + next_.size() * chunk_bytes;
+  const std::size_t touched = in_ring_.size() - std::count(in_ring_.begin(), in_ring_.end(), InRing::never);
+  return touched * planes_ * geometry_.block_cells() * sizeof(double) + scratch_.bytes() + queues_.bytes();
 }
 
 }  // namespace spikemux::sim

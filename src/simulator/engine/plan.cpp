@@ -13,6 +13,9 @@ namespace {
 /// The program, its libraries and its connections, and each worker's stack and scratch space.
 constexpr double process_bytes = 10e6;
 constexpr double worker_bytes = 0.5e6;
+/// A row of an edge file, while the file is being read and afterwards.
+constexpr double read_edge_bytes = 34;
+constexpr double kept_edge_bytes = 10;
 /// A spike history reaches back to the last spike of the most silent source, which no plan can know.
 constexpr double history_s = 2;
 
@@ -118,9 +121,9 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const InputGeometry geometry(Share::largest(placement.count_on(0), options.threads, workers),
                                exchange.sharing == Sharing::by_source ? workers : 1, model.interval_steps,
                                delay_bound(model));
-  const PendingInput::Form form = PendingInput::form_for(geometry, InputGrid(model));
+  const InputGrid grid(model);
   const auto input_bytes = [&](double deliveries) {
-    return workers * PendingInput::predict_bytes(geometry, form, deliveries / workers);
+    return workers * PendingInput::predict_bytes(geometry, grid, deliveries / workers);
   };
   const double pending = census.delay_steps * spikes_per_step;
 
@@ -141,9 +144,10 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const double while_running =
       result.buffer_bytes + result.neuron_bytes + workers * weight_list_bytes(census.learning / workers);
-  constexpr double edge_bytes = 12;
-  result.peak_rss = process_bytes + workers * worker_bytes + census.from_files * edge_bytes +
-                    result.synapse_bytes + result.table_bytes + std::max(exchange.setup_bytes, while_running);
+  const double built = census.from_files * kept_edge_bytes + result.synapse_bytes + result.table_bytes;
+  result.peak_rss =
+      process_bytes + workers * worker_bytes +
+      std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * neurons * geometry.max_delay;
   const double stored_sums = cells * -std::expm1(-pending / cells);

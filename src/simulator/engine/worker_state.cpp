@@ -31,13 +31,12 @@ void WorkerState::deliver() {
 
 void WorkerState::update(Interval interval) {
   const TimePoint start = Clock::now();
-  const Step window = network_.geometry().window_steps;
   fired_.clear();
   overflow_ = {};
   drawing_tile_ = 0;
   for (std::uint32_t tile = 0; tile < tiles_.size(); ++tile) {
     for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
-      part = {part.last + 1, std::min(interval.last, (part.last / window + 1) * window)};
+      part = network_.geometry().part_of_window(part.last + 1, interval.last);
       overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input_.take(part, tile), fired_));
     }
   }
@@ -60,7 +59,7 @@ bool WorkerState::draw_ahead(Interval interval) {
 }
 
 void WorkerState::save(Step step, ItemWriter& items) {
-  input_.settle();
+  std::vector<Bytes> tile_input;
   Bytes item;
   read_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
     const std::uint32_t index = position - network_.share().first_position(worker_);
@@ -68,7 +67,8 @@ void WorkerState::save(Step step, ItemWriter& items) {
     ByteWriter out(item);
     out.array(weights);
     tile_of(index).save(in_tile(index), out);
-    input_.save(step, index, out);
+    if (in_tile(index) == 0) input_.save(step, index >> network_.geometry().tile_bits, tile_input);
+    out.raw(tile_input[in_tile(index)]);
     traces_.save(position, out);
     if (!weights.empty()) history_->save(position, out);
     items.add(network_.share().neurons()[position], item);
