@@ -13,6 +13,8 @@ namespace {
 /// The program, its libraries and its connections, and each worker's stack and scratch space.
 constexpr double process_bytes = 10e6;
 constexpr double worker_bytes = 0.5e6;
+/// A neuron's place in lists and in a checkpoint's index.
+constexpr double listed_neuron_bytes = 100;
 /// A row of an edge file, while the file is being read and afterwards.
 constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
@@ -146,7 +148,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       result.buffer_bytes + result.neuron_bytes + workers * weight_list_bytes(census.learning / workers);
   const double built = census.from_files * kept_edge_bytes + result.synapse_bytes + result.table_bytes;
   result.peak_rss =
-      process_bytes + workers * worker_bytes +
+      process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * neurons * geometry.max_delay;
