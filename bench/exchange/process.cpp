@@ -146,9 +146,11 @@ void Process::deliver(std::span<const Spike> spikes) {
         ring.add(ring.input_of(synapses[type][slot], step));
       });
     } else if (own_order_) {
-      own_order_->deliver(worker, [=](SynapseType, std::uint32_t index, Step step) {
-        ring.add(ring.input_of(synapses[0][index], step));
-      });
+      const Synapse* own = synapses[0].data();
+      own_order_->deliver(
+          worker,
+          [=](SynapseType, std::uint32_t index, Step step) { ring.add(ring.input_of(own[index], step)); },
+          [=](SynapseType, std::uint32_t index) { return own + index; });
     } else {
       Visitor visitor{synapses_, ring};
       exchange_.deliver(worker, visitor);

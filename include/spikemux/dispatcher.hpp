@@ -147,6 +147,29 @@ class OwnOrderDispatcher {
         worker, [&](SynapseType type, Slot slot, Step step) { receive(type, handles_[type][slot], step); });
   }
 
+  /// The same, and faster: some dozen deliveries ahead, it prefetches the address that `locate(type, handle)`
+  /// gives.
+  template <class Receive, class Locate>
+  void deliver(Worker worker, Receive&& receive, Locate&& locate) {
+    struct Stage {
+      struct Item {
+        Handle handle;
+        SynapseType type;
+        Step step;
+      };
+      void prefetch(const Item& item) { spikemux::prefetch(locate(item.type, item.handle)); }
+      void apply(const Item& item) { receive(item.type, item.handle, item.step); }
+
+      Receive& receive;
+      Locate& locate;
+    } stage{receive, locate};
+    detail::DirectOut<Stage> out(stage);
+    deliver(worker, [&](SynapseType type, const Handle& handle, Step step) {
+      out.send(worker, {handle, type, step});
+    });
+    out.flush();
+  }
+
   std::size_t bytes() const {
     std::size_t total = dispatcher_.bytes();
     for (const LargeArray<Handle>& handles : handles_) total += handles.bytes();

@@ -186,10 +186,13 @@ class Process {
 
   void deliver(Worker worker) {
     if (own_order_) {
-      own_order_->deliver(worker, [&](SynapseType type, std::uint32_t connection, Step step) {
-        check(network_.connections.at(connection).type == type, "a handle comes with its type");
-        receive(worker, {step, connection});
-      });
+      own_order_->deliver(
+          worker,
+          [&](SynapseType type, std::uint32_t connection, Step step) {
+            check(network_.connections.at(connection).type == type, "a handle comes with its type");
+            receive(worker, {step, connection});
+          },
+          [&](SynapseType, std::uint32_t connection) { return &network_.connections.at(connection); });
     } else if (dispatcher_) {
       dispatcher_->deliver(worker, [&](SynapseType type, Slot slot, Step step) {
         receive(worker, {step, synapses_[type].at(slot)});
