@@ -46,9 +46,13 @@ def summarise(evidence: Evidence) -> None:
         f"{len(history.of(Read))} reads, {len(list(waiting_checks.settled_groups(evidence)))} waits over 2 s",
     )
     for kind in sorted({fault.kind for fault in history.of(Fault)}):
-        times = [seconds_to_go_on(history, fault) for fault in history.faults([kind])]
-        delay = f"simulating again after {statistics.median(times):.2f} s (median), {max(times):.2f} s (most)"
-        print(f"  {len(times):3} {kind:15}", "" if kind in (*HARMLESS, "stop") else delay)
+        faults = history.faults([kind])
+        lone = [fault for fault in faults if waiting_checks.finds_run_going(evidence, fault)]
+        times = [t for fault in lone if (t := seconds_to_go_on(history, fault)) < math.inf]
+        text = f"  {len(faults):3} {kind:15}"
+        if times and kind not in (*HARMLESS, "stop"):
+            text += f" simulating again within {statistics.median(times):.2f} s (median), {max(times):.2f} s"
+        print(text)
 
 
 def judge_files(paths: list[Path], program: Path, model: Path, timed: bool) -> bool:

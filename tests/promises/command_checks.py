@@ -78,6 +78,13 @@ def one_run_to_a_folder(evidence: Evidence) -> Violations:
             yield attempt, f"a second {attempt.command} exited with {attempt.status}: {attempt.message}"
 
 
+def strangers_are_turned_away(evidence: Evidence) -> Violations:
+    """A machine with the wrong secret neither joins nor gets a record."""
+    for attempt in evidence.history.of(Refusal):
+        if attempt.command == "stranger" and attempt.status not in (2, 3):
+            yield attempt, f"a stranger's command exited with {attempt.status}: {attempt.message}"
+
+
 def loopback_only(evidence: Evidence) -> Violations:
     """A run on one machine listens on loopback at most."""
     for listeners in evidence.history.of(Listeners):
@@ -94,5 +101,6 @@ CHECKS = (
     a_stop_saves_one_step,
     dead_is_not_alive,
     one_run_to_a_folder,
+    strangers_are_turned_away,
     loopback_only,
 )

@@ -12,7 +12,7 @@ DISK_FAULTS = ("empty_disk", "old_disk", "damaged_disk")
 MACHINE_DOWN = ("crash", "power_loss", *DISK_FAULTS)
 CUTS = ("cut", "one_way_cut")
 BLOCKING = ("pause", *CUTS, *MACHINE_DOWN)
-HARMLESS = ("garbage", "second_command")
+HARMLESS = ("garbage", "second_command", "stranger")
 
 Violations = Iterator[tuple[Event | None, str]]
 

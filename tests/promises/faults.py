@@ -10,7 +10,17 @@ import time
 from collections.abc import Callable, Iterator
 
 from history import Fault, Log, Refusal
-from machines import MODEL, PATIENCE_S, Machine, Site, send
+from machines import (
+    MODEL,
+    PATIENCE_S,
+    PORTS_PER_MACHINE,
+    Machine,
+    Site,
+    free_ports,
+    new_secret,
+    send,
+    wait_until,
+)
 from processes import listening_addresses
 
 
@@ -35,6 +45,25 @@ class Faults:
         self._kill(1)
         time.sleep(self._random.uniform(0.0, 0.3))
         self._kill(1)
+
+    def storm(self) -> None:
+        """One fault of any kind, and then others that do not wait for the recovery."""
+        several = len(self._site.machines) > 1
+        self._random.choice([self.empty_disk, self.damaged_disk] if several else [self.crash])()
+        for _ in range(4):
+            time.sleep(self._random.uniform(0.0, 0.4))
+            self._random.choice([self.kill, self.crash, self.pause])()
+
+    def crash_at_the_end(self, step: int) -> None:
+        """One machine goes down during the final save, the others a little later, and then all resume."""
+        first = self._any_machine()
+        wait_until(lambda: any(first.folder.glob(f"checkpoints/step{step:010}-*")), "the last save", 0.001)
+        for machine in [first, *self._site.machines]:
+            time.sleep(self._random.choice([0.0, 0.003, 0.03, 0.1]))
+            with self._logged("crash", machines=[machine.index]):
+                machine.crash()
+        for machine in self._site.machines:
+            self._site.boot(machine)
 
     def kill_launcher(self) -> None:
         machine = self._any_machine()
@@ -85,13 +114,19 @@ class Faults:
     def second_command(self) -> None:
         machine = self._any_machine()
         folder, options = str(machine.folder), [*self._site.options, *machine.host_options]
-        for command in (["run", str(MODEL), "--out", folder], ["resume", folder]):
-            with self._logged("second_command"):
-                begin = time.time()
-                arguments = [str(machine.program), *command, *options]
-                answer = subprocess.run(arguments, capture_output=True, text=True, timeout=PATIENCE_S)
-                outcome = (command[0], answer.returncode, answer.stderr)
-                self._log.add(Refusal(machine.index, begin, time.time(), *outcome))
+        with self._logged("second_command"):
+            for command in (["run", str(MODEL), "--out", folder], ["resume", folder]):
+                self._attempt(machine, command[0], [*command, *options])
+
+    def stranger(self) -> None:
+        """A machine with the wrong secret asks to take the last one's place."""
+        last = self._site.machines[-1]
+        hosts = ",".join([*self._site.hosts[:-1], f"127.0.0.1:{free_ports(PORTS_PER_MACHINE)}"])
+        folder, secret = self._site.root / "stranger", new_secret(self._site.root / "wrong-secret")
+        options = ["--hosts", hosts, "--host-index", str(last.index), "--secret-file", str(secret)]
+        with self._logged("stranger"):
+            self._attempt(last, "stranger", ["resume", str(folder), "--timeout", "1", *options])
+            self._attempt(last, "stranger", ["spikes", str(folder)])
 
     def stop(self) -> None:
         pid = self._random.choice(self._site.ranks())
@@ -106,6 +141,12 @@ class Faults:
             yield
         finally:
             self._log.add(Fault(-1, begin, time.time(), kind, **targets))
+
+    def _attempt(self, machine: Machine, name: str, arguments: list[str]) -> None:
+        begin = time.time()
+        command = [str(machine.program), *arguments]
+        answer = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        self._log.add(Refusal(machine.index, begin, time.time(), name, answer.returncode, answer.stderr))
 
     def _any_machine(self) -> Machine:
         """The first machine has more duties than the others, so it is drawn more often."""

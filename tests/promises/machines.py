@@ -27,12 +27,12 @@ class StuckError(Exception):
     """The run did not get to where it should."""
 
 
-def wait_until(condition: Callable[[], bool], what: str) -> None:
+def wait_until(condition: Callable[[], bool], what: str, period_s: float = 0.05) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not condition():
         if time.monotonic() > deadline:
             raise StuckError(f"waited {PATIENCE_S:.0f} s for {what}")
-        time.sleep(0.05)
+        time.sleep(period_s)
 
 
 def send(pids: list[int], number: signal.Signals) -> None:
@@ -41,7 +41,7 @@ def send(pids: list[int], number: signal.Signals) -> None:
             os.kill(pid, number)
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     """The first of `count` free ports in a row, below those that the kernel hands out."""
     while True:
         first = random.SystemRandom().randrange(10_000, 30_000)
@@ -49,6 +49,12 @@ def _free_ports(count: int) -> int:
             for port in range(first, first + count):
                 sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
             return first
+
+
+def new_secret(path: Path) -> Path:
+    path.touch(0o600)
+    path.write_text(secrets.token_hex(16))
+    return path
 
 
 @dataclass
@@ -96,14 +102,12 @@ class Site:
         self.root = root
         self.recorder_options: list[str] = []
         self.options: list[str] = []
-        secret = root / "secret"
-        secret.touch(0o600)
-        secret.write_text(secrets.token_hex(16))
-        first = _free_ports(count * PORTS_PER_MACHINE)
-        hosts = ",".join(f"127.0.0.1:{first + i * PORTS_PER_MACHINE}" for i in range(count))
+        secret = new_secret(root / "secret")
+        first = free_ports(count * PORTS_PER_MACHINE)
+        self.hosts = [f"127.0.0.1:{first + i * PORTS_PER_MACHINE}" for i in range(count)]
         self.machines = []
         for i in range(count):
-            joint = ["--hosts", hosts, "--host-index", str(i), "--secret-file", str(secret)]
+            joint = ["--hosts", ",".join(self.hosts), "--host-index", str(i), "--secret-file", str(secret)]
             history = root / f"machine{i}.jsonl"
             self.machines.append(Machine(i, program, root / f"disk{i}", history, joint if count > 1 else []))
 

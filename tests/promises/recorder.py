@@ -18,6 +18,7 @@ from history import Exit, Line, Listeners, Log, Read, Refusal, Sample, Start
 from processes import listening_addresses, processes_of
 
 LINGER_LIMIT_S = 10.0
+DYING_S = 0.5  # A killed process loses its command line a moment before the kernel closes its files.
 RESTART_DELAY_S = 0.3
 MOST_COMMANDS = 100
 
@@ -35,7 +36,7 @@ class Recorder:
         model = self._settings.model
         resume = ["resume", str(self._folder)]
         command = ["run", str(model), "--out", str(self._folder)] if model else resume
-        self._sample(idle=not self._processes())
+        self._sample_between_commands()
         watchers = [
             threading.Thread(target=self._repeat, args=(self._sample, self._settings.sample_every)),
             threading.Thread(target=self._repeat, args=(self._inspect, self._settings.read_every)),
@@ -73,7 +74,7 @@ class Recorder:
         fresh = report.exists() and report.stat().st_mtime >= begin
         contents = json.loads(report.read_text()) if fresh else None
         self._log.add(Exit(self._machine, begin, end, status, lingering, checkpoints, contents))
-        sample = self._sample(idle=not lingering)
+        sample = self._sample_between_commands()
         return status == 0 or (sample is not None and sample.state == "stopped")
 
     def _log_lines(self, process: "subprocess.Popen[str]") -> None:
@@ -96,6 +97,12 @@ class Recorder:
         message = answer.stderr.decode().strip()
         self._log.add(Refusal(self._machine, begin, time.time(), command, answer.returncode, message))
         return begin, None
+
+    def _sample_between_commands(self) -> Sample | None:
+        sample = self._sample()
+        if sample is not None and sample.pids:
+            time.sleep(DYING_S)
+        return self._sample(idle=not self._processes())
 
     def _sample(self, idle: bool = False) -> Sample | None:
         begin, answer = self._ask("status", "--json")

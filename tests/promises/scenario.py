@@ -20,8 +20,7 @@ from machines import MODEL, Site, StuckError
 
 FAR_END_MS = 10_000_000
 STEPS_PER_MS = 10
-PROCESS_FAULTS = ("kill", "pause", "kill_twice", "kill_several", "kill_launcher", "garbage", "second_command")
-MACHINE_FAULTS = ("pause_machine", "crash", "empty_disk", "old_disk", "damaged_disk")
+PROCESS_FAULTS = ("kill", "pause", "kill_twice", "kill_several", "kill_launcher", "pause_machine", "crash")
 
 
 @dataclass(frozen=True)
@@ -29,14 +28,17 @@ class Scenario:
     machines: int
     processes: tuple[int, int]  # Before and after the stop.
     routing: str
-    faults: tuple[str, ...]
+    short: tuple[str, ...]  # The faults of a short run. Together, these lists hold all but the slow ones.
+    long: tuple[str, ...]
 
 
+ALONE = (*PROCESS_FAULTS, "garbage", "second_command", "storm", "long_pause")
+JOINED = (*ALONE, "empty_disk", "old_disk", "damaged_disk", "stranger")
 SCENARIOS = {
-    "one_machine": Scenario(1, (4, 3), "auto", (*PROCESS_FAULTS, "pause_machine", "crash")),
-    "direct": Scenario(3, (4, 6), "direct", (*PROCESS_FAULTS, *MACHINE_FAULTS)),
-    "routed": Scenario(5, (7, 5), "routed", (*PROCESS_FAULTS, *MACHINE_FAULTS)),
-    "mpi": Scenario(1, (3, 4), "auto", ("kill", "pause", "crash")),
+    "one_machine": Scenario(1, (4, 3), "auto", (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
+    "direct": Scenario(3, (4, 6), "direct", ("kill_twice", "pause", "old_disk", "storm", "stranger"), JOINED),
+    "routed": Scenario(5, (7, 5), "routed", ("kill", "pause_machine", "empty_disk", "damaged_disk"), JOINED),
+    "mpi": Scenario(1, (3, 4), "auto", ("kill", "pause"), ("kill", "pause", "crash", "long_pause")),
 }
 
 
@@ -55,20 +57,23 @@ def set_layout(site: Site, settings: argparse.Namespace, leg: int, duration_ms: 
 def play(site: Site, settings: argparse.Namespace) -> None:
     draws = random.Random(settings.seed)
     faults = Faults(site, settings.seed, 3.5 if settings.long else 0.5, settings.timeout)
-    kinds = [*SCENARIOS[settings.scenario].faults, *(["long_pause"] if settings.long else [])]
+    scenario = SCENARIOS[settings.scenario]
+    kinds = settings.only or (scenario.long if settings.long else scenario.short)
     set_layout(site, settings, 0, FAR_END_MS)
     for machine in site.machines:
         site.boot(machine, fresh=True)
+    site.wait_for_a_new_save()
     for _ in range(settings.rounds):
         for kind in draws.sample(kinds, len(kinds)):
-            site.wait_for_a_new_save()
             time.sleep(draws.uniform(0.3, 0.8) if settings.long else draws.uniform(0.0, 0.1))
             getattr(faults, kind)()
             site.wait_for_a_new_save()
     faults.stop()
-    set_layout(site, settings, 1, site.saved_step() // STEPS_PER_MS + 110)
+    end_ms = site.saved_step() // STEPS_PER_MS + 40
+    set_layout(site, settings, 1, end_ms)
     for machine in site.machines:
         site.boot(machine)
+    faults.crash_at_the_end(end_ms * STEPS_PER_MS)
     site.wait_for_the_end()
 
 
@@ -78,6 +83,7 @@ def main() -> int:
     parser.add_argument("--program", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault occurs")
+    parser.add_argument("--only", nargs="+", metavar="FAULT", help="in place of the scenario's faults")
     parser.add_argument("--long", action="store_true", help="longer faults, and judge the time limits too")
     parser.add_argument("--checkpoint-every", default="1.5", metavar="MS")
     parser.add_argument("--mpirun", default="mpirun", help="the MPI launcher, with its options")

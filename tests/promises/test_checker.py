@@ -95,6 +95,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("dead_is_not_alive", change(Sample, 13, state="waiting")),
     ("dead_is_not_alive", change(Exit, 13, lingering=[7])),
     ("one_run_to_a_folder", change(Refusal, 1.5, status=0)),
+    ("strangers_are_turned_away", add(Refusal(0, 2, 2, "stranger", 0, ""))),
     ("loopback_only", change(Listeners, 1, addresses=["0.0.0.0:7600"])),
     ("done_stays_behind", change(Sample, 7, done_step=75)),
     ("agree_within_two_seconds", change(Sample, 6, done_step=30)),

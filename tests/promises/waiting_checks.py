@@ -19,7 +19,7 @@ def done_stays_behind(evidence: Evidence) -> Violations:
     for fault in evidence.history.faults(["pause", *CUTS]):
         period = evidence.checkpoint_steps(fault.begin)
         samples = evidence.history.within(Sample, fault.begin, _end_of_wait(evidence, fault))
-        if period is None or not _finds_run_going(evidence, fault):
+        if period is None or not finds_run_going(evidence, fault):
             continue
         for machine in {sample.machine for sample in samples}:
             witness = [sample for sample in samples if sample.machine == machine][-1]
@@ -34,7 +34,7 @@ def _end_of_wait(evidence: Evidence, fault: Fault) -> float:
     return min(fault.end, fault.begin + evidence.timeout_s(fault.begin) - AGREEMENT_S)
 
 
-def _finds_run_going(evidence: Evidence, fault: Fault) -> bool:
+def finds_run_going(evidence: Evidence, fault: Fault) -> bool:
     """Whether the fault struck a running simulation, and had it to itself."""
     history = evidence.history
     others = [f for f in history.of(Fault) if f is not fault and f.kind not in HARMLESS]
@@ -49,7 +49,7 @@ def settled_groups(evidence: Evidence) -> Iterator[tuple[Fault, list[Sample], se
     """For each lone fault and each group that can still talk: its samples after 2 s, and whom it misses."""
     machines = evidence.history.machines()
     for fault in evidence.history.faults(BLOCKING):
-        if not _finds_run_going(evidence, fault):
+        if not finds_run_going(evidence, fault):
             continue
         samples = evidence.history.within(Sample, fault.begin + AGREEMENT_S, _end_of_wait(evidence, fault))
         everyone, hit = evidence.ranks_of(machines, fault.begin), evidence.hit_ranks(fault)
