@@ -127,7 +127,10 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
 void Roster::consider(Rank from, const Header& header, const Hello& hello) {
   Peer& peer = peers_[from];
   const auto admit = [&](bool ends_epoch) {
-    peer = {header.from, peer.is_neighbour, false, false, hello.joined};
+    peer = {.incarnation = header.from,
+            .is_neighbour = peer.is_neighbour,
+            .was_met_late = hello.joined != 0,
+            .joined = hello.joined};
     if (ends_epoch) propose(header.epoch);
   };
 
@@ -143,11 +146,11 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     outcasts.push_back(peer.incarnation);
     admit(true);
   } else if (std::count(unconfirmed_.begin(), unconfirmed_.end(), hello.joined) > 0) {
-    admit(peer.heard);        // it got through a join that this process has not
+    admit(peer.heard);  // it got through a join that this process has not
+  } else if (peer.was_met_late && hello.joined > peer.joined) {
+    admit(true);
   } else if (joined_ != 0) {  // a successor would have had to join with this process
     transmit(from, header.from, header_of(Kind::dismissal), {});
-  } else if (peer.joined != 0 && hello.joined > peer.joined) {
-    admit(true);
   }
 }
 

@@ -61,8 +61,9 @@ class Roster {
   struct Peer {
     Incarnation incarnation = 0;
     bool is_neighbour = false;
-    bool heard = false;    // in this epoch
-    bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
+    bool was_met_late = false;  // after it had joined, so it may be a sleeper that was replaced
+    bool heard = false;         // in this epoch
+    bool greeted = false;       // since the last repeat_greetings(), which bounds unprompted greetings
     Epoch joined = 0;
   };
 

@@ -21,7 +21,7 @@ constexpr std::size_t max_extra_peers = 64;
 /// Of the peers that a direct exchange waits for. The rest have neighbours to watch them.
 constexpr std::size_t max_probed_strangers = 16;
 /// Up to here a process may as well probe all others.
-constexpr Rank small_run = 32;
+constexpr Rank small_run = 64;
 constexpr Duration longest_slack = 5s;
 constexpr std::size_t max_silent = 4096;
 constexpr std::size_t max_slow = 64;
