@@ -54,12 +54,13 @@ void Roster::adopt(Epoch epoch) {
 void Roster::enter(Epoch floor) {
   if (epoch_ <= std::max(floor, entered_)) propose(floor);
   entered_ = epoch_;
-  unconfirmed_.push_back(epoch_);
+  attempts_.push_back(epoch_);
 }
 
 void Roster::confirm_joined() {
   joined_ = epoch_;
-  unconfirmed_.clear();
+  if (debut_ == 0) debut_ = epoch_;
+  attempts_ = {epoch_};
   for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
     if (peers_[rank].heard && !is_neighbour(rank)) greet(rank, peers_[rank].incarnation, handshake_replies);
   }
@@ -126,32 +127,35 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
 // wake, so the last to speak need not be the newest.
 void Roster::consider(Rank from, const Header& header, const Hello& hello) {
   Peer& peer = peers_[from];
-  const auto admit = [&](bool ends_epoch) {
+  const auto admit = [&] {
     peer = {.incarnation = header.from,
             .is_neighbour = peer.is_neighbour,
-            .was_met_late = hello.joined != 0,
-            .joined = hello.joined};
-    if (ends_epoch) propose(header.epoch);
+            .joined = hello.joined,
+            .earlier_debut = hello.debut};
   };
+  if (peer.incarnation == 0 || !peer.is_neighbour) {
+    if (peer.joined == 0 || peer.joined != epoch_) admit();
+    return;
+  }
 
-  if (peer.incarnation == 0) {
-    admit(false);
-  } else if (!peer.is_neighbour) {
-    if (peer.joined == 0 || peer.joined != epoch_) admit(false);
-  } else if (hello.joined == 0) {
-    // By naming the process that it replaces, a newcomer shows that it was alive after that one was admitted.
-    if (hello.replaces != peer.incarnation) return;
-    std::vector<Incarnation>& outcasts = outcasts_[from];
-    if (outcasts.size() == outcasts_per_rank) outcasts.erase(outcasts.begin());
-    outcasts.push_back(peer.incarnation);
-    admit(true);
-  } else if (std::count(unconfirmed_.begin(), unconfirmed_.end(), hello.joined) > 0) {
-    admit(peer.heard);  // it got through a join that this process has not
-  } else if (peer.was_met_late && hello.joined > peer.joined) {
-    admit(true);
-  } else if (joined_ != 0) {  // a successor would have had to join with this process
+  // By naming the process that it replaces, a newcomer shows that it was alive after that one was admitted.
+  const bool is_newcomer = hello.joined == 0 && hello.replaces == peer.incarnation;
+  const bool is_younger = peer.earlier_debut != 0 && hello.debut > peer.earlier_debut;
+  // A join can end for a newcomer before each neighbour has heard of it.
+  const bool shares_join = std::count(attempts_.begin(), attempts_.end(), hello.joined) > 0;
+  if (is_newcomer || is_younger) cast_out(from);
+  if (is_newcomer || is_younger || shares_join) {
+    admit();
+    propose(header.epoch);
+  } else if (hello.joined != 0 && joined_ != 0) {
     transmit(from, header.from, header_of(Kind::dismissal), {});
   }
+}
+
+void Roster::cast_out(Rank rank) {
+  std::vector<Incarnation>& outcasts = outcasts_[rank];
+  if (outcasts.size() == outcasts_per_rank) outcasts.erase(outcasts.begin());
+  outcasts.push_back(peers_[rank].incarnation);
 }
 
 bool Roster::is_outcast(Rank from, Incarnation incarnation) const {
@@ -187,7 +191,7 @@ void Roster::greet_once(Rank to, Incarnation incarnation) {
 }
 
 void Roster::greet(Rank to, Incarnation incarnation, std::uint64_t replies, Incarnation replaces) {
-  const Hello hello{joined_, peers_[to].incarnation, replaces, replies};
+  const Hello hello{joined_, debut_, peers_[to].incarnation, replaces, replies};
   transmit(to, incarnation, header_of(Kind::hello), bytes_of(hello));
 }
 

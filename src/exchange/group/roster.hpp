@@ -61,16 +61,17 @@ class Roster {
   struct Peer {
     Incarnation incarnation = 0;
     bool is_neighbour = false;
-    bool was_met_late = false;  // after it had joined, so it may be a sleeper that was replaced
-    bool heard = false;         // in this epoch
-    bool greeted = false;       // since the last repeat_greetings(), which bounds unprompted greetings
+    bool heard = false;    // in this epoch
+    bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
     Epoch joined = 0;
+    Epoch earlier_debut = 0;  // if it had joined before it was met here, and so may be a replaced sleeper
   };
 
   bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
   void on_hello(Rank from, const Header& header, const Hello& hello);
   void consider(Rank from, const Header& header, const Hello& hello);
 
+  void cast_out(Rank rank);
   bool is_outcast(Rank from, Incarnation incarnation) const;
   void hear(Rank from, Epoch epoch);
   void adopt(Epoch epoch);
@@ -90,7 +91,8 @@ class Roster {
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;
-  std::vector<Epoch> unconfirmed_;  // entered since then
+  Epoch debut_ = 0;
+  std::vector<Epoch> attempts_;  // the epoch last joined, and those entered since
 };
 
 }  // namespace spikemux::group
