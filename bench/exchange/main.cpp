@@ -137,6 +137,7 @@ int main(int argc, char** argv) {
   process->add_option("--compression", setting.compression)->transform(CLI::CheckedTransformer(compressions));
   process->add_option("--sharing", setting.sharing)->transform(CLI::CheckedTransformer(sharings));
   process->add_option("--host", setting.host)->transform(CLI::CheckedTransformer(hosts));
+  process->add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
   process->callback([&] { run_process(workload, setting); });
 
   app.add_subcommand("layouts", "Three table layouts, from 0.1 to 300 synapses per source and thread")

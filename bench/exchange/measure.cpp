@@ -1,7 +1,6 @@
 #include "measure.hpp"
 
 #include <malloc.h>
-#include <sched.h>
 
 #include <fstream>
 #include <string>
@@ -26,12 +25,6 @@ double memory_bytes(const std::string& field) {
 void reset_peak_memory() {
   malloc_trim(0);
   std::ofstream("/proc/self/clear_refs") << "5";
-}
-
-double cores_for(Worker workers) {
-  cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  return std::min<double>(workers, CPU_COUNT(&allowed));
 }
 
 double median(std::vector<double> values) {
@@ -64,7 +57,7 @@ class Trial {
       : workload_(workload),
         setting_(setting),
         floor_intervals_(setting.with_floor && setting.host == Host::visitor ? workload.intervals / 2 : 0),
-        cores_(cores_for(setting.workers)),
+        cores_(std::min<double>(setting.workers, allowed_cores().size())),
         meeting_(workload.processes),
         fired_(workload.processes) {}
 

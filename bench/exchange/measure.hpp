@@ -15,6 +15,7 @@ struct Setting {
   Sharing sharing = Sharing::automatic;
   Host host = Host::visitor;
   bool with_floor = false;
+  bool bound = false;
 };
 
 /// Times for each delivery are the median interval's, in nanoseconds of wall time x cores in use.

@@ -1,5 +1,7 @@
 #include "process.hpp"
 
+#include <sched.h>
+
 #include <numeric>
 #include <utility>
 
@@ -43,7 +45,29 @@ struct RowReader {
   volatile std::int64_t sink = 0;
 };
 
+/// One core each, if there are enough, as the simulator's launcher does.
+std::unique_ptr<Workers> make_bound_workers(Worker workers) {
+  const std::vector<int> cores = allowed_cores();
+  return make_thread_pool(workers, [&](Worker worker) {
+    if (workers > cores.size()) return;
+    cpu_set_t own;
+    CPU_ZERO(&own);
+    CPU_SET(cores[worker * cores.size() / workers], &own);
+    sched_setaffinity(0, sizeof own, &own);
+  });
+}
+
 }  // namespace
+
+std::vector<int> allowed_cores() {
+  cpu_set_t allowed;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
 
 ExchangeOptions options_for(const Workload& workload, const Setting& setting) {
   return {Placement::round_robin(workload.sources, workload.processes),
@@ -57,7 +81,7 @@ ExchangeOptions options_for(const Workload& workload, const Setting& setting) {
 Process::Process(const Workload& workload, const Setting& setting, Communicator& communicator)
     : workload_(workload),
       setting_(setting),
-      workers_(make_thread_pool(setting.workers)),
+      workers_(setting.bound ? make_bound_workers(setting.workers) : make_thread_pool(setting.workers)),
       exchange_(communicator, *workers_, options_for(workload, setting)),
       ring_width_((workload.threads + setting.workers - 1) / setting.workers * workload.targets_per_thread),
       rings_(setting.workers) {

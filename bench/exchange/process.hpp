@@ -9,6 +9,7 @@
 
 namespace spikemux::bench {
 
+std::vector<int> allowed_cores();
 ExchangeOptions options_for(const Workload& workload, const Setting& setting);
 
 class Process {
