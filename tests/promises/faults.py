@@ -1,4 +1,4 @@
-"""The faults that need no privileges, aimed at the processes and folders of one `Site`."""
+"""The faults, aimed at the processes, folders and network of one `Site`."""
 
 import contextlib
 import random
@@ -80,6 +80,23 @@ class Faults:
     def pause_machine(self) -> None:
         machine = self._any_machine()
         self._pause(machine.processes(), self._hold_s, machines=[machine.index])
+
+    def cut(self) -> None:
+        self._partition("cut", self._hold_s)
+
+    def long_cut(self) -> None:
+        self._partition(self._random.choice(["cut", "one_way_cut"]), self._timeout_s + 2 * self._hold_s)
+
+    def one_way_cut(self) -> None:
+        self._partition("one_way_cut", self._hold_s)
+
+    def resetting_cut(self) -> None:
+        self._partition("cut", self._hold_s, reset=True)
+
+    def link_cut(self) -> None:
+        """Two machines cannot talk, but both reach all others."""
+        a, b = self._random.sample(range(len(self._site.machines)), 2)
+        self._cut("link_cut", [a, b], self._random.choice([[(a, b)], [(a, b), (b, a)]]), self._hold_s, False)
 
     def crash(self) -> None:
         self._crash("crash", lambda _: None)
@@ -172,6 +189,19 @@ class Faults:
             time.sleep(seconds)
         alive = {pid for machine in self._site.machines for pid in machine.processes()}
         send([pid for pid in pids if pid in alive], signal.SIGCONT)
+
+    def _partition(self, kind: str, seconds: float, reset: bool = False) -> None:
+        everyone = range(len(self._site.machines))
+        side = sorted(self._random.sample(everyone, self._random.randrange(1, len(everyone))))
+        links = [(a, b) for a in side for b in everyone if b not in side]
+        self._cut(kind, side, links + [(b, a) for a, b in links if kind == "cut"], seconds, reset)
+
+    def _cut(
+        self, kind: str, side: list[int], links: list[tuple[int, int]], seconds: float, reset: bool
+    ) -> None:
+        assert self._site.network is not None, "this fault needs --cuts"
+        with self._site.network.cut(links, reset), self._logged(kind, machines=side):
+            time.sleep(seconds)
 
     def _crash(self, kind: str, change: Callable[[Machine], object], machine: Machine | None = None) -> None:
         machine = machine or self._any_machine()

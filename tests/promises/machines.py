@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from network import Network
 from processes import processes_of
 
 HERE = Path(__file__).resolve().parent
@@ -64,13 +65,14 @@ class Machine:
     folder: Path
     history: Path
     host_options: list[str]
+    group: int | None
     recorder: "subprocess.Popen[bytes] | None" = None
 
     def boot(self, recorder_options: list[str], options: list[str]) -> None:
         own = ["--program", self.program, "--folder", self.folder, "--history", self.history]
         command = [sys.executable, HERE / "recorder.py", *own, "--machine", self.index, *recorder_options]
         command += ["--", *options, *self.host_options]
-        self.recorder = subprocess.Popen([str(word) for word in command], start_new_session=True)
+        self.recorder = subprocess.Popen(list(map(str, command)), start_new_session=True, group=self.group)
 
     def is_up(self) -> bool:
         return self.recorder is not None and self.recorder.poll() is None
@@ -98,18 +100,21 @@ class Machine:
 class Site:
     """The machines of one run, and the options that all of them are started with."""
 
-    def __init__(self, program: Path, root: Path, count: int) -> None:
+    def __init__(self, program: Path, root: Path, count: int, network: Network | None) -> None:
         self.root = root
+        self.network = network
         self.recorder_options: list[str] = []
         self.options: list[str] = []
         secret = new_secret(root / "secret")
         first = free_ports(count * PORTS_PER_MACHINE)
-        self.hosts = [f"127.0.0.1:{first + i * PORTS_PER_MACHINE}" for i in range(count)]
+        ports = [first + i * PORTS_PER_MACHINE for i in range(count)]
+        self.hosts = [f"127.0.0.1:{port}" for port in ports]
         self.machines = []
-        for i in range(count):
+        for i, port in enumerate(ports):
             joint = ["--hosts", ",".join(self.hosts), "--host-index", str(i), "--secret-file", str(secret)]
-            history = root / f"machine{i}.jsonl"
-            self.machines.append(Machine(i, program, root / f"disk{i}", history, joint if count > 1 else []))
+            group = network.add_machine(port, port + PORTS_PER_MACHINE - 1) if network else None
+            files = (root / f"disk{i}", root / f"machine{i}.jsonl")
+            self.machines.append(Machine(i, program, *files, joint if count > 1 else [], group))
 
     def boot(self, machine: Machine, fresh: bool = False) -> None:
         machine.boot([*self.recorder_options, *(["--model", str(MODEL)] if fresh else [])], self.options)

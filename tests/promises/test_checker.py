@@ -41,6 +41,8 @@ def honest() -> list[Event]:
         sample(0, 7, "waiting", 45, [1]),
         sample(1, 8, "running", 45),
         read(0, 7, 45, b"1 3\n2 20\n"),
+        Fault(-1, 26, 29, "link_cut", machines=[0, 1]),
+        sample(0, 28.5, "waiting", 75, [1]),
         Fault(-1, 30, 31, "stop"),
         read(0, 50, None, RECORD),
     ]
@@ -50,7 +52,7 @@ def honest() -> list[Event]:
         events += [Line(m, time, time, "saved; to go on: spikemux resume run") for time in (failed, 31)]
         events += [sample(m, 1, "running", 15), sample(m, 2, "running", 30)]
         events += [Exit(m, 0, failed, 3, [], [], None), sample(m, failed, "failed", 45)]
-        events += [sample(m, 25, "running", 60), sample(m, 27, "running", 75)]
+        events += [sample(m, 25, "running", 60), sample(m, 26, "running", 75)]
         events += [Exit(m, 22, 31, 3, [], [], None), sample(m, 31, "stopped", 90)]
         events += [Exit(m, 40, 45, 0, [], KEPT, report), sample(m, 45, "finished", 150)]
     return events
@@ -85,8 +87,8 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("resumes_at_saved", change_report(first_step=75)),
     ("resumes_at_saved", change(Sample, 25, done_step=30)),
     ("resumes_at_saved", add(Line(0, 23, 23, "rank 1's state is lost; recomputing from the start"))),
-    ("saved_is_done", change(Sample, 27, last_saved_step=90)),
-    ("saved_is_done", change(Sample, 27, done_step=76)),
+    ("saved_is_done", change(Sample, 26, last_saved_step=90)),
+    ("saved_is_done", change(Sample, 26, done_step=76)),
     ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=KEPT[1:])),
     ("exit_statuses", change(Exit, 13, status=1)),
     ("exit_statuses", change(Fault, 20, end=5)),
@@ -101,6 +103,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("agree_within_two_seconds", change(Sample, 6, done_step=30)),
     ("agree_within_two_seconds", change(Sample, 6, state="running")),
     ("name_the_missing", change(Sample, 7, waiting_for=[0, 1])),
+    ("name_both_ends", change(Sample, 28.5, waiting_for=[0])),
     ("waits_are_said", change(Line, 4, text="")),
     ("timeouts_end_the_wait", change(Exit, 13, end=19)),
 ]

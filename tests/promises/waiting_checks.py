@@ -16,7 +16,7 @@ def done_stays_behind(evidence: Evidence) -> Violations:
     The witness is that process's folder, not its word: it cannot have sent its spikes from beyond a
     checkpoint that it has not begun to write. With a checkpoint in each interval, the bound is exact.
     """
-    for fault in evidence.history.faults(["pause", *CUTS]):
+    for fault in evidence.history.faults(["pause", "link_cut", *CUTS]):
         period = evidence.checkpoint_steps(fault.begin)
         samples = evidence.history.within(Sample, fault.begin, _end_of_wait(evidence, fault))
         if period is None or not finds_run_going(evidence, fault):
@@ -75,6 +75,24 @@ def name_the_missing(evidence: Evidence) -> Violations:
             yield wrong[0], f"{text}, until {wrong[-1].begin - fault.begin:.1f} s after it began"
 
 
+def name_both_ends(evidence: Evidence) -> Violations:
+    """If a cut link holds up the run, all agree on the step, and the other machines name both its ends."""
+    for fault in evidence.history.faults(["link_cut"]):
+        samples = evidence.history.within(Sample, fault.begin + AGREEMENT_S, _end_of_wait(evidence, fault))
+        # A routed run does not use every link.
+        unused = all(len({s.done_step for s in samples if s.machine == m}) > 1 for m in fault.machines)
+        if unused or not finds_run_going(evidence, fault):
+            continue
+        ends = [evidence.ranks_of([machine], fault.begin) for machine in fault.machines]
+        for sample in samples:
+            named = set(sample.waiting_for)
+            far_ends = [end for end, m in zip(ends, fault.machines, strict=True) if m != sample.machine]
+            right = named <= ends[0] | ends[1] and all(named & end for end in far_ends)
+            if not right or sample.done_step != samples[-1].done_step:
+                yield sample, f"names {sorted(named)} at step {sample.done_step}; the cut link joins {ends}"
+                break
+
+
 def waits_are_said(evidence: Evidence) -> Violations:
     """Each machine also says so on standard error, with the interval."""
     for fault, samples, _ in settled_groups(evidence):
@@ -94,4 +112,10 @@ def timeouts_end_the_wait(evidence: Evidence) -> Violations:
 
 
 CHECKS = (done_stays_behind,)
-TIMED_CHECKS = (agree_within_two_seconds, name_the_missing, waits_are_said, timeouts_end_the_wait)
+TIMED_CHECKS = (
+    agree_within_two_seconds,
+    name_the_missing,
+    name_both_ends,
+    waits_are_said,
+    timeouts_end_the_wait,
+)

@@ -1,0 +1,54 @@
+"""Cuts between the "machines" of one site, on a private loopback. Needs root, `ip` and `nft`.
+
+All machines have one address. A connection's caller is told by its group id, and the called by its port.
+"""
+
+import contextlib
+import ctypes
+import os
+import subprocess
+from collections.abc import Iterator
+
+CLONE_NEWNET = 0x40000000
+FIRST_GROUP = 20_000
+
+
+class Network:
+    """Moves this process and its later children to a network of their own, so no rule touches any other."""
+
+    def __init__(self) -> None:
+        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
+            raise OSError(f"no private network: {os.strerror(ctypes.get_errno())}")
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        self._ports: list[str] = []
+        self._apply(
+            "add table ip cuts",
+            "add chain ip cuts out { type filter hook output priority 0; }",
+            "add chain ip cuts in { type filter hook input priority 0; }",
+        )
+
+    def add_machine(self, first_port: int, last_port: int) -> int:
+        """Returns the group id that the machine's processes must have."""
+        group = FIRST_GROUP + len(self._ports)
+        self._ports.append(f"{first_port}-{last_port}")
+        self._apply(f"add rule ip cuts out ct state new meta skgid {group} ct mark set {group}")
+        return group
+
+    @contextlib.contextmanager
+    def cut(self, links: list[tuple[int, int]], reset: bool = False) -> Iterator[None]:
+        """Loses all that goes from the first machine of each link to the second, or answers it with a reset."""
+        verdict = "reject with tcp reset" if reset else "drop"
+        rules = []
+        for sender, receiver in links:
+            calls = f"ct mark {FIRST_GROUP + sender} tcp dport {self._ports[receiver]}"
+            answers = f"ct mark {FIRST_GROUP + receiver} tcp sport {self._ports[sender]}"
+            rules += [f"add rule ip cuts in {packets} {verdict}" for packets in (calls, answers)]
+        self._apply(*rules)
+        try:
+            yield
+        finally:
+            self._apply("flush chain ip cuts in")
+
+    @staticmethod
+    def _apply(*commands: str) -> None:
+        subprocess.run(["nft", "-f", "-"], input="\n".join(commands) + "\n", text=True, check=True)
