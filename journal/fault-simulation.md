@@ -1,0 +1,66 @@
+# The fault simulation, and what it found
+
+Tests with real processes reach a few hundred faults an hour and cannot repeat one. The simulation
+(`tests/simulation`) runs the production protocol and checkpoint code through about 300 faults a second on each core.
+
+## Choices
+
+- **Fibers on one thread**, rather than threads that pass a baton. A killed process must run no destructor, and a
+  fiber's stack can simply be dropped. The price is that its heap leaks, so seeds run in forked batches, which also
+  turns a crash or an endless loop into an ordinary finding. The C++ runtime's record of exceptions in flight is
+  swapped with each fiber.
+- **Faults strike at the n-th event of a kind** (a send, a sync, a rename, a reported save), rather than only at a
+  random time. Most of the virtual time is waiting, where little can go wrong.
+- **Each seed uses only a few kinds of fault**, so that one kind also strikes several times in a row.
+- **A run that stops without need is a failure too.** Most findings came from that rule and from the one on
+  `waiting_for`, not from comparing records.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 at commit 388071e: 323,862 faults, 9,184 standstills judged and 76 hours of virtual time, in 91 s
+on 12 cores. No seed gave a wrong spike. **Two failed**, 58508 and 76643, and they are not fixed.
+
+In both, a machine is replaced while its old processes are only paused. They wake and can still reach the others,
+and the run's only other machine then restarts with an old or damaged disk. No process is left that knows of the
+replacement, so the sleepers are admitted, with their outdated disk, and the run goes back to before a step that it
+had reported as saved. In effect two disks are lost. In another range of seeds, such a sleeper and its successor both
+exited with status 3. Ending a machine's processes before replacing it avoids both. The checker still counts them as
+failures, so a change that shifts the seeds has a small chance of bringing one into the 3,000 that CI runs.
+
+## What it found, all since fixed
+
+| Finding | Seen as |
+| --- | --- |
+| A process killed between making a parent of the run's folder and syncing it left that unsynced for good, since its successor found it there. | The whole run gone after a later power loss: 13 of the first 10,000 seeds. |
+| A late or repeated status renewed accusations. | Healthy ranks named in `waiting_for` for seconds after a cut had healed. |
+| A replaced process that woke could spread its own failure, or its "finished". | The successor's run ended with status 3. |
+| A process that was not its neighbour kept addressing the replaced process. | A timeout on a healthy rank. |
+| Restarted processes preferred whichever of two claimants to a rank they met first. | The successor dismissed. |
+| In a run of 37 ranks, the search behind dead relays stopped early. | Only 10 of 13 dead ranks named. It is now complete up to 64 ranks. |
+
+It also showed that a recovery removes no older checkpoints, so a run that crashes right after each save keeps one
+more each time, until a save completes undisturbed. Disk use is checked only after such a save.
+
+## Planted bugs
+
+`tests/simulation/plant_bugs.sh`, at the same commit. The 3,000 seeds all pass without a planted bug.
+
+| Bug | Seeds that catch it | First seen as |
+| --- | ---: | --- |
+| A file is not synced | 2,965 | The finished record does not survive a power loss. |
+| A checkpoint's folder is not synced | 256 | A resume before the saved step. |
+| Saved before all have acknowledged | 55 | A resume before the saved step. |
+| Done before all have acknowledged | 2,849 | `done_step` ahead of a process. |
+| No epoch check on frames | 8 | Wrong spikes in the record. |
+
+## Where the simulation itself was wrong
+
+- It replaced the only machine of a run while that lived on. That makes two whole runs in one folder, which is for
+  the launcher to prevent.
+- It replaced living processes that had never joined. Nothing then shows which of two is the newer, and either may
+  win. This is left out now. In a trial of 25,000 seeds with it, and with needless stops allowed, no spike was wrong, and
+  three seeds went back too far in the way described above.
+- It counted the two seconds for `waiting_for` from the start of the last computation instead of its end, and went on
+  judging an outage after the job had ended.
+- It took the step that a process reports on starting as one that the new epoch must have received.
+- A task that became due twice during a pause ran twice.
