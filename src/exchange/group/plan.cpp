@@ -116,7 +116,7 @@ Plan Layout::routed(Rank rank, const Shape& shape) const {
   const auto machines = static_cast<std::uint32_t>(machine_starts_.size() - 1);
   Plan plan;
   if (machines == 1 && size() <= shape.most_unpooled) {
-    add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.local_radix);
+    add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.radix);
     return plan;
   }
 
@@ -137,7 +137,7 @@ Plan Layout::routed(Rank rank, const Shape& shape) const {
     const Rank parent = rank_at(*branch.parent);
     plan.push_back({{{parent, branch.subtree}}, {{parent, all_but(branch.subtree)}}, true});
   } else {
-    add_butterfly(plan, units, {0, machines}, machine, shape.machine_radix);
+    add_butterfly(plan, units, {0, machines}, machine, shape.radix);
   }
   if (!branch.children.empty()) plan.push_back(spread);
   return plan;

@@ -33,9 +33,8 @@ struct Stage {
 using Plan = std::vector<Stage>;
 
 struct Shape {
-  std::uint32_t machine_radix = 4;
-  std::uint32_t local_radix = 6;  ///< Among the ranks of a run on one machine.
-  std::uint32_t fan_in = 8;       ///< Of the tree that pools a machine's data at its first rank.
+  std::uint32_t radix = 4;   ///< The most machines, or ranks of a run on one machine, that swap in a stage.
+  std::uint32_t fan_in = 8;  ///< Of the tree that pools a machine's data at its first rank.
   /// A run on one machine pools at its first rank if it has more processes than this. They then share cores,
   /// and a tree needs the fewest messages and links.
   Rank most_unpooled = 64;
