@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 
+#include "exchange/group/fair_mutex.hpp"
 #include "exchange/group/wire.hpp"
 
 namespace spikemux::group {
@@ -29,7 +30,7 @@ class Pump {
     virtual bool may_stop() const = 0;
   };
 
-  using Lock = std::unique_lock<std::mutex>;
+  using Lock = std::unique_lock<FairMutex>;
 
   Pump(Transport& transport, Scheduler& scheduler, Client& client);
 
@@ -69,7 +70,7 @@ class Pump {
   Transport& transport_;
   Scheduler& scheduler_;
   Client& client_;
-  mutable std::mutex mutex_;
+  mutable FairMutex mutex_;
   std::array<Sleeper, channel_count> tasks_;
   Sleeper service_;
   const Sleeper* on_transport_ = nullptr;
