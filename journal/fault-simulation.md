@@ -1,6 +1,6 @@
 # The fault simulation, and what it found
 
-Tests with real processes reach a few hundred faults an hour and cannot repeat one. The simulation
+Tests with real processes wait in real time, and cannot repeat a failure. The simulation
 (`tests/simulation`) runs the production protocol and checkpoint code through about 300 faults a second on each core.
 
 ## Choices

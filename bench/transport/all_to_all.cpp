@@ -53,7 +53,9 @@ class OverTransport : Receiver {
 class OverAsio {
  public:
   OverAsio(const Settings& settings, const test::Loopback& loopback, Rank rank)
-      : waits_apart_(settings.way == "asio-wait"), bytes_(settings.bytes), received_bytes_(settings.processes) {
+      : waits_apart_(settings.way == "asio-wait"),
+        bytes_(settings.bytes),
+        received_bytes_(settings.processes) {
     for (Rank peer = 0; peer < settings.processes; ++peer) sockets_.emplace_back(context_);
     for (Rank peer = 0; peer < rank; ++peer) {
       sockets_[peer].connect({asio::ip::address_v4::loopback(), loopback.port(peer).number()});
@@ -119,8 +121,9 @@ void run_rank(const Settings& settings, const test::Loopback& loopback, Rank ran
   if (rank != 0) return;
   const double first_us = round_us[0];
   std::sort(round_us.begin(), round_us.end());
-  fmt::print("{}: beyond compute, median {:.2f} us, p99 {:.1f} us, longest {:.0f} us, first round {:.0f} us", settings.way,
-             round_us[round_us.size() / 2], round_us[round_us.size() * 99 / 100], round_us.back(), first_us);
+  fmt::print("{}: beyond compute, median {:.2f} us, p99 {:.1f} us, longest {:.0f} us, first round {:.0f} us",
+             settings.way, round_us[round_us.size() / 2], round_us[round_us.size() * 99 / 100],
+             round_us.back(), first_us);
 }
 
 int run(const Settings& settings) {
