@@ -58,16 +58,17 @@ Workload sized(Thread threads, double fan_out, double connections) {
   return {.sources = sources, .processes = 1, .threads = threads, .fan_out = fan_out, .intervals = 60};
 }
 
-void compare_layouts(Worker workers) {
+void compare_layouts(Worker workers, bool bound) {
   fmt::print("{} threads, one worker each: core-ns for each delivery (table MB)\n", workers);
   fmt::print("{:>8} {:>9} {:>16} {:>16} {:>16} {:>8}\n", "fan-out", "sources", "by target", "masked rows",
              "by source", "auto");
   for (const double fan_out : {0.1, 0.3, 1.0, 3.0, 10.0, 30.0, 100.0, 300.0}) {
     const Workload workload = sized(workers, fan_out, 5.4e6 * workers);
     fmt::print("{:>8} {:>9}", fan_out, workload.sources);
-    for (const Setting& setting : {Setting{.workers = workers, .sharing = Sharing::by_target},
-                                   Setting{.workers = workers, .host = Host::masked_rows},
-                                   Setting{.workers = workers, .sharing = Sharing::by_source}}) {
+    for (Setting setting : {Setting{.workers = workers, .sharing = Sharing::by_target},
+                            Setting{.workers = workers, .host = Host::masked_rows},
+                            Setting{.workers = workers, .sharing = Sharing::by_source}}) {
+      setting.bound = bound;
       const Measurement result = measure(workload, setting);
       const double bytes = setting.host == Host::masked_rows ? result.extra_bytes : result.stats.table_bytes;
       fmt::print(" {:>16}", fmt::format("{:.1f} ({:.1f})", result.deliver_ns, bytes / megabyte));
@@ -77,11 +78,13 @@ void compare_layouts(Worker workers) {
   }
 }
 
-void sweep_point(const Workload& workload, Worker workers, bool hubs) {
+void sweep_point(const Workload& workload, Worker workers, bool hubs, bool bound) {
   for (const auto& [compression, sharing] :
        {std::pair{"auto", "auto"}, {"auto", "target"}, {"auto", "source"}, {"on", "auto"}, {"off", "auto"}}) {
-    const Measurement result =
-        measure(workload, {workers, compressions.at(compression), sharings.at(sharing)});
+    const Measurement result = measure(workload, {.workers = workers,
+                                                  .compression = compressions.at(compression),
+                                                  .sharing = sharings.at(sharing),
+                                                  .bound = bound});
     const ExchangeStats& stats = result.stats;
     fmt::print("{},{},{},{:d},{},{},{},{},{},{:.2f},{:.2f},{:.1f},{},{},{},{},{},{},{}\n", workload.threads,
                workers, workload.types, hubs, workload.fan_out, workload.sources, compression, sharing,
@@ -92,7 +95,7 @@ void sweep_point(const Workload& workload, Worker workers, bool hubs) {
   }
 }
 
-void sweep(Worker most_workers) {
+void sweep(Worker most_workers, bool bound) {
   fmt::print(
       "threads,workers,types,hubs,fan_out,sources,compression,sharing,shared_by,frames_ns,deliver_ns,build_"
       "ns,"
@@ -107,7 +110,7 @@ void sweep(Worker most_workers) {
         workload.rate_hz = hubs ? 2.5 : 5;
         workload.hub_share = hubs ? 0.001 : 0;
         workload.hub_rate_hz = 2500;
-        sweep_point(workload, workers, hubs);
+        sweep_point(workload, workers, hubs, bound);
       }
     }
   }
@@ -124,6 +127,7 @@ int main(int argc, char** argv) {
   Workload workload;
   Setting setting{.with_floor = true};
   app.add_option("--workers", setting.workers, "Operating-system threads")->check(CLI::Range(1, 256));
+  app.add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
 
   CLI::App* process = app.add_subcommand("process", "One process of a large run; by default, of 4M neurons");
   process->add_option("--sources", workload.sources);
@@ -137,12 +141,11 @@ int main(int argc, char** argv) {
   process->add_option("--compression", setting.compression)->transform(CLI::CheckedTransformer(compressions));
   process->add_option("--sharing", setting.sharing)->transform(CLI::CheckedTransformer(sharings));
   process->add_option("--host", setting.host)->transform(CLI::CheckedTransformer(hosts));
-  process->add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
   process->callback([&] { run_process(workload, setting); });
 
   app.add_subcommand("layouts", "Three table layouts, from 0.1 to 300 synapses per source and thread")
-      ->callback([&] { compare_layouts(setting.workers); });
+      ->callback([&] { compare_layouts(setting.workers, setting.bound); });
   app.add_subcommand("sweep", "The heuristic against the fixed settings, as CSV for plot_sweep.py")
-      ->callback([&] { sweep(setting.workers); });
+      ->callback([&] { sweep(setting.workers, setting.bound); });
   CLI11_PARSE(app, argc, argv);
 }

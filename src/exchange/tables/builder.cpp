@@ -141,17 +141,20 @@ bool Builder::sharing_by_source_is_cheaper(const Reach& reach) const {
   Shape shape{.workers = static_cast<double>(tables_.workers),
               .wanted_sources = static_cast<double>(reach.one_or_more.size())};
   for (SynapseType type = 0; type < options_.synapse_types; ++type) {
-    std::uint64_t most_rows = 0;
+    // As if the workers drew their sources from the type's range independently.
+    double range = 0;
+    double missed_by_all = 1;
     for (const Tallies& tallies : tallies_) {
       const Tally* tally = tallies[type].tally.get();
       if (tally == nullptr) continue;
       shape.connections += static_cast<double>(tally->connections());
       shape.rows_by_target += static_cast<double>(tally->size());
-      most_rows = std::max(most_rows, tally->size());
+      range = std::max(range, static_cast<double>(tally->range()));
+      missed_by_all *= 1 - static_cast<double>(tally->size()) / range;
     }
-    shape.rows_by_source += static_cast<double>(most_rows);
+    shape.rows_by_source += std::min(range * (1 - missed_by_all), shape.wanted_sources);
   }
-  shape.rows_by_source = std::max(shape.rows_by_source, shape.wanted_sources);  // both are lower bounds
+  shape.rows_by_source = std::max(shape.rows_by_source, shape.wanted_sources);
   return cheaper_sharing(shape) == Sharing::by_source;
 }
 

@@ -14,9 +14,9 @@ constexpr std::size_t spikes_per_lookup = 128;
 class CompressedInbox : public Inbox {
  public:
   CompressedInbox(const Tables& tables, SpikeRouter& router, const Placement& placement, Workers& workers)
-      : router_(router),
+      : tables_(tables),
+        router_(router),
         readers_(tables.workers),
-        tables_(tables),
         sources_(placement.sources()),
         workers_(workers) {}
 
@@ -59,13 +59,13 @@ class CompressedInbox : public Inbox {
   /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
   virtual bool claim(Reader& reader) = 0;
 
+  const Tables& tables_;
   SpikeRouter& router_;
   std::vector<Spike> received_;
   std::vector<Reader> readers_;  // by worker
   std::uint64_t entries_ = 0;
 
  private:
-  const Tables& tables_;
   std::uint64_t sources_;
   Workers& workers_;
 };
@@ -128,9 +128,10 @@ class SharedOutInbox final : public CompressedInbox {
   void rewind(Worker worker) override { readers_[worker].unread = {}; }
 
  private:
-  /// More claims balance the workers better, but make shorter batches.
-  static constexpr std::size_t claims_per_worker = 4;
-  static constexpr std::size_t most_spikes_per_claim = 512;
+  /// More claims balance the workers better, but make shorter batches. So do more types.
+  static constexpr std::size_t claims_per_worker_and_type = 8;
+  static constexpr std::size_t most_claims_per_worker = 4;
+  static constexpr std::size_t most_spikes_per_claim_and_type = 256;
   /// Delivering a spike takes about this many times as long as unpacking it.
   static constexpr std::size_t delivery_per_unpacking = 32;
 
@@ -148,10 +149,12 @@ class SharedOutInbox final : public CompressedInbox {
     entries_ += received_.size();
 
     parts_ = packed_ ? blocks : received_.size();
-    const std::size_t longest_claim =
-        packed_ ? most_spikes_per_claim * blocks / (spikes + 1) : most_spikes_per_claim;
-    claim_length_ =
-        std::max<std::size_t>(1, std::min(parts_ / (readers_.size() * claims_per_worker), longest_claim));
+    const std::size_t types = std::max<std::size_t>(1, tables_.rows[0].sections().size());
+    const std::size_t claims =
+        std::max(readers_.size() *
+                     std::clamp<std::size_t>(claims_per_worker_and_type / types, 1, most_claims_per_worker),
+                 spikes / (most_spikes_per_claim_and_type * types));
+    claim_length_ = (parts_ + claims - 1) / claims;
     unclaimed_.store(0, std::memory_order_relaxed);
   }
 

@@ -13,7 +13,7 @@ namespace {
 // Core-nanoseconds, fitted to bench/exchange's sweep. Only their ratios matter.
 constexpr double lookup_ns = 8;
 constexpr double row_ns = 56;
-constexpr double handover_ns = 4.5;
+constexpr double handover_ns = 3.2;
 constexpr double barrier_ns = 5000;
 constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
 

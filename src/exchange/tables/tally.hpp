@@ -26,6 +26,10 @@ class Tally {
 
   /// The sources that were counted.
   std::uint64_t size() const { return size_; }
+  /// From the lowest of them to the highest.
+  std::uint64_t range() const {
+    return (has_array() ? array_end_ : lists_[0].counts.back().source + 1) - lowest_;
+  }
   std::uint64_t connections() const { return connections_; }
 
   /// Calls `visit(source, cell)` for the cells that are not 0, by ascending source.
