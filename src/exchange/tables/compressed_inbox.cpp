@@ -154,7 +154,7 @@ class SharedOutInbox final : public CompressedInbox {
         std::max(readers_.size() *
                      std::clamp<std::size_t>(claims_per_worker_and_type / types, 1, most_claims_per_worker),
                  spikes / (most_spikes_per_claim_and_type * types));
-    claim_length_ = (parts_ + claims - 1) / claims;
+    claim_length_ = std::max<std::size_t>(1, parts_ / claims);
     unclaimed_.store(0, std::memory_order_relaxed);
   }
 
