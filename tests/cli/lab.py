@@ -164,8 +164,9 @@ class Lab(contextlib.ExitStack):
     def finish(self, *options):
         """Resumes an endless run to an early end. It must go on from what was saved, and be right."""
         saved = self.status()["last_saved_step"]
-        self.call("resume", "run", *self.soon(), *options)
+        log = self.call("resume", "run", *self.soon(), *options).stderr
         assert self.report()["first_step"] >= saved
+        assert saved == 0 or f"going on from step {self.report()['first_step']} " in log
         self.check()
 
     def check(self, folder="run", model=MODEL):

@@ -57,6 +57,14 @@ TEST_F(Status, ARestartedRankIsWaitedForAtOnce) {
   EXPECT_THAT(read().waiting_for, ElementsAre(1));
 }
 
+TEST_F(Status, WithoutALauncherADeadRankIsMissedAndAFailedOneEndsTheRun) {
+  const auto survivor = process({.index = 0, .state = State::running});
+  process({.index = 1, .state = State::running});
+  EXPECT_THAT(read().waiting_for, ElementsAre(1));
+  process({.index = 1, .state = State::failed});
+  EXPECT_EQ(read().state, State::failed);
+}
+
 TEST_F(Status, RanksDoNotOutliveTheirLauncher) {
   auto parent = launcher();
   const auto rank = process({.launcher = 1, .state = State::running});

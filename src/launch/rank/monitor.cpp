@@ -29,15 +29,18 @@ Monitor::Monitor(Communicator& communicator, StatusFile& status, Binding& bindin
   });
 }
 
-Monitor::~Monitor() {
+Monitor::~Monitor() { signals_.wake(); }
+
+void Monitor::finish(State state) {
   thread_.request_stop();
   signals_.wake();
   thread_.join();
   refresh_status();
+  status_.publish(state);
 }
 
 void Monitor::on_start(Step step) {
-  started_ = true;
+  if (started_.exchange(true) || step > 0) progress_.tell_of_start(step);
   on_saved(step);
   interval_began_ = Clock::now();
 }

@@ -18,7 +18,7 @@ class Monitor final : public RunObserver {
   /// Ends the process, whose main thread may be busy building or blocked.
   using EndNow = std::function<void(const Outcome&)>;
 
-  /// Nobody else may use `status` while the monitor exists.
+  /// Nobody else may use `status` until finish().
   Monitor(Communicator& communicator, StatusFile& status, Binding& binding, Progress progress,
           EndNow end_now);
   ~Monitor() override;
@@ -27,6 +27,9 @@ class Monitor final : public RunObserver {
   void on_built() { building_ = false; }
   /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
   void keep_stopping() { stop_requested_ = true; }
+  /// The last call.
+  void finish(State state);
+
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;

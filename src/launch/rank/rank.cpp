@@ -29,6 +29,13 @@ class RankRun {
                  context.end_now) {}
 
   Outcome run() {
+    Outcome outcome = build_and_simulate();
+    monitor_.finish(outcome.state);  // now, since closing the links to a silent peer takes a while
+    return outcome;
+  }
+
+ private:
+  Outcome build_and_simulate() {
     try {
       build();
       while (!simulate_and_leave()) continue;
@@ -39,7 +46,6 @@ class RankRun {
     return outcome_of(*ending_);
   }
 
- private:
   void build() {
     const TimePoint began = scheduler_->now();
     workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
@@ -95,10 +101,6 @@ class RankRun {
 
 }  // namespace
 
-Outcome run_rank(const Job& job, const RankContext& context) {
-  Outcome outcome = RankRun(job, context).run();
-  context.status.publish(outcome.state);
-  return outcome;
-}
+Outcome run_rank(const Job& job, const RankContext& context) { return RankRun(job, context).run(); }
 
 }  // namespace spikemux::launch

@@ -163,7 +163,9 @@ class Supervisor {
 
   void on_exit(Rank position, int exit_status) {
     const auto outcome = mailboxes_.take(position);
-    if (outcome && outcome->exit_status == exit_status) return end_with(*outcome, grace);
+    if (outcome && outcome->exit_status == exit_status) {
+      return end_with(*outcome, outcome->state == State::failed ? 1s : grace);
+    }
     outcome_.reset();  // a sanitizer's verdict must not hide behind another rank's success
     end_with({exit_other, State::failed, fmt::format("{} ended with status {}", name(position), exit_status)},
              grace);

@@ -111,9 +111,9 @@ class StartedRank {
   Outcome simulate() try {
     const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
-    const auto transport = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
+    transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
     const auto end_now = [this](const Outcome& outcome) { _exit(fail(outcome)); };
-    return run_rank(job, {*transport, session_->status(), cores, 0, task_.rank == 0, end_now});
+    return run_rank(job, {*transport_, session_->status(), cores, 0, task_.rank == 0, end_now});
   } catch (const std::exception& error) {
     return outcome_of(error);
   }
@@ -136,6 +136,7 @@ class StartedRank {
   std::optional<Mpi> mpi_;
   std::optional<Session> session_;
   std::optional<Rendezvous> rendezvous_;
+  std::unique_ptr<Transport> transport_;  // outlives a failure's message: closing it waits for the peers
 };
 
 }  // namespace

@@ -42,6 +42,10 @@ void Progress::update(const ProcessStatus& status, Duration waited, TimePoint no
   }
 }
 
+void Progress::tell_of_start(Step step) const {
+  if (shows_line_) say(fmt::format("going on from step {} ({:.10g} ms)", step, step * model_.step_ms));
+}
+
 std::string Progress::line(const ProcessStatus& status, TimePoint now) const {
   if (status.state == State::building) {
     return fmt::format("building the network, {} so far", time_text(now - began_.value_or(now)));

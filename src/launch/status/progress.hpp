@@ -22,9 +22,11 @@ class Progress {
 
   /// Call several times a second.
   void update(const ProcessStatus& status, Duration waited, TimePoint now);
-  std::string line(const ProcessStatus& status, TimePoint now) const;
+  /// After a resume or a recovery. Safe from another thread.
+  void tell_of_start(Step step) const;
 
  private:
+  std::string line(const ProcessStatus& status, TimePoint now) const;
   void tell_of_waiting(const ProcessStatus& status, Duration waited);
 
   struct Mark {

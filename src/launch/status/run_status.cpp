@@ -30,17 +30,15 @@ bool is_paused(const ProcessStatus& rank, Digest boot) {
 }
 
 /// The processes of the commands that are going on, launchers first and ranks in order. A launcher vouches
-/// for its ranks, also for one that it is about to restart, and takes them along when it dies.
+/// for its ranks, also for one that it is about to restart, and takes them along when it dies. Ranks without
+/// one vouch for each other.
 Statuses current_of(Statuses statuses) {
-  std::set<std::uint64_t> launchers;
+  std::set<std::uint64_t> commands;
   for (const ProcessStatus& status : statuses) {
-    if (status.role == Role::launcher && status.alive && !has_ended(status.state)) {
-      launchers.insert(status.launcher);
-    }
+    const bool vouches = status.role == Role::launcher || status.launcher == 0;
+    if (vouches && status.alive && !has_ended(status.state)) commands.insert(status.launcher);
   }
-  std::erase_if(statuses, [&](const ProcessStatus& status) {
-    return status.launcher == 0 ? !status.alive : !launchers.contains(status.launcher);
-  });
+  std::erase_if(statuses, [&](const ProcessStatus& status) { return !commands.contains(status.launcher); });
   std::sort(statuses.begin(), statuses.end(), [](const ProcessStatus& a, const ProcessStatus& b) {
     return std::pair(a.role, a.index) < std::pair(b.role, b.index);
   });
@@ -87,6 +85,10 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
     awaited.insert(status.waiting_for.begin(), status.waiting_for.end());
     if (is_rank && status.state == State::building) builders.insert(status.index);
     started |= is_rank && status.state == State::running;
+  }
+  if (any_in(current, State::failed)) {  // one rank's failure is the run's, though a paused one may linger
+    run.state = State::failed;
+    return;
   }
   // That some ranks take longer to build than others is no stop.
   if (!started && std::includes(builders.begin(), builders.end(), awaited.begin(), awaited.end()))
