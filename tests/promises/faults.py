@@ -10,18 +10,8 @@ import time
 from collections.abc import Callable, Iterator
 
 from history import Fault, Log, Refusal
-from machines import (
-    MODEL,
-    PATIENCE_S,
-    PORTS_PER_MACHINE,
-    Machine,
-    Site,
-    free_ports,
-    new_secret,
-    send,
-    wait_until,
-)
-from processes import listening_addresses
+from machines import MODEL, PORTS_PER_MACHINE, Machine, Site, free_ports, new_secret
+from processes import PATIENCE_S, listening_addresses, send, wait_until
 
 
 class Faults:
@@ -101,6 +91,21 @@ class Faults:
     def crash(self) -> None:
         self._crash("crash", lambda _: None)
 
+    def power_loss(self) -> None:
+        """A machine falls silent without closing its connections, and loses what it had not synced."""
+        assert self._site.network is not None, "this fault needs --privileged"
+        machine = self._any_machine()
+        links = [(machine.index, other.index) for other in self._site.machines if other is not machine]
+        with self._site.network.cut(links + [(b, a) for a, b in links]):
+            self._lose_power([machine], self._hold_s)
+        self._site.boot(machine)
+
+    def blackout(self) -> None:
+        """All machines lose power within a moment, so no copy can hide a missing sync."""
+        self._lose_power(self._site.machines, 0.0)
+        for machine in self._site.machines:
+            self._site.boot(machine)
+
     def empty_disk(self) -> None:
         self._crash("empty_disk", lambda machine: shutil.rmtree(machine.folder))
 
@@ -116,7 +121,7 @@ class Faults:
 
         def restore(_: Machine) -> None:
             shutil.rmtree(machine.folder)
-            backup.rename(machine.folder)
+            shutil.move(backup, machine.folder)
 
         self._crash("old_disk", restore, machine)
 
@@ -199,7 +204,7 @@ class Faults:
     def _cut(
         self, kind: str, side: list[int], links: list[tuple[int, int]], seconds: float, reset: bool
     ) -> None:
-        assert self._site.network is not None, "this fault needs --cuts"
+        assert self._site.network is not None, "this fault needs --privileged"
         with self._site.network.cut(links, reset), self._logged(kind, machines=side):
             time.sleep(seconds)
 
@@ -208,8 +213,21 @@ class Faults:
         machine.crash()
         with self._logged(kind, machines=[machine.index]):
             change(machine)
+            if kind != "crash":
+                subprocess.run(["sync", "--file-system", machine.folder.parent], check=True)
             time.sleep(self._random.choice([0.0, self._hold_s]))
         self._site.boot(machine)
+
+    def _lose_power(self, machines: list[Machine], seconds: float) -> None:
+        disks = self._site.disks
+        assert disks is not None, "this fault needs --privileged"
+        for machine in machines:
+            machine.crash()
+            disks.lose_power(machine.folder.parent)
+        with self._logged("power_loss", machines=[machine.index for machine in machines]):
+            for machine in machines:
+                disks.remount(machine.folder.parent)
+            time.sleep(seconds)
 
     def _damage(self, machine: Machine) -> None:
         """Flips a bit in, or cuts short, about half of the stored files."""

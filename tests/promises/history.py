@@ -1,5 +1,6 @@
 """What a user saw and did, as events with wall times. Each machine appends to a file of its own."""
 
+import collections
 import json
 import threading
 from collections.abc import Iterable
@@ -119,6 +120,10 @@ class History:
 
     def __init__(self, events: Iterable[Event]) -> None:
         self.events = sorted(events, key=lambda event: event.begin)
+        self._index: dict[tuple[type, int | None], list[Any]] = collections.defaultdict(list)
+        for event in self.events:
+            self._index[type(event), None].append(event)
+            self._index[type(event), event.machine].append(event)
 
     @classmethod
     def load(cls, paths: Iterable[Path]) -> "History":
@@ -127,7 +132,7 @@ class History:
         return cls(EVENT_TYPES[fields.pop("event")](**fields) for fields in map(json.loads, lines))
 
     def of(self, kind: type[E], machine: int | None = None) -> list[E]:
-        return [e for e in self.events if isinstance(e, kind) and machine in (None, e.machine)]
+        return self._index[kind, machine]
 
     def within(self, kind: type[E], begin: float, end: float) -> list[E]:
         return [e for e in self.of(kind) if begin <= e.begin and e.end <= end]

@@ -9,37 +9,17 @@ import signal
 import socket
 import subprocess
 import sys
-import time
-from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from disks import Disks
 from network import Network
-from processes import processes_of
+from processes import processes_of, send, wait_until
 
 HERE = Path(__file__).resolve().parent
 MODEL = HERE / "bursting.toml"
-PATIENCE_S = 120.0
 PORTS_PER_MACHINE = 16
-
-
-class StuckError(Exception):
-    """The run did not get to where it should."""
-
-
-def wait_until(condition: Callable[[], bool], what: str, period_s: float = 0.05) -> None:
-    deadline = time.monotonic() + PATIENCE_S
-    while not condition():
-        if time.monotonic() > deadline:
-            raise StuckError(f"waited {PATIENCE_S:.0f} s for {what}")
-        time.sleep(period_s)
-
-
-def send(pids: list[int], number: signal.Signals) -> None:
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
 
 
 def free_ports(count: int) -> int:
@@ -100,9 +80,10 @@ class Machine:
 class Site:
     """The machines of one run, and the options that all of them are started with."""
 
-    def __init__(self, program: Path, root: Path, count: int, network: Network | None) -> None:
+    def __init__(self, program: Path, root: Path, count: int, privileged: bool) -> None:
         self.root = root
-        self.network = network
+        self.network = Network() if privileged else None
+        self.disks = Disks() if privileged else None
         self.recorder_options: list[str] = []
         self.options: list[str] = []
         secret = new_secret(root / "secret")
@@ -112,12 +93,22 @@ class Site:
         self.machines = []
         for i, port in enumerate(ports):
             joint = ["--hosts", ",".join(self.hosts), "--host-index", str(i), "--secret-file", str(secret)]
-            group = network.add_machine(port, port + PORTS_PER_MACHINE - 1) if network else None
-            files = (root / f"disk{i}", root / f"machine{i}.jsonl")
+            group = self.network.add_machine(port, port + PORTS_PER_MACHINE - 1) if self.network else None
+            disk = root / f"disk{i}"
+            disk.mkdir()
+            if self.disks:
+                self.disks.add(disk)
+            files = (disk / "run", root / f"machine{i}.jsonl")
             self.machines.append(Machine(i, program, *files, joint if count > 1 else [], group))
 
     def boot(self, machine: Machine, fresh: bool = False) -> None:
         machine.boot([*self.recorder_options, *(["--model", str(MODEL)] if fresh else [])], self.options)
+
+    def close(self) -> None:
+        for machine in self.machines:
+            machine.crash()
+            if self.disks:
+                self.disks.unmount(machine.folder.parent)
 
     def ranks(self) -> list[int]:
         return [pid for machine in self.machines for pid in machine.ranks()]

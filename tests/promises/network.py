@@ -4,12 +4,11 @@ All machines have one address. A connection's caller is told by its group id, an
 """
 
 import contextlib
-import ctypes
-import os
 import subprocess
 from collections.abc import Iterator
 
-CLONE_NEWNET = 0x40000000
+from processes import CLONE_NEWNET, unshare
+
 FIRST_GROUP = 20_000
 
 
@@ -17,8 +16,7 @@ class Network:
     """Moves this process and its later children to a network of their own, so no rule touches any other."""
 
     def __init__(self) -> None:
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-            raise OSError(f"no private network: {os.strerror(ctypes.get_errno())}")
+        unshare(CLONE_NEWNET)
         subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         self._ports: list[str] = []
         self._apply(
@@ -36,7 +34,7 @@ class Network:
 
     @contextlib.contextmanager
     def cut(self, links: list[tuple[int, int]], reset: bool = False) -> Iterator[None]:
-        """Loses all that goes from the first machine of each link to the second, or answers it with a reset."""
+        """Loses, or answers with a reset, all that goes from each link's first machine to its second."""
         verdict = "reject with tcp reset" if reset else "drop"
         rules = []
         for sender, receiver in links:

@@ -1,10 +1,42 @@
-"""What Linux tells any user about their own processes."""
+"""Finding, signalling and waiting for a run's processes, by what Linux tells about them."""
 
 import contextlib
+import ctypes
 import ipaddress
 import os
+import signal
 import sys
+import time
+from collections.abc import Callable
 from pathlib import Path
+
+CLONE_NEWNS = 0x20000
+CLONE_NEWNET = 0x40000000
+PATIENCE_S = 120.0
+
+
+class StuckError(Exception):
+    """The run did not get to where it should."""
+
+
+def wait_until(condition: Callable[[], bool], what: str, period_s: float = 0.05) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        if time.monotonic() > deadline:
+            raise StuckError(f"waited {PATIENCE_S:.0f} s for {what}")
+        time.sleep(period_s)
+
+
+def send(pids: list[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def unshare(kind: int) -> None:
+    """Gives this process and its later children a namespace of their own."""
+    if ctypes.CDLL(None, use_errno=True).unshare(kind) != 0:
+        raise OSError(f"no private namespace: {os.strerror(ctypes.get_errno())}")
 
 
 def processes_of(folder: Path, program: Path) -> list[int]:

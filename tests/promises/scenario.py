@@ -16,8 +16,8 @@ from pathlib import Path
 
 import checker
 from faults import Faults
-from machines import MODEL, Site, StuckError
-from network import Network
+from machines import MODEL, Site
+from processes import StuckError
 
 FAR_END_MS = 10_000_000
 STEPS_PER_MS = 10
@@ -35,7 +35,7 @@ class Scenario:
 
 ALONE = (*PROCESS_FAULTS, "garbage", "second_command", "storm", "long_pause")
 JOINED = (*ALONE, "empty_disk", "old_disk", "damaged_disk", "stranger")
-CUTS = ("cut", "one_way_cut", "resetting_cut", "link_cut", "long_cut")
+OUTAGES = ("power_loss", "cut", "one_way_cut", "resetting_cut", "link_cut", "long_cut")
 SCENARIOS = {
     "one_machine": Scenario(1, (4, 3), "auto", (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
     "direct": Scenario(3, (4, 6), "direct", ("kill_twice", "pause", "old_disk", "storm", "stranger"), JOINED),
@@ -61,7 +61,9 @@ def play(site: Site, settings: argparse.Namespace) -> None:
     draws = random.Random(settings.seed)
     faults = Faults(site, settings.seed, 3.5 if settings.long else 0.5, settings.timeout)
     scenario = SCENARIOS[settings.scenario]
-    usual = (*(scenario.long if settings.long else scenario.short), *(CUTS if settings.cuts else ()))
+    usual = scenario.long if settings.long else scenario.short
+    if settings.privileged:
+        usual += ("blackout", *(OUTAGES if scenario.machines > 1 else ()))
     kinds = settings.only or usual
     set_layout(site, settings, 0, FAR_END_MS)
     for machine in site.machines:
@@ -89,7 +91,9 @@ def main() -> int:
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault occurs")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="in place of the scenario's faults")
     parser.add_argument("--long", action="store_true", help="longer faults, and judge the time limits too")
-    parser.add_argument("--cuts", action="store_true", help="cut the network too; needs root, ip and nft")
+    parser.add_argument(
+        "--privileged", action="store_true", help="cut the power and the network too; needs root"
+    )
     parser.add_argument("--checkpoint-every", default="1.5", metavar="MS")
     parser.add_argument("--mpirun", default="mpirun", help="the MPI launcher, with its options")
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
@@ -98,14 +102,13 @@ def main() -> int:
     root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))
     root.mkdir(parents=True, exist_ok=True)
     program = settings.program.resolve()
-    site = Site(program, root, SCENARIOS[settings.scenario].machines, Network() if settings.cuts else None)
+    site = Site(program, root, SCENARIOS[settings.scenario].machines, settings.privileged)
     try:
         play(site, settings)
     except StuckError as error:
         print(f"stuck: {error}")
     finally:
-        for machine in site.machines:
-            machine.crash()
+        site.close()
     kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, MODEL, settings.long)
     if kept and not settings.keep:
         shutil.rmtree(root)
