@@ -38,10 +38,10 @@ the next. Now the accuser withdraws them.
 
 | Fault | All agree after | Messages a machine | Most links from a machine |
 | --- | ---: | ---: | ---: |
-| One process paused | 1.05 s | 234 | 21 |
-| A leader paused | 0.95 s | 191 | 24 |
-| A machine paused | 1.24 s | 251 | 30 |
-| A machine restarted (all exchange again) | 0.06 s | 271 | 30 |
+| One process paused | 1.08 s | 281 | 21 |
+| A leader paused | 0.93 s | 183 | 24 |
+| A machine paused | 1.27 s | 260 | 30 |
+| A machine restarted (all exchange again) | 0.06 s | 341 | 30 |
 
 ## Who drives the transport
 

@@ -33,11 +33,9 @@ class LiveProcess {
         group(port, *scheduler_, options),
         outcome_(std::async(std::launch::async, [this, newest_on_disk] { run(newest_on_disk); })) {}
 
-  /// As in a crash: no peer hears of it.
   ~LiveProcess() {
-    port.set_isolated(true);
     computing = false;
-    group.abort(1, "killed");
+    group.abort(1, "the test is over");
     if (outcome_.valid()) outcome_.wait();
   }
 
@@ -99,8 +97,9 @@ class LiveRun {
   }
 
   ~LiveRun() {
+    network.heal();
     for (const auto& process : processes_) {
-      if (process) process->group.abort(1, "the test is over");
+      if (process) process->port.set_isolated(false);
     }
     std::vector<std::future<void>> endings;
     for (auto& process : processes_)

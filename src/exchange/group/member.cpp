@@ -290,12 +290,8 @@ void Member::on_failure(std::exception_ptr failure) {
 }
 
 bool Member::may_stop() const {
-  if (failure_ || !ending_.verdict()) return true;
-  const auto& neighbours = roster_.neighbours();
-  const auto is_flushed = [&](Rank peer) { return transport_.backlog(peer) == 0; };
-  const bool has_waited = ending_.verdict()->cause == Verdict::Cause::finished;
-  return (has_waited || ending_.unconfirmed().empty()) &&
-         std::all_of(neighbours.begin(), neighbours.end(), is_flushed);
+  if (failure_ || !ending_.verdict() || ending_.unconfirmed().empty()) return true;
+  return ending_.verdict()->cause == Verdict::Cause::finished;  // finish() has waited already
 }
 
 void Member::on_new_epoch() {

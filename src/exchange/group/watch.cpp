@@ -1,6 +1,7 @@
 #include "exchange/group/watch.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace spikemux::group {
@@ -14,6 +15,7 @@ constexpr Duration late_after = 250ms;
 constexpr Duration silent_after = 600ms;
 /// Well short of that, so that a peer that has stopped hearing is no longer believed when it starts accusing.
 constexpr Duration fresh_for = 400ms;
+constexpr Duration slow_named_after = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
 /// Bounds the links that one process opens to look behind late peers.
@@ -22,6 +24,8 @@ constexpr std::size_t max_extra_peers = 64;
 constexpr std::size_t max_probed_strangers = 16;
 /// Up to here a process may as well probe all others.
 constexpr Rank small_run = 64;
+/// A new link's first round trip can take two ticks on an idle machine.
+constexpr Duration usual_delay = 100ms;
 constexpr Duration longest_slack = 5s;
 constexpr std::size_t max_silent = 4096;
 constexpr std::size_t max_slow = 64;
@@ -117,10 +121,11 @@ void Watch::measure_slack() {
   }
   const auto median = delays.begin() + (std::max<std::size_t>(delays.size(), 1) - 1) / 2;
   std::nth_element(delays.begin(), median, delays.end());
-  slack_ = delays.empty() ? Duration{} : std::min(2 * *median, longest_slack);
+  slack_ = delays.empty() ? Duration{} : std::clamp(2 * (*median - usual_delay), Duration{}, longest_slack);
 }
 
-// The neighbours of a late peer form a ring. In a large run each probes only the next few that might answer.
+// The neighbours of a late peer form a ring, and each probes the next few that might answer. In a small run
+// they probe everybody.
 void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
   const bool is_small = layout_.size() <= small_run;
   const bool is_starting = !is_small && roster_.joined() == 0;  // so most peers are late
@@ -144,7 +149,9 @@ void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
 const std::vector<Rank>& Watch::ring_around(Rank rank) {
   std::vector<Rank>& ring = peers_[rank].ring;
   if (ring.empty()) {
-    ring = layout_.neighbours(rank);
+    ring.resize(layout_.size() <= small_run ? layout_.size() : 0);
+    std::iota(ring.begin(), ring.end(), 0);
+    if (ring.empty()) ring = layout_.neighbours(rank);
     std::rotate(ring.begin(), std::upper_bound(ring.begin(), ring.end(), roster_.rank()), ring.end());
   }
   return ring;
@@ -248,7 +255,8 @@ std::optional<Watch::Expiry> Watch::check_limits() {
 
 std::vector<Rank> Watch::culprits() const {
   std::vector<Rank> ranks = silent();
-  if (ranks.empty()) ranks = slow_.ranks();  // which otherwise may only be waiting for the silent
+  // Those that look slow may only be waiting for silent ones, which take a while to show.
+  if (ranks.empty() && waited() >= slow_named_after) ranks = slow_.ranks();
   return ranks.empty() && waited() >= deadlocked_after ? missing_ : ranks;
 }
 

@@ -70,7 +70,7 @@ class Watch {
     std::optional<Duration> probed;
     std::optional<Duration> unanswered_since;
     Duration last_delay{};
-    std::vector<Rank> ring;  // its neighbours, from the one after this process on, once they were needed
+    std::vector<Rank> ring;  // whom to probe if it is late, from the one after this process on
   };
 
   void find_stall(const Activities& activities);
