@@ -20,12 +20,23 @@ Tests with real processes wait in real time, and cannot repeat a failure. The si
 Seeds 1 to 100,000 at commit 388071e: 323,862 faults, 9,184 standstills judged and 76 hours of virtual time, in 91 s
 on 12 cores. No seed gave a wrong spike. **Two failed**, 58508 and 76643, and they are not fixed.
 
-In both, a machine is replaced while its old processes are only paused. They wake and can still reach the others,
-and the run's only other machine then restarts with an old or damaged disk. No process is left that knows of the
-replacement, so the sleepers are admitted, with their outdated disk, and the run goes back to before a step that it
-had reported as saved. In effect two disks are lost. In another range of seeds, such a sleeper and its successor both
-exited with status 3. Ending a machine's processes before replacing it avoids both. The checker still counts them as
-failures, so a change that shifts the seeds has a small chance of bringing one into the 3,000 that CI runs.
+In both, one of two machines is replaced while its old processes are only paused. When the run goes back too far,
+the replacement's processes have exited, so the one intact disk takes no part, and both disks that do are bad:
+
+| Seed | The replacement | First disk | Second disk |
+| --- | --- | --- | --- |
+| 58508 | Saved step 6, then timed out while the other machine had no power. | The woken old machine's, from before any save. | Put back to a copy from before that save. |
+| 76643 | Saved step 32 and exited with status 0. | The woken old machine's, from before the replacement. | Damaged in both copies that it held of the first machine's state. The run says so, and recomputes from step 27. |
+
+The other machine's processes are new and know nothing of the replacement, so they admit the sleepers. That is two
+bad disks, one more than the promise covers, and the record is still right. In 76643 the damaged disk names an epoch
+that the sleepers never joined, so they could be made to stop instead. That is not built: it would also stop healthy
+survivors whenever a machine returns with a disk from a later epoch than the others know.
+
+In another range of seeds a restarted process joined with such a sleeper before it met the successor. The successor
+then took it for a sleeper in turn, and both exited with status 3. Nothing saved is lost, but the stop was needless.
+Ending a machine's processes before replacing it avoids all three. The checker still counts them as failures, so a
+change that shifts the seeds has a small chance of bringing one into the 3,000 that CI runs.
 
 ## What it found, all since fixed
 
