@@ -16,6 +16,7 @@ from history import Fault, History, Read, Sample
 from reference import Reference
 
 CHECKS = (*record_checks.CHECKS, *command_checks.CHECKS, *waiting_checks.CHECKS)
+TIMED_CHECKS = (*record_checks.TIMED_CHECKS, *waiting_checks.TIMED_CHECKS)
 SHOWN_PER_CHECK = 8
 STATUS_LAG_S = 0.25
 
@@ -24,7 +25,7 @@ def judge(evidence: Evidence, timed: bool) -> dict[str, list[str]]:
     """The violations, under the name of the check that found them."""
     origin = evidence.history.events[0].begin
     found = collections.defaultdict(list)
-    for check in (*CHECKS, *(waiting_checks.TIMED_CHECKS if timed else ())):
+    for check in (*CHECKS, *(TIMED_CHECKS if timed else ())):
         for event, text in check(evidence):
             place = f"{event.end - origin:.2f} s, machine {event.machine}: " if event else ""
             found[check.__name__].append(place + text)

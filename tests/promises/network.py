@@ -1,6 +1,7 @@
 """Cuts between the "machines" of one site, on a private loopback. Needs root, `ip` and `nft`.
 
 All machines have one address. A connection's caller is told by its group id, and the called by its port.
+The callers are noted at each SYN; connection tracking would keep an old caller when a port is used again.
 """
 
 import contextlib
@@ -29,7 +30,13 @@ class Network:
         """Returns the group id that the machine's processes must have."""
         group = FIRST_GROUP + len(self._ports)
         self._ports.append(f"{first_port}-{last_port}")
-        self._apply(f"add rule ip cuts out ct state new meta skgid {group} ct mark set {group}")
+        calls = f"calls{len(self._ports) - 1}"
+        syn = "add rule ip cuts out tcp flags & (syn | ack) == syn"
+        self._apply(
+            f"add set ip cuts {calls} {{ type inet_service . inet_service; flags dynamic; size 1000000; }}",
+            f"{syn} meta skgid == {group} add @{calls} {{ tcp sport . tcp dport }}",
+            f"{syn} meta skgid != {group} delete @{calls} {{ tcp sport . tcp dport }}",
+        )
         return group
 
     @contextlib.contextmanager
@@ -38,8 +45,8 @@ class Network:
         verdict = "reject with tcp reset" if reset else "drop"
         rules = []
         for sender, receiver in links:
-            calls = f"ct mark {FIRST_GROUP + sender} tcp dport {self._ports[receiver]}"
-            answers = f"ct mark {FIRST_GROUP + receiver} tcp sport {self._ports[sender]}"
+            calls = f"tcp dport {self._ports[receiver]} tcp sport . tcp dport @calls{sender}"
+            answers = f"tcp sport {self._ports[sender]} tcp dport . tcp sport @calls{receiver}"
             rules += [f"add rule ip cuts in {packets} {verdict}" for packets in (calls, answers)]
         self._apply(*rules)
         try:

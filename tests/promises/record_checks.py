@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable
 
 from evidence import Evidence, Violations
-from history import Exit, Line, Read, Refusal, Sample
+from history import Exit, Fault, Line, Read, Refusal, Sample
 
 COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
 # The clocks of two machines differ, and each machine hears of a save at its own time.
@@ -96,6 +96,19 @@ def resumes_at_saved(evidence: Evidence) -> Violations:
             yield line, f"one disk at most was lost, yet: {line.text}"
 
 
+def recoveries_name_a_saved_step(evidence: Evidence) -> Violations:
+    """Each "going on from step" is at or after all that was reported as saved before the latest fault.
+
+    This is exact, but takes for granted that a line is logged before the next save and the next fault.
+    """
+    saved_by = _saved_by(evidence)
+    for line in evidence.history.of(Line):
+        if said := re.search(r"going on from step (\d+)", line.text):
+            struck = max((f.begin for f in evidence.history.of(Fault) if f.begin < line.begin), default=0)
+            if int(said[1]) < (saved := saved_by(max(struck, line.begin - NEWS_DELAY_S))):
+                yield line, f"{line.text}, although {saved} was saved"
+
+
 def saved_is_done(evidence: Evidence) -> Violations:
     """Both steps are ends of intervals, and nothing is saved that is not done."""
     for sample in evidence.history.of(Sample):
@@ -123,3 +136,4 @@ CHECKS = (
     saved_is_done,
     two_checkpoints_are_kept,
 )
+TIMED_CHECKS = (recoveries_name_a_saved_step,)

@@ -7,7 +7,6 @@ from dataclasses import replace
 from typing import Any
 
 import checker
-import waiting_checks
 from evidence import Evidence
 from history import Event, Exit, Fault, History, Line, Listeners, Read, Refusal, Sample, Start
 from reference import Reference
@@ -41,6 +40,7 @@ def honest() -> list[Event]:
         sample(0, 7, "waiting", 45, [1]),
         sample(1, 8, "running", 45),
         read(0, 7, 45, b"1 3\n2 20\n"),
+        Line(0, 23, 23, "going on from step 45 (4.5 ms)"),
         Fault(-1, 26, 29, "link_cut", machines=[0, 1]),
         sample(0, 28.5, "waiting", 75, [1]),
         Fault(-1, 30, 31, "stop"),
@@ -87,6 +87,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("resumes_at_saved", change_report(first_step=75)),
     ("resumes_at_saved", change(Sample, 25, done_step=30)),
     ("resumes_at_saved", add(Line(0, 23, 23, "rank 1's state is lost; recomputing from the start"))),
+    ("recoveries_name_a_saved_step", change(Line, 23, text="going on from step 30 (3 ms)")),
     ("saved_is_done", change(Sample, 26, last_saved_step=90)),
     ("saved_is_done", change(Sample, 26, done_step=76)),
     ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=KEPT[1:])),
@@ -123,7 +124,7 @@ class CheckerTest(unittest.TestCase):
                 self.assertIn(check, judge(doctor(honest())))
 
     def test_every_check_has_a_doctored_history(self) -> None:
-        checks = {check.__name__ for check in (*checker.CHECKS, *waiting_checks.TIMED_CHECKS)}
+        checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
         self.assertEqual(checks, {check for check, _ in DOCTORED})
 
 
