@@ -133,9 +133,10 @@ void remove_outdated(const Context& context, const CheckpointId& newest, const R
 StartingPoint recover(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                       RunObserver& observer) {
   const Mark mark = agree_on_mark(context);
-  if (options.last_step < mark.saved) {
-    throw InputError(fmt::format("the run is saved up to step {}, and cannot end at step {}", mark.saved,
-                                 options.last_step));
+  // A run that finished without a checkpoint holds more of the record than it has saved of its state.
+  if (const Step reached = std::max(mark.saved, mark.held); options.last_step < reached) {
+    throw InputError(
+        fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step));
   }
   StartingPoint start = find_start(context, simulation, options, mark.saved, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));

@@ -233,6 +233,12 @@ TEST_F(Faults, AnEndBeforeTheSavedStepIsRefused) {
   expect_refusal(45, "saved up to step 50");
 }
 
+TEST_F(Faults, AnEndBeforeThatOfARunWithoutCheckpointsIsRefused) {
+  policy.when = When::never;
+  finish(4, 2, 50);
+  expect_refusal(45, "saved up to step 50");
+}
+
 TEST_F(Faults, ALaterFormatIsRefused) {
   finish(4, 2, 50);
   Bytes prefix;
