@@ -33,8 +33,10 @@ void Ending::declare(Verdict verdict, const std::vector<Rank>& others, const std
   if (verdict_) return;
   verdict_ = std::move(verdict);
   unconfirmed_.insert(roster_.neighbours().begin(), roster_.neighbours().end());
-  unconfirmed_.insert(others.begin(), others.end());
   repeat();
+  for (const Rank rank : others) {
+    if (!roster_.is_neighbour(rank)) tell(rank, false);
+  }
   for (const Rank rank : silent) unconfirmed_.erase(rank);
 }
 

@@ -13,7 +13,7 @@ class Ending {
   explicit Ending(Roster& roster) : roster_(roster) {}
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
-  /// Tells the neighbours and `others`. Does not wait for the `silent` to confirm it.
+  /// Tells `others` once, and the neighbours until they confirm it, unless they are `silent`.
   void declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent);
   /// Whether to take over a peer's verdict now. It may come from a process that slept and was replaced.
   bool believes(Rank from, const Verdict& verdict);
