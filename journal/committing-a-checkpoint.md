@@ -30,7 +30,7 @@ The fault simulation found one hole: only newly made ancestors of the run's fold
 | Barriers on a channel of their own | Chosen. Two logarithmic rounds per checkpoint, none per interval. |
 
 Measured with `bench_checkpoint` on a busy 32-core machine with ext4: run() costs 53 ns an interval when nothing is due.
-Saving every interval takes 5.7 ms with a small state; four syncs follow each other in it.
+Saving every interval took 2 to 6 ms with a small state, before the mark got a sync of its own; five syncs follow each other in it.
 
 ## Recovery
 

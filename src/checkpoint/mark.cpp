@@ -12,7 +12,7 @@ std::optional<Mark> newest_mark(const std::vector<std::string>& names) {
 
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark) {
   const Path folder = record_in(run_folder);
-  disk.create(folder / mark.name());
+  disk.create(folder / mark.name())->sync();
   disk.sync_folder(folder);
   for (const Mark& old : parse_all<Mark>(disk.list(folder))) {
     if (old < mark && old.saved <= mark.saved) disk.remove(folder / old.name());
