@@ -78,13 +78,33 @@ void compare_layouts(Worker workers, bool bound) {
   }
 }
 
+/// The settings take turns, and each one's fastest run counts.
+std::vector<Measurement> best_of_three(const Workload& workload, const std::vector<Setting>& settings) {
+  std::vector<Measurement> best(settings.size());
+  for (int turn = 0; turn < 3; ++turn) {
+    for (std::size_t i = 0; i < settings.size(); ++i) {
+      const Measurement result = measure(workload, settings[i]);
+      if (turn == 0 || result.deliver_ns < best[i].deliver_ns) best[i] = result;
+    }
+  }
+  return best;
+}
+
 void sweep_point(const Workload& workload, Worker workers, bool hubs, bool bound) {
-  for (const auto& [compression, sharing] :
-       {std::pair{"auto", "auto"}, {"auto", "target"}, {"auto", "source"}, {"on", "auto"}, {"off", "auto"}}) {
-    const Measurement result = measure(workload, {.workers = workers,
-                                                  .compression = compressions.at(compression),
-                                                  .sharing = sharings.at(sharing),
-                                                  .bound = bound});
+  const std::vector<std::pair<std::string, std::string>> names{
+      {"auto", "auto"}, {"auto", "target"}, {"auto", "source"}, {"on", "auto"}, {"off", "auto"}};
+  std::vector<Setting> settings;
+  settings.reserve(names.size());
+  for (const auto& [compression, sharing] : names) {
+    settings.push_back({.workers = workers,
+                        .compression = compressions.at(compression),
+                        .sharing = sharings.at(sharing),
+                        .bound = bound});
+  }
+  const std::vector<Measurement> results = best_of_three(workload, settings);
+  for (std::size_t i = 0; i < names.size(); ++i) {
+    const auto& [compression, sharing] = names[i];
+    const Measurement& result = results[i];
     const ExchangeStats& stats = result.stats;
     fmt::print("{},{},{},{:d},{},{},{},{},{},{:.2f},{:.2f},{:.1f},{},{},{},{},{},{},{}\n", workload.threads,
                workers, workload.types, hubs, workload.fan_out, workload.sources, compression, sharing,
