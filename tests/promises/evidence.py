@@ -45,10 +45,11 @@ class Evidence:
         return math.ceil(steps / self.interval_steps) * self.interval_steps
 
     def ranks_of(self, machines: list[int], time: float) -> set[int]:
-        """Ranks lie on the machines in blocks, as `pids` last showed."""
-        samples = self.history.within(Sample, -math.inf, time)
-        counts = {s.machine: len(s.pids) for s in samples if s.state == "running"}
-        owners = [machine for machine in sorted(counts) for _ in range(counts[machine])]
+        """Ranks are dealt out in blocks, and the first machines get the extra ones."""
+        command = self.history.command_at(time)
+        count = len(self.history.machines())
+        share, extra = divmod(int(command.option("--processes") or command.option("-n") or count), count)
+        owners = [machine for machine in range(count) for _ in range(share + (machine < extra))]
         return {rank for rank, machine in enumerate(owners) if machine in machines}
 
     def hit_ranks(self, fault: Fault) -> set[int]:
