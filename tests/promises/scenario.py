@@ -48,7 +48,8 @@ SCENARIOS = {
 def set_layout(site: Site, settings: argparse.Namespace, leg: int, duration_ms: int) -> None:
     scenario = SCENARIOS[settings.scenario]
     processes = str(scenario.processes[leg])
-    site.options = ["--audit", "--routing", scenario.routing, "--duration", str(duration_ms)]
+    routing = settings.routing or scenario.routing
+    site.options = ["--audit", "--routing", routing, "--duration", str(duration_ms)]
     site.options += ["--threads", ("3", "2")[leg], "--compression", ("auto", "off")[leg], "--workers", "1"]
     site.options += ["--checkpoint-every", settings.checkpoint_every, "--timeout", str(settings.timeout)]
     if settings.scenario == "mpi":
@@ -95,6 +96,7 @@ def main() -> int:
         "--privileged", action="store_true", help="cut the power and the network too; needs root"
     )
     parser.add_argument("--checkpoint-every", default="1.5", metavar="MS")
+    parser.add_argument("--routing", help="in place of the scenario's")
     parser.add_argument("--mpirun", default="mpirun", help="the MPI launcher, with its options")
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
     settings = parser.parse_args()
