@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 
 #include "spikemux/transport.hpp"
 
@@ -21,12 +22,14 @@ class MpiSession {
   Rank size() const { return size_; }
   /// Collective: make_mpi_transport for all processes of the job.
   std::unique_ptr<Transport> make_transport() const;
-  /// Ends all processes of the job at once: the way out when a peer does not answer.
+  /// Ends all processes of the job at once: the way out when a peer does not answer. Safe from any
+  /// thread, also while the transports are in use.
   [[noreturn]] void abort(int exit_status) const;
 
  private:
   Rank rank_ = 0;
   Rank size_ = 0;
+  std::shared_ptr<std::mutex> calls_ = std::make_shared<std::mutex>();
 };
 
 }  // namespace spikemux

@@ -4,6 +4,7 @@
 #include <mpi.h>
 
 #include <memory>
+#include <mutex>
 
 #include "spikemux/transport.hpp"
 
@@ -14,10 +15,12 @@ namespace spikemux {
 ///
 /// The transport calls MPI from several threads, one at a time, and so throws UsageError below
 /// MPI_THREAD_SERIALIZED. A Communicator uses it in the background: a host that makes MPI calls of its own
-/// while one exists needs MPI_THREAD_MULTIPLE.
+/// while one exists needs MPI_THREAD_MULTIPLE, or must hold `calls` for them. The transport holds it for
+/// each of its own, except while it is made or destroyed. Transports that are used at once must share it.
 ///
 /// Destroy it on all ranks before MPI_Finalize. That waits a few seconds at most for the others to do the
 /// same. If they do not, requests stay open, and the job should end with MPI_Abort.
-std::unique_ptr<Transport> make_mpi_transport(MPI_Comm communicator);
+std::unique_ptr<Transport> make_mpi_transport(
+    MPI_Comm communicator, std::shared_ptr<std::mutex> calls = std::make_shared<std::mutex>());
 
 }  // namespace spikemux

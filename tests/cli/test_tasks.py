@@ -1,10 +1,11 @@
 """Ranks that mpirun or srun starts."""
 
+import fcntl
 import os
 import signal
 
 import pytest
-from lab import ENDLESS, MODEL, SANITIZED, is_gone, send, until
+from lab import ENDLESS, MODEL, PROGRAM, SANITIZED, is_gone, send, until
 
 MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
 needs_mpi = pytest.mark.skipif(
@@ -88,6 +89,15 @@ def test_a_paused_rank_under_mpirun(lab):
     assert run.end() != 0
     assert "waiting for rank 1" in run.log and "mpirun -n 3" in run.log
     finish(lab, pids)
+
+
+@needs_mpi
+def test_a_rank_that_is_stuck_in_setup_under_mpirun(lab):
+    (lab.path / "locked").mkdir()
+    fcntl.lockf(lab.enter_context((lab.path / "locked/lock").open("w")), fcntl.LOCK_EX)
+    words = ("run", MODEL, "--timeout", 2, "--out")
+    run = mpirun(lab, 2, *words, "run", ":", "-n", 1, PROGRAM, *words, "locked")
+    assert run.end() == 3 and "no word from rank 2" in run.log
 
 
 def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <array>
+
 #include "launch/start/rendezvous.hpp"
 #include "launch/start/session.hpp"
 #include "launch/system/files.hpp"
@@ -67,6 +69,8 @@ class StartedRank {
     }
     task_.rank = mpi_->rank();
     task_.size = mpi_->size();
+    // Now, while all have just met: making one waits for a missing rank without a limit or a word.
+    for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
   }
 
   void take_processes_from_environment() {
@@ -92,7 +96,7 @@ class StartedRank {
   }
 
   std::unique_ptr<Transport> connect(Rendezvous::Stage stage, Digest run, bool spin) {
-    return mpi_ ? mpi_->make_transport() : rendezvous_->connect(stage, run, spin);
+    return mpi_ ? std::move(mpi_transports_[stage]) : rendezvous_->connect(stage, run, spin);
   }
 
   /// The ranks on this machine that were given the same cores. By now all have written their status.
@@ -134,6 +138,7 @@ class StartedRank {
   Request request_;
   TaskEnvironment task_;
   std::optional<Mpi> mpi_;
+  std::array<std::unique_ptr<Transport>, Rendezvous::stages> mpi_transports_;
   std::optional<Session> session_;
   std::optional<Rendezvous> rendezvous_;
   std::unique_ptr<Transport> transport_;  // outlives a failure's message: closing it waits for the peers

@@ -26,9 +26,12 @@ MpiSession::~MpiSession() {
   if (std::uncaught_exceptions() == 0) MPI_Finalize();
 }
 
-std::unique_ptr<Transport> MpiSession::make_transport() const { return make_mpi_transport(MPI_COMM_WORLD); }
+std::unique_ptr<Transport> MpiSession::make_transport() const {
+  return make_mpi_transport(MPI_COMM_WORLD, calls_);
+}
 
 void MpiSession::abort(int exit_status) const {
+  const std::lock_guard lock(*calls_);
   MPI_Abort(MPI_COMM_WORLD, exit_status);
   std::_Exit(exit_status);
 }

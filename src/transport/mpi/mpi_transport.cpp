@@ -23,7 +23,8 @@ constexpr Duration closing_limit = 5s;
 
 class MpiTransport final : public Transport {
  public:
-  explicit MpiTransport(MPI_Comm communicator) : communicator_(communicator) {}
+  MpiTransport(MPI_Comm communicator, std::shared_ptr<std::mutex> calls)
+      : communicator_(communicator), mpi_mutex_(std::move(calls)) {}
 
   ~MpiTransport() override {
     try {
@@ -40,19 +41,19 @@ class MpiTransport final : public Transport {
   void send(Rank to, std::span<const ByteView> parts) override {
     Bytes message(checked_size(*this, to, parts));
     copy_from_parts(parts, 0, message);
-    const std::lock_guard lock(mpi_mutex_);
+    const std::lock_guard lock(*mpi_mutex_);
     transfers_->send(to, std::move(message));
     note_link(to);
   }
 
   std::size_t backlog(Rank to) const override {
-    const std::lock_guard lock(mpi_mutex_);
+    const std::lock_guard lock(*mpi_mutex_);
     return transfers_->backlog(to);
   }
 
   void poll(Receiver& receiver) override {
     arrived_.clear();
-    std::unique_lock lock(mpi_mutex_);
+    std::unique_lock lock(*mpi_mutex_);
     transfers_->progress();
     transfers_->take_arrived(arrived_);
     for (const Transfers::Message& message : arrived_) note_link(message.from);
@@ -81,7 +82,7 @@ class MpiTransport final : public Transport {
  private:
   bool has_news() {
     if (woken_.load() && woken_.exchange(false)) return true;
-    const std::unique_lock lock(mpi_mutex_, std::try_to_lock);  // a busy sender must not queue behind a wait
+    const std::unique_lock lock(*mpi_mutex_, std::try_to_lock);  // a busy sender must not queue behind a wait
     return lock && (transfers_->progress() || !new_links_.empty());
   }
 
@@ -117,7 +118,7 @@ class MpiTransport final : public Transport {
   const Machines machines_ = communicator_.find_machines();
   const bool may_spin_ = std::ssize(machines_.ranks_on(machines_.of(rank_))) <= sysconf(_SC_NPROCESSORS_ONLN);
 
-  mutable std::mutex mpi_mutex_;  ///< Held for every MPI call, and for the next three members.
+  std::shared_ptr<std::mutex> mpi_mutex_;  ///< Held for every MPI call, and for the next three members.
   std::unique_ptr<Transfers> transfers_ =
       std::make_unique<Transfers>(communicator_.get(), machines_.processes());
   std::vector<bool> is_linked_ = std::vector<bool>(machines_.processes());
@@ -130,8 +131,8 @@ class MpiTransport final : public Transport {
 
 }  // namespace
 
-std::unique_ptr<Transport> make_mpi_transport(MPI_Comm communicator) {
-  return std::make_unique<MpiTransport>(communicator);
+std::unique_ptr<Transport> make_mpi_transport(MPI_Comm communicator, std::shared_ptr<std::mutex> calls) {
+  return std::make_unique<MpiTransport>(communicator, std::move(calls));
 }
 
 }  // namespace spikemux

@@ -11,7 +11,8 @@ function(add_mpi_tests name library launcher)
   target_link_libraries(test_${name} PRIVATE spikemux::base ${library} fmt::fmt GTest::gtest)
   add_test(NAME ${name}.conformance COMMAND ${launcher} -n 3 $<TARGET_FILE:test_${name}>)
   add_test(NAME ${name}.misuse COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --without-threads)
-  set_tests_properties(${name}.conformance ${name}.misuse PROPERTIES
+  add_test(NAME ${name}.abort COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --abort)
+  set_tests_properties(${name}.conformance ${name}.misuse ${name}.abort PROPERTIES
                        LABELS transport TIMEOUT 300 ENVIRONMENT "${open_mpi_as_root_on_few_cores}")
 endfunction()
 

@@ -75,14 +75,45 @@ bool misuse_of_mpi_is_refused() {
   return before_start && by_level && is_refused();
 }
 
+std::atomic<bool> probes_linger = false;
+std::atomic<bool> is_probing = false;
+
+/// The verdict is that of MPI_Abort below.
+[[noreturn]] void abort_while_another_thread_polls(const MpiSession& session) {
+  const auto transport = session.make_transport();
+  probes_linger = true;
+  Mailbox mailbox;
+  const std::jthread poller([&] { transport->poll(mailbox); });
+  while (!is_probing) std::this_thread::yield();
+  session.abort(0);
+}
+
 }  // namespace
 }  // namespace spikemux::test
+
+// MPI's profiling interface lets a program stand in for any call.
+
+int MPI_Improbe(int source, int tag, MPI_Comm comm, int* flag, MPI_Message* message, MPI_Status* status) {
+  spikemux::test::is_probing = true;
+  if (spikemux::test::probes_linger) std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  const int result = PMPI_Improbe(source, tag, comm, flag, message, status);
+  spikemux::test::is_probing = false;
+  return result;
+}
+
+int MPI_Abort(MPI_Comm /*comm*/, int errorcode) {
+  if (spikemux::test::is_probing) std::_Exit(1);
+  MPI_Finalize();
+  std::_Exit(errorcode);
+}
 
 int main(int argc, char** argv) {
   if (argc > 1 && std::string_view(argv[1]) == "--without-threads") {
     return spikemux::test::misuse_of_mpi_is_refused() ? 0 : 1;
   }
   const spikemux::MpiSession session;
+  if (argc > 1 && std::string_view(argv[1]) == "--abort")
+    spikemux::test::abort_while_another_thread_polls(session);
   testing::InitGoogleTest(&argc, argv);
   return RUN_ALL_TESTS();
 }
