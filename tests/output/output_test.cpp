@@ -104,6 +104,14 @@ TEST_F(OutputTest, AFailedExportKeepsTheEarlierFile) {
   EXPECT_TRUE(test::files_in(path(""), ".part").empty());
 }
 
+TEST_F(OutputTest, APrivateFileStaysPrivate) {
+  constexpr auto only_owner = std::filesystem::perms::owner_read | std::filesystem::perms::owner_write;
+  write_file(path("out"), "earlier");
+  permissions(path("out"), only_owner);
+  EXPECT_THAT(exported(make_run("run", few_spikes), SpikeFormat::text), StartsWith("1 3"));
+  EXPECT_EQ(status(path("out")).permissions(), only_owner);
+}
+
 TEST_F(OutputTest, WeightsAreAnEdgeFileWithEveryDigit) {
   export_weights(0.1, path("w.csv"), [](const WeightRow& row) { row(0, 14, 1.0 / 3, 3); });
   EXPECT_EQ(content_of(path("w.csv")), "source,target,weight,delay\n1,15,0.3333333333333333,0.3\n");

@@ -7,7 +7,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "spikemux/errors.hpp"
+#include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
 
@@ -21,6 +21,12 @@ Destination::Destination(const std::filesystem::path& file) : file_(file), draft
   if (!std::ofstream(draft_)) {
     throw InputError(fmt::format("cannot write {}: {}", file.string(), std::strerror(errno)));
   }
+  if (exists(status)) {  // a private file stays so
+    permissions(
+        draft_,
+        status.permissions() | std::filesystem::perms::owner_read | std::filesystem::perms::owner_write,
+        ignored);
+  }
 }
 
 Destination::~Destination() {
@@ -29,8 +35,11 @@ Destination::~Destination() {
 }
 
 void Destination::commit() {
+  if (draft_ == file_) return;
+  // Or a power loss could leave the name on a part of the content.
+  if (const auto draft = make_system_disk()->open(draft_)) draft->sync();
   std::error_code error;
-  if (draft_ != file_) rename(draft_, file_, error);
+  rename(draft_, file_, error);
   if (error) throw Error(fmt::format("cannot write {}: {}", file_.string(), error.message()));
 }
 

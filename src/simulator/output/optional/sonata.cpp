@@ -174,6 +174,10 @@ void write_sonata(Selection& selection, const Path& file) {
   // Without the sieve buffer every write is made at once, so its failure is not lost in a destructor.
   const Handle access(H5Pcreate(H5P_FILE_ACCESS));
   checked(H5Pset_sieve_buf_size(access, 0));
+#if H5_VERSION_GE(1, 12, 1) || (H5_VERSION_GE(1, 10, 7) && H5_VERS_MINOR == 10)
+  // Many cluster file systems refuse its lock, and nobody opens a draft.
+  checked(H5Pset_file_locking(access, false, true));
+#endif
   Handle root(H5Fcreate(file.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access));
   set_attribute(root, "magic", H5T_STD_U32LE, &sonata_magic);
   set_attribute(root, "version", H5T_STD_U32LE, sonata_version, vector_space(2));
