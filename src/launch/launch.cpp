@@ -7,6 +7,7 @@
 namespace spikemux::launch {
 
 int simulate(Request request) {
+  reserve_standard_streams();
   hold_signals();
   allow_many_descriptors();
   const TaskEnvironment task = read_task_environment();

@@ -29,8 +29,9 @@ std::optional<Address> Resolver::find(const Endpoint& endpoint, unsigned attempt
   }
   if ((host.addresses.empty() || attempt > 0) && !host.lookup.valid() && now >= host.next_lookup) {
     std::packaged_task<std::vector<Address>()> task([name = endpoint.host] { return look_up_host(name); });
-    host.lookup = task.get_future();
+    auto lookup = task.get_future();
     host.thread = std::thread(std::move(task));
+    host.lookup = std::move(lookup);  // only with a thread to join
     host.next_lookup = now + lookup_period;
   }
   if (host.addresses.empty()) return std::nullopt;

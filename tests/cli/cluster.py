@@ -28,6 +28,7 @@ class Cluster:
         self.ports = [reserve_ports(lab) for _ in self.all]
         self.ports_seen_by = {machine: list(self.ports) for machine in self.all}
         self.folders = ["run" if shared_folder or machine == 0 else f"disk{machine}" for machine in self.all]
+        (lab.path / "secret").touch(0o600)
         (lab.path / "secret").write_text("the secret of this test\n")
 
     def seat(self, machine):

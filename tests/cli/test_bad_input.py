@@ -1,9 +1,11 @@
 """Bad input exits with status 2, names its cause, and writes nothing."""
 
+import os
+import resource
 import shutil
 
 import pytest
-from lab import MODEL, ROOT
+from lab import MODEL, ROOT, SANITIZED
 
 HOSTS = ("--hosts", "127.0.0.1:7600,127.0.0.1:7700")
 
@@ -20,9 +22,9 @@ def edit(file, old, new):
     return text[: text.index(old)].count("\n") + 1
 
 
-def refusal(lab, *words):
+def refusal(lab, *words, **options):
     before = sorted(lab.path.rglob("*"))
-    message = lab.call(*words, expect=2).stderr
+    message = lab.call(*words, expect=2, **options).stderr
     assert sorted(lab.path.rglob("*")) == before
     return message
 
@@ -45,8 +47,17 @@ def test_mistakes_in_the_model(lab, command, name, old, new, cause):
 
 
 def test_a_model_too_large_for_the_machine(lab):
-    sizes = ("--set", "population.E.size=200000000")
-    message = refusal(lab, "run", ROOT / "models/cortex_4m.toml", "--out", "run", "--processes", 256, *sizes)
+    """Its weights alone, at 4 bytes each, would fill the memory."""
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    neurons = {"E": memory_bytes // 4 // 11000, "E_busy": 1000, "I": 1000}
+    sizes = [f"--set=population.{name}.size={size}" for name, size in neurons.items()]
+
+    def spare_the_machine():
+        if not SANITIZED:
+            resource.setrlimit(resource.RLIMIT_AS, (1 << 31, 1 << 31))
+
+    words = ("run", ROOT / "models/cortex_4m.toml", "--out", "run", "--processes", 2, *sizes)
+    message = refusal(lab, *words, preexec_fn=spare_the_machine)
     assert "cortex_4m.toml" in message and "too large" in message
 
 
@@ -69,6 +80,8 @@ def test_a_model_too_large_for_the_machine(lab):
         ((*HOSTS, "--host-index", 0), "--secret-file"),
         ((*HOSTS, "--host-index", 0, "--secret-file", "missing"), "missing"),
         ((*HOSTS, "--host-index", 0, "--secret-file", "/dev/null"), "empty"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", "/dev/urandom"), "too long"),
+        ((*HOSTS, "--host-index", 0, "--secret-file", "."), "Is a directory"),
         ((*HOSTS, "--host-index", 0, "--secret-file", MODEL, "--processes", 1), "without one"),
         ((*HOSTS, "--host-index", 0, "--secret-file", MODEL, "--processes", 200), "7700 too"),
         (("--hosts", "127.0.0.1:http,127.0.0.1"), "HOST:PORT"),
@@ -125,4 +138,5 @@ def test_a_bad_draw(lab):
         "I_e = 330.0",
         'C_m = { distribution = "normal", mean = 250.0, std = 400.0 }',
     )
-    assert "C_m" in refusal(lab, "run", "plastic.toml", "--out", "run", "--processes", 13)
+    message = refusal(lab, "run", "plastic.toml", "--out", "run", "--processes", 13)
+    assert "C_m" in message and len(message.splitlines()) == 1

@@ -1,5 +1,6 @@
 """Processes that die, and disks that fail, on one machine."""
 
+import os
 import random
 import resource
 import shutil
@@ -7,7 +8,7 @@ import signal
 import time
 
 import pytest
-from lab import MODEL, ROOT, SANITIZED, is_gone, send, until
+from lab import ENDLESS, MODEL, ROOT, SANITIZED, is_gone, send, until
 
 
 def kill(run, ranks):
@@ -165,6 +166,26 @@ def test_an_overflow_on_one_rank_ends_all_with_one_message(lab):
     message = lab.call("run", model, "--out", "run", "--processes", 5, expect=2).stderr
     assert "step 31" in cause and message.endswith(cause) and len(message.splitlines()) == 1
     assert lab.status()["state"] == "failed"
+
+
+def test_an_exploding_weight_ends_every_layout_at_the_same_step(lab):
+    model = lab.path / "explosion.toml"
+    model.write_text("""
+        synapse_type = [{ name = "steep", model = "stdp_pl_synapse_hom", params = { mu = 300.0 } }]
+        population = [{ name = "a", size = 5, model = "iaf_psc_exp", params = { I_e = 500.0 } }]
+        projection = [{ source = "a", target = "a", rule = "all_to_all", synapse_type = "steep", weight = 20.0 }]
+        simulation = { duration_ms = 200 }""")
+    cause = lab.call("reference", model, "--out", "reference", expect=2).stderr.partition("model.toml")[2]
+    assert "step" in cause
+    for processes, threads in [(1, 3), (3, 1)]:
+        layout = ("--processes", processes, "--threads", threads)
+        assert lab.call("run", model, "--out", f"run{processes}", *layout, expect=2).stderr.endswith(cause)
+
+
+def test_no_file_takes_the_place_of_a_closed_standard_stream(lab):
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, preexec_fn=lambda: os.closerange(0, 3))
+    rank = run.when_running()["pids"][0]
+    assert [os.readlink(f"/proc/{rank}/fd/{number}") for number in range(3)] == ["/dev/null"] * 3
 
 
 @pytest.mark.skipif(SANITIZED, reason="sanitizers reserve terabytes of addresses")

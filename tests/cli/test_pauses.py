@@ -115,3 +115,16 @@ def test_a_one_way_cut(lab, lasts):
     assert [run.end() for run in runs] == [3, 3]
     cable.zero_to_one.set()
     cluster.finish("--timeout", 300)
+
+
+def test_a_warning_to_all_of_a_machine_waits_for_a_missing_rank(lab):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2)
+    paused = runs[1].status()["pids"]
+    send(paused, signal.SIGSTOP)
+    runs[0].when_waiting_for([1])
+    send([runs[0].pid, *runs[0].children()], signal.SIGUSR1)
+    time.sleep(12)
+    send(paused, signal.SIGCONT)
+    assert [run.end() for run in runs] == [3, 3]
+    assert lab.report()["last_saved_step"] == lab.report()["last_step"]

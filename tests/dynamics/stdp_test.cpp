@@ -4,6 +4,7 @@
 
 #include "dynamics/models.hpp"
 #include "numerics/every_target.hpp"
+#include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
@@ -177,8 +178,10 @@ TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
     EXPECT_EQ(weight_after({.alpha = 100}, 5, {}, {80}, 100), 0);
     EXPECT_EQ(weight_after({}, 0, {1, 0, 50}, {80}, 100), 0);
     EXPECT_EQ(weight_after({}, -3, {}, {}, 100), 0);
-    EXPECT_FALSE(weight_after({.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100) < 1e300);
-    EXPECT_FALSE(weight_after({}, infinity, {1, 0, 50}, {70, 80}, 100) < 1e300);
+    // An infinite input is what ends the run.
+    const InputGrid grid(target_model());
+    EXPECT_EQ(grid.effective(weight_after({.mu = 30}, 1e30, {1, 0, 50}, {70, 80}, 100)), infinity);
+    EXPECT_EQ(grid.effective(weight_after({}, infinity, {1, 0, 50}, {70, 80}, 100)), infinity);
   });
 }
 

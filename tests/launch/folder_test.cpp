@@ -5,6 +5,7 @@
 
 #include "launch/folder/folder_lock.hpp"
 #include "launch/status/run_status.hpp"
+#include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -24,6 +25,20 @@ TEST(FolderLock, LetsInEachMemberOfOneCommandOnce) {
   }
   const FolderLock later(folder.path(), mix(2), 1, note);
   EXPECT_THAT(were_alone, ElementsAre(true, false, true));
+}
+
+TEST(Secret, IsExposedOnlyIfItsFoldersAreToo) {
+  using std::filesystem::perms;
+  const TestFolder folder;
+  folder.write("secret", "text");
+  const auto is_exposed = [&](int folder_mode, int file_mode) {
+    permissions(folder.path(), perms(folder_mode));
+    permissions(folder.path() / "secret", perms(file_mode));
+    return is_readable_by_all(folder.path() / "secret");
+  };
+  EXPECT_FALSE(is_exposed(0700, 0644));
+  EXPECT_FALSE(is_exposed(0755, 0600));
+  EXPECT_TRUE(is_readable_by_all("/dev/null"));
 }
 
 class Status : public testing::Test {

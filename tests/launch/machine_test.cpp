@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <barrier>
+#include <future>
 #include <map>
 #include <set>
 #include <thread>
@@ -11,6 +12,7 @@
 #include "launch/start/task_environment.hpp"
 #include "launch/system/binding.hpp"
 #include "launch/system/limits.hpp"
+#include "launch/system/signals.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -135,6 +137,19 @@ TEST(TaskEnvironment, ABatchScriptOrAShellIsNoRank) {
   EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "8"}}).size, 1);
   EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_STEP_NUM_TASKS", "8"}, {"SLURM_PTY_PORT", "1"}}).size,
             1);
+}
+
+TEST(TaskEnvironment, CountsTheFullestOfUnevenNodes) {
+  EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_STEP_NUM_TASKS", "7"}, {"SLURM_STEP_NUM_NODES", "4"}})
+                .size_here,
+            2);
+}
+
+TEST(SignalQueue, ALimitThatHasPassedEndsTheWait) {
+  SignalQueue signals;
+  auto waiting = std::async(std::launch::async, [&] { signals.wait(std::chrono::milliseconds(-5)); });
+  EXPECT_EQ(waiting.wait_for(std::chrono::seconds(20)), std::future_status::ready);
+  signals.wake();
 }
 
 TEST(TaskEnvironment, MpirunComesBeforeSlurm) {

@@ -31,6 +31,10 @@ Seat checked_seat(const Request& request) {
     throw InputError(
         "--hosts needs --secret-file: a private file with the same random text on every machine");
   }
+  if (is_readable_by_all(seat.secret_file)) {
+    say("every user can read the secret, and join the run with it; run: chmod 600 " +
+        shell_word(seat.secret_file));
+  }
   return seat;
 }
 
@@ -71,8 +75,9 @@ class Launcher {
       if (!alone()) hosts_.rank_endpoints(hosts_.machines(processes));
       return hosts_.sharers(machine_, processes).total;
     };
-    return {Role::launcher,          machine_, hosts_.count(), checksum(secret_, hosts_.count()),
-            resume_command(request), {},       ranks_here};
+    // It becomes a lock's position, which every user can see. So few bits cannot confirm a guessed secret.
+    const Digest command = alone() ? random_id() : mix(checksum(secret_, hosts_.count()) & 0xffff);
+    return {Role::launcher, machine_, hosts_.count(), command, resume_command(request), {}, ranks_here};
   }
 
   std::unique_ptr<Transport> connect_launchers() const {
@@ -144,10 +149,12 @@ class Launcher {
     gossip.settle(job.manifest);
     for (SignalQueue signals;;) {
       gossip.turn(std::chrono::milliseconds(500));
-      if (signals.wait({})) kill(getppid(), SIGTERM);
+      // Not as SIGINT, which the launcher may have had too, and would take for a second Ctrl-C.
+      if (const auto signal = signals.wait({})) kill(pid_, signal == SIGINT ? SIGTERM : *signal);
     }
   }
 
+  const pid_t pid_ = getpid();
   Hosts hosts_;
   Machine machine_;
   Bytes secret_;

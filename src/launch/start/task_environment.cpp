@@ -36,7 +36,7 @@ TaskEnvironment read_task_environment(const Variables& variable) {
     task.starter = fmt::format("mpirun -n {} ", task.size);
   } else if (variable("SLURM_PTY_PORT") == nullptr && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
     const Rank nodes = std::max(number("SLURM_STEP_NUM_NODES").value_or(task.size), 1U);
-    task.size_here = task.size / nodes;
+    task.size_here = (task.size + nodes - 1) / nodes;  // on the fullest node
     task.one_machine = nodes == 1;
     task.offers_mpi = variable("PMI_RANK") != nullptr || variable("PMIX_RANK") != nullptr;
     task.starter = "srun ";

@@ -61,6 +61,12 @@ bool locked_by_another(const Descriptor& file, LockRange range) {
   return request.l_type != F_UNLCK;
 }
 
+void reserve_standard_streams() {
+  for (int number = STDIN_FILENO; number <= STDERR_FILENO; ++number) {
+    if (fcntl(number, F_GETFD) < 0) checked(open("/dev/null", O_RDWR), "open /dev/null");
+  }
+}
+
 void allow_many_descriptors() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

@@ -44,6 +44,10 @@ bool try_lock(const Descriptor& file, LockRange range, LockMode mode);
 void unlock(const Descriptor& file, LockRange range);
 bool locked_by_another(const Descriptor& file, LockRange range);
 
+/// Opens /dev/null for a standard stream that is closed. A run's file would otherwise get its number, and the
+/// messages with it.
+void reserve_standard_streams();
+
 /// Raises the limit on open files as far as allowed: the usual 1,024 is too few for a large run.
 void allow_many_descriptors();
 

@@ -3,8 +3,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "launch/system/descriptor.hpp"
-#include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 
@@ -17,15 +18,37 @@ Bytes random_secret() {
 }
 
 Bytes read_secret(const Path& file) {
-  auto text = read_file(file);
-  if (!text) throw InputError(fmt::format("cannot read the secret file {}", file.string()));
-  text->erase(text->find_last_not_of(" \t\r\n") + 1);
-  if (text->empty()) {
-    throw InputError(fmt::format(
-        "the secret file {} is empty; fill it with: head -c 32 /dev/urandom | base64", file.string()));
+  constexpr std::size_t most_bytes = 1 << 16;  // it may be a device without an end
+  std::ifstream stream(file, std::ios::binary);
+  std::string text(most_bytes + 1, '\0');
+  stream.read(text.data(), std::ssize(text));
+  if (stream.fail() && !stream.eof()) {
+    throw InputError(fmt::format("cannot read the secret file {}: {}", file.string(),
+                                 std::generic_category().message(errno)));
   }
-  const ByteView bytes = text_bytes(*text);
+  const bool is_whole = stream.eof();
+  text.resize(stream.gcount());
+  text.erase(text.find_last_not_of(" \t\r\n") + 1);
+  if (!is_whole || text.empty()) {
+    throw InputError(fmt::format(
+        "the secret file {} is {}; make one with: (umask 077; head -c 32 /dev/urandom | base64 > secret)",
+        file.string(), is_whole ? "empty" : "too long"));
+  }
+  const ByteView bytes = text_bytes(text);
   return {bytes.begin(), bytes.end()};
+}
+
+bool is_readable_by_all(const Path& file) {
+  using std::filesystem::perms;
+  std::error_code error;
+  Path path = canonical(file, error);
+  const auto allows = [&](perms right) { return (status(path, error).permissions() & right) != perms::none; };
+  if (error || !allows(perms::others_read)) return false;
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    if (!allows(perms::others_exec)) return false;
+  }
+  return true;
 }
 
 }  // namespace spikemux::launch

@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -40,6 +41,7 @@ SignalQueue::SignalQueue(Children children) {
 
 std::optional<int> SignalQueue::wait(Duration limit) {
   std::array<pollfd, 2> sources{{{signals_.get(), POLLIN, 0}, {wakeup_.get(), POLLIN, 0}}};
+  limit = std::max(limit, Duration::zero());  // to poll, a negative one means for ever
   poll(sources.data(), sources.size(),
        static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(limit).count()));
   signalfd_siginfo info{};
