@@ -173,7 +173,8 @@ def test_an_exploding_weight_ends_every_layout_at_the_same_step(lab):
     model.write_text("""
         synapse_type = [{ name = "steep", model = "stdp_pl_synapse_hom", params = { mu = 300.0 } }]
         population = [{ name = "a", size = 5, model = "iaf_psc_exp", params = { I_e = 500.0 } }]
-        projection = [{ source = "a", target = "a", rule = "all_to_all", synapse_type = "steep", weight = 20.0 }]
+        projection = [
+          { source = "a", target = "a", rule = "all_to_all", synapse_type = "steep", weight = 20.0 }]
         simulation = { duration_ms = 200 }""")
     cause = lab.call("reference", model, "--out", "reference", expect=2).stderr.partition("model.toml")[2]
     assert "step" in cause

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/names.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::simulation {
@@ -74,8 +75,8 @@ void Checker::check_all_received(Epoch epoch, Step step, const char* claim) {
 
 void Checker::check_done_step(const Liveness& liveness) {
   const auto all_received = [&](const auto& epoch) {
-    return std::all_of(epoch.second.begin(), epoch.second.end(),
-                       [&](Step step) { return step >= liveness.done_step; });
+    return !epoch.second.empty() && std::all_of(epoch.second.begin(), epoch.second.end(),
+                                                [&](Step step) { return step >= liveness.done_step; });
   };
   if (std::any_of(received_.upper_bound(liveness.epoch), received_.end(), all_received)) return;
   check_all_received(liveness.epoch, liveness.done_step, "the status names as done");
@@ -87,11 +88,13 @@ void Checker::check_start(Step step, Step floor) {
       fmt::format("resume: the run goes on after step {}, but {} was reported as saved", step, floor));
 }
 
-void Checker::check_disk_use(const Volume& volume) {
-  constexpr std::size_t most_checkpoints = 3;  // the two newest, and one that a replaced process began
+void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
+  const std::size_t most_checkpoints = had_sleepers ? 3 : 2;
   std::set<Path> folders;
-  for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints"))
-    folders.insert(file.parent_path());
+  for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints")) {
+    const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
+    if (!id || id->step <= resume_floor()) folders.insert(file.parent_path());
+  }
   if (folders.size() <= most_checkpoints) return;
   timeline_.fail(fmt::format("saved: {} checkpoints are kept", folders.size()));
 }

@@ -36,8 +36,9 @@ class Checker {
   /// No epoch that begins from now on may start before it.
   Step resume_floor() const { return *saved_.rbegin(); }
   void check_start(Step step, Step floor);
-  /// At the end of a run that has saved past every fault.
-  void check_disk_use(const Volume& volume);
+  /// At the end of a finished run. What is newer than the saved step may stay, and replaced processes that
+  /// woke up may have begun one more checkpoint.
+  void check_disk_use(const Volume& volume, bool had_sleepers);
   /// More was destroyed than the run has to survive.
   void forgive_newest_checkpoint();
   void forgive_all_checkpoints();

@@ -92,7 +92,7 @@ void Cluster::start_job(Duration delay) {
   first_process_ = all_processes_.size();
   current_.assign(machines().processes(), nullptr);
   starts_.assign(machines().processes(), 0);
-  is_excused_ = false;
+  is_excused_ = has_rival();
   for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
 }
 
@@ -134,6 +134,10 @@ bool Cluster::has_seen_disk_error() const {
                      std::mem_fn(&Process::has_seen_disk_error));
 }
 
+bool Cluster::has_rival() const {
+  return std::any_of(rivals_.begin(), rivals_.end(), std::mem_fn(&Process::is_alive));
+}
+
 void Cluster::crash(Rank rank, Duration downtime) {
   if (current_[rank] == nullptr || !current_[rank]->is_alive()) return;
   current_[rank]->kill(false);
@@ -163,6 +167,11 @@ void Cluster::change_disk(Machine machine, Volume volume) {
   for (Place& other : places_) {
     if (has_shared_disk_) other.volume = places_[machine].volume;
   }
+  note_loss_of_files();
+}
+
+void Cluster::note_loss_of_files() {
+  has_lost_files_ = true;
   note_change_of_disks();
 }
 
@@ -172,10 +181,15 @@ void Cluster::note_change_of_disks() {
 }
 
 void Cluster::replace_machine(Machine machine, Duration downtime) {
+  had_sleepers_ = true;
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
   if (!has_shared_disk_) change_disk(machine, {});
-  for (const Rank rank : machines().ranks_on(machine)) start(rank, downtime);
+  for (const Rank rank : machines().ranks_on(machine)) {
+    if (current_[rank] != nullptr && !current_[rank]->has_joined) rivals_.push_back(current_[rank]);
+    start(rank, downtime);
+  }
+  is_excused_ |= has_rival();
 }
 
 void Cluster::on_stage(Process& process, Stage stage) {
@@ -195,7 +209,10 @@ void Cluster::on_exit(Process& process) {
   if (!std::all_of(current_.begin(), current_.end(), has_exited)) return;
   if (std::all_of(current_.begin(), current_.end(),
                   [](const Process* other) { return other->exit_status == 0; })) {
-    if (process.has_saved_since_start) around_.checker.check_disk_use(*process.volume);
+    // A damaged checkpoint stays, beside an older one that is whole, until the next save.
+    if (process.has_saved_since_start || !has_lost_files_) {
+      for (const Place& where : places_) around_.checker.check_disk_use(*where.volume, had_sleepers_);
+    }
     if (last_step_ == around_.model.last_step) return timeline_.finish();
     last_step_ = around_.model.last_step;
     plans_.push_back(plans_.back());  // a longer run is another, and refuses the shorter one's processes

@@ -38,7 +38,8 @@ class Cluster {
   void end_job(bool lose_power, Duration downtime);
   /// For a machine that is down.
   void change_disk(Machine machine, Volume volume);
-  void note_change_of_disks();
+  void note_loss_of_files();
+  bool has_lost_files() const { return has_lost_files_; }
   /// Starts the machine's ranks on a new computer, and leaves the old processes as they are.
   void replace_machine(Machine machine, Duration downtime);
   /// Timeouts are to be expected until then.
@@ -47,6 +48,10 @@ class Cluster {
 
  private:
   bool has_seen_disk_error() const;
+  /// Whether a process lives that was replaced before it had ever joined. Nothing shows that it is older than
+  /// its successor, so a job may stop for it. All other promises hold.
+  bool has_rival() const;
+  void note_change_of_disks();
   Plan draw_plan();
   void move_to(Machine machines);
   Place new_place();
@@ -71,12 +76,15 @@ class Cluster {
   std::size_t first_process_ = 0;
   std::vector<Process*> current_;      ///< By rank. Null while the rank waits to be started.
   std::vector<std::uint64_t> starts_;  ///< By rank: the number of the start that is due.
+  std::vector<const Process*> rivals_;
   bool is_excused_ = false;
 
   unsigned jobs_started_ = 0;
   std::uint64_t starts_made_ = 0;
   Duration excused_until_{};
   bool has_seen_faults_ = false;
+  bool has_lost_files_ = false;
+  bool had_sleepers_ = false;
   bool has_recovered_ = false;
   std::size_t first_since_change_ = 0;  ///< Of the processes that started after disks or machines changed.
 };

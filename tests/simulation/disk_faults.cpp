@@ -45,13 +45,12 @@ std::optional<Duration> Faults::lose_disk(Process& victim) {
                                   : spoilt_copy_of(*victim.volume);
   volume.lose_power(&chance_);
   cluster_.change_disk(machine_of(victim), std::move(volume));
-  has_lost_files_ = true;
   return downtime;
 }
 
 std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
   const Step newest = checker_.resume_floor();
-  if (newest == 0 || has_lost_files_ || !cluster_.has_recovered()) return std::nullopt;
+  if (newest == 0 || cluster_.has_lost_files() || !cluster_.has_recovered()) return std::nullopt;
   timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is damaged everywhere", newest);
   for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
     Volume volume = cluster_.place(machine).volume->clone();
@@ -62,7 +61,6 @@ std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
     cluster_.change_disk(machine, std::move(volume));
   }
   checker_.forgive_newest_checkpoint();
-  has_lost_files_ = true;
   return end_job(victim);
 }
 
@@ -73,7 +71,6 @@ std::optional<Duration> Faults::spoil_all_disks(Process& victim) {
     cluster_.change_disk(machine, spoilt_copy_of(*cluster_.place(machine).volume));
   }
   checker_.forgive_all_checkpoints();
-  has_lost_files_ = true;
   return end_job(victim);
 }
 
@@ -90,8 +87,7 @@ std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
   const Path file = chance_.pick(files);
   timeline_.trace(Detail::events, "FAULT {} rots on c{}", file.native(), victim.computer);
   victim.volume->spoil(file, chance_);
-  cluster_.note_change_of_disks();
-  has_lost_files_ = true;
+  cluster_.note_loss_of_files();
   return 0s;
 }
 

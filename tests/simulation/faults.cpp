@@ -217,13 +217,10 @@ std::optional<Duration> Faults::replace_living_machine(Process& victim) {
   if (!cluster_.has_shared_disk() && !cluster_.has_recovered()) return std::nullopt;
   std::vector<Process*> sleepers = cluster_.processes();
   std::erase_if(sleepers, [&](const Process* process) { return process->computer != victim.computer; });
-  // Nothing shows which of two processes is the newer if neither has ever been part of the run.
-  if (!std::all_of(sleepers.begin(), sleepers.end(), std::mem_fn(&Process::has_joined))) return std::nullopt;
   const Duration downtime = chance_.spread(1ms, 2s);
   const Duration asleep = downtime + chance_.spread(1ms, 3s);
   for (Process* process : sleepers) pause_for(*process, asleep);
   timeline_.trace(Detail::events, "FAULT c{} is replaced", victim.computer);
-  has_lost_files_ |= !cluster_.has_shared_disk();
   cluster_.replace_machine(machine_of(victim), downtime);
   return asleep;
 }

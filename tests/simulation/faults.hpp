@@ -74,7 +74,6 @@ class Faults {
   Duration troubled_since_{};
   Duration troubled_until_{-1h};
   std::map<Computer, Volume> backups_;
-  bool has_lost_files_ = false;
 };
 
 }  // namespace spikemux::simulation
