@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from history import Fault, Log, Refusal
-from machines import MODEL, PORTS_PER_MACHINE, Machine, Site, free_ports, new_secret
+from machines import PORTS_PER_MACHINE, Machine, Site, free_ports, new_secret
 from processes import PATIENCE_S, listening_addresses, send, wait_until
 
 
@@ -137,7 +137,7 @@ class Faults:
         machine = self._any_machine()
         folder, options = str(machine.folder), [*self._site.options, *machine.host_options]
         with self._logged("second_command"):
-            for command in (["run", str(MODEL), "--out", folder], ["resume", folder]):
+            for command in (["run", str(self._site.model), "--out", folder], ["resume", folder]):
                 self._attempt(machine, command[0], [*command, *options])
 
     def stranger(self) -> None:

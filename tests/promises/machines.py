@@ -18,7 +18,6 @@ from network import Network
 from processes import processes_of, send, wait_until
 
 HERE = Path(__file__).resolve().parent
-MODEL = HERE / "bursting.toml"
 PORTS_PER_MACHINE = 16
 
 
@@ -80,7 +79,8 @@ class Machine:
 class Site:
     """The machines of one run, and the options that all of them are started with."""
 
-    def __init__(self, program: Path, root: Path, count: int, privileged: bool) -> None:
+    def __init__(self, program: Path, model: Path, root: Path, count: int, privileged: bool) -> None:
+        self.model = model
         self.root = root
         self.network = Network() if privileged else None
         self.disks = Disks() if privileged else None
@@ -102,7 +102,7 @@ class Site:
             self.machines.append(Machine(i, program, *files, joint if count > 1 else [], group))
 
     def boot(self, machine: Machine, fresh: bool = False) -> None:
-        machine.boot([*self.recorder_options, *(["--model", str(MODEL)] if fresh else [])], self.options)
+        machine.boot([*self.recorder_options, *(["--model", str(self.model)] if fresh else [])], self.options)
 
     def close(self) -> None:
         for machine in self.machines:

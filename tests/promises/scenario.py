@@ -16,7 +16,7 @@ from pathlib import Path
 
 import checker
 from faults import Faults
-from machines import MODEL, Site
+from machines import HERE, Site
 from processes import StuckError
 
 FAR_END_MS = 10_000_000
@@ -88,6 +88,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--program", type=Path, required=True)
+    parser.add_argument("--model", type=Path, default=HERE / "bursting.toml", help="with steps of 0.1 ms")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault occurs")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="in place of the scenario's faults")
@@ -104,14 +105,14 @@ def main() -> int:
     root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))
     root.mkdir(parents=True, exist_ok=True)
     program = settings.program.resolve()
-    site = Site(program, root, SCENARIOS[settings.scenario].machines, settings.privileged)
+    site = Site(program, settings.model, root, SCENARIOS[settings.scenario].machines, settings.privileged)
     try:
         play(site, settings)
     except StuckError as error:
         print(f"stuck: {error}")
     finally:
         site.close()
-    kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, MODEL, settings.long)
+    kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, settings.model, settings.long)
     if kept and not settings.keep:
         shutil.rmtree(root)
     else:
