@@ -14,7 +14,7 @@ def done_stays_behind(evidence: Evidence) -> Violations:
     """No machine's `done_step` passes what a paused or cut-off process could have received.
 
     The witness is that process's folder, not its word: it cannot have sent its spikes from beyond a
-    checkpoint that it has not begun to write. With a checkpoint in each interval, the bound is exact.
+    checkpoint that it has not begun to write. With a checkpoint in each interval, the slack is one interval.
     """
     for fault in evidence.history.faults(["pause", "link_cut", *CUTS]):
         period = evidence.checkpoint_steps(fault.begin)
