@@ -49,8 +49,8 @@ change that shifts the seeds has a small chance of bringing one into the 3,000 t
 | Restarted processes preferred whichever of two claimants to a rank they met first. | The successor dismissed. |
 | In a run of 37 ranks, the search behind dead relays stopped early. | Only 10 of 13 dead ranks named. It is now complete up to 64 ranks. |
 
-It also showed that a recovery removes no older checkpoints, so a run that crashes right after each save keeps one
-more each time, until a save completes undisturbed. Disk use is checked only after such a save.
+It also showed that a recovery removed no older checkpoints, so a run that crashed right after each save kept one
+more each time. A recovery now finishes that clean-up.
 
 ## Planted bugs
 
@@ -69,7 +69,7 @@ more each time, until a save completes undisturbed. Disk use is checked only aft
 - It replaced the only machine of a run while that lived on. That makes two whole runs in one folder, which is for
   the launcher to prevent.
 - It replaced living processes that had never joined. Nothing then shows which of two is the newer, and either may
-  win. This is left out now. In a trial of 25,000 seeds with it, and with needless stops allowed, no spike was wrong, and
+  win. The job may therefore stop while such a process lives; all other checks apply. In a trial of 25,000 seeds with it, and with needless stops allowed, no spike was wrong, and
   three seeds went back too far in the way described above.
 - It counted the two seconds for `waiting_for` from the start of the last computation instead of its end, and went on
   judging an outage after the job had ended.
