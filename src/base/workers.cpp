@@ -1,11 +1,13 @@
 #include "spikemux/workers.hpp"
 
+#include <fmt/core.h>
 #include <linux/futex.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <climits>
 #include <exception>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -45,7 +47,13 @@ class ThreadPool final : public Workers {
  public:
   explicit ThreadPool(Worker size) : done_(size) {
     errors_.resize(size);
-    for (Worker worker = 1; worker < size; ++worker) threads_.emplace_back([this, worker] { serve(worker); });
+    try {
+      for (Worker worker = 1; worker < size; ++worker)
+        threads_.emplace_back([this, worker] { serve(worker); });
+    } catch (const std::system_error& error) {
+      start_.advance();  // without a job, so those that did start end
+      throw Error(fmt::format("cannot start worker {} of {}: {}", threads_.size() + 1, size, error.what()));
+    }
   }
 
   ~ThreadPool() override {

@@ -54,16 +54,8 @@ class Engine::Impl {
   void load(Step step, ItemReader& items) {
     changed_ = true;
     start_at(step);
-    // The others wait in restore_rows whatever happens here, so join them before giving up.
-    std::exception_ptr failure;
-    try {
-      workers_.run([&](Worker worker) { states_[worker]->load(step, items); });
-    } catch (const Error&) {
-      failure = std::current_exception();
-      traces_.clear();
-    }
+    workers_.run([&](Worker worker) { states_[worker]->load(step, items); });
     traces_.restore_rows(communicator_, workers_);
-    if (failure) std::rethrow_exception(failure);
   }
 
   void save(ItemWriter& items) {

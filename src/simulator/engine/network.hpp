@@ -24,6 +24,7 @@ class Network {
   Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
 
   const Model& model() const { return model_; }
+  const Placement& placement() const { return placement_; }
   const Share& share() const { return share_; }
   const InputGrid& grid() const { return grid_; }
   const Wiring& wiring() const { return wiring_; }

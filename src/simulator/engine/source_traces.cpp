@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <utility>
 
 namespace spikemux::sim {
 namespace {
@@ -80,34 +82,31 @@ void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
   if (!any()) return;
   Bytes own;
   ByteWriter out(own);
-  for (std::uint32_t position = 0; position < entries_.size(); ++position) {
-    for (const Entry& entry : entries_[position]) {
-      out.put(network_.share().neurons()[position]);
+  for (std::uint32_t nth = 0; nth < entries_.size(); ++nth) {
+    const SourceId source = network_.placement().source_at(communicator.rank(), nth);
+    for (const Entry& entry : entries_[network_.share().position_of(source)]) {
+      out.put(source);
       write_trace(entry.type, entry.trace, out);
     }
   }
-
-  using Known = std::pair<SourceId, SourceTrace>;
-  std::vector<std::vector<Known>> by_type(network_.stores().size());
-  for (const Bytes& theirs : communicator.all_gather(Channel::main, std::move(own))) {
-    for (ByteReader in(theirs); !in.empty();) {
-      Known known{in.get<SourceId>(), {}};
-      const SynapseType type = read_trace(network_.model(), in, known.second);
-      by_type[type].push_back(known);
-    }
-  }
-  for (std::vector<Known>& known : by_type) {
-    std::sort(known.begin(), known.end(), [](const Known& a, const Known& b) { return a.first < b.first; });
-  }
+  const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
 
   reset_rows(workers);
+  // Every process listed its sources in ascending order, so rows, which also ascend, only move a cursor on.
   workers.run([&](Worker worker) {
+    std::vector<ByteReader> cursors;
+    std::optional<SynapseType> last_type;
     network_.for_own_rows(worker, has_trace, [&](SynapseType type, const Row& row) {
-      const std::vector<Known>& known = by_type[type];
-      const auto found = std::partition_point(known.begin(), known.end(),
-                                              [&](const Known& entry) { return entry.first < row.source; });
-      if (found != known.end() && found->first == row.source)
-        network_.stores()[type].traces()[row.id] = found->second;
+      if (std::exchange(last_type, type) != type) cursors = std::vector<ByteReader>(all.begin(), all.end());
+      ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
+      for (ByteReader in = cursor; !in.empty();) {
+        const auto source = in.get<SourceId>();
+        if (source > row.source) break;
+        SourceTrace trace;
+        const SynapseType its_type = read_trace(network_.model(), in, trace);
+        if (source < row.source) cursor = in;
+        if (source == row.source && its_type == type) network_.stores()[type].traces()[row.id] = trace;
+      }
     });
   });
 }
