@@ -56,3 +56,14 @@ configure_checked_build() {
   cmake -S . -G Ninja --log-level=WARNING -DSPIKEMUX_TESTS=ON -DSPIKEMUX_WERROR=ON \
     -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" -B "$@"
 }
+
+# Installs Python packages that Debian lacks into a folder of their own.
+install_tool() {
+  announce "Installing ${*:2} in $1"
+  rm -rf "$1"
+  if command -v micromamba >/dev/null; then
+    micromamba create --quiet --yes --prefix "$1" --channel conda-forge python=3.11 "${@:2}"
+  else
+    system_python -m venv "$1" && "$1/bin/pip" install --quiet "${@:2}"
+  fi
+}
