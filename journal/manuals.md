@@ -21,6 +21,10 @@ Each test that is named fails on the earlier code.
 | Syncing a folder does not promise a new file's inode. | The empty file that marks a save was not synced itself. | None |
 | HDF5 locks its files, and fails where the file system refuses. | The SONATA export took that lock on a draft that nobody opens. | None |
 | `/proc/locks` shows every lock's position to all users. | That position held 56 bits of a checksum of the secret, enough to confirm a guess. Now 16. | None |
+| Starting a thread can fail. | The pool then joined workers that waited for ever. | `workers_that_cannot_start_end_the_run` |
+
+`Engine::load` went on to a collective after a failure, although `run()` wakes the others by itself. That could hide
+which file was damaged, but gave no wrong result. It now lets the exception leave.
 
 Also: `--secret-file /dev/urandom` was read until memory ran out, and is now refused. A secret that all users can read
 gets a warning rather than a refusal, since permissions do not tell who else can log in.

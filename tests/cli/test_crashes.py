@@ -196,3 +196,12 @@ def test_memory_that_runs_out_ends_all_with_one_message(lab):
 
     words = ("run", ROOT / "models/cortex_62k.toml", "--out", "run", "--processes", 2, "--threads", 1)
     assert lab.call(*words, expect=1, preexec_fn=limit).stderr.count("out of memory") == 1
+
+
+@pytest.mark.skipif(SANITIZED, reason="sanitizers reserve terabytes of addresses")
+def test_workers_that_cannot_start_end_the_run(lab):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_AS, (1 << 29, 1 << 29))
+
+    run = lab.start("run", MODEL, "--out", "run", "--threads", 1000, "--workers", 1000, preexec_fn=limit)
+    assert run.end() == 1 and "cannot start worker" in run.log
