@@ -66,14 +66,15 @@ def test_kills_at_any_moment_of_a_short_run_its_ending_too(lab):
     chance = random.Random(9)
     for turn in range(40):
         run = lab.start("run", MODEL, "--out", turn, "--audit", "--processes", 3, folder=turn)
-        while run.process.poll() is None and len(run.children()) < 3:
+        # Listed now: once they have ended, the launcher's only child is the leak sanitizer's tracer.
+        while len(ranks := run.children()) < 3 and run.process.poll() is None:
             pass
         if turn % 2:
             time.sleep(chance.uniform(0, 0.05))
         else:
             while run.process.poll() is None and not list(lab.path.glob(f"{turn}/report.json*")):
                 pass
-        send(run.children()[turn % 3 :][:1], signal.SIGKILL)
+        send(ranks[turn % 3 :][:1], signal.SIGKILL)
         assert run.end() == 0
         lab.check(str(turn))
 
