@@ -30,6 +30,32 @@ each machine's. And in several cuts every machine named every rank: the packet f
 tracking, which can keep an old caller when a port is used again, so one link probably survived. With a filter that notes
 the caller at each SYN, the same program no longer did so in 16 cuts.
 
+## On separate machines
+
+Sixteen one-core virtual machines with local disks ran 40 processes of 2 threads, with a burst every 14 ms, a checkpoint
+every 15 ms, `--audit` and a timeout of 20 s. After the faults each run was stopped by a signal, and finished on 32
+processes. The first run used commit e8478d6 and chosen faults; the others used d6d0fc6 and random ones, but for the
+replaced machine.
+
+| Run | Steps | Kills | Power losses | Two-way cuts | One-way cuts | Pauses | Empty disks | Status samples | Reads |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Routed | 98,400 | 1 | 2 | 1 | 2 | 1 | 1 | 3,644 | 236 |
+| Routed | 275,910 | 4 | 5 | 5 | 5 | 6 | 4 | 16,597 | 1,050 |
+| Direct | 62,030 | 7 | 5 | 1 | 8 | 4 | 4 | 9,181 | 571 |
+
+Three of the power losses hit all machines at once. Eight empty disks were a power loss and a deleted folder, one of them
+on the first machine. For the ninth, the first machine was replaced by a new one; that took 115 s, in which the others
+timed out and were resumed again and again. Of the 35 faults that lasted over 3 s, 10 stopped the run at a burst. None
+was aimed at a checkpoint, but one began about every 0.1 to 0.3 s.
+
+All records and delivery digests were the reference's, and no recovery began before a step reported as saved. After a
+kill, the run went on within 0.06 to 0.26 s, and `status` showed a new step within 0.55 s.
+
+The first verdict had two alarms, each from one status sample that ended under 0.1 s before a fault's noted end. The noted
+times are rounded to 0.1 s, and the clocks differ by tens of milliseconds. In one, the paused machine was itself running
+again. In the other, a machine named every rank, as two more did while that cut was being healed; it fits links that
+come back one by one, but that is not proven. With every fault's end moved 0.1 s earlier, no check fails.
+
 ## On one computer
 
 These "machines" were folders, ports and ext4 images on one loaded 32-core computer. The runs below came after the fixes,
