@@ -3,32 +3,18 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <limits>
 #include <map>
 #include <string>
 #include <variant>
 #include <vector>
 
+#include "simulator/numerics/distribution_parameters.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::sim {
 
 inline constexpr Step max_delay_steps = 65535;
-inline constexpr double infinity = std::numeric_limits<double>::infinity();
-
-/// A draw outside min ... max is drawn again, and then multiplied by `scale`.
-struct Distribution {
-  enum class Kind { constant, uniform, normal, lognormal };
-  Kind kind = Kind::constant;
-  double mean = 0;  ///< A constant's value; for lognormal, of the logarithm.
-  double std = 0;
-  double min = -infinity;
-  double max = infinity;
-  double scale = 1;
-
-  static Distribution constant(double value) { return {.mean = value}; }
-};
 
 /// A distribution, or one number for each neuron of the population.
 using NeuronValue = std::variant<Distribution, std::vector<double>>;

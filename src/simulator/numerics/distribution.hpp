@@ -4,8 +4,8 @@
 
 #include <span>
 
-#include "simulator/model/model.hpp"
 #include "simulator/numerics/columns.hpp"
+#include "simulator/numerics/distribution_parameters.hpp"
 #include "simulator/numerics/random.hpp"
 
 namespace spikemux::sim {
