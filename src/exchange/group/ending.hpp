@@ -40,7 +40,7 @@ class Ending {
   std::set<Rank> unconfirmed_;
 };
 
-/// Such as "ranks 4-7 on node1, 9 on node2".
+/// Such as "ranks 4-7 on cn02, 9 on cn03".
 std::string describe_ranks(const std::vector<Rank>& ascending, const Machines& machines);
 
 }  // namespace spikemux::group

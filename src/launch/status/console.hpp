@@ -22,7 +22,7 @@ std::string name_ranks(std::span<const Rank> ranks);
 
 std::string name_hosts(std::span<const Rank> ranks, const Machines& machines);
 
-/// Such as "rank 3 on node7".
+/// Such as "rank 3 on cn04".
 std::string name_ranks(std::span<const Rank> ranks, const Machines& machines);
 
 /// Such as "12 s", "4 min 10 s" or "2 h 05 min".
