@@ -3,7 +3,7 @@
 ## The problem
 
 A delivery adds a weight to the sum for one neuron, sign and step of arrival. With delays of 1.5 to 4.5 ms that is 90 doubles
-a neuron: 1.4 MB for a worker of `cortex_62k`, 11 MB for one of `cortex_500k_fanout` or for a whole process of the users' run.
+a neuron: 1.4 MB for a worker of `cortex_62k`, 11 MB for one of `cortex_500k_fanout` or for a whole process of `cortex_4m`.
 Deliveries hit those cells at random. In the first profile, 84% of the delivery loop's samples lay on that one addition.
 
 ## Options

@@ -36,7 +36,7 @@ and the source's lowest byte. An entry that held the row itself would save a cac
 would cost what `Compression::off` does. Finding a row's type by bisection made the look-up 15% of the whole
 benchmark at 300 types; with a small table of hints, and prefetching moved to where rows are read, it is 5% plus 3%.
 
-## Where the users' process spends its time
+## Where a process of `cortex_4m` spends its time
 
 24 workers, from profiler samples, which do not count waiting:
 
@@ -75,7 +75,7 @@ buffers.
 ## Building
 
 Counting and placing take 8 core-ns for each connection on one worker, and 21 when 8 share a tally: a locked addition
-costs 6.5 ns here, even in the first-level cache. Private tallies avoid that, but would take 768 MB at the users' size,
+costs 6.5 ns here, even in the first-level cache. Private tallies avoid that, but would take 768 MB at the size of `cortex_4m`,
 against a peak of 54 MB. So they are used only where they are small. Types with few sources stay in sorted lists, at 50
 to 200 ns for each connection.
 

@@ -27,7 +27,7 @@ struct Contact {
   std::int32_t weight = 0;
 };
 
-/// The defaults are the users' run.
+/// The defaults are those of models/cortex_4m.toml on 256 processes of 48 threads.
 struct Workload {
   std::uint32_t sources = 4'000'000;
   Rank processes = 256;
