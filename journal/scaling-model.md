@@ -14,3 +14,12 @@ errors; absolute ones would let the slowest run decide everything. With a dozen 
 on the fitted runs says little, so each run is predicted from the others. A prediction replaces the costs per
 round, message and byte, and keeps the rest. How well 48 cores share one memory cannot be learnt from one-core
 machines, so it is an option, and the output names it as an assumption.
+
+## What real machines showed
+
+We expected an interval of the full model to take one machine's computing plus a bare exchange: about 8 + 8 ms, from
+benchmarks of each. On 234 one-core machines it took 58 ms. The exchange was as expected, at 8 to 9 ms in the median. The
+computing was not: the model fires at 6 Hz and not 5, a process held 9% more than at 256, and a delivery took 7.7 ns on the
+mean machine and 12 to 16 on the slowest. That leaves about 22 ms. The likely cause is that another machine is slowest in
+each interval; we did not record times by machine and interval, so that is unproven. Drawing the next random input is the
+only work that overlaps the wait, and neurons are not moved from slow machines to fast ones.
