@@ -25,17 +25,19 @@ types; and hubs, where one source in a thousand fires half of all spikes. Each s
 | --- | ---: | ---: |
 | Memory at most `off`'s | 60 | 0.82 |
 | The same, less `off`'s index of other processes' sources, as on 256 processes | 55 | 1.47 |
-| Delivery within 5% of the best setting | 42 | 1.88 |
-| Within 5% of a second run of the same tables | 25 | 2.94 |
+| Delivery within 5% of the best setting | 37 | 2.40 |
+| Within 5% of a second run of the same tables | 48 | 1.14 |
 
-The machine was fully loaded by other jobs, and the last row shows that it could not resolve 5%. Two misses are not
-noise, since they came back in every sweep:
+The machine was idle, and the last row shows the noise. A first sweep on a loaded machine had shown 42 points within 5%,
+and we took most of its misses for noise. They were not:
 
 - **Memory**, at 0.02 synapses for each source in the process: 1.5 times `off`'s 0.8 MB, and about equal at 0.08. Every
   source is plain, so a row saves just 2 bytes, and subscriptions and buffers outweigh that.
-- **Time**, with 2 threads and at most 0.1 synapses for each source and thread: `off` delivers up to twice as fast,
-  because its sender has already found the row. We count only the receiver's time. Giving up the single entry would win
-  there, and we do not.
+- **Time**, at less than one synapse for each source in the process: `off` delivers up to 2.4 times as fast, because its
+  sender has already found the row. We count only the receiver's time. Giving up the single entry would win there, and
+  we do not.
+- **Time**, with 300 types: up to 1.6 times the best setting, at nine points. The model of time has no term for short
+  batches. That is not mended.
 
 ## What the sweep found
 
