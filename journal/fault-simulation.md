@@ -38,6 +38,14 @@ then took it for a sleeper in turn, and both exited with status 3. Nothing saved
 Ending a machine's processes before replacing it avoids all three. The checker still counts them as failures, so a
 change that shifts the seeds has a small chance of bringing one into the 3,000 that CI runs.
 
+A second run of the 100,000, at commit 2279a79 and with a stricter check of disk use, gave no wrong spike either. The
+seeds had shifted, and three others failed. They are not fixed:
+
+| Seed | What happens |
+| --- | --- |
+| 61457 | A finished run is resumed with one machine exchanged, and a second is replaced before that recovery ends. Both copies of one state are then gone. The run says so and recomputes from the start. The checker counts one lost disk where there are two. |
+| 54979, 84480 | Processes crash during a resume on another layout. The finished run then keeps three checkpoints and not two, since two epochs saved the same step. |
+
 ## What it found, all since fixed
 
 | Finding | Seen as |

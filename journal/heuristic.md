@@ -33,7 +33,7 @@ and we took most of its misses for noise. They were not:
 
 - **Memory**, at 0.02 synapses for each source in the process: 1.5 times `off`'s 0.8 MB, and about equal at 0.08. Every
   source is plain, so a row saves just 2 bytes, and subscriptions and buffers outweigh that.
-- **Time**, at less than one synapse for each source in the process: `off` delivers up to 2.4 times as fast, because its
+- **Time**, at up to about one synapse for each source in the process: `off` delivers up to 2.4 times as fast, because its
   sender has already found the row. We count only the receiver's time. Giving up the single entry would win there, and
   we do not.
 - **Time**, with 300 types: up to 1.6 times the best setting, at nine points. The model of time has no term for short
