@@ -165,7 +165,7 @@ TEST(RandomModels, EqualTheReferenceOnAnyLayout) {
   });
 }
 
-// An audit sends all synapses the general way, so the short way needs a test without one.
+// An audit looks up every synapse's target, which a run without one mostly skips.
 TEST(RandomModels, EqualTheReferenceWithoutAnAudit) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();

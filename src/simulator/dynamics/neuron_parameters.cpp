@@ -159,12 +159,6 @@ NeuronSetup complete(NeuronModel model, double h, const Parameters& p, Coefficie
 
 }  // namespace
 
-const Population& population_of(const Model& model, SourceId neuron) {
-  return *std::partition_point(model.populations.begin(), model.populations.end(), [&](const Population& p) {
-    return p.neurons.first + p.neurons.size <= neuron;
-  });
-}
-
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
                                         std::span<const SourceId> neurons) {
   const std::vector<Parameters> all = checked_parameters(model, population, neurons);

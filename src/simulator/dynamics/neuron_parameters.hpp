@@ -60,8 +60,6 @@ struct NeuronSetup {
   double potential = 0;
 };
 
-const Population& population_of(const Model& model, SourceId neuron);
-
 /// For some neurons of the population. Throws InputError if one breaks a condition of its model.
 std::vector<NeuronSetup> set_up_neurons(const Model& model, const Population& population,
                                         std::span<const SourceId> neurons);

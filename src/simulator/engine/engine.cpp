@@ -85,7 +85,7 @@ class Engine::Impl {
       fired_.clear();
     }
     std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
-                 [&](Spike spike) { return is_recorded(spike.source); });
+                 [&](Spike spike) { return is_recorded(model_, spike.source); });
 
     const Ballot tally = network_.exchange().exchange(interval, fired_, ballot, draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
@@ -142,13 +142,6 @@ class Engine::Impl {
   void deliver() {
     if (undelivered_) workers_.run([&](Worker worker) { states_[worker]->deliver(); });
     undelivered_ = false;
-  }
-
-  bool is_recorded(SourceId neuron) const {
-    const auto after =
-        std::partition_point(model_.populations.begin(), model_.populations.end(),
-                             [&](const Population& each) { return each.neurons.first <= neuron; });
-    return neuron - after[-1].neurons.first < after[-1].recorded;
   }
 
   /// A source's next spike goes through its targets' spikes since its last one, unless its trace is zero.

@@ -1,6 +1,7 @@
 // A validated model, as plain data. Neurons are numbered from 0 here; users see that number plus 1.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -135,5 +136,17 @@ struct Model {
                : std::uint64_t{populations.back().neurons.first} + populations.back().neurons.size;
   }
 };
+
+/// `neuron` must be one of the model's.
+inline const Population& population_of(const Model& model, SourceId neuron) {
+  return *std::partition_point(model.populations.begin(), model.populations.end(), [&](const Population& p) {
+    return p.neurons.first + p.neurons.size <= neuron;
+  });
+}
+
+inline bool is_recorded(const Model& model, SourceId neuron) {
+  const Population& population = population_of(model, neuron);
+  return neuron - population.neurons.first < population.recorded;
+}
 
 }  // namespace spikemux::sim
