@@ -9,12 +9,15 @@
 
 namespace spikemux {
 
+/// A huge page at an array's ragged end wastes up to 2 MB, which adds up if there are many such arrays.
+enum class RaggedEnd { huge_page, small_pages };
+
 namespace detail {
 struct Unmap {
   std::size_t bytes;
   void operator()(void* memory) const;
 };
-void* map_zeroed(std::size_t bytes);
+void* map_zeroed(std::size_t bytes, RaggedEnd end);
 }  // namespace detail
 
 /// A zeroed array, aligned for any vector. Large ones lie on huge pages that take no memory until they are
@@ -23,8 +26,8 @@ template <Plain T>
 class LargeArray {
  public:
   LargeArray() = default;
-  explicit LargeArray(std::size_t size)
-      : data_(static_cast<T*>(detail::map_zeroed(size * sizeof(T))), detail::Unmap{size * sizeof(T)}) {}
+  explicit LargeArray(std::size_t size, RaggedEnd end = RaggedEnd::huge_page)
+      : data_(static_cast<T*>(detail::map_zeroed(size * sizeof(T), end)), detail::Unmap{size * sizeof(T)}) {}
 
   std::size_t bytes() const { return data_ ? data_.get_deleter().bytes : 0; }
   std::size_t size() const { return bytes() / sizeof(T); }

@@ -5,6 +5,7 @@
 
 #include "exchange/tables/batcher.hpp"
 #include "exchange/tables/row_table.hpp"
+#include "exchange/tables/target_table.hpp"
 
 namespace spikemux {
 namespace tables {
@@ -16,6 +17,9 @@ constexpr double row_ns = 56;
 constexpr double handover_ns = 3.2;
 constexpr double barrier_ns = 5000;
 constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
+
+/// A row's announcement to its sender, with all its copies on the way.
+constexpr double announcement_bytes = 24;
 
 /// Counting per worker leaves the choice open until all is known. It may take this much memory.
 constexpr double open_counting_bytes = 32e6;
@@ -61,6 +65,11 @@ double tally_bytes(const FanOut& fan_out, double groups) {
 /// The sender's keys and their sorting space, and the frames that are received and passed on.
 double frame_bytes(const ExchangeOptions& options, double entries, double own_spikes) {
   return own_spikes * 16 + (options.placement.processes() > 1 ? entries * 2 : 0);
+}
+
+/// As sent and as received. Between processes also in pooled messages, and kept until acknowledged.
+double addressed_entry_bytes(const ExchangeOptions& options) {
+  return options.placement.processes() > 1 ? 40 : 16;
 }
 
 /// With more senders than workers, each worker holds only one sender's spikes at a time.
@@ -124,13 +133,17 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
           : sources / 4;  // subscriptions, as receiver and as sender
 
   // The sender's half of those tables is made only when the tallies are gone.
-  if (off) forecast.setup_bytes = std::max(0.0, forecast.setup_bytes - forecast.rows * 8);
+  if (off) {
+    forecast.setup_bytes =
+        std::max(forecast.setup_bytes - forecast.rows * sizeof(Target),
+                 announcement_bytes * std::min<double>(forecast.rows, TargetTable::rows_per_round));
+  }
 
   forecast.entries = firing_share * (off ? forecast.rows : shape.wanted_sources);
   const double own_spikes = firing_share * sources / options.placement.processes();
   forecast.buffer_bytes = workers * Batcher::bytes_for(firing_share * forecast.rows / workers);
   if (off) {
-    forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * 16;  // as sent and as received
+    forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * addressed_entry_bytes(options);
   } else if (by_source && workers > 1) {
     forecast.buffer_bytes += shared_out_bytes(options, workers, forecast.entries, own_spikes) +
                              lane_bytes(workers, firing_share * shape.connections);

@@ -84,8 +84,8 @@ void RowTable::lay_out(std::span<const CountedType> types, StripRule rule, Worke
     sections_.push_back(section);
   }
   strip_blocks_.shrink_to_fit();
-  starts_ = LargeArray<std::uint32_t>(rows + 1);
-  listed_sources_ = LargeArray<SourceId>(listed);
+  starts_ = LargeArray<std::uint32_t>(rows + 1, RaggedEnd::small_pages);
+  listed_sources_ = LargeArray<SourceId>(listed, RaggedEnd::small_pages);
 }
 
 /// Leaves each row's length in `starts_`.

@@ -120,7 +120,7 @@ void Tally::compact_if_long(List& list) {
   const std::uint64_t seen_by_all = std::min<std::uint64_t>(range, list.sorted * lists_.size());
   if (seen_by_all * 4 < range || seen_by_all * 16 < sources_) return;
   std::call_once(array_made_, [&] {
-    array_ = LargeArray<std::uint32_t>(sources_);
+    array_ = LargeArray<std::uint32_t>(sources_, RaggedEnd::small_pages);
     has_array_.store(true, std::memory_order_release);
   });
   spill(list);
