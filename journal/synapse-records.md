@@ -17,8 +17,20 @@ separate fields (4 + 4 + 2 bytes) are already too much.
 
 The byte counts are arithmetic from the layouts; only the chosen sides were built.
 
-## A trade that was refused
+## The history of STDP targets
 
-A target's spike history must reach back to the last spike of its most silent source, so it grows while a source stays
-silent: 4 bytes a spike. Applying such a source's potentiation early would bound it, and change no delivered weight. It was
-built, then removed: `spikemux weights` would have shown values that NEST's rule has not reached yet.
+At first a target's spike history reached back to the last spike of the process's most silent source, so it grew by 4 bytes a
+spike while one source stayed silent. With 2,000 targets at 130 Hz and 12 sources silent for 89 to 98 s:
+
+| Design | Neurons' memory | Checkpoint | `spikemux weights` |
+| --- | ---: | ---: | --- |
+| Keep all since the most silent source's spike | 133 MB | 25.4 MB | NEST's |
+| Potentiate a silent source's synapses at the horizon | One horizon; not measured | | Values that NEST's rule has not reached yet, so it was built and removed |
+| Keep only the horizon after each source's last spike: **chosen** | 6.0 MB | 1.1 MB | NEST's |
+
+The wrong guess was that the history must be contiguous. A source's trace counts as 0 after the horizon, so the spikes
+between that and its next spike reach no weight. The stored form, gaps between steps, did not change: checkpoints load both ways.
+
+A history now grows only when another source falls silent, by at most one horizon (560 ms by default), and that stretch is freed
+when the source fires. Less cannot be kept without the second row's flaw or a second weight for each synapse. Windows are
+pooled for the process; a set for each target would be tighter, but needs a pass over all synapses.

@@ -5,6 +5,7 @@
 #include "dynamics/models.hpp"
 #include "numerics/every_target.hpp"
 #include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/needed_steps.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 
 namespace spikemux::sim {
@@ -74,12 +75,11 @@ std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& typ
 }
 
 /// Forgets what no source needs, and takes the history through a checkpoint.
-void tidy(Step step, const std::vector<Source>& sources, SpikeHistory& history) {
-  Step needed = step;
-  for (const Source& source : sources)
-    needed = source.trace.first == 0 ? needed : std::min(needed, source.trace.last_step);
+void tidy(Step step, Step horizon, const std::vector<Source>& sources, SpikeHistory& history) {
+  NeededSteps needed(step + 1, max_delay);
+  for (const Source& source : sources) needed.add({&source.trace, 1}, horizon);
   for (std::uint32_t target = 0; target < targets; ++target) {
-    history.forget_before(target, needed - std::min(needed, max_delay));
+    history.keep_only(target, needed.ranges());
     Bytes bytes;
     ByteWriter out(bytes);
     history.save(target, out);
@@ -109,7 +109,8 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
       }
       rule.transmit(parameters, rows);
     }
-    if (tidy_up && step % (20 * interval_steps) == 0) tidy(step, sources, history);
+    if (tidy_up && step % (20 * interval_steps) == 0)
+      tidy(step, stdp_horizon(parameters, model.step_ms), sources, history);
   }
   return sources;
 }

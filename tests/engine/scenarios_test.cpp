@@ -202,6 +202,44 @@ TEST(Scenarios, ASumThatCannotBeExactFailsAlikeOnEveryLayout) {
   }
 }
 
+// The sources fall silent at different times, and fire again at the end. The targets fire at 160 Hz.
+TEST(Scenarios, SilentSourcesDoNotMakeAHistoryGrow) {
+  std::string text = R"(
+    [[population]]
+    name = "n"
+    size = 6
+    model = "iaf_psc_exp"
+    params = { I_e = { distribution = "uniform", min = 1000, max = 1200 } }
+    [[synapse_type]]
+    name = "brief"
+    model = "stdp_pl_synapse_hom"
+    params = { tau_plus = 0.5, Kplus = 2.0, alpha = 0.1 }
+    [[synapse_type]]
+    name = "lasting"
+    copy_of = "brief"
+    params = { tau_plus = 4.0 }
+  )";
+  for (const std::string silent_from : {"", "10.0,", "199.9,", "450.0,", "455.0,", "1000.1,"}) {
+    const std::string name = fmt::format("s{}", text.size());
+    text += parrots(name, 2) + fire(name, silent_from + "8100.0");
+    for (const char* type : {"brief", "lasting"}) {
+      text +=
+          join(name, "n",
+               fmt::format("synapse_type = '{}'\ndelay = {{ distribution = 'uniform', min = 1.5, max = 30 }}",
+                           type));
+    }
+  }
+  const Model model = model_from(text, 8200);
+  const Outcome expected = reference_outcome(model);
+  ASSERT_GT(expected.record.size(), 6 * 1000);
+  EXPECT_EQ(simulate(model, {}), expected);
+
+  Trial trial(model);
+  const std::size_t early_bytes = trial.run_to(20010, {3, 1, 1}).item(0).size();
+  EXPECT_LE(trial.run_to(80010, {1, 2, 2}).item(0).size(), early_bytes + 8);
+  EXPECT_EQ(trial.run_to(model.last_step, {2, 2, 1}).outcome, expected);
+}
+
 // One worker with so many neurons and delays queues its input, and the burst overflows those queues.
 TEST(QueuedInput, SurvivesBurstsCheckpointsAndRaggedEnds) {
   const Model model = model_from(noisy_network(5000, 250, 4.5) + fire("n", "3.0", 1e5), 20);

@@ -60,11 +60,17 @@ void SpikeHistory::add(std::uint32_t index, Step step) {
   impl_->append(index, now, trace + 1);
 }
 
-void SpikeHistory::forget_before(std::uint32_t index, Step step) {
+void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
   PastSpikes& past = impl_->past[index];
-  const auto kept = std::lower_bound(past.steps.begin(), past.steps.end(), std::int64_t{step});
-  keep_last(past.steps, past.steps.end() - kept + 1);  // one more carries the trace
-  keep_last(past.traces, past.steps.size());
+  const auto traced = past.steps.end() - past.traces.size();
+  auto kept = past.steps.begin();
+  auto range = ranges.begin();
+  for (auto spike = kept; spike != traced; ++spike) {
+    const auto step = static_cast<Step>(*spike);
+    while (range->last < step) ++range;
+    if (step >= range->first) *kept++ = *spike;
+  }
+  past.steps.erase(kept, traced);
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.

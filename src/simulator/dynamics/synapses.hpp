@@ -31,9 +31,8 @@ class SpikeHistory {
 
   /// Each neuron's spikes in step order. Different neurons may be changed at the same time.
   void add(std::uint32_t index, Step step);
-  /// No synapse will ask again about a spike of this neuron before `step`, other than through the sum that
-  /// later ones carry.
-  void forget_before(std::uint32_t index, Step step);
+  /// Forgets the spikes outside `ranges`, which come from NeededSteps. The neuron's trace is not changed.
+  void keep_only(std::uint32_t index, std::span<const Interval> ranges);
 
   void save(std::uint32_t index, ByteWriter& out) const;
   void load(std::uint32_t index, ByteReader& in);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/engine/history_trim.hpp"
 #include "simulator/engine/worker_state.hpp"
 
 namespace spikemux::sim {
@@ -9,7 +10,7 @@ namespace {
 
 /// In Ballot::any: some neuron's input passed the limit in this interval.
 constexpr std::uint32_t overflow_vote = 1U << 16;
-/// How often spike histories are trimmed. Each time costs a pass over the learning rows' traces.
+/// How often spike histories are trimmed.
 constexpr Step steps_between_trims = 2000;
 
 }  // namespace
@@ -69,7 +70,7 @@ class Engine::Impl {
     workers_.run(deliver_and_update_);
     undelivered_ = false;
     if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
-      trim_history(interval);
+      trim_history(network_, workers_, interval.first, *history_);
     step_ = interval.last;
 
     fired_.clear();
@@ -142,32 +143,6 @@ class Engine::Impl {
   void deliver() {
     if (undelivered_) workers_.run([&](Worker worker) { states_[worker]->deliver(); });
     undelivered_ = false;
-  }
-
-  /// A source's next spike goes through its targets' spikes since its last one, unless its trace is zero.
-  void trim_history(Interval undelivered) {
-    std::vector<Step> oldest(workers_.size());
-    workers_.run([&](Worker worker) {
-      Step step = undelivered.first;
-      for (SynapseStore& store : network_.stores()) {
-        if (!learns(store.type())) continue;
-        const std::span<const SourceTrace> traces = store.traces();
-        const std::size_t end = traces.size() * (worker + 1) / oldest.size();
-        for (std::size_t row = traces.size() * worker / oldest.size(); row < end; ++row) {
-          if (traces[row].first != 0) step = std::min(step, traces[row].last_step);
-        }
-      }
-      oldest[worker] = step;
-    });
-    const Step needed = *std::min_element(oldest.begin(), oldest.end());
-    const Step delay = network_.geometry().max_delay;
-    if (needed <= delay) return;
-    workers_.run([&](Worker worker) {
-      const Share& share = network_.share();
-      for (std::uint32_t at = share.first_position(worker); at < share.first_position(worker + 1); ++at) {
-        history_->forget_before(at, needed - delay);
-      }
-    });
   }
 
   /// All processes name the first overflow of any, so that the message is the same on every layout.

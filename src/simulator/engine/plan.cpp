@@ -18,7 +18,7 @@ constexpr double listed_neuron_bytes = 100;
 /// A row of an edge file, while the file is being read and afterwards.
 constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
-/// A spike history reaches back to the last spike of the most silent source, which no plan can know.
+/// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
 
 /// A type, and a range of sources.
