@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""Time every feature through the command line, at one size and at ten times that, and check the answers.
+
+Times are wall time for a unit of work. Growth is the large input's time or peak memory for a unit over the
+small one's, so 1 means in proportion to the work. The exit status is 1 after a wrong answer.
+"""
+
+import argparse
+import re
+import sys
+import tempfile
+from pathlib import Path
+
+from cases import CASES, Case
+from harness import TOP, Figure, Harness, WrongAnswer
+
+COLUMNS = ["Feature", "Unit", "Units, large", "Small", "Large", "Growth", "Peak MB, small", "Large", "Growth"]
+
+
+def measure(args: argparse.Namespace, case: Case, is_large: bool) -> list[Figure]:
+    with tempfile.TemporaryDirectory(dir=args.scratch) as scratch:
+        yardstick = args.yardstick or args.spikemux
+        harness = Harness(
+            args.spikemux, yardstick, args.threads, args.repeats, Path(scratch).resolve(), is_large
+        )
+        return case(harness, args.size if is_large else args.size / 10)
+
+
+def duration(seconds: float) -> str:
+    return f"{seconds * 1e3:.3g} ms" if seconds > 1e-4 else f"{float(f'{seconds * 1e9:.3g}'):g} ns"
+
+
+def print_row(*cells: object) -> None:
+    print("| " + " | ".join(map(str, cells)) + " |", flush=True)
+
+
+def print_figures(name: str, small: Figure, large: Figure) -> None:
+    work = large.work / small.work
+    times = [duration(each.seconds / each.work) for each in (small, large)]
+    peaks = [round(each.peak_bytes / 1e6) for each in (small, large)]
+    time_growth = f"{large.seconds / small.seconds / work:.2f}"
+    memory_growth = f"{large.peak_bytes / small.peak_bytes / work:.2f}"
+    print_row(name, large.unit, f"{large.work:.2g}", *times, time_growth, *peaks, memory_growth)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "pattern", nargs="?", default="", help="only features whose name this expression finds"
+    )
+    parser.add_argument("--spikemux", type=Path, default=TOP / "build/bin/spikemux")
+    parser.add_argument("--yardstick", type=Path, help="another build, to give the expected records")
+    parser.add_argument("--threads", type=int, default=4)
+    parser.add_argument("--size", type=float, default=1, help="a factor on all inputs")
+    parser.add_argument("--repeats", type=int, default=1, help="most commands' best of so many counts")
+    parser.add_argument("--scratch", type=Path, help="a folder with room for 4 GB")
+    return parser.parse_args()
+
+
+def main() -> int:
+    args = parse_arguments()
+    print_row(*COLUMNS)
+    print_row("---", "---", *["---:"] * (len(COLUMNS) - 2))
+    status = 0
+    for name, case in CASES.items():
+        if not re.search(args.pattern, name):
+            continue
+        try:
+            for small, large in zip(measure(args, case, False), measure(args, case, True), strict=True):
+                print_figures(name, small, large)
+        except WrongAnswer as error:
+            print(f"{name}: {error}", file=sys.stderr)
+            status = 1
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
