@@ -3,7 +3,11 @@
 
 namespace spikemux {
 
-inline void prefetch(const void* address) { __builtin_prefetch(address); }
+inline void prefetch(const void* address) {
+  __builtin_prefetch(address);
+  // GCC takes a function that only prefetches for one without effects, and drops the calls to it.
+  asm volatile("");
+}
 
 /// Also takes the line away from other cores' caches.
 inline void prefetch_to_write(const void* address) {
@@ -12,6 +16,7 @@ inline void prefetch_to_write(const void* address) {
   asm volatile("prefetchw (%0)" : : "r"(address));
 #else
   __builtin_prefetch(address, 1);
+  asm volatile("");
 #endif
 }
 
