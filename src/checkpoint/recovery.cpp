@@ -43,29 +43,34 @@ std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts
 struct Choice {
   std::optional<CheckpointId> id;
   PartSurvey parts;
+  std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
+
+  Step step() const { return id ? id->step : 0; }
 };
 
 Choice choose_checkpoint(const Context& context, const RecoveryOptions& options, Step saved, Step record_end,
                          RunObserver& observer) {
   Choice choice;
-  std::string loss = "no disk holds it";
   for (const CheckpointId& id : list_checkpoints(context)) {
     if (id.step > options.last_step) continue;
     PartSurvey parts = survey_parts(context, id, options.distrusted, observer);
     if (parts.missing.empty() && parts.needs_record_through <= record_end) {
-      choice = {id, std::move(parts)};
+      choice.id = id;
+      choice.parts = std::move(parts);
       break;
     }
     if (id.step != saved) continue;
-    loss = parts.missing.empty() ? fmt::format("no disk holds the intact record after step {}", record_end)
-                                 : describe_missing(id, parts.missing);
-  }
-  if (const Step step = choice.id ? choice.id->step : 0;
-      step < saved && is_first_on_machine(context.communicator)) {
-    observer.on_notice(fmt::format("the checkpoint of step {} is lost: {}; recomputing from {}", saved, loss,
-                                   step == 0 ? "the start" : fmt::format("step {}", step)));
+    choice.loss = parts.missing.empty()
+                      ? fmt::format("no disk holds the intact record after step {}", record_end)
+                      : describe_missing(id, parts.missing);
   }
   return choice;
+}
+
+std::string describe_loss(const Choice& choice, Step saved, bool has_finished) {
+  return fmt::format("the checkpoint of step {} is lost: {}; {} from {}", saved, choice.loss,
+                     has_finished ? "a longer run would recompute" : "recomputing",
+                     choice.id ? fmt::format("step {}", choice.step()) : "the start");
 }
 
 /// Gets the record up to `step` to both keepers: first from segments, then from the tails of `parts`.
@@ -84,48 +89,65 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   if (context.keeps_record()) archive.tidy(step);
 }
 
-StartingPoint start_from(const Context& context, Simulation& simulation, const RecordSurvey& record,
-                         const Choice& choice) {
-  const Step step = choice.id ? choice.id->step : 0;
-  restore_record(context, record, step, choice.parts.supplied);
-  if (!choice.id) {
-    simulation.reset();
-    return {};
-  }
-  const bool in_place = choice.parts.in_place;
-  const CheckpointId id = in_place ? *choice.id : rewrite_checkpoint(context, step, choice.parts.supplied);
-  PartReader part(context.disk, in_place ? choice.parts.supplied.at(0)
-                                         : context.folder_of(id) / PartName{context.rank()}.name());
-  simulation.load(step, part);
-  return {.step = step, .saved = step, .checkpoint = id, .counts = part.counts()};
+/// Returns the chosen checkpoint as it then is: in this layout, and on two sites if there are two.
+std::optional<CheckpointId> restore_checkpoint(const Context& context, const Choice& choice) {
+  if (!choice.id || choice.parts.in_place) return choice.id;
+  return rewrite_checkpoint(context, choice.step(), choice.parts.supplied);
+}
+
+/// Returns this process's share of the counts.
+Counts load(const Context& context, Simulation& simulation, const Choice& choice, const CheckpointId& id) {
+  PartReader part(context.disk, choice.parts.in_place
+                                    ? choice.parts.supplied.at(0)
+                                    : context.folder_of(id) / PartName{context.rank()}.name());
+  simulation.load(id.step, part);
+  return part.counts();
 }
 
 StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                          Step saved, RunObserver& observer) {
   const RecordSurvey record(context, observer);
-  if (!options.needs_final_state && record.whole_through() >= options.last_step) {
-    if (const std::optional<Counts> counts = find_summary(context, options.last_step)) {
-      restore_record(context, record, options.last_step, {});
-      return {.step = options.last_step, .saved = saved, .counts = context.rank() == 0 ? *counts : Counts()};
-    }
+  const bool may_have_finished = !options.needs_final_state && record.whole_through() >= options.last_step;
+  const std::optional<Counts> summary =
+      may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
+  const Choice choice = choose_checkpoint(context, options, saved, record.whole_through(), observer);
+  if (choice.step() < saved && is_first_on_machine(context.communicator)) {
+    observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }
-  return start_from(context, simulation, record,
-                    choose_checkpoint(context, options, saved, record.whole_through(), observer));
+
+  StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
+  restore_record(context, record, start.step, choice.parts.supplied);
+  start.checkpoint = restore_checkpoint(context, choice);
+  if (summary) {
+    if (context.rank() == 0) start.counts = *summary;
+  } else if (start.checkpoint) {
+    start.counts = load(context, simulation, choice, *start.checkpoint);
+  } else {
+    simulation.reset();
+  }
+  return start;
 }
 
-/// Keeps the newest whole checkpoint before `newest`, and all after it. There are others only if `newest` was
-/// rewritten, or if a crash came between a save and its clean-up.
+/// The newest that is whole, or else the newest, whose files the user may yet bring back.
+std::optional<CheckpointId> best_of(const Context& context, const std::vector<CheckpointId>& newest_first,
+                                    const RecoveryOptions& options, RunObserver& observer) {
+  if (newest_first.empty()) return std::nullopt;
+  if (newest_first.size() == 1) return newest_first.front();
+  for (const CheckpointId& id : newest_first) {
+    if (survey_parts(context, id, options.distrusted, observer).missing.empty()) return id;
+  }
+  return newest_first.front();
+}
+
+/// Keeps one checkpoint before `newest`, and all after it. There are others only if `newest` was rewritten,
+/// or if a crash came between a save and its clean-up.
 void remove_outdated(const Context& context, const CheckpointId& newest, const RecoveryOptions& options,
                      RunObserver& observer) {
   std::vector<CheckpointId> older = list_checkpoints(context);
   std::erase_if(older, [&](const CheckpointId& id) { return id.step >= newest.step; });
-  std::optional<CheckpointId> kept;
-  for (std::size_t i = 0; older.size() > 1 && i < older.size() && !kept; ++i) {
-    if (survey_parts(context, older[i], options.distrusted, observer).missing.empty()) kept = older[i];
-  }
-  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
-    return id.step == newest.step ? id != newest : id.step < newest.step && kept && id != *kept;
-  });
+  const std::optional<CheckpointId> kept = best_of(context, older, options, observer);
+  remove_earlier_checkpoints(
+      context, [&](const CheckpointId& id) { return id.step <= newest.step && id != newest && id != kept; });
 }
 
 }  // namespace

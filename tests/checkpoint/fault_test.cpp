@@ -102,6 +102,33 @@ TEST_F(Faults, ARecoveryFinishesAnInterruptedCleanUp) {
   EXPECT_EQ(checkpoints(), newest);
 }
 
+TEST_F(Faults, ARecoveryRemovesUnfinishedCheckpointsThoughNoOlderOneIsWhole) {
+  finish(2, 1, 20);
+  for (const char* name : {"step0000000005-parts2-epoch1", "step0000000010-parts2-epoch2"}) {
+    std::filesystem::create_directory(folder() / "checkpoints" / name);
+    disk.create(folder() / "checkpoints" / name / "part0.state");
+  }
+  finish(2, 1, 20);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+}
+
+TEST_F(Faults, ARunThatEndedWithoutACheckpointStillMendsAndTidiesItsLastOne) {
+  using std::filesystem::copy_options;
+  finish(3, 3, 40);
+  std::filesystem::copy(folder() / "checkpoints", scratch.path() / "early", copy_options::recursive);
+  finish(3, 3, 80);
+  policy = {When::never};
+  finish(3, 3, 100);
+  std::filesystem::copy(scratch.path() / "early", folder() / "checkpoints", copy_options::recursive);
+  finish(3, 3, 100);
+  EXPECT_THAT(checkpoints(), SizeIs(2));
+  for (const Machine machine : {0, 1}) {
+    std::filesystem::remove_all(folder(machine));
+    EXPECT_THAT(finish(3, 3, 100).intervals, IsEmpty());
+  }
+  EXPECT_EQ(finish(3, 3, 120).result.first_step, 80U);
+}
+
 TEST_F(Faults, OneDiskAfterAnotherMayBeLost) {
   finish(7, 3, 110);
   for (const Machine machine : {0, 1, 2, 1, 0}) {
