@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "spikemux/types.hpp"
-#include "transport/descriptor.hpp"
 
 namespace spikemux {
 

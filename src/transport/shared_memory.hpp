@@ -5,7 +5,7 @@
 #include <memory>
 #include <span>
 
-#include "transport/descriptor.hpp"
+#include "base/descriptor.hpp"
 
 namespace spikemux {
 

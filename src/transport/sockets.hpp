@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "spikemux/tcp_transport.hpp"
-#include "transport/descriptor.hpp"
 
 namespace spikemux {
 

@@ -10,8 +10,8 @@
 #include <map>
 #include <thread>
 
+#include "base/descriptor.hpp"
 #include "simulation/world.hpp"
-#include "transport/descriptor.hpp"
 
 namespace spikemux::simulation {
 namespace {

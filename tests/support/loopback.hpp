@@ -8,8 +8,8 @@
 
 #include <vector>
 
+#include "base/descriptor.hpp"
 #include "spikemux/tcp_transport.hpp"
-#include "transport/descriptor.hpp"
 
 namespace spikemux::test {
 

@@ -6,15 +6,12 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <system_error>
 
 namespace spikemux::launch {
 namespace {
 
 constexpr std::string_view locking =
     "lock a file in the run's folder, whose file system must have fcntl locks";
-
-std::string last_error() { return std::generic_category().message(errno); }
 
 struct flock request_for(LockRange range, short type) {
   struct flock request {};
@@ -27,18 +24,14 @@ struct flock request_for(LockRange range, short type) {
 
 }  // namespace
 
-Descriptor::~Descriptor() {
-  if (number_ >= 0) close(number_);
-}
-
 int checked(int result, std::string_view action) {
-  if (result < 0) throw Error(fmt::format("cannot {}: {}", action, last_error()));
+  if (result < 0) throw Error(fmt::format("cannot {}: {}", action, errno_text()));
   return result;
 }
 
 Descriptor open_or_create(const Path& file) {
   Descriptor opened(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
-  if (!opened) throw DiskError(fmt::format("cannot open {}: {}", file.string(), last_error()));
+  if (!opened) throw DiskError(fmt::format("cannot open {}: {}", file.string(), errno_text()));
   return opened;
 }
 

@@ -1,31 +1,12 @@
-// An owned file descriptor, and locks that end with their holder, however it dies.
+// This process's open files, and locks that end with their holder, however it dies.
 #pragma once
 
 #include <cstdint>
-#include <utility>
 
+#include "base/descriptor.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::launch {
-
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(other.release()) {}
-  Descriptor& operator=(Descriptor other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Descriptor();
-
-  int get() const { return number_; }
-  int release() { return std::exchange(number_, -1); }
-  explicit operator bool() const { return number_ >= 0; }
-
- private:
-  int number_ = -1;
-};
 
 /// Returns a system call's result, or throws an Error that says "cannot `action`" and why.
 int checked(int result, std::string_view action);
