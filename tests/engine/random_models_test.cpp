@@ -81,7 +81,11 @@ class Generator {
            fmt::format(
                "[[stimulus]]\nmodel = \"poisson_generator\"\ntarget = \"p{0}\"\nrate = {1}\nweight = {2}\n"
                "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"p{0}\"\n"
-               "spike_times = [2.0, 2.0, 21.3]\nweight = {3}\n",
+               "spike_times = [2.0, 2.0, 21.3]\nweight = {3}\n"
+               "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"p{0}\"\nspike_times = [1.0, 1.0, 1.1, "
+               "9.7]\n"
+               "weight = {{ distribution = \"uniform\", min = -1, max = 2, scale = {2} }}\n"
+               "delay = {{ distribution = \"uniform\", min = 0.1, max = 12 }}\n",
                name, one_of({0, 30, 200}), group.unit(), 10 * group.unit());
   }
 

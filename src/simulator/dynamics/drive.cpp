@@ -107,6 +107,16 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
     if (!feed.weights[sign].empty() && sums_[sign].size() == 0)
       sums_[sign] = LargeArray<double>(block_steps * stride_);
   }
+  if (feed.poisson == nullptr && !feed.delays.empty()) {
+    feed.by_delay.reserve(feed.size);
+    for (std::uint32_t i = 0; i < feed.size; ++i) {
+      if (weights[i] != 0) feed.by_delay.push_back({feed.delays[i], feed.first + i, weights[i]});
+    }
+    if (feed.by_delay.empty()) return;
+    std::ranges::sort(feed.by_delay, {}, &Target::delay);
+    feed.delays = std::vector<Step>();
+    feed.weights = {};
+  }
   feeds_.push_back(std::move(feed));
 }
 
@@ -132,25 +142,35 @@ void Drive::count_poisson(const Feed& feed, std::int64_t first_step, Counts& cou
 }
 
 void Drive::count_listed(const Feed& feed, std::int64_t first_step, Counts& counts) {
-  const std::int64_t last_step = first_step + block_steps - 1;
-  const auto near = between(feed.spikes, first_step - feed.max_delay, last_step - feed.min_delay);
-  const auto count_for = [&](std::size_t neuron, std::int64_t delay) {
-    for (Step row = 0; row < block_steps; ++row) counts.at(row, neuron) = 0;
-    for (const Step sent : between(near, first_step - delay, last_step - delay)) {
-      ++counts.at(sent + delay - first_step, neuron);
+  for (Step row = 0; row < block_steps; ++row) {
+    const std::int64_t sent = first_step + row - feed.min_delay;
+    std::fill_n(&counts.at(row, 0), feed.size, between(feed.spikes, sent, sent).size());
+  }
+}
+
+/// Visits only the targets that a spike reaches within the block.
+void Drive::add_by_delay(const Feed& feed, std::int64_t first_step) {
+  auto near =
+      between(feed.spikes, first_step - feed.max_delay, first_step + block_steps - 1 - feed.min_delay);
+  const std::array sums = {sums_[0].data(), sums_[1].data()};
+  while (!near.empty()) {
+    const std::size_t count = between(near, near.front(), near.front()).size();
+    const std::int64_t shortest = first_step - near.front();
+    auto target = std::ranges::lower_bound(feed.by_delay, shortest, {},
+                                           [](const Target& each) { return std::int64_t{each.delay}; });
+    for (; target != feed.by_delay.end() && target->delay < shortest + block_steps; ++target) {
+      sums[target->weight < 0 ? 1 : 0][(target->delay - shortest) * stride_ + target->neuron] +=
+          static_cast<double>(count) * target->weight;
     }
-  };
-  for (std::size_t i = 0; i < feed.delays.size(); ++i) count_for(i, feed.delays[i]);
-  if (!feed.delays.empty()) return;
-  count_for(0, feed.min_delay);
-  for (Step row = 0; row < block_steps; ++row)
-    std::fill_n(&counts.at(row, 1), feed.size - 1, counts.at(row, 0));
+    near = near.subspan(count);
+  }
 }
 
 void Drive::add_arrivals(const Feed& feed, std::int64_t first_step) {
   if (!std::exchange(active_, true)) {
     for (LargeArray<double>& sums : sums_) std::fill(sums.begin(), sums.end(), 0);
   }
+  if (!feed.by_delay.empty()) return add_by_delay(feed, first_step);
   Counts counts;
   if (feed.poisson != nullptr) {
     count_poisson(feed, first_step, counts);
@@ -187,7 +207,8 @@ bool Drive::fill(std::uint32_t block) {
 std::size_t Drive::bytes() const {
   std::size_t bytes = sums_[0].bytes() + sums_[1].bytes() + neurons_.capacity() * sizeof(SourceId);
   for (const Feed& feed : feeds_) {
-    bytes += sizeof feed + sizeof wake_ + feed.delays.size() * sizeof(Step);
+    bytes += sizeof feed + sizeof wake_ + feed.delays.size() * sizeof(Step) +
+             feed.by_delay.size() * sizeof(Target);
     bytes += feed.weights[0].bytes() + feed.weights[1].bytes();
   }
   return bytes;

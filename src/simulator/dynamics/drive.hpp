@@ -36,6 +36,13 @@ class Drive {
   static std::size_t bytes_per_stimulus();
 
  private:
+  /// A neuron of a spike_generator whose delays differ.
+  struct Target {
+    Step delay = 0;
+    std::uint32_t neuron = 0;
+    double weight = 0;
+  };
+
   /// One stimulus onto the neurons from `first` on.
   struct Feed {
     std::uint32_t first = 0;
@@ -48,6 +55,7 @@ class Drive {
     Step max_delay = 0;
     std::vector<Step> delays = {};           ///< Empty if all are equal.
     std::array<TileValues, 2> weights = {};  ///< By sign, with 0 for the other. Empty if there is none.
+    std::vector<Target> by_delay = {};       ///< If not empty, it stands for `delays` and `weights`.
   };
 
   struct Counts;
@@ -60,6 +68,7 @@ class Drive {
   void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index, bool parrots);
   bool fill(std::uint32_t block);
   void add_arrivals(const Feed& feed, std::int64_t first_step);
+  void add_by_delay(const Feed& feed, std::int64_t first_step);
   void count_poisson(const Feed& feed, std::int64_t first_step, Counts& counts) const;
   static void count_listed(const Feed& feed, std::int64_t first_step, Counts& counts);
   static std::int64_t next_arrival(const Feed& feed, std::int64_t step);

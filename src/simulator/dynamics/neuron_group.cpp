@@ -198,8 +198,9 @@ double NeuronGroup::predict_bytes(const Model& model, double share) {
     const double targets = share * stimulus.targets.size;
     sums[{stimulus.targets.first, stimulus.weight.mean * stimulus.weight.scale < 0}] = targets;
     bytes += tiles(stimulus.targets) * Drive::bytes_per_stimulus();
-    if (varies(stimulus.weight)) bytes += targets * sizeof(double);
-    if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step);
+    const bool by_delay = varies(stimulus.delay_ms) && stimulus.kind == Stimulus::Kind::spike_generator;
+    if (varies(stimulus.weight) || by_delay) bytes += targets * sizeof(double);
+    if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step) * (by_delay ? 2 : 1);
   }
   for (const auto& entry : sums) bytes += entry.second * block_steps * sizeof(double);
   return bytes;
