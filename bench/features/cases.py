@@ -202,7 +202,7 @@ def sparse_total_number(neurons: int) -> str:
     return model(20, population(neurons), networks.projection("fixed_total_number", N=neurons) * 10)
 
 
-DISTINCT = {"allow_multapses": False, "allow_autapses": False}
+DISTINCT: dict[str, object] = {"allow_multapses": False, "allow_autapses": False}
 LOGNORMAL = {"distribution": "lognormal", "mean": 0, "std": 1, "min": 1.5, "max": 10}
 plastic = partial(networks.typed, synapse=STDP, types=1)
 

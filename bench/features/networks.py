@@ -38,7 +38,7 @@ def parrots(size: int, name: str = "n") -> str:
     return section("population", name=name, size=size, model="parrot_neuron")
 
 
-def projection(rule: str = "fixed_indegree", **keys: object) -> str:
+def projection(rule: str = "fixed_indegree", /, **keys: object) -> str:
     usual = {"source": "n", "target": "n", "weight": uniform(-3, 3), "delay": uniform(1.5, 4)}
     return section("projection", rule=rule, **(usual | keys))
 
@@ -76,7 +76,7 @@ def areas(populations: int, size: int, rule: str) -> str:
     """Each population has a stimulus, and 20 projections from others."""
     draw = random.Random(1)
     sections = [population(size, f"p{index}", tau_m=10 + index / 1e4) for index in range(populations)]
-    count = {"indegree": 50} if rule == "fixed_indegree" else {"N": 50 * size}
+    count: dict[str, object] = {"indegree": 50} if rule == "fixed_indegree" else {"N": 50 * size}
     for index in range(populations):
         sections.append(poisson(500, f"p{index}", weight=1))
         for _ in range(20):

@@ -114,6 +114,20 @@ TEST(Scenarios, EntriesAreThePairsOrTheTriples) {
   }
 }
 
+TEST(Scenarios, StaticTypesOfOneSourceShareARowButKeepTheirNamesInAnAudit) {
+  std::string text = parrots("a", 50) + parrots("b", 3) + fire("a", "1.0");
+  const Model one_type = model_from(text + join("a", "b"), 5);
+  for (int type = 0; type < 20; ++type) {
+    text += fmt::format("[[synapse_type]]\nname = 't{}'\nmodel = 'static_synapse'\n", type) +
+            join("a", "b", fmt::format("delay = 1.5\nsynapse_type = 't{}'", type));
+  }
+  const Model model = model_from(text, 5);
+  Trial trial(model);
+  EXPECT_EQ(trial.run_to(50, {}).outcome, reference_outcome(model));
+  EXPECT_LT(trial.stats[0].exchange.table_bytes,
+            2 * Trial(one_type).run_to(50, {}).stats[0].exchange.table_bytes);
+}
+
 TEST(Scenarios, MultiplicityIsCounted) {
   const Model model = model_from(parrots("relay", 1) + parrots("twice", 1) + parrots("once", 3) +
                                      fire("relay", repeated("1.0", 3) + ", " + repeated("5.0", 300)) +

@@ -52,6 +52,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       share_(placement_, communicator.rank(), options.threads, workers.size()),
       grid_(model),
       wiring_(model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }),
+      row_types_(model, options.compression),
       exchange_(communicator, workers, exchange_options(model, placement_, options)),
       learning_onto_(share_.neurons().size()) {
   const Step longest_delay = count_connections(workers);
@@ -60,7 +61,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   geometry_.emplace(share_.largest(), hands_over_ ? workers.size() : 1, model.interval_steps, longest_delay);
   for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
     stores_.emplace_back(model.synapse_types[type], exchange_.slot_count(type), exchange_.row_count(type),
-                         geometry_->address_bytes);
+                         geometry_->address_bytes, options.audit && row_types_.is_mixed(type));
   }
 
   std::atomic<Digest> digest = 0;
@@ -81,7 +82,7 @@ Step Network::count_connections(Workers& workers) {
     for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
       wiring_.draw(share_.of_thread(thread), measure ? Detail::sources_and_delays : Detail::sources,
                    [&](const ConnectionBatch& batch) {
-                     exchange_.count(thread, batch.type, batch.sources);
+                     exchange_.count(thread, row_types_.of(batch.type), batch.sources);
                      if (!measure || batch.delays.empty()) return;
                      longest[worker] = std::max(longest[worker],
                                                 *std::max_element(batch.delays.begin(), batch.delays.end()));
@@ -104,9 +105,10 @@ Digest Network::place_connections(Thread thread) {
 
   wiring_.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
     const std::size_t size = batch.sources.size();
-    SynapseStore& store = stores_[batch.type];
+    const SynapseType row_type = row_types_.of(batch.type);
+    SynapseStore& store = stores_[row_type];
     slots.resize(size);
-    exchange_.place(thread, batch.type, batch.sources, slots);
+    exchange_.place(thread, row_type, batch.sources, slots);
 
     addresses.resize(size);
     const InputGeometry geometry = *geometry_;  // a copy that the stores below cannot alias
@@ -119,7 +121,7 @@ Digest Network::place_connections(Thread thread) {
       grid_.round(weights, 1.0, rounded.data());
       weights = rounded;
     }
-    store.put(slots, addresses, weights);
+    store.put(slots, addresses, weights, batch.type);
 
     if (learns(store.type())) {
       std::uint32_t* onto = learning_onto_.data() + share_.first_position(worker);

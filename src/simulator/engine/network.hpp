@@ -8,6 +8,7 @@
 #include "simulator/engine/delivery_batch.hpp"
 #include "simulator/engine/engine.hpp"
 #include "simulator/engine/input_geometry.hpp"
+#include "simulator/engine/row_types.hpp"
 #include "simulator/engine/share.hpp"
 #include "simulator/engine/synapse_store.hpp"
 #include "simulator/wiring/wiring.hpp"
@@ -31,6 +32,8 @@ class Network {
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
   const InputGeometry& geometry() const { return *geometry_; }
+  const RowTypes& row_types() const { return row_types_; }
+  /// By row type.
   std::span<SynapseStore> stores() { return stores_; }
 
   /// The targets' positions in the share and the delays, for synapses that `reader` unpacked. The vectors
@@ -60,6 +63,7 @@ class Network {
   Share share_;
   InputGrid grid_;
   Wiring wiring_;
+  RowTypes row_types_;
   Exchange exchange_;
   bool hands_over_ = false;
   std::optional<InputGeometry> geometry_;

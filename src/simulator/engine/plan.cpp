@@ -79,12 +79,13 @@ struct Census {
   double from_files = 0;
   double delay_steps = 0;  // summed over synapses
 
-  Census(const Model& model, Rank processes) {
+  Census(const Model& model, Rank processes, const RowTypes& row_types) {
     std::map<Group, double> groups;
     for (const Projection& projection : model.projections) {
       const double connections = bounds_of(model, projection).expected_connections / processes;
       if (connections == 0) continue;
-      groups[{projection.type, projection.sources.first, projection.sources.size}] += connections;
+      groups[{row_types.of(projection.type), projection.sources.first, projection.sources.size}] +=
+          connections;
       synapses += connections;
       if (learns(model.synapse_types[projection.type])) learning += connections;
       if (projection.rule == Rule::from_file) from_files += connections;
@@ -110,7 +111,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double neurons = placement.count_on(0);
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
-  const Census census(model, processes);
+  const Census census(model, processes, RowTypes(model, options.compression));
   const auto forecast = [&](std::span<const FanOut> fan_outs, const ExchangeOptions& settings, double share) {
     return Exchange::predict(settings, workers, fan_outs, share);
   };

@@ -21,7 +21,7 @@ void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
 }  // namespace
 
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
-                       std::span<const float> weights) {
+                       std::span<const float> weights, SynapseType model_type) {
   const auto record_of = [records = records_.data(), size = record_bytes_](Slot slot) {
     return records + slot * size;
   };
@@ -44,6 +44,9 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
       write_address(record + sizeof(float), i);
     });
   }
+  static_assert(max_synapse_types <= UINT16_MAX);
+  if (model_types_.size() == 0) return;
+  for (const Slot slot : slots) model_types_[slot] = static_cast<std::uint16_t>(model_type);
 }
 
 }  // namespace spikemux::sim

@@ -1,4 +1,4 @@
-// The synapses of one type, in the exchange's slot order.
+// The synapses of one row type, in the exchange's slot order.
 #pragma once
 
 #include "simulator/dynamics/synapses.hpp"
@@ -16,13 +16,16 @@ inline bool has_trace(const SynapseTypeSpec& type) {
 /// that learns is a double in an array of its own instead. A static weight is stored as its effective value.
 class SynapseStore {
  public:
-  SynapseStore(const SynapseTypeSpec& type, Slot slots, std::uint32_t rows, unsigned address_bytes)
+  /// `lists_types` is for an audit of rows that mix the model's types.
+  SynapseStore(const SynapseTypeSpec& type, Slot slots, std::uint32_t rows, unsigned address_bytes,
+               bool lists_types)
       : type_(type),
         address_at_(learns(type) ? 0 : sizeof(float)),
         record_bytes_(address_at_ + address_bytes),
         records_(slots * record_bytes_ + slack_bytes),
         learned_(learns(type) ? slots : 0),
-        traces_(has_trace(type) ? rows : 0) {}
+        traces_(has_trace(type) ? rows : 0),
+        model_types_(lists_types ? slots : 0) {}
 
   static double predict_bytes(const SynapseTypeSpec& type, double slots, double rows,
                               unsigned address_bytes) {
@@ -32,7 +35,9 @@ class SynapseStore {
   }
 
   const SynapseTypeSpec& type() const { return type_; }
-  std::size_t bytes() const { return records_.bytes() + learned_.bytes() + traces_.bytes(); }
+  std::size_t bytes() const {
+    return records_.bytes() + learned_.bytes() + traces_.bytes() + model_types_.bytes();
+  }
 
   std::size_t record_bytes() const { return record_bytes_; }
   const std::byte* record(Slot slot) const { return records_.data() + slot * record_bytes_; }
@@ -40,10 +45,12 @@ class SynapseStore {
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
   std::span<SourceTrace> traces() { return traces_; }
+  /// By slot. Empty unless they are listed.
+  std::span<const std::uint16_t> model_types() const { return model_types_; }
 
   /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
   void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
-           std::span<const float> weights);
+           std::span<const float> weights, SynapseType model_type);
 
  private:
   /// Vector loads may reach this far past a row.
@@ -55,6 +62,7 @@ class SynapseStore {
   LargeArray<std::byte> records_;
   LargeArray<double> learned_;
   LargeArray<SourceTrace> traces_;  // by row
+  LargeArray<std::uint16_t> model_types_;
 };
 
 }  // namespace spikemux::sim

@@ -50,7 +50,7 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
   for (const Projection& projection : model.projections) {
     const NeuronRange* next = first_reaching(parrots_, projection.targets.first);
     if (next != nullptr && next->first < projection.targets.first + projection.targets.size) {
-      reaches_parrots_[projection.type] = 1;
+      reaches_parrots_[network.row_types().of(projection.type)] = 1;
     }
   }
 }
@@ -123,12 +123,14 @@ void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) 
 
 void Transmitter::audit(SynapseType type, std::span<const RowSpike> batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
+  const std::span<const std::uint16_t> model_types = network_.stores()[type].model_types();
   Digest sum = 0;
   std::size_t i = 0;
   for (const RowSpike& row : batch) {
-    for (const std::size_t end = i + row.count; i < end; ++i) {
+    for (Slot slot = row.first; slot < row.first + row.count; ++slot, ++i) {
       sum +=
-          delivery_digest(row.source, neurons[positions_[i]], type, row.step + delays_[i], batch_.weights[i]);
+          delivery_digest(row.source, neurons[positions_[i]], model_types.empty() ? type : model_types[slot],
+                          row.step + delays_[i], batch_.weights[i]);
     }
   }
   digest_ += sum;
