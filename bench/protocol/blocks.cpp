@@ -76,7 +76,8 @@ void unpack(benchmark::State& state) {
     frames.begin(senders.interval(), {});
     for (Rank rank = 1; rank < processes; ++rank) frames.read({rank, {rank, 1}}, inbox[rank - 1], head);
     received.clear();
-    frames.unpack(wanted, received);
+    for (std::size_t block = 0; block < frames.packed_blocks(); ++block)
+      frames.unpack_block(block, wanted, received);
   }
   for (const Spike spike : received) expected -= digest_of(spike);
   if (expected != 0) state.SkipWithError("the spikes changed");

@@ -43,6 +43,8 @@ struct ExchangeOptions {
   Sharing sharing = Sharing::automatic;  ///< Compression::off always shares by target.
   /// Roughly how many connections end in this process, if known. Only speed and memory depend on it.
   std::uint64_t expected_connections = 0;
+  /// An early part that would bring each worker fewer deliveries is not worth a meeting of the workers.
+  std::uint32_t fewest_early_deliveries = 4096;
 };
 
 struct ExchangeStats {
@@ -119,12 +121,15 @@ class Exchange {
 
   /// Collective: sends this process's spikes of `interval`, and returns with all that it must deliver.
   /// `idle` is called while frames are under way, until it returns false.
+  ///
+  /// With `early`, a process uses its wait for the last frames: each call must have all workers deliver(),
+  /// which then brings a part of the interval's spikes ahead of the rest. A source's spikes stay together.
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot = {},
-                  const std::function<bool()>& idle = {});
+                  const std::function<bool()>& idle = {}, const std::function<void()>& early = {});
   /// That of the last exchange().
   Interval interval() const;
 
-  /// Called by all workers at the same time, once after each exchange(). The visitor has
+  /// Called by all workers at the same time, once after each exchange() and in each `early`. The visitor has
   ///
   ///   using Item = ...;  // a delivery: trivially copyable, and best 8 bytes
   ///   template <class Out> void read(SynapseType, std::span<const RowSpike>, Out& out);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -102,6 +103,16 @@ class Exchange::Impl {
     }
   }
 
+  bool all_delivered() const {
+    return std::all_of(readers.begin(), readers.end(),
+                       [&](const Reader& reader) { return reader.last_exchange == exchanges; });
+  }
+
+  void open_delivery() {
+    if (handover) handover->prepare();
+    ++exchanges;
+  }
+
   Communicator& communicator;
   Workers& workers;
   const ExchangeOptions options;
@@ -165,7 +176,7 @@ void Exchange::finish() {
   self.builder.reset();
   self.inbox = self.options.compression == Compression::off
                    ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
-                   : make_compressed_inbox(self.tables, self.router, self.options.placement, self.workers);
+                   : make_compressed_inbox(self.tables, self.router, self.options, self.workers);
   const Worker workers = self.tables.workers;
   if (self.tables.hands_over()) self.handover.emplace(workers);
   self.readers.reserve(workers);
@@ -191,18 +202,19 @@ void Exchange::connect() {
 }
 
 Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                          const std::function<bool()>& idle) {
+                          const std::function<bool()>& idle, const std::function<void()>& early) {
   Impl& self = *impl_;
   self.require(self.phase == Phase::connected, "exchange() must come between connect() and close()");
-  for (const Reader& reader : self.readers) {
-    self.require(reader.last_exchange == self.exchanges,
-                 "every worker must deliver() before the next exchange()");
-  }
+  self.require(self.all_delivered(), "every worker must deliver() before the next exchange()");
   self.check_spikes(interval, fired);
-  const Ballot tally = self.inbox->exchange(interval, fired, ballot, idle);
-  if (self.handover) self.handover->prepare();
   self.interval = interval;
-  ++self.exchanges;
+  const std::function<void()> deliver_part = [&self, &early] {
+    self.open_delivery();
+    early();
+    self.require(self.all_delivered(), "every worker must deliver() in each call of `early`");
+  };
+  const Ballot tally = self.inbox->exchange(interval, fired, ballot, idle, early ? deliver_part : nullptr);
+  self.open_delivery();
   return tally;
 }
 

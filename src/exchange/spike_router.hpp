@@ -23,6 +23,8 @@ class SpikeRouter {
  public:
   /// Does a little useful work while frames are under way. Returns false when it has none left.
   using IdleWork = std::function<bool()>;
+  /// Is offered the blocks that have come, while others are under way. Returns whether it has used them up.
+  using EarlyWork = std::function<bool()>;
 
   SpikeRouter(Communicator& communicator, Placement placement, const group::Shape& shape = {});
   ~SpikeRouter();
@@ -36,10 +38,12 @@ class SpikeRouter {
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
                   std::vector<Spike>& received, const IdleWork& idle = {});
 
-  /// As exchange(), but leaves the spikes in one block for each sender that has any.
+  /// As exchange(), but leaves the spikes in one block for each sender that has any. `early` is called only
+  /// once this process has nothing left to relay, so it may take long.
   Ballot exchange_packed(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                         const IdleWork& idle = {});
-  /// These three are not collective. Any threads may call them at once, until the next exchange.
+                         const IdleWork& idle = {}, const EarlyWork& early = {});
+  /// These three are not collective. Any threads may call them at once, in `early` or until the next
+  /// exchange.
   std::size_t packed_blocks() const;
   /// Unwanted spikes may be among them.
   std::size_t packed_count(std::size_t block) const;

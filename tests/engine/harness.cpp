@@ -54,7 +54,7 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
     const auto workers = make_thread_pool(layout.workers);
     Communicator communicator(transport, *scheduler, {});
     Engine engine(model_, communicator, *workers,
-                  {layout.threads, layout.compression, layout.sharing, audit_});
+                  {layout.threads, layout.compression, layout.sharing, audit_, 0});
     communicator.join();
     if (detour > 0) {
       engine.connect();

@@ -38,7 +38,7 @@ class Process {
         placement_(placement_of(network, layout)),
         workers_(make_thread_pool(layout.workers)),
         exchange_(communicator, *workers_,
-                  {placement_, layout.threads, network.types, layout.compression, layout.sharing}),
+                  {placement_, layout.threads, network.types, layout.compression, layout.sharing, 0, 0}),
         arrived_(arrived),
         last_step_(network.connections.size()) {}
 
@@ -70,8 +70,10 @@ class Process {
                      return spike.step >= first && spike.step <= interval.last &&
                             placement_.rank_of(spike.source) == rank_;
                    });
-      exchange_.exchange(interval, fired);
-      workers_->run([&](Worker worker) { deliver(worker); });
+      const auto deliver_part = [&] { workers_->run([&](Worker worker) { deliver(worker); }); };
+      const bool in_parts = layout_.order == Order::any && first / network_.interval_steps % 2 == 0;
+      exchange_.exchange(interval, fired, {}, {}, in_parts ? std::function(deliver_part) : nullptr);
+      deliver_part();
     }
     exchange_.close();
   }

@@ -28,7 +28,9 @@ inline void read_as_frame(ByteView bytes) {
   const routing::SourceSet some(bitmap, run.sources);
   frames.write(head, {1, 3}, {some, some, some});
   std::vector<Spike> spikes;
-  frames.unpack({some, some, routing::SourceSet::all(), some}, spikes);
+  for (std::size_t block = 0; block < frames.packed_blocks(); ++block) {
+    frames.unpack_block(block, {some, some, routing::SourceSet::all(), some}, spikes);
+  }
   const auto is_possible = [&](Spike spike) {
     return spike.source < run.placement.sources() && spike.step >= run.interval.first &&
            spike.step <= run.interval.last;

@@ -155,6 +155,28 @@ TEST(RouterIdleWork, RunsWhileAPeerIsLateAndStopsWhenDone) {
   EXPECT_EQ(calls, 5);
 }
 
+TEST(RouterEarlyWork, GetsTheFramesOfPunctualPeersWhileAnotherIsLate) {
+  std::atomic<std::size_t> early_blocks = 0;
+  run_group({3, 1}, [&](Communicator& group) {
+    const Workload work{Placement::round_robin(3000, 3), 15, 300};
+    SpikeRouter router(group, work.placement);
+    router.subscribe(work.wanted(group.rank()));
+    std::vector<Spike> received;
+    const auto unpack = [&] {
+      for (std::size_t block = 0; block < router.packed_blocks(); ++block) router.unpack(block, received);
+      if (group.rank() == 0) early_blocks += router.packed_blocks();
+      return true;
+    };
+    while (group.rank() == 2 && early_blocks < 2) std::this_thread::sleep_for(1ms);
+    router.exchange_packed(work.interval(0), work.fired(group.rank(), 0), {}, {}, unpack);
+    if (group.rank() == 0) {
+      EXPECT_EQ(router.packed_blocks(), 1U);
+    }
+    unpack();
+    EXPECT_TRUE(work.is_right(group.rank(), 0, received));
+  });
+}
+
 TEST(RouterMisuse, GivesAUsageError) {
   run_group({1, 1}, [](Communicator& group) {
     EXPECT_THROW(SpikeRouter(group, Placement::round_robin(10, 2)), UsageError);

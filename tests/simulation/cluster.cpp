@@ -50,7 +50,8 @@ Plan Cluster::draw_plan() {
   const ExchangeOptions exchange{
       .placement = draw_placement(chance_, around_.model.neurons, machines.processes()),
       .threads = chance_.between(1, 3),
-      .compression = chance_.pick({Compression::automatic, Compression::on, Compression::off})};
+      .compression = chance_.pick({Compression::automatic, Compression::on, Compression::off}),
+      .fewest_early_deliveries = 0};
   const When when = chance_.one_in(10) ? chance_.pick({When::automatic, When::never}) : When::periodic;
   return {std::move(machines),
           chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),

@@ -93,9 +93,11 @@ Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& recor
     }
   }
   record.insert(record.end(), fired.begin(), fired.end());
-  const Ballot tally = exchange_.exchange(interval, fired, ballot, [this] { return witness_.on_idle(); });
   Visitor visitor{*this};
-  exchange_.deliver(0, visitor);
+  const auto deliver = [&] { exchange_.deliver(0, visitor); };
+  const auto idle = [this] { return witness_.on_idle(); };
+  const Ballot tally = exchange_.exchange(interval, fired, ballot, idle, deliver);
+  deliver();
   arrive_at(interval.last);
   return tally;
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 namespace spikemux::group {
 namespace {
 
@@ -169,6 +171,17 @@ void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes>
     throw_if_over();
   }
   pump_.on_return(channel_of(lane));
+}
+
+std::size_t Member::await_some(Lane lane, std::span<Transfer> from, const IdleWork& idle) {
+  Pump::Lock lock = pump_.lock();
+  std::size_t arrived = 0;
+  block(lock, {0, true, false, lane, from}, idle, [&] {
+    const auto has_come = [&](const Transfer& transfer) { return streams_.has_message(transfer.peer, lane); };
+    arrived = std::partition(from.begin(), from.end(), has_come) - from.begin();
+    return arrived > 0;
+  });
+  return arrived;
 }
 
 void Member::set_done_step(Epoch epoch, Step step) {

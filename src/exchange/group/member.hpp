@@ -44,6 +44,9 @@ class Member final : Pump::Client, Roster::Listener {
   /// Waits for one message from each transfer's peer, and replaces `messages` with them.
   void receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages,
                const IdleWork& idle = {});
+  /// Waits for a message from any of `from`. Moves those whose message has come to the front, and counts
+  /// them.
+  std::size_t await_some(Lane lane, std::span<Transfer> from, const IdleWork& idle);
 
   /// Has no effect once `epoch` has ended.
   void set_done_step(Epoch epoch, Step step);

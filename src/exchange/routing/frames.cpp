@@ -135,11 +135,6 @@ void Frames::append(group::Position origin, const SourceSet& wanted, std::size_t
   spikes.resize(end - spikes.data());
 }
 
-void Frames::unpack(const std::vector<SourceSet>& wanted, std::vector<Spike>& spikes) {
-  for (std::size_t block = 0; block < packed_.size(); ++block) unpack_block(block, wanted, spikes);
-  packed_.clear();
-}
-
 std::size_t Frames::packed_count(std::size_t block) const {
   const group::Position origin = packed_[block];
   return origin == own_ ? own_keys_.size() : BlockReader(blocks_[origin], limit_at(origin)).count();

@@ -37,13 +37,12 @@ class Frames {
   ByteView write(const FrameHead& head, group::Arc origins, const Filter& filter);
   /// `frame` must stay in place until the interval's last call.
   void read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
-  /// Appends the spikes of `wanted` sources from all blocks that have come since the last call.
-  void unpack(const std::vector<SourceSet>& wanted, std::vector<Spike>& spikes);
-  /// Those blocks one by one, for several threads at once.
+  /// The blocks that have come and are not forgotten, for several threads at once.
   std::size_t packed_blocks() const { return packed_.size(); }
   std::size_t packed_count(std::size_t block) const;
   void unpack_block(std::size_t block, const std::vector<SourceSet>& wanted,
                     std::vector<Spike>& spikes) const;
+  void forget_packed() { packed_.clear(); }
 
   const Placement& placement() const { return placement_; }
   std::size_t buffer_bytes() const;

@@ -46,10 +46,9 @@ class SpikeRouter::Impl {
     subscribed_in_ = epoch;
   }
 
-  /// Leaves the blocks packed if there is no `received`.
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  std::vector<Spike>* received, const IdleWork& idle) {
-    begin(interval, idle, received);
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot, const IdleWork& idle,
+                  const EarlyWork& early) {
+    begin(interval, idle);
     if (subscribed_in_ != epoch_) throw UsageError("spikes are exchanged before subscribing in this epoch");
 
     frames_.begin(interval, fired);
@@ -57,9 +56,13 @@ class SpikeRouter::Impl {
     std::size_t held_bytes = 0;
     for (std::size_t i = 0; i < plan_.size(); ++i) {
       send(plan_[i], subscriptions_.filters[i], head);
-      held_bytes += receive(plan_[i], inbox_[i], head);
+      if (early && i + 1 == plan_.size()) {
+        receive_one_by_one(plan_[i].receives, inbox_[i], head, early);
+      } else {
+        receive(plan_[i].receives, inbox_[i], head);
+      }
+      for (const Bytes& frame : inbox_[i]) held_bytes += frame.capacity();
     }
-    if (received) frames_.unpack(subscriptions_.wanted, *received);
     end(interval, held_bytes + frames_.buffer_bytes());
     return head.tally();
   }
@@ -68,7 +71,7 @@ class SpikeRouter::Impl {
                             std::vector<Bytes>& incoming, const IdleWork& idle) {
     const Rank size = member_.layout().size();
     if (outgoing.size() != size) throw UsageError("an addressed exchange needs one frame for each rank");
-    begin(interval, idle, nullptr);
+    begin(interval, idle);
     parcels_.clear();
     for (Rank to = 0; to < size; ++to) {
       if (!outgoing[to].empty()) parcels_.push_back({member_.rank(), to, outgoing[to]});
@@ -102,14 +105,14 @@ class SpikeRouter::Impl {
   std::size_t buffer_bytes() const { return buffer_bytes_; }
 
  private:
-  void begin(Interval interval, const IdleWork& idle, std::vector<Spike>* received) {
+  void begin(Interval interval, const IdleWork& idle) {
     if (interval.first == 0 || interval.last < interval.first || interval.last > max_step) {
       throw UsageError(fmt::format("steps {} to {} are no interval", interval.first, interval.last));
     }
     const Epoch epoch = member_.check();
     if (std::exchange(epoch_, epoch) != epoch) member_.set_done_step(epoch, interval.first - 1);
     idle_ = idle ? &idle : nullptr;
-    received_ = received;
+    early_ = nullptr;
     waiting_ = false;
     mark_ = scheduler_.now();
   }
@@ -134,25 +137,31 @@ class SpikeRouter::Impl {
     }
   }
 
-  std::size_t receive(const group::Stage& stage, std::vector<Bytes>& inbox, routing::FrameHead& head) {
-    if (inbox.empty()) return 0;
-    member_.receive(group::spike_lane, stage.receives, inbox, while_waiting_);
+  void receive(std::span<const group::Transfer> from, std::span<Bytes> inbox, routing::FrameHead& head) {
+    if (from.empty()) return;
+    member_.receive(group::spike_lane, from, inbox, while_waiting_);
     stop_waiting();
-    std::size_t bytes = 0;
-    for (std::size_t i = 0; i < inbox.size(); ++i) {
-      frames_.read(stage.receives[i], inbox[i], head);
-      bytes += inbox[i].capacity();
-    }
-    return bytes;
+    for (std::size_t i = 0; i < from.size(); ++i) frames_.read(from[i], inbox[i], head);
   }
 
-  // Relaying comes first, so blocks are unpacked only now or at the end. Then comes the host's work.
-  bool work_while_waiting() {
-    if (received_ && frames_.packed_blocks() > 0) {
-      frames_.unpack(subscriptions_.wanted, *received_);
-      if (idle_) return true;
+  void receive_one_by_one(std::span<const group::Transfer> from, std::span<Bytes> inbox,
+                          routing::FrameHead& head, const EarlyWork& early) {
+    missing_.assign(from.begin(), from.end());
+    for (std::span missing(missing_); !missing.empty();) {
+      early_ = &early;
+      const std::size_t arrived = member_.await_some(group::spike_lane, missing, while_waiting_);
+      receive(missing.first(arrived), inbox.last(missing.size()), head);
+      missing = missing.subspan(arrived);
     }
+  }
+
+  bool work_while_waiting() {
     times_.busy += lap();
+    if (const EarlyWork* early = std::exchange(early_, nullptr)) {
+      if (frames_.packed_blocks() > 0 && (*early)()) frames_.forget_packed();
+      lap();
+      return true;
+    }
     if (idle_) {
       if (!(*idle_)()) idle_ = nullptr;
       lap();
@@ -189,7 +198,8 @@ class SpikeRouter::Impl {
   // Of the exchange under way.
   IdleWork while_waiting_;
   const IdleWork* idle_ = nullptr;
-  std::vector<Spike>* received_ = nullptr;
+  const EarlyWork* early_ = nullptr;  // until it has been offered what has come
+  std::vector<group::Transfer> missing_;
   TimePoint mark_;
   bool waiting_ = false;
 };
@@ -205,12 +215,18 @@ Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ba
                              std::vector<Spike>& received, const IdleWork& idle) {
   group::shrink_after_burst(received);
   received.clear();
-  return impl_->exchange(interval, fired, ballot, &received, idle);
+  const EarlyWork unpack_all = [this, &received] {
+    for (std::size_t block = 0; block < packed_blocks(); ++block) unpack(block, received);
+    return true;
+  };
+  const Ballot tally = impl_->exchange(interval, fired, ballot, idle, unpack_all);
+  unpack_all();
+  return tally;
 }
 
 Ballot SpikeRouter::exchange_packed(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                                    const IdleWork& idle) {
-  return impl_->exchange(interval, fired, ballot, nullptr, idle);
+                                    const IdleWork& idle, const EarlyWork& early) {
+  return impl_->exchange(interval, fired, ballot, idle, early);
 }
 
 std::size_t SpikeRouter::packed_blocks() const { return impl_->frames().packed_blocks(); }

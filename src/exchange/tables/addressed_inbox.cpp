@@ -50,7 +50,7 @@ class AddressedInbox final : public Inbox {
   }
 
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  const SpikeRouter::IdleWork& idle) override {
+                  const SpikeRouter::IdleWork& idle, const std::function<void()>&) override {
     if (interval.steps() > longest_interval) {
       throw UsageError(fmt::format("without compression an interval has at most {} steps", longest_interval));
     }

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <numeric>
 
+#include "exchange/group/buffers.hpp"
 #include "exchange/tables/inbox.hpp"
 
 namespace spikemux::tables {
@@ -11,16 +12,36 @@ namespace {
 /// Enough to overlap their cache misses.
 constexpr std::size_t spikes_per_lookup = 128;
 
+double spikes_for(double deliveries_per_worker, const Tables& tables, const Placement& placement) {
+  const double synapses = std::accumulate(tables.slot_counts.begin(), tables.slot_counts.end(), 1.0);
+  return deliveries_per_worker * tables.workers * static_cast<double>(placement.sources()) / synapses;
+}
+
 class CompressedInbox : public Inbox {
  public:
-  CompressedInbox(const Tables& tables, SpikeRouter& router, const Placement& placement, Workers& workers)
+  CompressedInbox(const Tables& tables, SpikeRouter& router, const ExchangeOptions& options, Workers& workers)
       : tables_(tables),
         router_(router),
         readers_(tables.workers),
-        sources_(placement.sources()),
+        sources_(options.placement.sources()),
+        fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
         workers_(workers) {}
 
   void connect() override { router_.subscribe(tables_.wanted(sources_, workers_).words()); }
+
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                  const SpikeRouter::IdleWork& idle, const std::function<void()>& early) override {
+    interval_ = interval;
+    const SpikeRouter::EarlyWork offer = [this, &early] {
+      if (static_cast<double>(packed_spikes()) < fewest_early_spikes_) return false;
+      timed([&] { take_blocks(); });
+      early();
+      return true;
+    };
+    const Ballot tally = router_.exchange_packed(interval, fired, ballot, idle, early ? offer : nullptr);
+    timed([&] { take_blocks(); });
+    return tally;
+  }
 
   bool gather(Worker worker, Batcher& batcher) override {
     std::vector<Hit>& hits = batcher.restart();
@@ -58,15 +79,33 @@ class CompressedInbox : public Inbox {
 
   /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
   virtual bool claim(Reader& reader) = 0;
+  /// Makes the router's blocks what the workers will read.
+  virtual void take_blocks() = 0;
+
+  std::size_t packed_spikes() const {
+    std::size_t spikes = 0;
+    for (std::size_t block = 0; block < router_.packed_blocks(); ++block)
+      spikes += router_.packed_count(block);
+    return spikes;
+  }
+
+  void unpack_blocks() {
+    group::shrink_after_burst(received_);
+    received_.clear();
+    for (std::size_t block = 0; block < router_.packed_blocks(); ++block) router_.unpack(block, received_);
+    entries_ += received_.size();
+  }
 
   const Tables& tables_;
   SpikeRouter& router_;
   std::vector<Spike> received_;
   std::vector<Reader> readers_;  // by worker
-  std::uint64_t entries_ = 0;
+  Interval interval_;
 
  private:
+  std::uint64_t entries_ = 0;
   std::uint64_t sources_;
+  double fewest_early_spikes_;
   Workers& workers_;
 };
 
@@ -74,14 +113,6 @@ class CompressedInbox : public Inbox {
 class BroadcastInbox final : public CompressedInbox {
  public:
   using CompressedInbox::CompressedInbox;
-
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  const SpikeRouter::IdleWork& idle) override {
-    const Ballot tally = router_.exchange(interval, fired, ballot, received_, idle);
-    entries_ += received_.size();
-    timed([&] { sort_by_step(interval); });
-    return tally;
-  }
 
   bool empty() const override { return received_.empty(); }
   void rewind(Worker worker) override { readers_[worker].unread = received_; }
@@ -93,6 +124,11 @@ class BroadcastInbox final : public CompressedInbox {
 
  private:
   bool claim(Reader&) override { return false; }
+
+  void take_blocks() override {
+    unpack_blocks();
+    sort_by_step(interval_);
+  }
 
   /// The host's input for a few steps then stays in the cache, instead of the whole interval's.
   void sort_by_step(Interval interval) {
@@ -117,13 +153,6 @@ class SharedOutInbox final : public CompressedInbox {
  public:
   using CompressedInbox::CompressedInbox;
 
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  const SpikeRouter::IdleWork& idle) override {
-    const Ballot tally = router_.exchange_packed(interval, fired, ballot, idle);
-    timed([&] { divide(); });
-    return tally;
-  }
-
   bool empty() const override { return parts_ == 0; }
   void rewind(Worker worker) override { readers_[worker].unread = {}; }
 
@@ -135,18 +164,14 @@ class SharedOutInbox final : public CompressedInbox {
   /// Delivering a spike takes about this many times as long as unpacking it.
   static constexpr std::size_t delivery_per_unpacking = 32;
 
-  void divide() {
+  void take_blocks() override {
     const std::size_t blocks = router_.packed_blocks();
-    std::size_t spikes = 0;
+    const std::size_t spikes = packed_spikes();
     std::size_t largest = 0;
-    for (std::size_t block = 0; block < blocks; ++block) {
-      spikes += router_.packed_count(block);
+    for (std::size_t block = 0; block < blocks; ++block)
       largest = std::max(largest, router_.packed_count(block));
-    }
     packed_ = largest <= spikes / readers_.size() + spikes / delivery_per_unpacking;
-    received_.clear();
-    for (std::size_t block = 0; block < blocks && !packed_; ++block) router_.unpack(block, received_);
-    entries_ += received_.size();
+    if (!packed_) unpack_blocks();
 
     parts_ = packed_ ? blocks : received_.size();
     const std::size_t types = std::max<std::size_t>(1, tables_.rows[0].sections().size());
@@ -188,9 +213,9 @@ class SharedOutInbox final : public CompressedInbox {
 }  // namespace
 
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
-                                             const Placement& placement, Workers& workers) {
-  if (tables.hands_over()) return std::make_unique<SharedOutInbox>(tables, router, placement, workers);
-  return std::make_unique<BroadcastInbox>(tables, router, placement, workers);
+                                             const ExchangeOptions& options, Workers& workers) {
+  if (tables.hands_over()) return std::make_unique<SharedOutInbox>(tables, router, options, workers);
+  return std::make_unique<BroadcastInbox>(tables, router, options, workers);
 }
 
 }  // namespace spikemux::tables

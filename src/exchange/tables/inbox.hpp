@@ -13,9 +13,10 @@ class Inbox {
   virtual ~Inbox() = default;
   /// Collective.
   virtual void connect() = 0;
-  /// Collective. Replaces what the last call brought.
+  /// Collective. Replaces what the last call brought. It may bring parts beforehand, each for the time of one
+  /// call of `early`.
   virtual Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                          const SpikeRouter::IdleWork& idle) = 0;
+                          const SpikeRouter::IdleWork& idle, const std::function<void()>& early) = 0;
   /// Whether the last exchange brought nothing.
   virtual bool empty() const = 0;
   /// Makes the next gather() of this worker its first of the interval.
@@ -45,7 +46,7 @@ class Inbox {
 
 /// One entry for each spike and process. It names the source.
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
-                                             const Placement& placement, Workers& workers);
+                                             const ExchangeOptions& options, Workers& workers);
 
 /// One entry for each spike, thread and type. It names the row, which the sender looks up in a table.
 std::unique_ptr<Inbox> make_addressed_inbox(const Tables& tables, SpikeRouter& router,

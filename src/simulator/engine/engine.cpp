@@ -16,7 +16,8 @@ constexpr Step steps_between_trims = 2000;
 }  // namespace
 
 // An interval's spikes are delivered at the start of the next interval, in the same parallel region as its
-// update, so that workers meet only once per interval. save() and close() deliver them early.
+// update, so that workers meet only once per interval. save() and close() deliver them sooner, and so does
+// a process that has some and waits for the rest.
 class Engine::Impl {
  public:
   Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
@@ -88,7 +89,7 @@ class Engine::Impl {
     std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
                  [&](Spike spike) { return is_recorded(model_, spike.source); });
 
-    const Ballot tally = network_.exchange().exchange(interval, fired_, ballot, draw_ahead_);
+    const Ballot tally = network_.exchange().exchange(interval, fired_, ballot, draw_ahead_, deliver_early_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
     undelivered_ = true;
     return tally;
@@ -141,7 +142,7 @@ class Engine::Impl {
   }
 
   void deliver() {
-    if (undelivered_) workers_.run([&](Worker worker) { states_[worker]->deliver(); });
+    if (undelivered_) workers_.run(deliver_);
     undelivered_ = false;
   }
 
@@ -162,6 +163,8 @@ class Engine::Impl {
   std::unique_ptr<SpikeHistory> history_;
   std::vector<std::unique_ptr<WorkerState>> states_;
   // Made once: a new one each interval would cost the workers a chain of cache misses.
+  const std::function<void(Worker)> deliver_ = [this](Worker worker) { states_[worker]->deliver(); };
+  const std::function<void()> deliver_early_ = [this] { workers_.run(deliver_); };
   const std::function<void(Worker)> deliver_and_update_ = [this](Worker worker) {
     if (undelivered_) states_[worker]->deliver();
     states_[worker]->update(interval_);

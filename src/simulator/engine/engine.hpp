@@ -14,6 +14,7 @@ struct EngineOptions {
   Compression compression = Compression::automatic;
   Sharing sharing = Sharing::automatic;
   bool audit = false;
+  std::uint32_t fewest_early_deliveries = ExchangeOptions().fewest_early_deliveries;
 };
 
 /// Positions in RunResult::totals.

@@ -35,7 +35,8 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
           .synapse_types = static_cast<SynapseType>(model.synapse_types.size()),
           .compression = options.compression,
           .sharing = options.sharing,
-          .expected_connections = static_cast<std::uint64_t>(connections / placement.processes())};
+          .expected_connections = static_cast<std::uint64_t>(connections / placement.processes()),
+          .fewest_early_deliveries = options.fewest_early_deliveries};
 }
 
 Step delay_bound(const Model& model) {
