@@ -1,12 +1,51 @@
 #include "simulator/wiring/kept_edges.hpp"
 
+#include <bit>
 #include <deque>
-#include <unordered_map>
-#include <utility>
+#include <numeric>
 
 #include "simulator/model/edge_file.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+/// Numbers some neurons of a range in ascending order, in two bits for each of the range's.
+class Numbering {
+ public:
+  explicit Numbering(NeuronRange range) : first_(range.first), words_(range.size / word_bits + 1) {}
+
+  void add(SourceId neuron) { words_[(neuron - first_) / word_bits].members |= bit_of(neuron); }
+
+  /// After the last add(). Returns the neurons.
+  std::vector<SourceId> finish() {
+    std::vector<SourceId> neurons;
+    for (std::uint32_t at = 0; at < words_.size(); ++at) {
+      words_[at].before = static_cast<std::uint32_t>(neurons.size());
+      for (std::uint32_t bits = words_[at].members; bits != 0; bits &= bits - 1)
+        neurons.push_back(first_ + at * word_bits + std::countr_zero(bits));
+    }
+    return neurons;
+  }
+
+  std::uint32_t number_of(SourceId neuron) const {
+    const Word word = words_[(neuron - first_) / word_bits];
+    return word.before + std::popcount(word.members & (bit_of(neuron) - 1));
+  }
+
+ private:
+  static constexpr std::uint32_t word_bits = 32;
+  struct Word {
+    std::uint32_t members = 0;
+    std::uint32_t before = 0;
+  };
+
+  std::uint32_t bit_of(SourceId neuron) const { return 1U << (neuron - first_) % word_bits; }
+
+  SourceId first_;
+  std::vector<Word> words_;
+};
+
+}  // namespace
 
 static_assert(max_delay_steps <= std::numeric_limits<std::uint16_t>::max());
 
@@ -14,31 +53,22 @@ KeptEdges::KeptEdges(const Model& model, const Projection& projection,
                      const std::function<bool(SourceId)>& wanted)
     : type_(projection.type) {
   std::deque<Edge> kept;
-  std::unordered_map<SourceId, std::size_t> rows_of;  // First a target's count, then its next free row.
   read_edges(model, projection, [&](std::span<const Edge> edges) {
-    for (const Edge& edge : edges) {
-      if (!wanted(edge.target)) continue;
-      kept.push_back(edge);
-      if (rows_of[edge.target]++ == 0) targets_.push_back(edge.target);
-    }
+    std::ranges::copy_if(edges, std::back_inserter(kept), wanted, &Edge::target);
   });
 
-  std::sort(targets_.begin(), targets_.end());
-  first_rows_.reserve(targets_.size() + 1);
-  first_rows_.push_back(0);
-  for (const SourceId target : targets_) {
-    const std::size_t first = first_rows_.back();
-    first_rows_.push_back(first + std::exchange(rows_of[target], first));
-  }
+  Numbering numbering(projection.targets);
+  for (const Edge& edge : kept) numbering.add(edge.target);
+  targets_ = numbering.finish();
+  first_rows_.resize(targets_.size() + 1);
+  for (const Edge& edge : kept) ++first_rows_[numbering.number_of(edge.target) + 1];
+  std::partial_sum(first_rows_.begin(), first_rows_.end(), first_rows_.begin());
 
-  sources_.resize(kept.size());
-  weights_.resize(kept.size());
-  delays_.resize(kept.size());
+  std::vector<std::size_t> next_rows = first_rows_;
+  rows_ = LargeArray<KeptRow>(kept.size());
   for (const Edge& edge : kept) {
-    const std::size_t row = rows_of[edge.target]++;
-    sources_[row] = edge.source;
-    weights_[row] = edge.weight;
-    delays_[row] = static_cast<std::uint16_t>(edge.delay);
+    rows_[next_rows[numbering.number_of(edge.target)]++] = {edge.source, edge.weight,
+                                                            static_cast<std::uint16_t>(edge.delay)};
   }
 }
 
@@ -58,10 +88,13 @@ void KeptEdges::write_rows(std::size_t first, std::size_t end, std::uint32_t pos
   for (; first < end; first += column_capacity) {
     const std::size_t count = std::min(column_capacity, end - first);
     const BatchWriter::Room room = out.append(type_, count);
-    std::copy_n(&sources_[first], count, room.sources);
     std::fill_n(room.targets, count, position);
-    if (room.weights != nullptr) std::copy_n(&weights_[first], count, room.weights);
-    if (room.delays != nullptr) std::copy_n(&delays_[first], count, room.delays);
+    for (std::size_t i = 0; i < count; ++i) {
+      const KeptRow& row = rows_[first + i];
+      room.sources[i] = row.source;
+      if (room.weights != nullptr) room.weights[i] = row.weight;
+      if (room.delays != nullptr) room.delays[i] = row.delay;
+    }
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "simulator/wiring/batch_writer.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::sim {
 
@@ -15,14 +16,18 @@ class KeptEdges {
   void write(const TargetSlice& slice, BatchWriter& out) const;
 
  private:
+  struct [[gnu::packed]] KeptRow {
+    SourceId source;
+    float weight;
+    std::uint16_t delay;
+  };
+
   void write_rows(std::size_t first, std::size_t end, std::uint32_t position, BatchWriter& out) const;
 
   SynapseType type_;
   std::vector<SourceId> targets_;        ///< Those with rows, ascending.
   std::vector<std::size_t> first_rows_;  ///< For each of them, and one more.
-  std::vector<SourceId> sources_;
-  std::vector<float> weights_;
-  std::vector<std::uint16_t> delays_;
+  LargeArray<KeptRow> rows_;
 };
 
 }  // namespace spikemux::sim
