@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/engine/history_trim.hpp"
+#include "simulator/engine/learned_weights.hpp"
 #include "simulator/engine/worker_state.hpp"
 
 namespace spikemux::sim {
@@ -45,7 +46,11 @@ class Engine::Impl {
 
   void reset() {
     if (changed_) {
-      workers_.run([&](Worker worker) { states_[worker]->reset(); });
+      workers_.run([&](Worker worker) { states_[worker]->reset_neurons(); });
+      write_learned_weights(network_, workers_,
+                            [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+                              states_[worker]->reset_synapses(index, weights);
+                            });
       traces_.clear();
       traces_.reset_rows(workers_);
     }
@@ -56,13 +61,20 @@ class Engine::Impl {
   void load(Step step, ItemReader& items) {
     changed_ = true;
     start_at(step);
-    workers_.run([&](Worker worker) { states_[worker]->load(step, items); });
+    workers_.run([&](Worker worker) { states_[worker]->clear_input(); });
+    write_learned_weights(network_, workers_,
+                          [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+                            states_[worker]->load(step, index, weights, items);
+                          });
     traces_.restore_rows(communicator_, workers_);
   }
 
   void save(ItemWriter& items) {
     deliver();
-    workers_.run([&](Worker worker) { states_[worker]->save(step_, items); });
+    read_learned_weights(network_, workers_,
+                         [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+                           states_[worker]->save(step_, index, weights, items);
+                         });
   }
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {

@@ -17,20 +17,21 @@ struct Connection {
   double weight = 0;
 };
 
-/// All connections onto a neuron, in that order, with their initial weights.
-std::vector<Connection> connections_onto(const Wiring& wiring, SourceId neuron);
+/// All connections onto each of some ascending neurons, in that order, with their initial weights.
+std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
+                                                      std::span<const SourceId> neurons);
 
 /// Reads the list that a checkpoint's item begins with, which must be as long as `weights`.
 void read_weight_list(ByteReader& in, std::span<double> weights);
 
-/// Gets a neuron's position in the share and its list.
-using WeightList = std::function<void(std::uint32_t position, std::span<double> weights)>;
+/// Called on a neuron's worker, with the neuron's index there and its list.
+using WeightList = std::function<void(Worker worker, std::uint32_t index, std::span<double> weights)>;
 
-/// Both go through all of a worker's neurons in order, holding only a fraction of the lists at a time.
-void read_learned_weights(Network& network, Worker worker, const WeightList& take);
-void write_learned_weights(Network& network, Worker worker, const WeightList& fill);
+/// Both go through each worker's neurons in order, holding only a fraction of the lists at a time.
+void read_learned_weights(Network& network, Workers& workers, const WeightList& take);
+void write_learned_weights(Network& network, Workers& workers, const WeightList& fill);
 
-/// The most memory that those take on a worker with so many learning synapses.
+/// The most memory that those take for each worker with so many learning synapses.
 double weight_list_bytes(double synapses);
 
 }  // namespace spikemux::sim

@@ -31,6 +31,8 @@ class Network {
   const Wiring& wiring() const { return wiring_; }
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
+  /// Whether any worker may read a synapse, and not only its target's.
+  bool hands_over() const { return hands_over_; }
   const InputGeometry& geometry() const { return *geometry_; }
   const RowTypes& row_types() const { return row_types_; }
   /// By row type.

@@ -58,53 +58,51 @@ bool WorkerState::draw_ahead(Interval interval) {
   return true;
 }
 
-void WorkerState::save(Step step, ItemWriter& items) {
-  std::vector<Bytes> tile_input;
-  Bytes item;
-  read_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
-    const std::uint32_t index = position - network_.share().first_position(worker_);
-    item.clear();
-    ByteWriter out(item);
-    out.array(weights);
-    tile_of(index).save(in_tile(index), out);
-    if (in_tile(index) == 0) input_.save(step, index >> network_.geometry().tile_bits, tile_input);
-    out.raw(tile_input[in_tile(index)]);
-    traces_.save(position, out);
-    if (!weights.empty()) history_->save(position, out);
-    items.add(network_.share().neurons()[position], item);
-  });
+void WorkerState::save(Step step, std::uint32_t index, std::span<const double> weights, ItemWriter& items) {
+  const std::uint32_t position = position_of(index);
+  item_.clear();
+  ByteWriter out(item_);
+  out.array(weights);
+  tile_of(index).save(in_tile(index), out);
+  if (in_tile(index) == 0) input_.save(step, index >> network_.geometry().tile_bits, tile_input_);
+  out.raw(tile_input_[in_tile(index)]);
+  traces_.save(position, out);
+  if (!weights.empty()) history_->save(position, out);
+  items.add(network_.share().neurons()[position], item_);
+  if (index + 1 == network_.share().of_worker(worker_).size()) tile_input_.clear();
 }
 
-void WorkerState::load(Step step, ItemReader& items) {
+void WorkerState::clear_input() {
   input_.clear();
   transmitter_.clear_digest();
-  Bytes item;
-  write_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
-    const std::uint32_t index = position - network_.share().first_position(worker_);
-    items.read(network_.share().neurons()[position], item);
-    ByteReader in(item);
-    read_weight_list(in, weights);
-    tile_of(index).load(in_tile(index), in);
-    input_.load(step, index, in);
-    traces_.load(position, in);
-    if (!weights.empty()) history_->load(position, in);
-    if (!in.empty()) throw FormatError("a neuron's stored state is too long");
-  });
 }
 
-void WorkerState::reset() {
-  input_.clear();
-  transmitter_.clear_digest();
+void WorkerState::load(Step step, std::uint32_t index, std::span<double> weights, ItemReader& items) {
+  const std::uint32_t position = position_of(index);
+  items.read(network_.share().neurons()[position], item_);
+  ByteReader in(item_);
+  read_weight_list(in, weights);
+  tile_of(index).load(in_tile(index), in);
+  input_.load(step, index, in);
+  traces_.load(position, in);
+  if (!weights.empty()) history_->load(position, in);
+  if (!in.empty()) throw FormatError("a neuron's stored state is too long");
+}
+
+void WorkerState::reset_neurons() {
+  clear_input();
   for (NeuronGroup& tile : tiles_) tile.reset();
-  write_learned_weights(network_, worker_, [&](std::uint32_t position, std::span<double> weights) {
-    if (weights.empty()) return;
-    history_->clear(position);
-    auto weight = weights.begin();
-    for (const Connection& connection :
-         connections_onto(network_.wiring(), network_.share().neurons()[position])) {
-      if (learns(network_.model().synapse_types[connection.type])) *weight++ = connection.weight;
-    }
-  });
+}
+
+void WorkerState::reset_synapses(std::uint32_t index, std::span<double> weights) {
+  if (weights.empty()) return;
+  history_->clear(position_of(index));
+  const auto lists =
+      connections_onto(network_.wiring(), network_.share().of_worker(worker_).subspan(index, 1));
+  auto weight = weights.begin();
+  for (const Connection& connection : lists.front()) {
+    if (learns(network_.model().synapse_types[connection.type])) *weight++ = connection.weight;
+  }
 }
 
 std::size_t WorkerState::bytes() const {

@@ -26,10 +26,14 @@ class alignas(64) WorkerState {
   Spike overflow() const { return overflow_; }
 
   /// A neuron's item is its learning weights, its state, its pending input, its traces and its history.
-  void save(Step step, ItemWriter& items);
-  void load(Step step, ItemReader& items);
-  /// Back to step 0.
-  void reset();
+  /// Neurons are saved in the order of their indices.
+  void save(Step step, std::uint32_t index, std::span<const double> weights, ItemWriter& items);
+  /// Before the first load().
+  void clear_input();
+  void load(Step step, std::uint32_t index, std::span<double> weights, ItemReader& items);
+  /// Both go back to step 0.
+  void reset_neurons();
+  void reset_synapses(std::uint32_t index, std::span<double> weights);
 
   Digest delivery_digest() const { return transmitter_.digest(); }
   Duration deliver_time() const { return deliver_time_; }
@@ -38,6 +42,9 @@ class alignas(64) WorkerState {
 
  private:
   void remember_spikes();
+  std::uint32_t position_of(std::uint32_t index) const {
+    return network_.share().first_position(worker_) + index;
+  }
   NeuronGroup& tile_of(std::uint32_t index) { return tiles_[index >> network_.geometry().tile_bits]; }
   std::uint32_t in_tile(std::uint32_t index) const { return index % network_.geometry().tile_size(); }
 
@@ -49,6 +56,8 @@ class alignas(64) WorkerState {
   PendingInput input_;
   Transmitter transmitter_;
   std::size_t drawing_tile_ = 0;
+  Bytes item_;
+  std::vector<Bytes> tile_input_;  // of the tile that is being saved
 
   // On a cache line of their own, since worker 0 reads them every interval.
   alignas(64) std::vector<Spike> fired_;

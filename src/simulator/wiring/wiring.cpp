@@ -16,8 +16,14 @@ TargetSlice slice_of(std::span<const SourceId> targets, NeuronRange range) {
 
 class Wiring::Impl {
  public:
-  Impl(const Model& model, const std::function<bool(SourceId)>& wanted) : model_(model) {
+  Impl(const Model& model, const std::function<bool(SourceId)>& wanted,
+       const std::function<bool(SynapseType)>& has_type)
+      : model_(model) {
     for (const Projection& projection : model.projections) {
+      if (has_type && !has_type(projection.type)) {
+        entries_.emplace_back();  // without targets
+        continue;
+      }
       const bool from_file = projection.rule == Rule::from_file;
       entries_.push_back(
           {projection.targets, from_file ? std::make_unique<KeptEdges>(model, projection, wanted) : nullptr});
@@ -51,8 +57,9 @@ class Wiring::Impl {
   std::vector<Entry> entries_;
 };
 
-Wiring::Wiring(const Model& model, const std::function<bool(SourceId)>& wanted)
-    : impl_(std::make_unique<Impl>(model, wanted)) {}
+Wiring::Wiring(const Model& model, const std::function<bool(SourceId)>& wanted,
+               const std::function<bool(SynapseType)>& has_type)
+    : impl_(std::make_unique<Impl>(model, wanted, has_type)) {}
 
 Wiring::~Wiring() = default;
 

@@ -36,8 +36,10 @@ ProjectionBounds bounds_of(const Model& model, const Projection& projection);
 
 class Wiring {
  public:
-  /// Keeps `model` by reference, and of its edge files only the rows whose target is `wanted`.
-  Wiring(const Model& model, const std::function<bool(SourceId)>& wanted);
+  /// Keeps `model` by reference, and of its edge files only the rows whose target is `wanted`. Given
+  /// `has_type`, it leaves out the projections of other types.
+  Wiring(const Model& model, const std::function<bool(SourceId)>& wanted,
+         const std::function<bool(SynapseType)>& has_type = {});
   ~Wiring();
 
   /// The connections onto `targets`, which ascend. Each target's come projection by projection, in file
