@@ -126,7 +126,7 @@ class CommandLine {
     CLI::App& planning =
         add_command("plan", "Predict memory and traffic, without building the network", plan);
     add_model(planning);
-    add_options(planning, {"processes", "threads", "compression", "sharing", "workers"});
+    add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers"});
     planning.add_option("--rate", arguments_.rate_hz, "Mean firing rate (default: 5)")->type_name("HZ");
     planning.add_flag("--json", arguments_.json, "For programs");
   }

@@ -6,11 +6,12 @@
 #include <array>
 #include <charconv>
 #include <cmath>
+#include <sstream>
 
 namespace spikemux::launch {
 namespace {
 
-constexpr std::array<OptionSpec, 11> specs{{
+constexpr std::array<OptionSpec, 12> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -20,6 +21,7 @@ constexpr std::array<OptionSpec, 11> specs{{
     {"routing", "auto|direct|routed", "auto",
      "Send frames straight to each process, or forward them in stages"},
     {"sharing", "auto|by-target|by-source", "auto", "Which worker reads a synapse when its source fires"},
+    {"shares", "A,B,...|equal", "equal", "Each process's share of the neurons, for machines of uneven speed"},
     {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
     {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
     {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
@@ -57,6 +59,17 @@ class Value {
     constexpr double ten_years_s = 3e8;  // far from where sums of times would overflow
     const std::chrono::duration<double> span(std::min(number("a positive number", 1e-9), ten_years_s));
     return std::chrono::duration_cast<Duration>(span);
+  }
+
+  std::vector<double> positive_numbers(std::string_view expected) const {
+    std::vector<double> numbers;
+    std::istringstream list(text_ + ',');
+    for (std::string item; std::getline(list, item, ',');) {
+      const auto number = as_number(item);
+      if (!number || *number <= 0 || *number > 1e9) refuse(expected);
+      numbers.push_back(*number);
+    }
+    return numbers;
   }
 
   /// The enumerator whose position is that of the value in `words`.
@@ -97,6 +110,14 @@ Settings settings_from(const Options& options) {
     settings.checkpoint_when = CheckpointPolicy::When::periodic;
     settings.checkpoint_every_ms = every.number("auto, never or a positive time in ms", 1e-9);
   }
+  if (!value("shares").is("equal")) {
+    settings.engine.shares =
+        value("shares").positive_numbers("equal, or positive numbers with commas between");
+    if (all.contains("processes") && settings.engine.shares.size() != settings.processes) {
+      throw InputError(fmt::format("--shares needs one number for each of the {} processes, but has {}",
+                                   settings.processes, settings.engine.shares.size()));
+    }
+  }
   if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
   settings.timeout = value("timeout").seconds();
   settings.progress_timeout = value("progress-timeout").seconds();
@@ -112,6 +133,10 @@ Options normalised(Options options) {
 }
 
 Options changed(const Options& base, Options changes) {
+  const auto processes = changes.find("processes");
+  if (processes != changes.end() && base.contains("processes") && base.at("processes") != processes->second) {
+    changes.emplace("shares", "equal");  // the old ones were for other processes
+  }
   changes.insert(base.begin(), base.end());
   return changes;
 }

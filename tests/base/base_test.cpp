@@ -49,15 +49,29 @@ TEST(Machines, GiveTheFirstOnesTheExtraRanks) {
 
 TEST(Placement, IndexesEachRanksSourcesInOrder) {
   for (const Placement& placement :
-       {Placement::round_robin(23, 5), Placement::custom(23, 5, [](SourceId s) { return s * s % 5; })}) {
+       {Placement::round_robin(23, 5), Placement::custom(23, 5, [](SourceId s) { return s * s % 5; }),
+        Placement::weighted(23, std::vector{1.0, 3.0, 0.001, 1.0, 2.0}),
+        Placement::weighted(2345, std::vector{1.0, 3.0, 0.001, 1.0, 2.0})}) {
     std::vector<std::uint32_t> seen(5);
-    for (SourceId source = 0; source < 23; ++source) {
+    for (SourceId source = 0; source < placement.sources(); ++source) {
       const Rank rank = placement.rank_of(source);
       EXPECT_EQ(placement.index_of(source), seen[rank]);
       EXPECT_EQ(placement.source_at(rank, seen[rank]++), source);
     }
     for (Rank rank = 0; rank < 5; ++rank) EXPECT_EQ(placement.count_on(rank), seen[rank]);
   }
+}
+
+TEST(Placement, WeightedGivesEachRankItsShareOfAnyStretch) {
+  const std::vector shares{0.5, 1.0, 2.5};
+  for (const std::uint64_t sources : {40, 1000, 123'457}) {
+    const Placement placement = Placement::weighted(sources, shares);
+    for (Rank rank = 0; rank < 3; ++rank) {
+      EXPECT_NEAR(placement.count_on(rank), static_cast<double>(sources) * shares[rank] / 4, 1);
+    }
+  }
+  EXPECT_THROW(Placement::weighted(10, std::vector{1.0, 0.0}), UsageError);
+  EXPECT_THROW(Placement::weighted(10, {}), UsageError);
 }
 
 TEST(ThreadPool, KeepsWorkersInStepAtABarrier) {

@@ -68,6 +68,8 @@ def test_a_model_too_large_for_the_machine(lab):
         (("--processes", 65537), "65536"),
         (("--threads", 1025), "1024"),
         (("--threads", "two"), "two"),
+        (("--shares", "1,,2"), "1,,2"),
+        (("--processes", 2, "--shares", "1,2,3"), "each of the 2 processes"),
         (("--compression", "yes"), "auto, on, off"),
         (("--checkpoint-every", 0), "--checkpoint-every"),
         (("--timeout", "nan"), "--timeout"),

@@ -43,6 +43,23 @@ def test_a_second_interrupt_stops_at_once(lab):
     lab.finish()
 
 
+def test_uneven_shares_change_no_spike(lab):
+    lab.call(
+        "run", MODEL, "--out", "run", "--audit", "--processes", 3, "--shares", "5,0.3,1", "--duration", 50
+    )
+    lab.check()
+    balanced = lab.report()["balanced_shares"]
+    assert sum(map(float, balanced.split(","))) == pytest.approx(3, abs=0.05)
+    for duration, change, shares in [
+        (100, ("--shares", balanced), balanced),
+        (150, ("--compression", "off"), balanced),
+        (200, ("--processes", 2), "equal"),
+    ]:
+        lab.call("resume", "run", "--duration", duration, *change)
+        assert lab.report()["options"]["shares"] == shares
+        lab.check()
+
+
 def test_resume_on_other_layouts(lab):
     lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 4, "--threads", 3, "--duration", 50.2)
     changes = [

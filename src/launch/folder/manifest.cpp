@@ -44,7 +44,7 @@ Manifest manifest_from(std::string_view text) try {
   Manifest manifest{from_hex(json.at("run")),
                     json.at("revision"),
                     from_hex(json.at("model_digest")),
-                    normalised(json.at("options")),
+                    completed(normalised(json.at("options"))),
                     {},
                     json.at("reference")};
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));

@@ -56,7 +56,7 @@ class RankRun {
 
   /// False if a process was replaced during the last steps. Its successor starts with run(), so all must.
   bool simulate_and_leave() try {
-    const RunOptions options{job_.folder, Placement::round_robin(job_.model.neurons(), communicator_.size()),
+    const RunOptions options{job_.folder, job_.settings.engine.placement(job_.model, communicator_.size()),
                              job_.model.interval_steps, job_.model.last_step,
                              checkpoint_policy(job_.settings, job_.model.step_ms)};
     const RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);

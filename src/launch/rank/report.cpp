@@ -1,7 +1,10 @@
 #include "launch/rank/report.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "launch/system/limits.hpp"
 
@@ -67,6 +70,21 @@ std::uint64_t messages_of_busiest_host(Communicator& communicator, std::uint64_t
   return *std::max_element(by_host.begin(), by_host.end());
 }
 
+/// For --shares: with these, all processes would have computed for about equally long.
+std::string balanced_shares(Communicator& communicator, const Placement& placement, std::uint64_t compute_ns,
+                            std::uint64_t intervals) {
+  std::vector<std::uint64_t> times(communicator.size());
+  times[communicator.rank()] = compute_ns / std::max<std::uint64_t>(1, intervals);
+  times = all_reduce(communicator, Channel::main, times, Reduction::sum);
+  std::vector<double> speeds;
+  for (Rank rank = 0; rank < times.size(); ++rank) {
+    speeds.push_back((placement.count_on(rank) + 1.0) / static_cast<double>(times[rank] + 1));
+  }
+  const double mean = std::accumulate(speeds.begin(), speeds.end(), 0.0) / static_cast<double>(speeds.size());
+  for (double& speed : speeds) speed = std::max(0.01, speed / mean);
+  return fmt::format("{:.2f}", fmt::join(speeds, ","));
+}
+
 /// A restarted process has seen only part of the command, so its span counts as little as its times.
 RunResult slowest(RunResult result, const Figures& most) {
   result.first_step = result.last_step - static_cast<Step>(most.at("steps"));
@@ -111,10 +129,14 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
   const Figures sum = reduced(communicator, figures, Reduction::sum);
   const Figures most = reduced(communicator, figures, Reduction::max);
   const std::uint64_t busiest_host = messages_of_busiest_host(communicator, figures.at("messages"));
+  const sim::EngineOptions engine = settings_from(options).engine;
+  const std::string shares = balanced_shares(communicator, engine.placement(model, communicator.size()),
+                                             figures.at("compute"), figures.at("intervals"));
 
   Report report =
       common_report(model, slowest(own.result, most), sum.at("synapses"), Duration(most.at("build")));
   add_times(report, sum, most, communicator.size());
+  report["balanced_shares"] = shares;
   report["entries_sent"] = sum.at("entries");
   report["bytes_sent"] = sum.at("bytes");
   report["messages_sent"] = sum.at("messages");
@@ -123,7 +145,7 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
   add_memory(report, sum, most);
   report["layout"] = {{"hosts", communicator.machines().count()},
                       {"processes", communicator.size()},
-                      {"threads", settings_from(options).engine.threads},
+                      {"threads", engine.threads},
                       {"workers", most.at("workers")},
                       {"bound", sum.at("bound") == communicator.size()}};
   report["options"] = options;

@@ -176,7 +176,7 @@ void Session::meet(Transport& transport) {
 Manifest Session::decide(Manifest newest) const {
   Options options = changed(newest.options, request_.options);
   if (!request_.options.contains("processes") && settings_from(options).processes < group_.members) {
-    options["processes"] = std::to_string(group_.members);
+    options = changed(options, {{"processes", std::to_string(group_.members)}});
   }
   if (common_part(options) != common_part(newest.options)) ++newest.revision;
   newest.options = std::move(options);

@@ -15,6 +15,12 @@ struct EngineOptions {
   Sharing sharing = Sharing::automatic;
   bool audit = false;
   std::uint32_t fewest_early_deliveries = ExchangeOptions().fewest_early_deliveries;
+  std::vector<double> shares = {};  ///< Of the neurons, by rank. Empty for equal ones.
+
+  Placement placement(const Model& model, Rank processes) const {
+    return shares.empty() ? Placement::round_robin(model.neurons(), processes)
+                          : Placement::weighted(model.neurons(), shares);
+  }
 };
 
 /// Positions in RunResult::totals.

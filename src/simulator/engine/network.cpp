@@ -49,7 +49,7 @@ Step delay_bound(const Model& model) {
 Network::Network(const Model& model, Communicator& communicator, Workers& workers,
                  const EngineOptions& options)
     : model_(model),
-      placement_(Placement::round_robin(model.neurons(), communicator.size())),
+      placement_(options.placement(model, communicator.size())),
       share_(placement_, communicator.rank(), options.threads, workers.size()),
       grid_(model),
       wiring_(model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }),

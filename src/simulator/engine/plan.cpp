@@ -79,10 +79,10 @@ struct Census {
   double from_files = 0;
   double delay_steps = 0;  // summed over synapses
 
-  Census(const Model& model, Rank processes, const RowTypes& row_types) {
+  Census(const Model& model, double parts, const RowTypes& row_types) {
     std::map<Group, double> groups;
     for (const Projection& projection : model.projections) {
-      const double connections = bounds_of(model, projection).expected_connections / processes;
+      const double connections = bounds_of(model, projection).expected_connections / parts;
       if (connections == 0) continue;
       groups[{row_types.of(projection.type), projection.sources.first, projection.sources.size}] +=
           connections;
@@ -107,11 +107,13 @@ double bytes_per_entry(double spikes_per_step, Compression compression) {
 }  // namespace
 
 Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz) {
-  const Placement placement = Placement::round_robin(model.neurons(), processes);
-  const double neurons = placement.count_on(0);
+  const Placement placement = options.placement(model, processes);
+  const double neurons = placement.largest_count();
+  // As if all processes were like the largest.
+  const double parts = options.shares.empty() ? processes : static_cast<double>(model.neurons()) / neurons;
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
-  const Census census(model, processes, RowTypes(model, options.compression));
+  const Census census(model, parts, RowTypes(model, options.compression));
   const auto forecast = [&](std::span<const FanOut> fan_outs, const ExchangeOptions& settings, double share) {
     return Exchange::predict(settings, workers, fan_outs, share);
   };
@@ -121,7 +123,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       forecast(census.fan_outs, settings, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
-  const InputGeometry geometry(Share::largest(placement.count_on(0), options.threads, workers),
+  const InputGeometry geometry(Share::largest(placement.largest_count(), options.threads, workers),
                                exchange.sharing == Sharing::by_source ? workers : 1, model.interval_steps,
                                delay_bound(model));
   const InputGrid grid(model);
@@ -130,7 +132,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   };
   const double pending = census.delay_steps * spikes_per_step;
 
-  Plan result{.synapses = census.synapses * processes,
+  Plan result{.synapses = census.synapses * parts,
               .table_bytes = exchange.table_bytes,
               .buffer_bytes = exchange.buffer_bytes};
   for (std::size_t i = 0; i < census.fan_outs.size(); ++i) {
