@@ -53,6 +53,10 @@ probabilities, for up to 5,000 binomial draws and urns of up to 90: it always co
 7 it is nearly all of it. Vectorising the bit count gained only about a quarter. Sharing the tree among a
 process's workers would gain more on one machine, and nothing on many.
 
+**Sparse projections.** Below 128 connections, one random block decides a split. From there on each target takes a vector lane
+through all remaining splits, repeating its neighbours' work but without a branch. Ten projections of one synapse for each of 1M
+neurons at 1×4 built in 0.42 s instead of 0.80 s, of which the splits are now a quarter.
+
 ## The same bits everywhere
 
 The functions use only exactly rounded operations, and the scalar ones are the vector templates with one lane.

@@ -74,6 +74,30 @@ TEST(Counts, CoinFlipsDoNotDependOnTheVectorWidth) {
   for_every_vector_target([&] { EXPECT_EQ(heads(), widest); });
 }
 
+TEST(Counts, HalvingInVectorsEqualsOneSplitAtATime) {
+  const RandomKey key{.seed = 5};
+  for (std::uint64_t items = 0; items <= Halving::most_items; ++items) {
+    const Halving halving{items, 1003, static_cast<int>(items % 9)};
+    std::vector<std::uint32_t> sites;
+    std::vector<std::uint64_t> expected;
+    for (std::uint32_t offset = 0; offset < 1U << halving.levels; offset += 3) {
+      sites.push_back(halving.first + offset);
+      std::uint64_t left = items;
+      for (std::uint32_t first = halving.first, half = 1U << halving.levels >> 1; half > 0; half /= 2) {
+        const std::uint64_t lower = draw_binomial({left, 1, 2}, key, first + half);
+        left = sites.back() < first + half ? lower : left - lower;
+        if (sites.back() >= first + half) first += half;
+      }
+      expected.push_back(left);
+    }
+    for_every_vector_target([&] {
+      std::vector<std::uint64_t> found(sites.size());
+      halve(halving, key, sites, found);
+      EXPECT_EQ(found, expected) << items;
+    });
+  }
+}
+
 TEST(Counts, AreCertainWhereTheyMustBe) {
   EXPECT_EQ(draw_binomial({9, 0, 4}, {}, 0), 0);
   EXPECT_EQ(draw_binomial({9, 4, 4}, {}, 0), 9);

@@ -12,6 +12,16 @@ struct SplitTree {
   const Projection& projection;
   const RandomKey& key;
 
+  /// Vectors take every target through all further splits, which must be even. They cannot skip an empty
+  /// range, so they lose where nearly all targets get nothing.
+  bool suits_vectors(NeuronRange range, std::uint64_t count, std::size_t targets) const {
+    constexpr std::uint64_t most_targets_per_connection = 8;
+    if (count > Halving::most_items || targets > most_targets_per_connection * count) return false;
+    const std::uint64_t pairs = pairs_onto(projection, range);
+    return projection.allow_multapses && std::has_single_bit(range.size) && pairs > 0 &&
+           pairs % range.size == 0;
+  }
+
   /// `range` has `count` connections, and holds `targets`.
   void descend(NeuronRange range, std::uint64_t count, std::span<const SourceId> targets,
                std::span<std::uint64_t> indegrees) const {
@@ -20,6 +30,8 @@ struct SplitTree {
       std::fill(indegrees.begin(), indegrees.end(), count);
       return;
     }
+    if (suits_vectors(range, count, targets.size()))
+      return halve({count, range.first, std::countr_zero(range.size)}, key, targets, indegrees);
     // With a power of two on the left, nearly all splits are even, and those are the cheapest to draw.
     const NeuronRange left = {range.first, std::bit_floor(range.size - 1)};
     const NeuronRange right = {left.first + left.size, range.size - left.size};
