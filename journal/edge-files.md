@@ -15,6 +15,10 @@ The first guess was that padded files are small and may be slow. But a script th
 The general splitter, about four times slower, is left for quotes and decimal commas. The other differences in the
 table are within the machine's noise.
 
+**From 10M unsorted rows to a network** took 3.0 s in `build_s`, after two surveys of 0.8 s each: of the original and of the run's
+copy. The copy now takes over the original's survey. The largest cost was not parsing, as guessed, but a hash table that counted each
+target's rows; a bitmap with running counts replaced it, for 1.1 s. Both remaining passes run on one core.
+
 **Ambiguity.** `1,234` is read as a decimal only if another number in the file, such as `0,5`, proves that commas mark
 decimals and none has a point. A row must have exactly the header's number of fields: a short row could be read, but a
 missing middle field would then shift a weight into the delay. A missing weight column is refused and not given a

@@ -12,7 +12,8 @@ Path model_folder(const Path& folder);
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
 
 /// The model of the run in `folder`, with the duration in the manifest. Throws InputError if it is another.
-sim::Model load_model_copy(const Path& folder, const Manifest& manifest);
+sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
+                           std::span<const sim::Projection> surveyed = {});
 
 /// A copy that is being written. It takes the place of DIR/model only when it is whole.
 class ModelDraft {

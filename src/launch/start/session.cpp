@@ -42,6 +42,7 @@ sim::Model Session::load_requested_model() {
   request_.overrides.duration_ms = settings_from(request_.options).duration_ms;
   sim::Model model = sim::load_model(*request_.model_file, request_.overrides);
   requested_model_ = model.digest;
+  requested_projections_ = model.projections;
   request_.options.emplace("duration", number_text(model.last_step * model.step_ms));
   return model;
 }
@@ -224,7 +225,8 @@ void Session::adopt(Manifest agreed) {
   agreed.files = stored_->files;
   job_.manifest = agreed;
   job_.settings = settings_from(agreed.options);
-  job_.model = load_model_copy(job_.folder, agreed);
+  if (requested_model_ != agreed.model) requested_projections_.clear();
+  job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   if (const Step saved = last_saved_step(*make_system_disk(), job_.folder); saved > job_.model.last_step) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",

@@ -50,6 +50,7 @@ class Session {
   bool new_run_ = false;
   Job job_;
   std::optional<Digest> requested_model_;
+  std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
   Options defaults_;                ///< For a new run: what the machines need not have chosen alike.
   std::optional<Manifest> stored_;  ///< As the folder has it.
   std::string damage_;              ///< Why the folder cannot give the model, if it cannot.

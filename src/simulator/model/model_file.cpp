@@ -59,7 +59,7 @@ void read_simulation(const Table& document, Model& model) {
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
 }
 
-Model read_model(const toml::table& root, const Path& file) {
+Model read_model(const toml::table& root, const Path& file, std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus"});
   ModelDraft draft;
@@ -68,7 +68,7 @@ Model read_model(const toml::table& root, const Path& file) {
   read_synapse_types(document, draft);
   read_populations(document, draft);
   read_stimuli(document, draft);
-  read_projections(document, draft);
+  read_projections(document, surveyed, draft);
   draft.model.digest = model_digest(draft.model);
   return std::move(draft.model);
 }
@@ -98,8 +98,8 @@ std::vector<std::string> copy_edge_files(toml::table& document, const Path& from
 
 }  // namespace
 
-Model load_model(const Path& file, const ModelOverrides& overrides) {
-  return read_model(load_document(file, overrides), file);
+Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
+  return read_model(load_document(file, overrides), file, surveyed);
 }
 
 Model load_populations(const Path& file) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "simulator/model/model.hpp"
 
@@ -13,7 +14,10 @@ struct ModelOverrides {
   std::vector<std::string> assignments = {};  ///< KEY=VALUE, such as population.E.params.I_e=10.
 };
 
-Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {});
+/// `surveyed` may be the projections of an equal model, such as the original of a copy. Its edge files are
+/// then not read again until they are wired, which also checks them.
+Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {},
+                 std::span<const Projection> surveyed = {});
 
 /// Only the time grid and the populations, which is all that a reader of spikes needs: it reads no edge file.
 Model load_populations(const std::filesystem::path& file);

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "simulator/model/edge_file.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections.hpp"
@@ -132,9 +134,15 @@ Step interval_of(const Model& model) {
   return shortest < max_step ? shortest : static_cast<Step>(std::ceil(1000 / in_microseconds(model.step_ms)));
 }
 
+void take_survey(const Projection& equal, Projection& projection) {
+  projection.sources = equal.sources;
+  projection.targets = equal.targets;
+  projection.file.path = std::exchange(projection.file, equal.file).path;
+}
+
 }  // namespace
 
-void read_projections(const Table& document, ModelDraft& draft) {
+void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft) {
   Model& model = draft.model;
   NameIndex names("projection");
   for (const Table& table : document.tables("projection")) {
@@ -142,8 +150,10 @@ void read_projections(const Table& document, ModelDraft& draft) {
     if (const auto name = table.find("name")) names.declare(*name);
   }
   // Last, so that a mistake in the model file does not wait for large edge files.
-  for (Projection& projection : model.projections) {
-    if (projection.rule == Rule::from_file) survey_edges(model, projection);
+  for (std::size_t index = 0; index < model.projections.size(); ++index) {
+    Projection& projection = model.projections[index];
+    if (projection.rule != Rule::from_file) continue;
+    index < surveyed.size() ? take_survey(surveyed[index], projection) : survey_edges(model, projection);
   }
   model.interval_steps = interval_of(model);
 }

@@ -1,6 +1,7 @@
 // Reads the sections of a model file, each into the model as far as it has been read.
 #pragma once
 
+#include <span>
 #include <unordered_map>
 
 #include "simulator/model/fields.hpp"
@@ -41,7 +42,7 @@ struct ModelDraft {
 void read_synapse_types(const Table& document, ModelDraft& draft);
 void read_populations(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
-void read_projections(const Table& document, ModelDraft& draft);
+void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
 
 Digest model_digest(const Model& model);
 
