@@ -77,11 +77,9 @@ def start_up(harness: Harness, size: float) -> list[Figure]:
     return [figure("run", 1, min((run.cost for run in runs), key=lambda cost: cost.seconds))]
 
 
-def read_export(
-    harness: Harness, header_lines: int, *arguments: object
-) -> tuple[list[bytes], bytes, int, int]:
+def read_export(program: Path, header_lines: int, *arguments: object) -> tuple[list[bytes], bytes, int, int]:
     """Its header, its first megabyte, and the lines and bytes after the header."""
-    command = [str(word) for word in (harness.spikemux, *arguments)]
+    command = [str(word) for word in (program, *arguments)]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as child:
         assert child.stdout is not None
         header = [child.stdout.readline() for _ in range(header_lines)]
@@ -99,8 +97,11 @@ def weights(harness: Harness, size: float, network: Network, synapse_type: str, 
     options = ("--synapse-type", synapse_type)
     cost = harness.best(harness.spikemux, "weights", run.folder, *options, "--output", os.devnull)
     other = harness.simulate(harness.yardstick, "run", file, "--processes", 3, "--threads", 2)
-    export = read_export(harness, 1, "weights", run.folder, *options)
-    expect(export == read_export(harness, 1, "weights", other.folder, *options), "layouts' weights differ")
+    export = read_export(harness.spikemux, 1, "weights", run.folder, *options)
+    expect(
+        export == read_export(harness.yardstick, 1, "weights", other.folder, *options),
+        "layouts' weights differ",
+    )
     expect(export[2] == run.report["synapses"] // types, "rows are missing")
     return [figure("row", export[2], cost)]
 
@@ -118,10 +119,12 @@ def spikes(harness: Harness, size: float, form: str) -> list[Figure]:
     """Checks the count, and the first spikes against the binary export's."""
     run = record(harness, size)
     cost = harness.best(harness.spikemux, "spikes", run.folder, "--format", form, "--output", os.devnull)
-    _, pairs, _, binary_bytes = read_export(harness, 1, "spikes", run.folder, "--format", "binary")
+    _, pairs, _, binary_bytes = read_export(harness.spikemux, 1, "spikes", run.folder, "--format", "binary")
     expect(binary_bytes == 8 * run.report["spikes"], "spikes are missing")
     if form != "binary":
-        _, text, lines, _ = read_export(harness, 3 * (form == "nest"), "spikes", run.folder, "--format", form)
+        _, text, lines, _ = read_export(
+            harness.spikemux, 3 * (form == "nest"), "spikes", run.folder, "--format", form
+        )
         expect(lines == run.report["spikes"], "lines are missing")
         unit_steps = 1 if form == "text" else 1 / networks.STEP_MS
         for line, pair in zip(text.splitlines()[:1000], struct.iter_unpack("<II", pairs), strict=False):
