@@ -5,6 +5,7 @@
 #include <map>
 
 #include "process.hpp"
+#include "sweep.hpp"
 
 namespace spikemux::bench {
 namespace {
@@ -20,8 +21,6 @@ const std::map<std::string, Host> hosts{{"visitor", Host::visitor},
                                         {"dispatcher", Host::dispatcher},
                                         {"canonical", Host::canonical},
                                         {"own-order", Host::own_order}};
-
-const char* name_of(Sharing sharing) { return sharing == Sharing::by_source ? "source" : "target"; }
 
 ExchangeForecast forecast_for(const Workload& workload, const Setting& setting) {
   const double firing_share = static_cast<double>(workload.spikes(0).size()) / workload.sources;
@@ -52,12 +51,6 @@ void run_process(const Workload& workload, const Setting& setting) {
              stats.plain_sources, stats.sparse_sources, stats.dense_sources, result.build_ns);
 }
 
-/// One process that holds all sources, with as many of them as `connections` allows.
-Workload sized(Thread threads, double fan_out, double connections) {
-  const auto sources = static_cast<std::uint32_t>(std::min(2e6, connections / fan_out / threads));
-  return {.sources = sources, .processes = 1, .threads = threads, .fan_out = fan_out, .intervals = 60};
-}
-
 void compare_layouts(Worker workers, bool bound) {
   fmt::print("{} threads, one worker each: core-ns for each delivery (table MB)\n", workers);
   fmt::print("{:>8} {:>9} {:>16} {:>16} {:>16} {:>8}\n", "fan-out", "sources", "by target", "masked rows",
@@ -78,62 +71,12 @@ void compare_layouts(Worker workers, bool bound) {
   }
 }
 
-/// The settings take turns, and each one's fastest run counts.
-std::vector<Measurement> best_of_three(const Workload& workload, const std::vector<Setting>& settings) {
-  std::vector<Measurement> best(settings.size());
-  for (int turn = 0; turn < 3; ++turn) {
-    for (std::size_t i = 0; i < settings.size(); ++i) {
-      const Measurement result = measure(workload, settings[i]);
-      if (turn == 0 || result.deliver_ns < best[i].deliver_ns) best[i] = result;
-    }
-  }
-  return best;
-}
-
-void sweep_point(const Workload& workload, Worker workers, bool hubs, bool bound) {
-  const std::vector<std::pair<std::string, std::string>> names{
-      {"auto", "auto"}, {"auto", "target"}, {"auto", "source"}, {"on", "auto"}, {"off", "auto"}};
-  std::vector<Setting> settings;
-  settings.reserve(names.size());
-  for (const auto& [compression, sharing] : names) {
-    settings.push_back({.workers = workers,
-                        .compression = compressions.at(compression),
-                        .sharing = sharings.at(sharing),
-                        .bound = bound});
-  }
-  const std::vector<Measurement> results = best_of_three(workload, settings);
-  for (std::size_t i = 0; i < names.size(); ++i) {
-    const auto& [compression, sharing] = names[i];
-    const Measurement& result = results[i];
-    const ExchangeStats& stats = result.stats;
-    fmt::print("{},{},{},{:d},{},{},{},{},{},{:.2f},{:.2f},{:.1f},{},{},{},{},{},{},{}\n", workload.threads,
-               workers, workload.types, hubs, workload.fan_out, workload.sources, compression, sharing,
-               name_of(result.sharing), result.frames_ns, result.deliver_ns, result.build_ns,
-               stats.table_bytes, stats.buffer_bytes, stats.plain_sources, stats.sparse_sources,
-               stats.dense_sources, stats.row_bytes, stats.saved_bytes);
-    std::fflush(stdout);
-  }
-}
-
-void sweep(Worker most_workers, bool bound) {
-  fmt::print(
-      "threads,workers,types,hubs,fan_out,sources,compression,sharing,shared_by,frames_ns,deliver_ns,build_"
-      "ns,"
-      "table_bytes,buffer_bytes,plain_sources,sparse_sources,dense_sources,row_bytes,saved_bytes\n");
-  for (const Thread threads : {2U, 8U, 48U}) {
-    for (const auto& [types, hubs] : {std::pair{1U, false}, {1U, true}, {16U, false}, {300U, false}}) {
-      for (const double fan_out : {0.01, 0.1, 1.0, 10.0, 100.0}) {
-        const Worker workers = std::min(threads, most_workers);
-        Workload workload = sized(threads, fan_out, 1e6 * workers);
-        workload.types = types;
-        // With hubs, one source in a thousand fires half of all spikes.
-        workload.rate_hz = hubs ? 2.5 : 5;
-        workload.hub_share = hubs ? 0.001 : 0;
-        workload.hub_rate_hz = 2500;
-        sweep_point(workload, workers, hubs, bound);
-      }
-    }
-  }
+void add_grid_options(CLI::App& command, Sweep& sweep) {
+  command.add_option("--threads", sweep.threads)->delimiter(',')->capture_default_str();
+  command.add_option("--types", sweep.types)->delimiter(',')->capture_default_str();
+  command.add_option("--types-with-hubs", sweep.types_with_hubs)->delimiter(',')->capture_default_str();
+  command.add_option("--fan-outs", sweep.fan_outs)->delimiter(',')->capture_default_str();
+  command.add_option("--seed", sweep.seed);
 }
 
 }  // namespace
@@ -165,7 +108,17 @@ int main(int argc, char** argv) {
 
   app.add_subcommand("layouts", "Three table layouts, from 0.1 to 300 synapses per source and thread")
       ->callback([&] { compare_layouts(setting.workers, setting.bound); });
-  app.add_subcommand("sweep", "The heuristic against the fixed settings, as CSV for plot_sweep.py")
-      ->callback([&] { sweep(setting.workers, setting.bound); });
+
+  Sweep sweep;
+  CLI::App* time = app.add_subcommand("sweep", "The heuristic against the fixed settings, for plot_sweep.py");
+  add_grid_options(*time, sweep);
+  time->add_option("--turns", sweep.turns)->capture_default_str();
+  time->add_option("--intervals", sweep.intervals, "In a turn")->capture_default_str();
+  time->callback([&] { sweep_time(sweep, setting); });
+  CLI::App* memory =
+      app.add_subcommand("memory", "The sweep's memory among many processes, for plot_sweep.py");
+  add_grid_options(*memory, sweep);
+  memory->add_option("--processes", workload.processes, "At most")->capture_default_str();
+  memory->callback([&] { sweep_memory(sweep, setting, workload.processes); });
   CLI11_PARSE(app, argc, argv);
 }

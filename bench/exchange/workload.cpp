@@ -40,7 +40,8 @@ void Workload::for_each_batch(Thread thread, const std::function<void(const Batc
     for (std::uint64_t first = base + share_before(types, type, connections_per_thread()); first < end;
          first += batch_length) {
       batch.resize(std::min(batch_length, end - first));
-      for (std::size_t i = 0; i < batch.size(); ++i) batch[i] = lowest + below(mix(first + i), range);
+      for (std::size_t i = 0; i < batch.size(); ++i)
+        batch[i] = lowest + below(mix((seed << 40) + first + i), range);
       take({thread, type, first, batch});
     }
   }
@@ -51,7 +52,7 @@ std::vector<Spike> Workload::spikes(std::uint32_t interval_index) const {
   std::vector<Spike> result;
   const auto fire = [&](double count, std::uint64_t among, std::uint64_t stride) {
     for (auto left = static_cast<std::uint64_t>(count); left > 0; --left) {
-      const std::uint64_t bits = mix(mix(interval_index) + result.size());
+      const std::uint64_t bits = mix(mix((seed << 32) + interval_index) + result.size());
       result.push_back({static_cast<Step>(interval(interval_index).first + (bits & 0xffff) % interval_steps),
                         static_cast<SourceId>(below(bits, among) * stride)});
     }

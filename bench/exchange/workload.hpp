@@ -40,6 +40,7 @@ struct Workload {
   double hub_share = 0.01;
   double hub_rate_hz = 85;
   std::uint32_t intervals = 100;
+  std::uint64_t seed = 0;  ///< Of the connections' sources, and of the spikes.
 
   std::uint64_t connections_per_thread() const { return static_cast<std::uint64_t>(fan_out * sources); }
   std::uint64_t connections() const { return connections_per_thread() * threads; }

@@ -53,7 +53,7 @@ void compare_options(const ExchangeOptions& options, Communicator& communicator)
 }
 
 struct alignas(64) Reader {
-  explicit Reader(const tables::Tables& tables) : batcher(tables) {}
+  explicit Reader(const tables::Tables& tables) : batcher(static_cast<SynapseType>(tables.slot_counts.size())) {}
 
   tables::Batcher batcher;
   std::uint64_t last_exchange = 0;  ///< The one that it delivered last.

@@ -1,13 +1,13 @@
 // Slots beyond 2^32.
 #include <gtest/gtest.h>
 
-#include "exchange/tables/row_table.hpp"
+#include "exchange/tables/tables.hpp"
 
 namespace spikemux::tables {
 namespace {
 
 TEST(LongTables, SlotsPass2To32) {
-  // Sources 0 to 299 and 1000, so a strip and listed rows, each with 2^25 connections.
+  // Sources 0 to 299 and 1000, so a strip and packed rows, each with 2^25 connections.
   std::vector<SourceId> sources(301, 1000);
   for (SourceId source = 0; source < 300; ++source) sources[source] = source;
   auto tally = std::make_unique<Tally>(2000, 1);
@@ -28,12 +28,24 @@ TEST(LongTables, SlotsPass2To32) {
   table.number(slot_counts, row_counts);
   EXPECT_EQ(slot_counts, (std::vector<Slot>{Slot{301} << 25, (Slot{301} << 25) + 7}));
 
+  const SourceIndex index{StripIndex(table), SparseIndex(table, *make_thread_pool(2))};
+  const auto found_by_spike = [&](SynapseType type, SourceId source) {
+    const Spike spike{1, source};
+    Batcher batcher(2);
+    index.strips.find({&spike, 1}, table, batcher);
+    index.sparse.find({&spike, 1}, batcher);
+    batcher.sort_by_type();
+    const detail::RowBatch first = batcher.next();
+    const Row row = (first.type == type ? first : batcher.next()).rows[0];
+    return std::tuple(row.first, row.count, row.id);
+  };
+
   for (const Section& section : table.sections()) {
     Slot next = section.type == 0 ? 0 : 7;
     table.for_each_row(section, [&](const Row& row, bool) {
       EXPECT_EQ(row.first, next);
       EXPECT_EQ(row.count, 1U << 25);
-      EXPECT_EQ(table.search(section, row.source).first, next);
+      EXPECT_EQ(found_by_spike(section.type, row.source), std::tuple(next, row.count, row.id));
       next += row.count;
     });
     EXPECT_EQ(next, slot_counts[section.type]);

@@ -68,26 +68,17 @@ class AddressedInbox final : public Inbox {
   void rewind(Worker worker) override { positions_[worker] = {}; }
   std::uint64_t entries() const override { return entries_; }
 
-  /// Every worker reads all entries, and keeps those for its threads.
   bool gather(Worker worker, Batcher& batcher) override {
     ReadPosition& position = positions_[worker];
-    std::vector<Hit>& hits = batcher.restart();
-    std::array<Entry, 256> own;
+    batcher.restart();
+    if (position.sender == incoming_.size()) return false;
+    std::array<Entry, 512> room;
     while (position.sender < incoming_.size() && !batcher.full()) {
-      const Bytes& message = incoming_[position.sender];
-      const std::size_t entries = message.size() / sizeof(Entry);
-      const std::size_t end = std::min(entries, position.entry + own.size());
-      std::size_t kept = 0;
-      for (std::size_t i = position.entry; i < end; ++i) {
-        Entry entry;
-        std::memcpy(&entry, message.data() + i * sizeof entry, sizeof entry);
-        own[kept] = entry;
-        kept += worker_of_[entry.thread()] == worker ? 1 : 0;
-      }
-      for (const Entry entry : std::span(own).first(kept)) hits.push_back(hit_of(entry));
-      position = end < entries ? ReadPosition{position.sender, end} : ReadPosition{position.sender + 1, 0};
+      const std::span<const Entry> own = next_own_entries(worker, room);
+      for (const Entry entry : own) prefetch_row(entry);
+      for (const Entry entry : own) add_row(entry, batcher);
     }
-    return !hits.empty();
+    return true;
   }
 
   std::size_t table_bytes() const override { return targets_.bytes(); }
@@ -129,16 +120,39 @@ class AddressedInbox final : public Inbox {
     });
   }
 
-  Hit hit_of(Entry entry) const {
+  /// Every worker reads all entries, and keeps those for its threads. Stops once `room` is half full.
+  std::span<const Entry> next_own_entries(Worker worker, std::span<Entry> room) {
+    ReadPosition& position = positions_[worker];
+    std::size_t kept = 0;
+    while (position.sender < incoming_.size() && 2 * kept < room.size()) {
+      const std::byte* message = incoming_[position.sender].data();
+      const std::size_t entries = incoming_[position.sender].size() / sizeof(Entry);
+      const std::size_t end = std::min(entries, position.entry + room.size() - kept);
+      for (std::size_t i = position.entry; i < end; ++i) {
+        Entry entry;
+        std::memcpy(&entry, message + i * sizeof entry, sizeof entry);
+        room[kept] = entry;
+        kept += worker_of_[entry.thread()] == worker ? 1 : 0;
+      }
+      position = end < entries ? ReadPosition{position.sender, end} : ReadPosition{position.sender + 1, 0};
+    }
+    return room.first(kept);
+  }
+
+  void prefetch_row(Entry entry) const {
     if (entry.thread() >= tables_.rows.size() || entry.row >= tables_.rows[entry.thread()].rows()) {
       throw FormatError("an entry names a row that does not exist");
     }
     const RowTable& table = tables_.rows[entry.thread()];
-    const std::uint32_t section = table.section_of(entry.row);
-    return {{first_step_ + entry.lag(), 0},
-            entry.row,
-            static_cast<std::uint16_t>(section),
-            static_cast<std::uint16_t>(entry.thread())};
+    prefetch(table.address_of(entry.row));
+    prefetch(&table.listed_sources()[entry.row]);
+  }
+
+  void add_row(Entry entry, Batcher& batcher) const {
+    const RowTable& table = tables_.rows[entry.thread()];
+    const Section& section = table.sections()[table.section_of(entry.row)];
+    const Row row = table.read(section, entry.row, table.listed_sources()[entry.row]);
+    batcher.add(section.type, row, first_step_ + entry.lag());
   }
 
   const Tables& tables_;

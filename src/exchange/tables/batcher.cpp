@@ -3,101 +3,82 @@
 #include <algorithm>
 #include <utility>
 
-#include "spikemux/prefetch.hpp"
-
 namespace spikemux::tables {
 namespace {
 
 constexpr std::size_t longest_batch = 256;
-constexpr std::size_t fewest_hits = 1024;
-constexpr std::size_t most_hits = 8192;
-constexpr std::size_t hits_per_type = 32;
-constexpr std::size_t hits_ahead = 64;
+constexpr std::size_t fewest_rows = 512;
+constexpr std::size_t most_rows = 16384;
+constexpr std::size_t rows_per_type = 64;
+
+std::size_t enough_rows(SynapseType types) {
+  return std::clamp(types * rows_per_type, fewest_rows, most_rows);
+}
 
 }  // namespace
 
-Batcher::Batcher(const Tables& tables)
-    : tables_(tables),
-      enough_hits_(std::clamp(tables.slot_counts.size() * hits_per_type, fewest_hits, most_hits)),
-      ends_(tables.slot_counts.size()) {}
+Batcher::Batcher(SynapseType types) : enough_rows_(enough_rows(types)), ends_(types) {}
 
-std::vector<Hit>& Batcher::restart() {
+void Batcher::restart() {
   for (const SynapseType type : types_) ends_[type] = 0;
   types_.clear();
-  hits_.clear();
-  next_type_ = next_hit_ = fetched_hits_ = 0;
-  return hits_;
+  size_ = next_type_ = next_row_ = 0;
+}
+
+void Batcher::grow() {
+  const std::size_t size = size_ + size_ / 4 + 16;
+  const auto resize_exactly = [&](auto& vector) {
+    vector.reserve(size);
+    vector.resize(size);
+  };
+  resize_exactly(rows_);
+  resize_exactly(row_types_);
+  if (ends_.size() > 1) resize_exactly(sorted_);
 }
 
 void Batcher::sort_by_type() {
-  for (const Hit& hit : hits_) {
-    const SynapseType type = section_of(hit).type;
-    if (ends_[type]++ == 0) types_.push_back(type);
+  if (size_ == 0) return;
+  const std::span row_types(row_types_.data(), size_);
+  std::uint16_t differences = 0;
+  for (const std::uint16_t type : row_types) differences |= type ^ row_types[0];
+  if (differences == 0) {
+    types_.push_back(row_types[0]);
+    ends_[row_types[0]] = static_cast<std::uint32_t>(size_);
+    return;
   }
-  if (types_.size() < 2) return;
+
+  // Without a branch, which many types would make hard to predict.
+  types_.resize(std::min(size_, ends_.size()) + 1);
+  std::size_t found = 0;
+  for (const std::uint16_t type : row_types) {
+    types_[found] = type;
+    found += ends_[type]++ == 0 ? 1 : 0;
+  }
+  types_.resize(found);
   std::uint32_t start = 0;
   for (const SynapseType type : types_) start += std::exchange(ends_[type], start);
-  sorted_.resize(hits_.size());
-  for (const Hit& hit : hits_) sorted_[ends_[section_of(hit).type]++] = hit;
-  hits_.swap(sorted_);
+  for (std::size_t i = 0; i < row_types.size(); ++i) sorted_[ends_[row_types[i]]++] = rows_[i];
+  rows_.swap(sorted_);
 }
 
 detail::RowBatch Batcher::next() {
-  while (next_type_ < types_.size()) {
-    const SynapseType type = types_[next_type_];
-    const std::size_t length = std::min(ends_[type] - next_hit_, longest_batch);
-    prefetch_rows(next_hit_ + length + hits_ahead);
-    const std::size_t rows = resolve(std::span(hits_).subspan(next_hit_, length));
-    next_hit_ += length;
-    if (next_hit_ == ends_[type]) ++next_type_;
-    if (rows > 0) return {type, std::span(rows_).first(rows)};
-  }
-  return {};
-}
-
-void Batcher::prefetch_rows(std::size_t end) {
-  const bool lacks_source = tables_.grouping == Grouping::per_thread;
-  end = std::min(end, hits_.size());
-  for (const Hit& hit : std::span(hits_).first(end).subspan(fetched_hits_)) {
-    const RowTable& table = tables_.rows[hit.table];
-    prefetch(table.address_of(hit.row));
-    if (lacks_source) prefetch(&table.listed_source(section_of(hit), hit.row));
-  }
-  fetched_hits_ = end;
-}
-
-/// Reads the hits' rows into `rows_`, leaves out the empty ones, and returns how many remain.
-std::size_t Batcher::resolve(std::span<const Hit> hits) {
-  if (rows_.size() < hits.size()) rows_.resize(std::bit_ceil(hits.size()));
-  const bool lacks_source = tables_.grouping == Grouping::per_thread;
-  std::size_t rows = 0;
-  std::uint64_t deliveries = 0;
-  for (const Hit& hit : hits) {
-    const RowTable& table = tables_.rows[hit.table];
-    const Section& section = table.sections()[hit.section];
-    const Row row =
-        table.read(section, hit.row, lacks_source ? table.listed_source(section, hit.row) : hit.spike.source);
-    RowSpike& out = rows_[rows];
-    out.first = row.first;
-    out.count = row.count;
-    out.id = row.id;
-    out.source = row.source;
-    out.step = hit.spike.step;
-    rows += row.count > 0 ? 1 : 0;
-    deliveries += row.count;
-  }
-  deliveries_ += deliveries;
-  return rows;
+  if (next_type_ == types_.size()) return {};
+  const SynapseType type = types_[next_type_];
+  const std::span rows(&rows_[next_row_], std::min(ends_[type] - next_row_, longest_batch));
+  next_row_ += rows.size();
+  if (next_row_ == ends_[type]) ++next_type_;
+  return {type, rows};
 }
 
 std::size_t Batcher::bytes() const {
-  return (hits_.capacity() + sorted_.capacity()) * sizeof(Hit) + rows_.capacity() * sizeof(RowSpike) +
-         (types_.capacity() + ends_.capacity()) * sizeof(std::uint32_t);
+  return (rows_.capacity() + sorted_.capacity()) * sizeof(RowSpike) +
+         (row_types_.capacity() + types_.capacity()) * sizeof(std::uint16_t) +
+         ends_.capacity() * sizeof(std::uint32_t);
 }
 
-double Batcher::bytes_for(double hits) {
-  return 3 * sizeof(Hit) * std::min<double>(hits, fewest_hits) +
-         sizeof(RowSpike) * std::min<double>(hits, longest_batch);
+double Batcher::bytes_for(SynapseType types, double rows) {
+  const double row_bytes = sizeof(RowSpike) * (types > 1 ? 2 : 1) + sizeof(std::uint16_t);
+  return row_bytes * 1.5 * std::min(rows, static_cast<double>(enough_rows(types)));
 }
 
 }  // namespace spikemux::tables

@@ -1,47 +1,59 @@
-// Turns one worker's hits, of any types, into batches of one type.
+// Turns the rows that one worker's spikes reach, of any types, into batches of one type.
 #pragma once
 
 #include <span>
 #include <vector>
 
-#include "exchange/tables/tables.hpp"
 #include "spikemux/exchange.hpp"
 
 namespace spikemux::tables {
 
 class Batcher {
  public:
-  explicit Batcher(const Tables& tables);
+  explicit Batcher(SynapseType types);
 
-  /// Drops what is left, and returns the list to append new hits to.
-  std::vector<Hit>& restart();
-  /// Whether there are enough hits for long batches.
-  bool full() const { return hits_.size() >= enough_hits_; }
-  /// Ends the appending. The hits of one type keep their order.
+  /// Drops what is left.
+  void restart();
+
+  /// Leaves out a row that is empty.
+  void add(SynapseType type, const Row& row, Step step) {
+    if (size_ == rows_.size()) [[unlikely]] {
+      grow();
+    }
+    RowSpike& added = rows_[size_];
+    added.first = row.first;
+    added.count = row.count;
+    added.id = row.id;
+    added.source = row.source;
+    added.step = step;
+    row_types_[size_] = static_cast<std::uint16_t>(type);
+    size_ += row.count > 0 ? 1 : 0;
+    deliveries_ += row.count;
+  }
+  /// Whether there are enough rows for long batches.
+  bool full() const { return size_ >= enough_rows_; }
+  /// Ends the adding. The rows of one type keep their order.
   void sort_by_type();
-  /// Without rows once all hits are used. Valid until the next call.
+  /// Without rows once all are used. Valid until the next restart().
   detail::RowBatch next();
 
   std::uint64_t deliveries() const { return deliveries_; }
   std::size_t bytes() const;
-  /// About what bytes() comes to with so many hits an interval and few types.
-  static double bytes_for(double hits);
+  /// About what bytes() comes to with so many rows an interval.
+  static double bytes_for(SynapseType types, double rows);
 
  private:
-  const Section& section_of(const Hit& hit) const { return tables_.rows[hit.table].sections()[hit.section]; }
-  void prefetch_rows(std::size_t end);
-  std::size_t resolve(std::span<const Hit> hits);
+  void grow();
 
-  const Tables& tables_;
-  std::size_t enough_hits_;
-  std::vector<Hit> hits_;
-  std::vector<Hit> sorted_;
-  std::vector<SynapseType> types_;   // those among the hits
-  std::vector<std::uint32_t> ends_;  // by type: where its hits end; 0 for the others
-  std::size_t next_type_ = 0;
-  std::size_t next_hit_ = 0;
-  std::size_t fetched_hits_ = 0;
+  std::size_t enough_rows_;
+  std::size_t size_ = 0;
   std::vector<RowSpike> rows_;
+  std::vector<std::uint16_t> row_types_;
+  std::vector<RowSpike> sorted_;
+  std::vector<std::uint16_t> types_;  // those among the rows
+  std::vector<std::uint32_t> ends_;   // by type: where its rows end; 0 for the others
+  std::size_t next_type_ = 0;
+  std::size_t next_row_ = 0;
   std::uint64_t deliveries_ = 0;
 };
 

@@ -19,6 +19,12 @@ std::uint32_t first_cursor(const Section& section, const Row& row) {
   return is_long(section) ? 1 : static_cast<std::uint32_t>(row.first - section.first_slot + 1);
 }
 
+/// The last row if `source` has none.
+const Row& row_of(std::span<const Row> rows, SourceId source) {
+  return *std::partition_point(rows.begin(), rows.end() - 1,
+                               [&](const Row& row) { return row.source < source; });
+}
+
 [[noreturn]] void refuse_uncounted(Thread thread, SynapseType type, SourceId source) {
   throw UsageError(fmt::format("place() got a connection that count() did not: source {}, type {}, thread {}",
                                source, type, thread));
@@ -80,7 +86,6 @@ Tables Builder::assign_slots(ExchangeStats& stats) {
   if (sharing_by_source_is_cheaper(reach)) merge_tallies();
 
   tables_.rows.resize(tallies_.size());
-  if (tables_.grouping != Grouping::per_thread) tables_.indices.resize(tallies_.size());
   for_each_table([&](std::size_t table, Workers& workers) { build_table(table, reach, workers); });
 
   tables_.slot_counts.resize(options_.synapse_types);
@@ -91,6 +96,9 @@ Tables Builder::assign_slots(ExchangeStats& stats) {
       tables_.rows[table].number(tables_.slot_counts, tables_.row_counts);
     }
   }
+  if (tables_.grouping != Grouping::per_thread) tables_.indices.resize(tallies_.size());
+  for_each_table([&](std::size_t table, Workers& workers) { index_table(table, workers); });
+  tables_.wanted_sources = reach.one_or_more.size();
   count_forms(reach, stats);
   return std::move(tables_);
 }
@@ -179,16 +187,22 @@ void Builder::build_table(std::size_t table, const Reach& reach, Workers& worker
   for (SynapseType type = 0; type < options_.synapse_types; ++type) {
     if (tallies_[table][type].tally) types.push_back({type, tallies_[table][type].tally.get()});
   }
-  const StripRule rule{.allowed = options_.compression != Compression::off,
-                       .only = options_.compression == Compression::on ? &reach.several : nullptr};
-  const RowTable& rows = tables_.rows[table] = RowTable(types, rule, workers);
-  if (!tables_.indices.empty()) tables_.indices[table] = SourceIndex(rows, workers);
+  const FormRule rule{.listed = options_.compression == Compression::off,
+                      .only_in_strips = options_.compression == Compression::on ? &reach.several : nullptr};
+  tables_.rows[table] = RowTable(types, rule, workers);
+}
 
-  for_each_index(workers, types.size(), [&](std::size_t index) {
+/// Also turns the tallies' cells into cursors.
+void Builder::index_table(std::size_t table, Workers& workers) {
+  const RowTable& rows = tables_.rows[table];
+  if (!tables_.indices.empty()) tables_.indices[table] = {StripIndex(rows), SparseIndex(rows, workers)};
+  for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
     const Section& section = rows.sections()[index];
-    Tally& tally = *tallies_[table][section.type].tally;
-    rows.for_each_row(section,
-                      [&](const Row& row, bool) { tally.cell(row.source) = first_cursor(section, row); });
+    LazyTally& counted = tallies_[table][section.type];
+    rows.for_each_row(section, [&](const Row& row, bool) {
+      counted.tally->cell(row.source) = first_cursor(section, row);
+      if (is_long(section)) counted.long_rows.push_back(row);
+    });
   });
 }
 
@@ -197,18 +211,22 @@ void Builder::count_forms(const Reach& reach, ExchangeStats& stats) {
   if (options_.compression == Compression::off) return;
 
   SourceSet dense(options_.placement.sources());
-  std::atomic<std::uint64_t> strips{0};
-  std::atomic<std::uint64_t> sparse_rows{0};
+  std::atomic<std::uint64_t> row_bytes{0};
+  std::atomic<std::uint64_t> multiplexing_rows{0};
   for_each_table([&](std::size_t table, Workers& workers) {
     const RowTable& rows = tables_.rows[table];
+    const double packed_row_bytes = tables_.packed_row_bytes(table);
     for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
-      std::uint64_t own_sparse_rows = 0;
-      rows.for_each_row(rows.sections()[index], [&](const Row& row, bool in_strip) {
-        if (in_strip) return dense.insert_shared(row.source);
-        own_sparse_rows += reach.several.contains(row.source) ? 1 : 0;
+      const Section& section = rows.sections()[index];
+      std::uint64_t dense_rows = 0;
+      std::uint64_t sparse_rows = 0;
+      rows.for_each_row(section, [&](const Row& row, bool in_strip) {
+        if (in_strip) dense.insert_shared(row.source);
+        dense_rows += in_strip ? 1 : 0;
+        sparse_rows += !in_strip && reach.several.contains(row.source) ? 1 : 0;
       });
-      strips += rows.sections()[index].strips;
-      sparse_rows += own_sparse_rows;
+      row_bytes += static_cast<std::uint64_t>(section.strips * strip_bytes + sparse_rows * packed_row_bytes);
+      multiplexing_rows += dense_rows + sparse_rows;
     });
   });
   stats.dense_sources = dense.size();
@@ -216,8 +234,9 @@ void Builder::count_forms(const Reach& reach, ExchangeStats& stats) {
     stats.sparse_sources += std::popcount(reach.several.words()[i] & ~dense.words()[i]);
   }
   stats.plain_sources -= stats.dense_sources + stats.sparse_sources;
-  stats.row_bytes = static_cast<std::uint64_t>(strips * strip_bytes + sparse_rows * listed_row_bytes);
-  const std::uint64_t uncompressed_rows = std::max(reach.pairs - stats.plain_sources, sparse_rows.load());
+  stats.row_bytes = row_bytes;
+  const std::uint64_t uncompressed_rows =
+      std::max(reach.pairs - stats.plain_sources, multiplexing_rows.load());
   stats.saved_bytes = static_cast<std::uint64_t>(uncompressed_rows * uncompressed_row_bytes);
 }
 
@@ -235,11 +254,12 @@ void Builder::place(const Tables& tables, Thread thread, SynapseType type, std::
   if (found == nullptr) refuse_uncounted(thread, type, sources[0]);
   const Section section = *found;
 
-  tallies_[table][type].tally->take(sources, slots, tables.hands_over());
+  const LazyTally& counted = tallies_[table][type];
+  counted.tally->take(sources, slots, tables.hands_over());
   for (std::size_t i = 0; i < slots.size(); ++i) {
     Slot offset = slots[i] - 1;
     if (is_long(section) && slots[i] != 0) {
-      offset += tables.rows[table].search(section, sources[i]).first - section.first_slot;
+      offset += row_of(counted.long_rows, sources[i]).first - section.first_slot;
     }
     if (offset >= section.slots) refuse_uncounted(thread, type, sources[i]);
     slots[i] = section.first_slot + offset;

@@ -31,6 +31,7 @@ class Builder {
   struct LazyTally {
     std::once_flag made;
     std::unique_ptr<Tally> tally;
+    std::vector<Row> long_rows;  ///< All rows by source, if the section is too long for a tally's cells.
   };
   using Tallies = std::vector<LazyTally>;  // by type
 
@@ -49,6 +50,7 @@ class Builder {
   bool sharing_by_source_is_cheaper(const Reach& reach) const;
   void merge_tallies();
   void build_table(std::size_t table, const Reach& reach, Workers& workers);
+  void index_table(std::size_t table, Workers& workers);
   void count_forms(const Reach& reach, ExchangeStats& stats);
 
   const ExchangeOptions& options_;

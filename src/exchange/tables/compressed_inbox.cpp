@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <atomic>
 #include <numeric>
+#include <utility>
 
 #include "exchange/group/buffers.hpp"
 #include "exchange/tables/inbox.hpp"
@@ -9,8 +10,12 @@
 namespace spikemux::tables {
 namespace {
 
-/// Enough to overlap their cache misses.
-constexpr std::size_t spikes_per_lookup = 128;
+/// So many spikes reach about enough rows to overlap their cache misses, and few enough for the cache.
+std::size_t spikes_per_lookup(const Tables& tables) {
+  constexpr double rows_per_lookup = 256;
+  const double spikes = rows_per_lookup * static_cast<double>(tables.rows.size()) / tables.rows_per_source();
+  return static_cast<std::size_t>(std::clamp<double>(spikes, 16, SparseIndex::most_spikes));
+}
 
 double spikes_for(double deliveries_per_worker, const Tables& tables, const Placement& placement) {
   const double synapses = std::accumulate(tables.slot_counts.begin(), tables.slot_counts.end(), 1.0);
@@ -23,6 +28,7 @@ class CompressedInbox : public Inbox {
       : tables_(tables),
         router_(router),
         readers_(tables.workers),
+        spikes_per_lookup_(spikes_per_lookup(tables)),
         sources_(options.placement.sources()),
         fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
         workers_(workers) {}
@@ -44,13 +50,14 @@ class CompressedInbox : public Inbox {
   }
 
   bool gather(Worker worker, Batcher& batcher) override {
-    std::vector<Hit>& hits = batcher.restart();
+    batcher.restart();
     std::span<const Spike>& unread = readers_[worker].unread;
-    if (unread.empty() && !claim(readers_[worker])) return false;
+    if (unread.empty() && !claim(worker)) return false;
     const std::size_t table = tables_.table_of(worker);
     while (!unread.empty() && !batcher.full()) {
-      const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup));
-      tables_.indices[table].find(spikes, tables_.rows[table], static_cast<std::uint16_t>(table), hits);
+      const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup_));
+      tables_.indices[table].strips.find(spikes, tables_.rows[table], batcher);
+      tables_.indices[table].sparse.find(spikes, batcher);
       unread = unread.subspan(spikes.size());
     }
     return true;
@@ -74,11 +81,12 @@ class CompressedInbox : public Inbox {
   struct alignas(64) Reader {
     std::span<const Spike> unread;
     std::vector<Spike> unpacked;
+    bool has_claimed = false;
     std::uint64_t entries = 0;  ///< That it unpacked itself.
   };
 
-  /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
-  virtual bool claim(Reader& reader) = 0;
+  /// Gives the worker more unread spikes, or perhaps none. False once there are no more.
+  virtual bool claim(Worker worker) = 0;
   /// Makes the router's blocks what the workers will read.
   virtual void take_blocks() = 0;
 
@@ -104,6 +112,7 @@ class CompressedInbox : public Inbox {
 
  private:
   std::uint64_t entries_ = 0;
+  std::size_t spikes_per_lookup_;
   std::uint64_t sources_;
   double fewest_early_spikes_;
   Workers& workers_;
@@ -123,11 +132,11 @@ class BroadcastInbox final : public CompressedInbox {
   }
 
  private:
-  bool claim(Reader&) override { return false; }
+  bool claim(Worker) override { return false; }
 
   void take_blocks() override {
     unpack_blocks();
-    sort_by_step(interval_);
+    if (sorts_) sort_by_step(interval_);
   }
 
   /// The host's input for a few steps then stays in the cache, instead of the whole interval's.
@@ -142,6 +151,8 @@ class BroadcastInbox final : public CompressedInbox {
     received_.swap(sorted_);
   }
 
+  /// With shorter rows, look-ups in the order of the sources are worth more.
+  const bool sorts_ = tables_.synapses_per_source() >= 2 * tables_.workers;
   std::vector<Spike> sorted_;
   std::vector<std::size_t> step_starts_;
 };
@@ -153,14 +164,18 @@ class SharedOutInbox final : public CompressedInbox {
  public:
   using CompressedInbox::CompressedInbox;
 
-  bool empty() const override { return parts_ == 0; }
-  void rewind(Worker worker) override { readers_[worker].unread = {}; }
+  bool empty() const override { return claim_starts_.size() < 2; }
+  void rewind(Worker worker) override {
+    readers_[worker].unread = {};
+    readers_[worker].has_claimed = false;
+  }
 
  private:
-  /// More claims balance the workers better, but make shorter batches. So do more types.
-  static constexpr std::size_t claims_per_worker_and_type = 8;
-  static constexpr std::size_t most_claims_per_worker = 4;
-  static constexpr std::size_t most_spikes_per_claim_and_type = 256;
+  /// Short claims balance the workers, but a claim must be worth its cost, and give long batches.
+  static constexpr double fewest_claimed_deliveries = 2048;
+  static constexpr double fewest_claimed_rows_per_type = 32;
+  /// Bounds what a worker unpacks at a time.
+  static constexpr double most_claimed_spikes = 1024;
   /// Delivering a spike takes about this many times as long as unpacking it.
   static constexpr std::size_t delivery_per_unpacking = 32;
 
@@ -173,20 +188,43 @@ class SharedOutInbox final : public CompressedInbox {
     packed_ = largest <= spikes / readers_.size() + spikes / delivery_per_unpacking;
     if (!packed_) unpack_blocks();
 
-    parts_ = packed_ ? blocks : received_.size();
-    const std::size_t types = std::max<std::size_t>(1, tables_.rows[0].sections().size());
-    const std::size_t claims =
-        std::max(readers_.size() *
-                     std::clamp<std::size_t>(claims_per_worker_and_type / types, 1, most_claims_per_worker),
-                 spikes / (most_spikes_per_claim_and_type * types));
-    claim_length_ = std::max<std::size_t>(1, parts_ / claims);
-    unclaimed_.store(0, std::memory_order_relaxed);
+    const std::size_t parts = packed_ ? blocks : received_.size();
+    divide(parts, packed_ && blocks > 0 ? static_cast<double>(spikes) / static_cast<double>(blocks) : 1);
   }
 
-  bool claim(Reader& reader) override {
-    const std::size_t first = unclaimed_.fetch_add(claim_length_, std::memory_order_relaxed);
-    if (first >= parts_) return false;
-    const std::size_t end = std::min(first + claim_length_, parts_);
+  /// Claims get shorter towards the end, so that the workers finish together.
+  void divide(std::size_t parts, double spikes_per_part) {
+    const std::size_t workers = readers_.size();
+    const auto parts_for = [&](double spikes) {
+      return static_cast<std::size_t>(spikes / spikes_per_part) + 1;
+    };
+    const std::size_t shortest = std::min(parts_for(fewest_claimed_spikes_), (parts + workers - 1) / workers);
+    const std::size_t longest = std::max(shortest, parts_for(most_claimed_spikes));
+    claim_starts_.assign(1, 0);
+    for (std::size_t left = parts; left > 0;) {
+      // One claim for each worker takes half of what is left, or all if the next would be too short.
+      const std::size_t share = (left + workers - 1) / workers;
+      const std::size_t length = share < 2 * shortest ? share : std::min(share / 2, longest);
+      for (std::size_t claim = 0; claim < workers && left > 0; ++claim) {
+        left -= std::min(left, length);
+        claim_starts_.push_back(parts - left);
+      }
+    }
+    next_claim_.store(workers, std::memory_order_relaxed);
+  }
+
+  /// A worker's first claim is the one with its number.
+  bool claim(Worker worker) override {
+    Reader& reader = readers_[worker];
+    if (!std::exchange(reader.has_claimed, true)) return take(worker, reader);
+    const bool has_more = claim_starts_.size() > readers_.size() + 1;
+    return has_more && take(next_claim_.fetch_add(1, std::memory_order_relaxed), reader);
+  }
+
+  bool take(std::size_t claim, Reader& reader) {
+    if (claim + 1 >= claim_starts_.size()) return false;
+    const std::size_t first = claim_starts_[claim];
+    const std::size_t end = claim_starts_[claim + 1];
     if (packed_) {
       reader.unpacked.clear();
       for (std::size_t block = first; block < end; ++block) router_.unpack(block, reader.unpacked);
@@ -204,10 +242,14 @@ class SharedOutInbox final : public CompressedInbox {
     return received_.data() + at;
   }
 
+  const double fewest_claimed_spikes_ =
+      std::max(fewest_claimed_deliveries / tables_.synapses_per_source(),
+               fewest_claimed_rows_per_type* static_cast<double>(tables_.rows[0].sections().size()) /
+                   tables_.rows_per_source());
   bool packed_ = false;
-  std::size_t parts_ = 0;  // blocks if packed_, else spikes
-  std::size_t claim_length_ = 1;
-  alignas(64) std::atomic<std::size_t> unclaimed_{0};
+  std::vector<std::size_t> claim_starts_;  // and the end: blocks if packed_, else spikes
+  alignas(64) std::atomic<std::size_t> next_claim_{0};
+};
 };
 
 }  // namespace

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 
 #include "exchange/tables/batcher.hpp"
 #include "exchange/tables/row_table.hpp"
+#include "exchange/tables/sparse_index.hpp"
 #include "exchange/tables/target_table.hpp"
 
 namespace spikemux {
@@ -44,17 +46,54 @@ Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const F
   return shape;
 }
 
-/// One of `groups` tables, with its index.
-double table_bytes(const ExchangeOptions& options, const FanOut& fan_out, double groups) {
+/// The chance that a source has a row in one of `groups` tables, and may lie in a strip there.
+double chance_of_admission(const ExchangeOptions& options, const FanOut& fan_out, double groups) {
   const double filled = chance_of_row(fan_out, groups);
-  double admitted = filled;
-  if (options.compression == Compression::on) {
-    // Less the sources that reach just one thread, and that one in this table.
-    const double missed = 1 - chance_of_row(fan_out, options.threads);
-    admitted -= options.threads / groups * (1 - missed) * std::pow(missed, options.threads - 1);
+  if (options.compression != Compression::on) return filled;
+  // Less the sources that reach just one thread, and that one in this table.
+  const double missed = 1 - chance_of_row(fan_out, options.threads);
+  return std::max(0.0,
+                  filled - options.threads / groups * (1 - missed) * std::pow(missed, options.threads - 1));
+}
+
+/// That a block becomes a strip, by the normal approximation.
+double chance_of_strip(double admitted) {
+  const double deviation = std::sqrt(strip_rows * admitted * (1 - admitted)) + 1e-9;
+  return std::erfc((fewest_in_strip - 0.5 - strip_rows * admitted) / deviation / std::numbers::sqrt2) / 2;
+}
+
+/// One of `groups` tables, with its index.
+double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_outs, double groups) {
+  double bytes = 0;
+  double packed_rows = 0;
+  double range = 0;
+  RowRecord largest{.type = std::max(options.synapse_types, 1U) - 1};
+  for (const FanOut& fan_out : fan_outs) {
+    const double filled = chance_of_row(fan_out, groups);
+    const double admitted = chance_of_admission(options, fan_out, groups);
+    const double in_strips = chance_of_strip(admitted);
+    const double packed = filled - in_strips * admitted;
+    bytes += fan_out.sources * in_strips * strip_bytes / strip_rows;
+    if (packed * fan_out.sources * groups < 1) continue;
+    const double mean_count = fan_out.connections / fan_out.sources / groups;
+    const double several = (1 - in_strips) * (1 - mean_count * (1 - filled) / filled);
+    bytes += fan_out.sources * packed * PackedRows::bytes_per_row(packed, several);
+    packed_rows += fan_out.sources * packed;
+    range += fan_out.sources;
+    largest.first = std::max(largest.first, static_cast<Slot>(fan_out.connections));
+    largest.id =
+        std::max(largest.id, static_cast<std::uint32_t>(std::min(4e9, fan_out.sources * filled * groups)));
+    largest.count = std::max(largest.count, static_cast<std::uint32_t>(3 + 6 * mean_count));
   }
-  if (admitted * strip_rows < fewest_in_strip) return fan_out.sources * filled * listed_row_bytes;
-  return fan_out.sources * (strip_bytes / strip_rows + (filled - admitted) * listed_row_bytes);
+  range = std::min(range, static_cast<double>(options.placement.sources()));
+  return bytes + SparseIndex::bytes_for(packed_rows, range, largest);
+}
+
+/// As receiver and as sender: a bitmap of the sources, or a list if that is smaller.
+double subscription_bytes(const ExchangeOptions& options, const Shape& shape) {
+  const double set_bytes =
+      std::min(static_cast<double>(options.placement.sources()) / 8, 4 * shape.wanted_sources);
+  return set_bytes * (options.placement.processes() > 1 ? 2 : 1);
 }
 
 double tally_bytes(const FanOut& fan_out, double groups) {
@@ -126,11 +165,10 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
   forecast.setup_bytes = (options.threads + 2) * sources / 8;
   for (const FanOut& fan_out : fan_outs) {
     forecast.setup_bytes += counting_groups * tally_bytes(fan_out, counting_groups);
-    if (!off) forecast.table_bytes += groups * table_bytes(options, fan_out, groups);
   }
-  forecast.table_bytes +=
+  forecast.table_bytes =
       off ? forecast.rows * uncompressed_row_bytes + 8 * sources / options.placement.processes()
-          : sources / 4;  // subscriptions, as receiver and as sender
+          : groups * table_bytes(options, fan_outs, groups) + subscription_bytes(options, shape);
 
   // The sender's half of those tables is made only when the tallies are gone.
   if (off) {
@@ -141,7 +179,8 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
 
   forecast.entries = firing_share * (off ? forecast.rows : shape.wanted_sources);
   const double own_spikes = firing_share * sources / options.placement.processes();
-  forecast.buffer_bytes = workers * Batcher::bytes_for(firing_share * forecast.rows / workers);
+  forecast.buffer_bytes =
+      workers * Batcher::bytes_for(options.synapse_types, firing_share * forecast.rows / workers);
   if (off) {
     forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * addressed_entry_bytes(options);
   } else if (by_source && workers > 1) {

@@ -6,8 +6,6 @@
 namespace spikemux::tables {
 
 inline constexpr double strip_bytes = 256 * 4 + 16;
-/// Start, source, index entry and a share of its bucket.
-inline constexpr double listed_row_bytes = 4 + 4 + 5 + 0.75;
 /// Start and source at the receiver, and the sender's entry.
 inline constexpr double uncompressed_row_bytes = 4 + 4 + 8;
 

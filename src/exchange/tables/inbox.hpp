@@ -5,6 +5,7 @@
 
 #include "exchange/spike_router.hpp"
 #include "exchange/tables/batcher.hpp"
+#include "exchange/tables/tables.hpp"
 
 namespace spikemux::tables {
 
@@ -21,7 +22,7 @@ class Inbox {
   virtual bool empty() const = 0;
   /// Makes the next gather() of this worker its first of the interval.
   virtual void rewind(Worker worker) = 0;
-  /// Restarts `batcher` with this worker's next hits. False if none were left.
+  /// Restarts `batcher` with this worker's next rows. False if none were left.
   virtual bool gather(Worker worker, Batcher& batcher) = 0;
 
   /// Of all intervals that were delivered.

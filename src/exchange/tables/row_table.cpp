@@ -15,17 +15,17 @@ constexpr std::size_t hints_per_section = 16;
 
 struct Survey {
   std::vector<std::uint32_t> strip_blocks;
-  std::uint64_t listed = 0;
+  std::uint64_t outside_strips = 0;
 };
 
-Survey survey(const CountedType& counted, StripRule rule) {
+Survey survey(const CountedType& counted, FormRule rule) {
   Survey result{{}, counted.tally->size()};
   std::uint32_t block = 0;
   std::uint32_t admitted = 0;
   const auto close_block = [&] {
     if (admitted >= fewest_in_strip) {
       result.strip_blocks.push_back(block);
-      result.listed -= admitted;
+      result.outside_strips -= admitted;
     }
     admitted = 0;
   };
@@ -34,7 +34,7 @@ Survey survey(const CountedType& counted, StripRule rule) {
   counted.tally->for_each([&](SourceId source, std::uint32_t count) {
     if (source / strip_rows != block) close_block();
     block = source / strip_rows;
-    admitted += rule.admits(source) ? 1 : 0;
+    admitted += rule.admits_to_strip(source) ? 1 : 0;
     connections += count;
     largest = std::max(largest, count);
   });
@@ -51,57 +51,67 @@ void check_rows(std::uint64_t rows) {
 
 }  // namespace
 
-RowTable::RowTable(std::span<const CountedType> types, StripRule rule, Workers& workers) {
+RowTable::RowTable(std::span<const CountedType> types, FormRule rule, Workers& workers) {
   lay_out(types, rule, workers);
-  for_each_index(workers, types.size(), [&](std::size_t i) { fill(sections_[i], *types[i].tally, rule); });
+  for_each_index(workers, types.size(), [&](std::size_t i) { fill(i, *types[i].tally, rule); });
   accumulate();
-  make_hints();
+  if (rule.listed) make_hints();
 }
 
-void RowTable::lay_out(std::span<const CountedType> types, StripRule rule, Workers& workers) {
+void RowTable::lay_out(std::span<const CountedType> types, FormRule rule, Workers& workers) {
   std::vector<Survey> surveys(types.size());
   for_each_index(workers, types.size(), [&](std::size_t i) { surveys[i] = survey(types[i], rule); });
 
   std::uint64_t rows = 0;
-  std::uint32_t listed = 0;
-  Slot slots = 0;
+  std::uint32_t unpacked = 0;
   sections_.reserve(types.size());
   for (std::size_t i = 0; i < types.size(); ++i) {
     const std::vector<std::uint32_t>& blocks = surveys[i].strip_blocks;
-    const Section section{.type = types[i].type,
-                          .first_row = static_cast<std::uint32_t>(rows),
-                          .strips = static_cast<std::uint32_t>(blocks.size()),
-                          .listed = static_cast<std::uint32_t>(surveys[i].listed),
-                          .first_strip = static_cast<std::uint32_t>(strip_blocks_.size()),
-                          .first_listed = listed,
-                          .slots = types[i].tally->connections(),
-                          .slots_before = slots};
-    rows += blocks.size() * strip_rows + section.listed;
+    const auto others = static_cast<std::uint32_t>(surveys[i].outside_strips);
+    rows += blocks.size() * strip_rows + others;
     check_rows(rows);
-    listed += section.listed;
-    slots += section.slots;
+    sections_.push_back({.type = types[i].type,
+                         .first_row = unpacked,
+                         .strips = static_cast<std::uint32_t>(blocks.size()),
+                         .listed = rule.listed ? others : 0,
+                         .packed = rule.listed ? 0 : others,
+                         .first_strip = static_cast<std::uint32_t>(strip_blocks_.size()),
+                         .slots = types[i].tally->connections()});
+    unpacked += sections_.back().unpacked();
     strip_blocks_.insert(strip_blocks_.end(), blocks.begin(), blocks.end());
-    sections_.push_back(section);
   }
   strip_blocks_.shrink_to_fit();
-  starts_ = LargeArray<std::uint32_t>(rows + 1, RaggedEnd::small_pages);
-  listed_sources_ = LargeArray<SourceId>(listed, RaggedEnd::small_pages);
+  starts_ = LargeArray<std::uint32_t>(unpacked + std::size_t{1}, RaggedEnd::small_pages);
+  if (rule.listed) {
+    listed_sources_ = LargeArray<SourceId>(unpacked, RaggedEnd::small_pages);
+  } else {
+    packed_.resize(types.size());
+  }
 }
 
-/// Leaves each row's length in `starts_`.
-void RowTable::fill(const Section& section, const Tally& tally, StripRule rule) {
+/// Leaves the length of each row that is not packed in `starts_`.
+void RowTable::fill(std::size_t index, const Tally& tally, FormRule rule) {
+  const Section& section = sections_[index];
+  if (rule.listed) {
+    std::uint32_t row = section.first_row;
+    return tally.for_each([&](SourceId source, std::uint32_t count) {
+      starts_[row] = count;
+      listed_sources_[row++] = source;
+    });
+  }
   const std::span<const std::uint32_t> blocks = strip_blocks(section);
   std::uint32_t strip = 0;
-  std::uint32_t listed = 0;
+  PackedRows packed;
   tally.for_each([&](SourceId source, std::uint32_t count) {
     while (strip < blocks.size() && blocks[strip] < source / strip_rows) ++strip;
-    if (strip < blocks.size() && blocks[strip] == source / strip_rows && rule.admits(source)) {
+    if (strip < blocks.size() && blocks[strip] == source / strip_rows && rule.admits_to_strip(source)) {
       starts_[section.first_row + strip * strip_rows + source % strip_rows] = count;
     } else {
-      starts_[section.first_listed_row() + listed] = count;
-      listed_sources_[section.first_listed + listed++] = source;
+      packed.append(source, count);
     }
   });
+  packed.finish();
+  packed_[index] = std::move(packed);
 }
 
 void RowTable::accumulate() {
@@ -112,6 +122,7 @@ void RowTable::accumulate() {
     if ((start + count) >> 32 != start >> 32) wraps_.push_back(row + 1);
     start += count;
   }
+  for (Section& section : sections_) section.slots_before = start_of(section.first_row);
 }
 
 void RowTable::make_hints() {
@@ -146,19 +157,16 @@ const Section* RowTable::find_section(SynapseType type) const {
   return found != sections_.end() && found->type == type ? &*found : nullptr;
 }
 
-Row RowTable::search(const Section& section, SourceId source) const {
-  const std::span<const SourceId> listed = listed_sources(section);
-  const auto found = std::lower_bound(listed.begin(), listed.end(), source);
-  if (found != listed.end() && *found == source) {
-    return read(section, section.first_listed_row() + (found - listed.begin()), source);
-  }
-  const std::span<const std::uint32_t> blocks = strip_blocks(section);
-  const auto strip = std::lower_bound(blocks.begin(), blocks.end(), source / strip_rows) - blocks.begin();
-  return read(section, section.first_row + strip * strip_rows + source % strip_rows, source);
+PackedRows::Cursor RowTable::packed_cursor(const Section& section) const {
+  const Slot unpacked_slots = start_of(section.first_row + section.unpacked()) - section.slots_before;
+  return {section.packed > 0 ? packed_rows(section).bytes() : ByteView(), section.first_slot + unpacked_slots,
+          section.first_id + section.unpacked()};
 }
 
 std::size_t RowTable::bytes() const {
-  return sections_.size() * sizeof(Section) + section_hints_.size() * sizeof(std::uint16_t) +
+  std::size_t packed_bytes = packed_.size() * sizeof(PackedRows);
+  for (const PackedRows& packed : packed_) packed_bytes += packed.bytes().size();
+  return packed_bytes + sections_.size() * sizeof(Section) + section_hints_.size() * sizeof(std::uint16_t) +
          starts_.bytes() + listed_sources_.bytes() +
          (wraps_.size() + strip_blocks_.size()) * sizeof(std::uint32_t);
 }

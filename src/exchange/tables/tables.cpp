@@ -16,8 +16,7 @@ void merge_threads(const Tables& tables, Worker worker, SynapseType type,
     std::uint32_t row;
   };
   const auto cursor_at = [&](std::size_t thread, const Section* section, std::uint32_t row) {
-    return Cursor{std::uint64_t{tables.rows[thread].listed_source(*section, row)} << 32 | thread, section,
-                  row};
+    return Cursor{std::uint64_t{tables.rows[thread].listed_sources()[row]} << 32 | thread, section, row};
   };
   const auto later = [](const Cursor& a, const Cursor& b) { return a.key > b.key; };
 
@@ -40,6 +39,16 @@ void merge_threads(const Tables& tables, Worker worker, SynapseType type,
 }
 
 }  // namespace
+
+double Tables::packed_row_bytes(std::size_t table) const {
+  std::uint64_t packed = 0;
+  std::size_t bytes = indices[table].sparse.bytes();
+  for (const Section& section : rows[table].sections()) {
+    packed += section.packed;
+    bytes += rows[table].packed_rows(section).bytes().size();
+  }
+  return packed > 0 ? static_cast<double>(bytes) / static_cast<double>(packed) : 0;
+}
 
 SourceSet Tables::wanted(std::uint64_t sources, Workers& pool) const {
   SourceSet set(sources);

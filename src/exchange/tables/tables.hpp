@@ -1,15 +1,23 @@
 // All that a process knows about where its synapses lie.
 #pragma once
 
+#include <numeric>
 #include <vector>
 
 #include "exchange/tables/row_table.hpp"
-#include "exchange/tables/source_index.hpp"
+#include "exchange/tables/sparse_index.hpp"
+#include "exchange/tables/strip_index.hpp"
 
 namespace spikemux::tables {
 
 /// Which threads have a table in common.
 enum class Grouping { per_thread, per_worker, per_process };
+
+/// Leads from a source to its rows in one table, in a time that follows the rows found.
+struct SourceIndex {
+  StripIndex strips;
+  SparseIndex sparse;
+};
 
 struct Tables {
   Grouping grouping = Grouping::per_worker;
@@ -18,6 +26,7 @@ struct Tables {
   std::vector<SourceIndex> indices;  ///< One for each table; none per thread, where senders name the rows.
   std::vector<Slot> slot_counts;     ///< By type.
   std::vector<std::uint32_t> row_counts;
+  std::uint64_t wanted_sources = 0;  ///< That have a row.
 
   bool hands_over() const { return grouping == Grouping::per_process && workers > 1; }
 
@@ -26,16 +35,28 @@ struct Tables {
     return grouping == Grouping::per_thread ? thread : thread % workers;
   }
 
+  /// Means over the wanted sources and all tables, and never 0. Empty rows in strips count.
+  double rows_per_source() const { return per_source(row_counts); }
+  double synapses_per_source() const { return per_source(slot_counts); }
+
   std::size_t bytes() const {
     std::size_t total = 0;
     for (const RowTable& table : rows) total += table.bytes();
-    for (const SourceIndex& index : indices) total += index.bytes();
+    for (const SourceIndex& index : indices) total += index.strips.bytes() + index.sparse.bytes();
     return total;
   }
 
+  /// The mean, with its share of the index. Only for tables that are not per thread.
+  double packed_row_bytes(std::size_t table) const;
   /// The sources that have a row. Only for tables that are not per thread.
   SourceSet wanted(std::uint64_t sources, Workers& pool) const;
   void for_each_row(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
+
+ private:
+  template <class Counts>
+  double per_source(const Counts& by_type) const {
+    return std::accumulate(by_type.begin(), by_type.end(), 1.0) / static_cast<double>(wanted_sources + 1);
+  }
 };
 
 }  // namespace spikemux::tables

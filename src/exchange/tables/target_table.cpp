@@ -60,9 +60,7 @@ std::vector<Parcel> parcels_of(std::vector<Bytes> by_rank) {
 std::vector<Parcel> row_counts(const Tables& tables, const Placement& placement) {
   LargeArray<std::uint32_t> counts(placement.sources());
   for (const RowTable& table : tables.rows) {
-    for (const Section& section : table.sections()) {
-      for (const SourceId source : table.listed_sources(section)) ++counts[source];
-    }
+    for (const SourceId source : table.listed_sources()) ++counts[source];
   }
   std::vector<Bytes> by_rank(placement.processes());
   std::vector<std::uint32_t> last_index(placement.processes());
@@ -86,7 +84,7 @@ std::vector<Parcel> announcements(const Tables& tables, const Placement& placeme
     const RowTable& table = tables.rows[thread];
     const auto end = static_cast<std::uint32_t>(table.rows() * (round + 1) / rounds);
     for (auto row = static_cast<std::uint32_t>(table.rows() * round / rounds); row < end; ++row) {
-      const SourceId source = table.listed_source(table.sections()[table.section_of(row)], row);
+      const SourceId source = table.listed_sources()[row];
       const Rank sender = placement.rank_of(source);
       const Announcement announcement{placement.index_of(source), row, thread};
       coders[sender].write(announcement, by_rank[sender]);

@@ -1,0 +1,37 @@
+// Leads from a source to its rows in one table's strips, of whatever types.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "exchange/tables/batcher.hpp"
+#include "exchange/tables/row_table.hpp"
+
+namespace spikemux::tables {
+
+class StripIndex {
+ public:
+  StripIndex() = default;
+  explicit StripIndex(const RowTable& table);
+
+  /// Adds the rows that a few hundred spikes reach, in the spikes' order.
+  void find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const;
+  std::size_t bytes() const {
+    return blocks_.size() * sizeof(std::uint32_t) + strips_.size() * sizeof(Strip);
+  }
+
+ private:
+  struct Strip {
+    std::uint32_t first_row;
+    std::uint32_t section;
+  };
+
+  std::size_t block_of(Spike spike) const;
+  std::span<const Strip> strips_of(Spike spike) const;
+
+  // The strips of block b are strips_[blocks_[b]] up to strips_[blocks_[b + 1]].
+  std::vector<std::uint32_t> blocks_;
+  std::vector<Strip> strips_;
+};
+
+}  // namespace spikemux::tables
