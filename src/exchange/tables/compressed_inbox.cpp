@@ -244,12 +244,11 @@ class SharedOutInbox final : public CompressedInbox {
 
   const double fewest_claimed_spikes_ =
       std::max(fewest_claimed_deliveries / tables_.synapses_per_source(),
-               fewest_claimed_rows_per_type* static_cast<double>(tables_.rows[0].sections().size()) /
-                   tables_.rows_per_source());
+               static_cast<double>(tables_.rows[0].sections().size()) / tables_.rows_per_source() *
+                   fewest_claimed_rows_per_type);
   bool packed_ = false;
   std::vector<std::size_t> claim_starts_;  // and the end: blocks if packed_, else spikes
   alignas(64) std::atomic<std::size_t> next_claim_{0};
-};
 };
 
 }  // namespace
