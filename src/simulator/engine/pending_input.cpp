@@ -18,12 +18,34 @@ constexpr unsigned ahead_shift = 2;
 
 std::size_t plane_bytes(const InputGeometry& geometry) { return geometry.ring_cells() * sizeof(double); }
 
-void save_row(std::uint64_t key, const double* sums, std::vector<Bytes>& neurons) {
+/// A row of a block's sums, with the key that is stored before each.
+struct KeyedRow {
+  KeyedRow(std::uint64_t number, const double* row, Bytes& scratch) : sums(row) {
+    scratch.clear();
+    ByteWriter(scratch).varint(number);
+    key_bytes = static_cast<std::uint32_t>(scratch.size());
+    std::ranges::copy(scratch, key.begin());
+  }
+
+  const double* sums;
+  std::array<std::byte, 4> key{};
+  std::uint32_t key_bytes;
+};
+
+/// Appends the sums that are not zero. Nothing can predict which those are, so all are written and those
+/// kept.
+void save_rows(std::span<const KeyedRow> rows, std::vector<Bytes>& neurons) {
+  Bytes scratch(rows.size() * (sizeof(KeyedRow::key) + sizeof(double)));
   for (std::size_t neuron = 0; neuron < neurons.size(); ++neuron) {
-    if (sums[neuron] == 0) continue;
-    ByteWriter out(neurons[neuron]);
-    out.varint(key);
-    out.put(sums[neuron]);
+    std::byte* end = scratch.data();
+    for (const KeyedRow& row : rows) {
+      const double sum = row.sums[neuron];
+      const std::size_t key_bytes = row.key_bytes;
+      std::memcpy(end, &row.key, sizeof row.key);
+      std::memcpy(end + key_bytes, &sum, sizeof sum);
+      end += (key_bytes + sizeof sum) * static_cast<std::size_t>(std::bit_cast<std::uint64_t>(sum) << 1 != 0);
+    }
+    neurons[neuron].insert(neurons[neuron].end(), scratch.data(), end);
   }
 }
 
@@ -164,6 +186,8 @@ void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neuro
   neurons.resize(std::min(geometry_.tile_size(), geometry_.sign_cells));
   for (Bytes& bytes : neurons) bytes.clear();
   const Step window = geometry_.window_steps;
+  std::vector<KeyedRow> rows;
+  Bytes key_scratch;
   for (Interval steps{0, step}; steps.last - step < geometry_.max_delay;) {
     steps = geometry_.part_of_window(steps.last + 1, step + geometry_.max_delay);
     const std::uint32_t block = geometry_.block_of(steps.first, tile);
@@ -179,14 +203,16 @@ void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neuro
       sums = scratch();
       add_queue(block, sums);
     }
+    rows.clear();
     for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
       for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
         const std::uint64_t key = std::uint64_t{arrival - step} << ahead_shift | sign;
         const std::size_t row = (arrival % window * 2 + sign) * geometry_.sign_cells;
-        save_row(key, sums.coarse + row, neurons);
-        if (sums.fine != nullptr) save_row(key | fine_bit, sums.fine + row, neurons);
+        rows.emplace_back(key, sums.coarse + row, key_scratch);
+        if (sums.fine != nullptr) rows.emplace_back(key | fine_bit, sums.fine + row, key_scratch);
       }
     }
+    save_rows(rows, neurons);
     if (queued) std::fill(scratch_.begin(), scratch_.end(), 0);
   }
   for (Bytes& bytes : neurons) ByteWriter(bytes).varint(0);
