@@ -44,6 +44,8 @@ is folded into the ring, so memory stays bounded. Sums are exact, so the form ca
 - **The first loop was scalar**, with a table from address to cell, on the guess that memory was the only cost. It took 16 to
   30 instructions a delivery and spilled registers. Unpacking and addressing 16 synapses at a time with vector instructions
   leaves a loop of one prefetch and one addition. It also removed the table, and a second path that static synapses had had.
+  `bench_pending_input` keeps the scalar loop. On a loaded machine it delivered in 3.0 ns against 2.3 for `cortex_62k` (summed), and in
+  7.2 against 2.3 for `cortex_500k_fanout` (queued, where it also divides to find the block).
 - **Disabled speculative store bypass** was the first suspect for the slow additions. A probe that loaded eight addresses
   before storing any gained nothing (1.1 against 1.5 ns in L1), so it was not that.
 - **Tuning the prefetches did nothing.** On `cortex_62k`, delivery took 0.77 to 0.86 s per model second with synapses fetched

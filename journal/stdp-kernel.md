@@ -27,6 +27,10 @@ or more runs, or the typical figure where marked.
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
 | ns per synapse | 6.4 | 5.5 | 11 | 7.5 | 17 | 101 |
 
+Two losing designs are kept in `bench/dynamics/stdp_alternatives.cpp`, rewritten with today's polynomials and checked bit for bit
+against the winner. On a loaded machine the winner took 5.7 ns, the scalar look-up and queue 31, and a kernel without any vectors 40.
+Only for a lone synapse is the last one the fastest: 54 ns against 98.
+
 That is why `transmit` takes many rows. With AVX2 the main case took 17 ns while all cores were busy.
 
 ## Choices
@@ -48,6 +52,7 @@ That is why `transmit` takes many rows. With AVX2 the main case took 17 ns while
 - Highway 1.0.3 declares the table for `Compress` as a local `constexpr` array, and GCC 12 copies its 2 KB to the
   stack at every call. Three quarters of the rounds' time was `rep movsq`.
 - Potentiating silent sources early, at the horizon, would bound the history with the same effective weights. It was
-  built and removed, because exported weights would then differ from NEST's.
+  built and removed, because exported weights would then differ from NEST's. [synapse-records.md](synapse-records.md) has
+  what bounds it now.
 
 The aim of 4 ns is missed. The profile is flat: 40% rounds of potentiation, 35% look-up, 8% depression.

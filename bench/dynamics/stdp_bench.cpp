@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "simulator/dynamics/synapses.hpp"
+#include "dynamics/stdp_alternatives.hpp"
 #include "simulator/model/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 
@@ -24,8 +24,10 @@ void fill(SpikeHistory& history, std::mt19937& random) {
   }
 }
 
-/// Arguments: the synapses in a row, and the rows in a call.
-void transmit(benchmark::State& state) {
+using Kernel = void (*)(const StdpSetting&, std::span<const StdpRow>);
+
+/// Arguments: the synapses in a row, and the rows in a call. Without an `alternative`, it times StdpRule.
+void transmit(benchmark::State& state, Kernel alternative) {
   use_vector_target_from_environment();
   const Model model = load_model(SPIKEMUX_SOURCE_DIR "/models/cortex_62k_stdp.toml");
   std::mt19937 random(1);
@@ -57,17 +59,33 @@ void transmit(benchmark::State& state) {
 
   const auto& parameters = std::get<StdpSynapse>(model.synapse_types.back().model);
   StdpRule rule(model.step_ms, history);
+  std::fill(weights.begin(), weights.end(), 15);
+  rule.transmit(parameters, rows);
+  const std::vector<double> expected = weights;
   for ([[maybe_unused]] auto iteration : state) {
     std::fill(weights.begin(), weights.end(), 15);
-    for (std::size_t first = 0; first < rows.size(); first += call_size)
-      rule.transmit(parameters, {&rows[first], call_size});
+    for (std::size_t first = 0; first < rows.size(); first += call_size) {
+      const std::span call(&rows[first], call_size);
+      alternative == nullptr ? rule.transmit(parameters, call)
+                             : alternative({model.step_ms, history, parameters}, call);
+    }
   }
+  if (weights != expected) throw Error("the weights differ from those of one call of StdpRule");
   state.counters["each"] = {static_cast<double>(synapses),
                             benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
-BENCHMARK(transmit)->Args({275, 1})->Args({275, 4})->Args({275, 16})->Args({40, 1})->Args({40, 200});
-BENCHMARK(transmit)->Args({4, 1000})->Args({1, 1})->Args({1, 1000});
+BENCHMARK_CAPTURE(transmit, chosen, nullptr)
+    ->Args({275, 1})
+    ->Args({275, 4})
+    ->Args({275, 16})
+    ->Args({40, 1})
+    ->Args({40, 200})
+    ->Args({4, 1000})
+    ->Args({1, 1})
+    ->Args({1, 1000});
+BENCHMARK_CAPTURE(transmit, scalar_queue, learn_with_scalar_queue)->Args({275, 16})->Args({1, 1});
+BENCHMARK_CAPTURE(transmit, one_by_one, learn_one_by_one)->Args({275, 16})->Args({1, 1});
 
 }  // namespace
 }  // namespace spikemux::sim
