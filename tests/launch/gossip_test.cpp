@@ -2,24 +2,47 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
+
 #include "launch/folder.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::launch {
 namespace {
 
+class CountingTransport final : public Transport {
+ public:
+  explicit CountingTransport(std::unique_ptr<Transport> inner) : inner_(std::move(inner)) {}
+  Rank rank() const override { return inner_->rank(); }
+  const Machines& machines() const override { return inner_->machines(); }
+  std::size_t backlog(Rank to) const override { return inner_->backlog(to); }
+  void poll(Receiver& receiver) override { inner_->poll(receiver); }
+  void wait(Duration /*limit*/, bool /*spin*/) override {}
+  void wake() override {}
+  void send(Rank to, std::span<const ByteView> parts) override {
+    ++messages;
+    inner_->send(to, parts);
+  }
+
+  std::size_t messages = 0;
+
+ private:
+  std::unique_ptr<Transport> inner_;
+};
+
 /// Members that take turns on one thread.
 class Crowd {
  public:
-  explicit Crowd(Rank size)
-      : network_(Machines::in_blocks(std::vector<std::string>(size, "host"), size)),
+  explicit Crowd(Rank size, Duration pace = {})
+      : pace_(pace),
+        network_(Machines::in_blocks(std::vector<std::string>(size, "host"), size)),
         transports_(size),
         members_(size) {}
 
   void start(Rank member, std::optional<Manifest> held) {
     members_[member].reset();
-    transports_[member] = network_.attach(member);
-    members_[member].emplace(*transports_[member], folder_.path(), std::move(held));
+    transports_[member] = std::make_unique<CountingTransport>(network_.attach(member));
+    members_[member].emplace(*transports_[member], folder_.path(), std::move(held), pace_);
   }
 
   /// Returns the number of rounds until nobody had news twice: an answer to a new link is none yet.
@@ -33,12 +56,19 @@ class Crowd {
     return rounds;
   }
 
+  std::size_t most_messages() const {
+    std::size_t most = 0;
+    for (const auto& transport : transports_) most = std::max(most, transport->messages);
+    return most;
+  }
+
   Gossip& operator[](Rank member) { return *members_[member]; }
 
  private:
+  Duration pace_;
   TestFolder folder_;
   test::LocalNetwork network_;
-  std::vector<std::unique_ptr<Transport>> transports_;
+  std::vector<std::unique_ptr<CountingTransport>> transports_;
   std::vector<std::optional<Gossip>> members_;
 };
 
@@ -78,6 +108,16 @@ TEST(Gossip, AllLearnWhoIsMissingAndThenTheNewestManifest) {
     EXPECT_TRUE(crowd[member].settled());
     EXPECT_EQ(crowd[member].newest(), revision(3));
   }
+}
+
+TEST(Gossip, MembersThatComeOneByOneCostLogarithmicallyManyMessages) {
+  constexpr Rank size = 256;
+  Crowd crowd(size, std::chrono::hours(1));
+  for (Rank member = size; member-- > 0;) {
+    crowd.start(member, revision(1));
+    crowd.talk();
+  }
+  EXPECT_LE(crowd.most_messages(), neighbours_of(0, size).size() * 2 * std::bit_width(size));
 }
 
 TEST(Gossip, ANewcomerCannotChangeARunningRun) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <set>
 
 #include "launch/folder/model_copy.hpp"
@@ -45,10 +46,11 @@ std::vector<Rank> neighbours_of(Rank member, Rank members) {
   return {neighbours.begin(), neighbours.end()};
 }
 
-Gossip::Gossip(Transport& transport, Path folder, std::optional<Manifest> held)
+Gossip::Gossip(Transport& transport, Path folder, std::optional<Manifest> held, Duration pace)
     : transport_(transport),
       folder_(std::move(folder)),
-      neighbours_(neighbours_of(transport.rank(), transport.machines().processes())) {
+      neighbours_(neighbours_of(transport.rank(), transport.machines().processes())),
+      pace_(pace) {
   view_.heard.resize((transport.machines().processes() + 7) / 8);
   view_.heard[transport.rank() / 8] = 1U << transport.rank() % 8;
   view_.newest = without_files(held);
@@ -60,7 +62,7 @@ bool Gossip::turn(Duration limit) {
   tell_neighbours_if_changed();
   transport_.wait(limit, false);
   transport_.poll(*this);
-  const bool news = changed_ || piece_;
+  const bool news = changed_ || has_grown_ || piece_;
   tell_neighbours_if_changed();
   return news;
 }
@@ -154,8 +156,20 @@ Step Gossip::own_saved_step() const try {
   return 0;
 }
 
+bool Gossip::is_time_to_tell(Rank heard) const {
+  const Rank members = transport_.machines().processes();
+  return heard >= 2 * heard_when_told_ || 2 * (members - heard) <= members - heard_when_told_ ||
+         std::chrono::steady_clock::now() - told_at_ >= pace_;
+}
+
 void Gossip::tell_neighbours_if_changed() {
-  if (!std::exchange(changed_, false)) return;
+  owes_growth_ |= std::exchange(has_grown_, false);
+  Rank heard = 0;
+  for (const std::uint8_t bits : view_.heard) heard += std::popcount(bits);
+  if (!changed_ && !(owes_growth_ && is_time_to_tell(heard))) return;
+  changed_ = owes_growth_ = false;
+  told_at_ = std::chrono::steady_clock::now();
+  heard_when_told_ = heard;
   for (const Rank neighbour : neighbours_) tell(neighbour);
 }
 
@@ -179,7 +193,7 @@ void Gossip::hear(Rank from, ByteReader message) {
 void Gossip::merge(const View& theirs) {
   if (view_.settled) return;
   for (std::size_t i = 0; i < view_.heard.size(); ++i) {
-    changed_ |= (theirs.heard[i] & ~view_.heard[i]) != 0;
+    has_grown_ |= (theirs.heard[i] & ~view_.heard[i]) != 0;
     view_.heard[i] |= theirs.heard[i];
   }
   if (theirs.stop && !view_.stop) request_stop();
@@ -189,7 +203,7 @@ void Gossip::merge(const View& theirs) {
     view_.newest = theirs.newest;
     view_.origin = theirs.origin;
     view_.settled = theirs.settled;
-    changed_ = true;
+    (theirs.settled ? changed_ : has_grown_) = true;
   }
 }
 

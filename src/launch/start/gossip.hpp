@@ -19,7 +19,9 @@ std::vector<Rank> neighbours_of(Rank member, Rank members);
 class Gossip final : private Receiver {
  public:
   /// `held` is the manifest of this member's copy of the model, if it has an intact one.
-  Gossip(Transport& transport, Path folder, std::optional<Manifest> held);
+  /// Who else has come is told once in `pace`, unless that doubles those heard of or halves the others.
+  Gossip(Transport& transport, Path folder, std::optional<Manifest> held,
+         Duration pace = std::chrono::milliseconds(200));
 
   /// Tells what is new, waits up to `limit`, and takes in what came. True if any of that was new.
   bool turn(Duration limit);
@@ -62,6 +64,7 @@ class Gossip final : private Receiver {
   void on_link(Rank peer) override { tell(peer); }
   void tell(Rank peer);
   Step own_saved_step() const;
+  bool is_time_to_tell(Rank heard) const;
   void tell_neighbours_if_changed();
   void hear(Rank from, ByteReader message);
   void merge(const View& theirs);
@@ -72,7 +75,12 @@ class Gossip final : private Receiver {
   Path folder_;
   std::vector<Rank> neighbours_;
   View view_;
-  bool changed_ = true;
+  Duration pace_;
+  bool changed_ = true;     // in a way that cannot wait
+  bool has_grown_ = false;  // in this turn, by members or a newer manifest
+  bool owes_growth_ = false;
+  TimePoint told_at_;
+  Rank heard_when_told_ = 0;
   std::map<Rank, View> their_views_;
   Step saved_step_ = 0;
   Bytes question_;
