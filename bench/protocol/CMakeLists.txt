@@ -11,9 +11,9 @@ add_executable(bench_blocks blocks.cpp)
 spikemux_set_flags(bench_blocks)
 target_link_libraries(bench_blocks PRIVATE spikemux::exchange benchmark::benchmark_main)
 
-set(simulation ${PROJECT_SOURCE_DIR}/tests/simulation)
-add_executable(bench_large_run large_run.cpp ${simulation}/fiber.cpp ${simulation}/network.cpp
-                               ${simulation}/timeline.cpp)
+set(simulation large/large_run large/metered_network disk fiber host model network timeline volume)
+list(TRANSFORM simulation REPLACE ".+" "${PROJECT_SOURCE_DIR}/tests/simulation/\\0.cpp")
+add_executable(bench_large_run large_run.cpp ${simulation})
 spikemux_set_flags(bench_large_run)
 target_include_directories(bench_large_run PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(bench_large_run PRIVATE spikemux::exchange CLI11::CLI11 fmt::fmt)
+target_link_libraries(bench_large_run PRIVATE spikemux::checkpoint spikemux::exchange CLI11::CLI11 fmt::fmt)

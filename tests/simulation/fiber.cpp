@@ -30,6 +30,11 @@ void arrived_from(void* saved, const void** stack, std::size_t* bytes) {
 
 }  // namespace
 
+StackPool::~StackPool() {
+  for (const std::span<std::byte> stack : free_)
+    munmap(stack.data() - guard_bytes, guard_bytes + stack_bytes);
+}
+
 std::span<std::byte> StackPool::take() {
   if (free_.empty()) {
     void* start =

@@ -11,6 +11,10 @@ namespace spikemux::simulation {
 
 class StackPool {
  public:
+  StackPool() = default;
+  StackPool(const StackPool&) = delete;
+  ~StackPool();
+
   std::span<std::byte> take();
   void give_back(std::span<std::byte> stack) { free_.push_back(stack); }
 

@@ -20,8 +20,13 @@ class Accusations {
   /// Forgets all hearsay.
   void clear() { words_.clear(); }
 
+  bool is_empty() const;
+  bool has(Rank rank) const;
+  /// With the withdrawn ones.
+  std::size_t words() const { return words_.size(); }
   std::vector<Rank> ranks() const;
-  std::vector<Accusation> to_send(Duration now) const;
+  /// The words that were made or withdrawn here at `since` or later.
+  std::vector<Accusation> to_send(Duration now, Duration since) const;
   /// Whether ranks() has changed since the last call.
   bool take_news() { return std::exchange(has_news_, false); }
 
@@ -29,13 +34,17 @@ class Accusations {
   struct Word {
     Duration time;
     bool is_withdrawn;
+    Duration news_at{};
   };
 
-  void note(Rank rank, Word word);
+  using Words = std::map<Rank, Word>;
+
+  /// Returns the place after the word, which is a good `hint` for the next rank.
+  Words::iterator note(Words::iterator hint, Rank rank, Word word, Duration now);
 
   Duration lifetime_;
   std::size_t limit_;
-  std::map<Rank, Word> words_;
+  Words words_;
   std::vector<Rank> own_;
   bool has_news_ = false;
 };

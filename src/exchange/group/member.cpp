@@ -45,6 +45,7 @@ void Member::enter(Epoch floor) {
   if (failure_) std::rethrow_exception(failure_);
   if (ending_.verdict()) throw_verdict(*ending_.verdict());
   pump_.poll();  // a neighbour's proposal saves one of our own
+  if (!is_joining()) ++waits_[index_of(Channel::main)].count;
   roster_.enter(floor);
 }
 
@@ -112,7 +113,7 @@ template <class Ready>
 void Member::block(Pump::Lock& lock, const Wait& what, const IdleWork& idle, Ready ready) {
   const Channel channel = channel_of(what.lane);
   Wait& wait = waits_[index_of(channel)];
-  wait = {wait.count + 1, true, what.for_room, what.lane, what.peers};
+  wait = {wait.count + (is_joining() ? 0 : 1), true, what.for_room, what.lane, what.peers};
   try {
     pump_.poll();
     for (bool has_work = idle != nullptr; throw_if_over(), !ready();) {
@@ -157,7 +158,7 @@ void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes>
     return arrived == from.size();
   };
   if (ready()) {
-    ++waits_[index_of(channel_of(lane))].count;
+    waits_[index_of(channel_of(lane))].count += is_joining() ? 0 : 1;
   } else {
     if (channel_of(lane) != Channel::main) pump_.hasten();
     block(lock, {0, true, false, lane, from}, idle, ready);

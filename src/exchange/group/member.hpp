@@ -64,6 +64,8 @@ class Member final : Pump::Client, Roster::Listener {
 
   template <class Ready>
   void block(Pump::Lock& lock, const Wait& what, const IdleWork& idle, Ready ready);
+  /// A join counts as one wait, however often a later epoch makes it start again.
+  bool is_joining() const { return roster_.entered() != roster_.joined(); }
   void throw_if_over() const;
   [[noreturn]] void throw_verdict(const Verdict& verdict) const;
   void declare(Verdict verdict);

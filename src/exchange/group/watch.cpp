@@ -18,16 +18,19 @@ constexpr Duration fresh_for = 400ms;
 constexpr Duration slow_named_after = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
-/// Bounds the links that one process opens to look behind late peers.
-constexpr std::size_t max_extra_peers = 64;
+/// These bound the links that one process of a large run opens to look behind late peers.
+constexpr std::size_t extra_peers = 16;
+constexpr std::size_t extra_peers_when_cut_off = 64;
+/// After the first accusation, witnesses have this long to be heard.
+constexpr Duration witnesses_heard_after = 500ms;
 /// Of the peers that a direct exchange waits for. The rest have neighbours to watch them.
 constexpr std::size_t max_probed_strangers = 16;
-/// Up to here a process may as well probe all others.
+/// Up to here a process with a late peer may as well probe all others.
 constexpr Rank small_run = 64;
 /// A new link's first round trip can take two ticks on an idle machine.
 constexpr Duration usual_delay = 100ms;
 constexpr Duration longest_slack = 5s;
-constexpr std::size_t max_silent = 4096;
+constexpr Duration whole_lists_period = 200ms;
 constexpr std::size_t max_slow = 64;
 
 /// A renewal takes up to one period for each stage that it crosses.
@@ -37,6 +40,11 @@ Duration accusation_lifetime(const Layout& layout) {
 
 bool has(const std::vector<Rank>& ranks, Rank rank) {
   return std::find(ranks.begin(), ranks.end(), rank) != ranks.end();
+}
+
+bool names(const std::vector<Accusation>& words, Rank rank) {
+  return std::any_of(words.begin(), words.end(),
+                     [&](const Accusation& word) { return word.rank == rank && word.is_withdrawn == 0; });
 }
 
 void sort_unique(std::vector<Rank>& ranks) {
@@ -53,8 +61,9 @@ Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
       machines_(machines),
       timeout_(options.timeout),
       progress_timeout_(options.progress_timeout),
-      silent_(accusation_lifetime(layout), max_silent),
-      slow_(accusation_lifetime(layout), max_slow) {}
+      silent_(accusation_lifetime(layout), layout.size()),
+      slow_(accusation_lifetime(layout), max_slow),
+      witnesses_(accusation_lifetime(layout), layout.size()) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
                                             const std::vector<Rank>& unresponsive) {
@@ -63,6 +72,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
   measure_slack();
   choose_watched(activities, unresponsive);
   accuse();
+  bear_witness();
 
   std::uint8_t blocked_channels = 0;
   for (std::size_t i = 0; i < channel_count; ++i) blocked_channels |= activities[i].blocked << i;
@@ -84,9 +94,10 @@ void Watch::find_stall(const Activities& activities) {
       sort_unique(missing_);
     }
   }
-  if (was_stalled && !stall_) {
+  if ((was_stalled && !stall_) || unchanged_since_[index_of(Channel::main)] == clock_) {  // all that is over
     silent_.clear();
     slow_.clear();
+    witnesses_.clear();
   }
 }
 
@@ -95,14 +106,18 @@ void Watch::choose_watched(const Activities& activities, const std::vector<Rank>
   const auto add = [&](const std::vector<Rank>& more) {
     ranks.insert(ranks.end(), more.begin(), more.begin() + std::min(more.size(), max_probed_strangers));
   };
+  if (stall_) {
+    ranks = roster_.neighbours();
+    if (!is_small()) look_behind_late_peers(ranks);  // strangers have their own neighbours for that
+    add(unresponsive);
+  }
   for (std::size_t i = 0; i < channel_count; ++i) {
     if (clock_ - unchanged_since_[i] >= stalled_after) add(activities[i].missing);
   }
-  if (stall_) {
-    ranks.insert(ranks.end(), roster_.neighbours().begin(), roster_.neighbours().end());
-    add(unresponsive);
-    sort_unique(ranks);
-    look_behind_late_peers(ranks);
+  const auto is_late_peer = [&](Rank rank) { return is_late(rank); };
+  if (stall_ && is_small() && std::any_of(ranks.begin(), ranks.end(), is_late_peer)) {
+    ranks.resize(layout_.size());
+    std::iota(ranks.begin(), ranks.end(), 0);
   }
   ranks.erase(std::remove(ranks.begin(), ranks.end(), roster_.rank()), ranks.end());
   sort_unique(ranks);
@@ -124,34 +139,42 @@ void Watch::measure_slack() {
   slack_ = delays.empty() ? Duration{} : std::clamp(2 * (*median - usual_delay), Duration{}, longest_slack);
 }
 
-// The neighbours of a late peer form a ring, and each probes the next few that might answer. In a small run
-// they probe everybody.
+// The neighbours of a late peer form a ring, and each probes the next few that might answer.
 void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
-  const bool is_small = layout_.size() <= small_run;
-  const bool is_starting = !is_small && roster_.joined() == 0;  // so most peers are late
-  const Duration patience = is_starting ? longest_slack : late_after + slack_;
-  const auto is_late = [&](Rank rank) { return unanswered_for(rank) >= patience; };
-  const std::size_t limit = ranks.size() + max_extra_peers;
+  const auto is_remote = [&](Rank rank) { return machines_.of(rank) != machines_.of(roster_.rank()); };
+  const auto is_lost = [&](Rank rank) { return is_remote(rank) && is_late(rank); };
+  const bool is_cut_off = 2 * std::count_if(ranks.begin(), ranks.end(), is_lost) >
+                          std::count_if(ranks.begin(), ranks.end(), is_remote);
+  const std::size_t limit = ranks.size() + (is_cut_off ? extra_peers_when_cut_off : extra_peers);
   for (std::size_t i = 0; i < ranks.size(); ++i) {
-    const Rank late = ranks[i];
-    if (!is_late(late)) continue;
-    const std::vector<Rank>& ring = ring_around(late);
-    std::size_t reach = is_small ? ring.size() : 2;
-    for (std::size_t j = 0; j < std::min(reach, ring.size()) && ranks.size() < limit; ++j) {
-      const bool is_near = machines_.of(ring[j]) == machines_.of(late);
-      if (is_late(ring[j])) reach += 4;
-      if (is_near && machines_.of(late) != machines_.of(roster_.rank())) ++reach;  // machines fail whole
-      if ((is_near || !is_starting) && !has(ranks, ring[j])) ranks.push_back(ring[j]);
+    if (!is_worth_looking_behind(ranks[i])) continue;
+    const std::vector<Rank>& ring = ring_around(ranks[i]);
+    std::size_t span = is_cut_off ? ring.size() : 2;
+    for (std::size_t j = 0; j < std::min(span, ring.size()) && ranks.size() < limit; ++j) {
+      if (is_late(ring[j])) span += 4;
+      if (!has(ranks, ring[j])) ranks.push_back(ring[j]);
     }
   }
+}
+
+// While a large run starts, most peers can be late. Calling yet other machines would not help, and on a
+// crowded machine it would take time from those that are starting.
+bool Watch::is_worth_looking_behind(Rank rank) {
+  if (roster_.joined() != 0) return is_late(rank);
+  const Machine here = machines_.of(roster_.rank());
+  const Duration patience = machines_.ranks_on(here).size() > small_run ? silent_after : late_after;
+  return machines_.of(rank) == here && unanswered_for(rank) >= patience + slack_;
 }
 
 const std::vector<Rank>& Watch::ring_around(Rank rank) {
   std::vector<Rank>& ring = peers_[rank].ring;
   if (ring.empty()) {
-    ring.resize(layout_.size() <= small_run ? layout_.size() : 0);
-    std::iota(ring.begin(), ring.end(), 0);
-    if (ring.empty()) ring = layout_.neighbours(rank);
+    ring = layout_.neighbours(rank);
+    // Machines mostly fail whole. If another machine's leader has failed alone, those behind it will call.
+    const Machine machine = machines_.of(rank);
+    if (machine != machines_.of(roster_.rank()) && machines_.ranks_on(machine).front() == rank) {
+      std::erase_if(ring, [&](Rank other) { return machines_.of(other) == machine; });
+    }
     std::rotate(ring.begin(), std::upper_bound(ring.begin(), ring.end(), roster_.rank()), ring.end());
   }
   return ring;
@@ -174,6 +197,19 @@ void Watch::accuse() {
   slow_.renew(std::move(slow), clock_);
 }
 
+void Watch::bear_witness() {
+  if (silent_.is_empty()) nobody_silent_at_ = clock_;
+  if (is_small()) return;
+  const bool looks_behind =
+      std::any_of(watched_.begin(), watched_.end(), [&](Rank rank) { return is_worth_looking_behind(rank); });
+  const bool is_witness = looks_behind || clock_ < witness_until_ || silent_.has(roster_.rank());
+  witnesses_.renew(std::vector<Rank>(is_witness ? 1 : 0, roster_.rank()), clock_);
+}
+
+bool Watch::is_small() const { return layout_.size() <= small_run; }
+
+bool Watch::is_late(Rank rank) { return unanswered_for(rank) >= late_after + slack_; }
+
 bool Watch::is_slow(Rank rank) const {
   const auto found = peers_.find(rank);
   if (found == peers_.end()) return false;
@@ -183,27 +219,39 @@ bool Watch::is_slow(Rank rank) const {
   return answers && peer.blocked_channels % (2U << index_of(stall_->channel)) == 0;
 }
 
-Status Watch::make_status(std::uint8_t blocked_channels, bool wants_reply) {
+// News can come in every tick. While the lists are long, they go out whole only about once a probe period.
+void Watch::send_status(Rank to, std::uint8_t blocked_channels, bool wants_reply) {
+  Peer& peer = peers_[to];
+  const bool is_long = silent_.words() + witnesses_.words() > small_run;
+  const bool tells_all = !is_long || peer.echo == 0 || clock_ - peer.told_all >= whole_lists_period;
+  const Duration since = tells_all ? Duration{} : peer.told;
+  peer.told = clock_;
+  if (tells_all) peer.told_all = clock_;
+
   stamp_ = std::max<std::uint64_t>(stamp_ + 1, clock_.count());
-  return {
-      stamp_, 0, done_step(), blocked_channels, wants_reply, silent_.to_send(clock_), slow_.to_send(clock_)};
+  const Status status{.stamp = stamp_,
+                      .echo = peer.stamp,
+                      .done_step = done_step(),
+                      .blocked_channels = blocked_channels,
+                      .wants_reply = wants_reply,
+                      .silent = silent_.to_send(clock_, since),
+                      .slow = slow_.to_send(clock_, since),
+                      .witnesses = witnesses_.to_send(clock_, since)};
+  roster_.post(to, Kind::status, encode(status));
 }
 
 void Watch::probe(std::uint8_t blocked_channels) {
   // In a large run the slow ranks change all the time while it builds or loads. That is not worth messages.
-  has_news_ |= silent_.take_news() ||
-               (slow_.take_news() && (layout_.size() <= small_run || slow_.ranks().size() == 1));
+  has_news_ |= silent_.take_news() || (slow_.take_news() && (is_small() || slow_.ranks().size() == 1));
+  has_news_ |= !silent_.is_empty() && witnesses_.take_news();
   const bool has_news = std::exchange(has_news_, false) && stall_;
-  std::optional<Status> status;
   for (const Rank rank : watched_) {
     Peer& peer = peers_[rank];
     const auto is_recent = [&](std::optional<Duration> time) {
       return time && clock_ - *time < probe_period;
     };
     if (!has_news && (is_recent(peer.probed) || is_recent(peer.answered))) continue;
-    if (!status) status = make_status(blocked_channels, true);
-    status->echo = peer.stamp;
-    roster_.post(rank, Kind::status, encode(*status));
+    send_status(rank, blocked_channels, true);
     peer.probed = clock_;
     if (!peer.unanswered_since) peer.unanswered_since = clock_;
   }
@@ -236,21 +284,31 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     peer.blocked_channels = status.blocked_channels;
     silent_.merge(status.silent, clock_);
     slow_.merge(status.slow, clock_);
+    witnesses_.merge(status.witnesses, clock_);
   }
-  if (status.wants_reply) {
-    Status reply = make_status(blocked_channels, false);
-    reply.echo = status.stamp;
-    roster_.post(from, Kind::status, encode(reply));
+  if (!roster_.is_neighbour(from) && names(status.witnesses, from)) {
+    const bool was_witness = std::exchange(witness_until_, clock_ + silent_after + slack_) > clock_;
+    if (!was_witness) bear_witness();  // in time for the reply
   }
+  if (status.wants_reply) send_status(from, blocked_channels, false);
 }
 
 std::optional<Watch::Expiry> Watch::check_limits() {
   for (const Rank rank : watched_) {
-    if (unanswered_for(rank) >= timeout_ && !silent().empty()) return Expiry{true, silent()};
+    if (unanswered_for(rank) >= timeout_ && !silent_.is_empty()) return Expiry{true, silent()};
   }
   if (!stall_ || waited() < progress_timeout_) return std::nullopt;
   const std::vector<Rank> ranks = culprits();
   return Expiry{false, ranks.empty() ? missing_ : ranks};
+}
+
+std::vector<Rank> Watch::silent() const {
+  std::vector<Rank> accused = silent_.ranks();
+  if (is_small() || accused.empty() || clock_ - nobody_silent_at_ < witnesses_heard_after) return accused;
+  if (!reach_) reach_.emplace(layout_);
+  std::vector<Rank> witnesses = witnesses_.ranks();
+  witnesses.push_back(roster_.rank());
+  return reach_->missing(accused, std::move(witnesses));
 }
 
 std::vector<Rank> Watch::culprits() const {

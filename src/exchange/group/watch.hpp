@@ -3,7 +3,7 @@
 // A blocked process probes its neighbours and those it waits for. One that completes no round trip is silent,
 // and its own neighbours are then probed too: that finds the ranks behind it, and a way around it. One that
 // is waited for and answers, but is not blocked itself, is slow. Probes and replies spread these accusations,
-// and the highest done step.
+// and the highest done step. In a large run only a few ranks are probed, and Reach tells the rest.
 #pragma once
 
 #include <array>
@@ -14,6 +14,7 @@
 
 #include "exchange/group/accusations.hpp"
 #include "exchange/group/plan.hpp"
+#include "exchange/group/reach.hpp"
 #include "exchange/group/roster.hpp"
 
 namespace spikemux::group {
@@ -58,7 +59,8 @@ class Watch {
   const std::optional<Stall>& stall() const { return stall_; }
   Duration waited() const { return stall_ ? clock_ - stall_->since : Duration{}; }
   std::vector<Rank> culprits() const;
-  std::vector<Rank> silent() const { return silent_.ranks(); }
+  /// With the ranks beyond them.
+  std::vector<Rank> silent() const;
   const std::vector<Rank>& watched() const { return watched_; }
 
  private:
@@ -70,6 +72,8 @@ class Watch {
     std::optional<Duration> probed;
     std::optional<Duration> unanswered_since;
     Duration last_delay{};
+    Duration told{};
+    Duration told_all{};
     std::vector<Rank> ring;  // whom to probe if it is late, from the one after this process on
   };
 
@@ -79,9 +83,13 @@ class Watch {
   void look_behind_late_peers(std::vector<Rank>& ranks);
   const std::vector<Rank>& ring_around(Rank rank);
   void accuse();
+  void bear_witness();
+  bool is_small() const;
+  bool is_worth_looking_behind(Rank rank);
+  bool is_late(Rank rank);
   bool is_slow(Rank rank) const;
   void probe(std::uint8_t blocked_channels);
-  Status make_status(std::uint8_t blocked_channels, bool wants_reply);
+  void send_status(Rank to, std::uint8_t blocked_channels, bool wants_reply);
   std::optional<Expiry> check_limits();
   Duration unanswered_for(Rank rank);
 
@@ -103,6 +111,10 @@ class Watch {
   std::map<Rank, Peer> peers_;
   Accusations silent_;
   Accusations slow_;
+  Accusations witnesses_;               // each speaks only of itself
+  Duration witness_until_{};            // as a witness from afar is in touch
+  Duration nobody_silent_at_{};         // last
+  mutable std::optional<Reach> reach_;  // made when first needed
   std::uint64_t stamp_ = 0;
   bool has_news_ = false;
 };

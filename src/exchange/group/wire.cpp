@@ -47,6 +47,7 @@ Bytes encode(const Status& status) {
   writer.varint(status.wants_reply);
   writer.array(status.silent);
   writer.array(status.slow);
+  writer.array(status.witnesses);
   return bytes;
 }
 
@@ -60,6 +61,7 @@ Status decode_status(ByteView bytes, Rank size) {
   status.wants_reply = reader.varint() != 0;
   status.silent = read_accusations(reader, size);
   status.slow = read_accusations(reader, size);
+  status.witnesses = read_accusations(reader, size);
   return status;
 }
 

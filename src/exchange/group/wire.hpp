@@ -10,7 +10,7 @@
 
 namespace spikemux::group {
 
-inline constexpr std::uint8_t protocol_version = 1;
+inline constexpr std::uint8_t protocol_version = 2;
 
 /// One start of a rank's process. Random, and never 0, which stands for "unknown".
 using Incarnation = std::uint32_t;
@@ -91,6 +91,7 @@ struct Status {
   bool wants_reply = false;
   std::vector<Accusation> silent;
   std::vector<Accusation> slow;
+  std::vector<Accusation> witnesses = {};  ///< See Reach.
 };
 
 /// How the run ended.

@@ -1,0 +1,1 @@
+spikemux_add_test(large_runs simulated_world)

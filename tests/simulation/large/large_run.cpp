@@ -1,0 +1,184 @@
+#include "simulation/large/large_run.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace spikemux::simulation {
+namespace {
+
+constexpr Duration interval_time = 100ms;
+constexpr Duration patience = 15s;
+
+Model model_for(Rank processes) {
+  return {
+      .neurons = processes, .in_degree = 2, .fires_one_in = 100, .interval_steps = 2, .last_step = max_step};
+}
+
+}  // namespace
+
+class LargeRun::Process final : public Actor, HostWitness, RunObserver {
+ public:
+  explicit Process(LargeRun& run) : run_(run) {}
+
+  void main(Rank rank) {
+    const auto scheduler = make_scheduler(run_.timeline_, *this);
+    const Machine machine = run_.machines_.of(rank);
+    const auto disk = make_disk(run_.volumes_[machine], machine, nullptr);
+    Communicator group(run_.network_.attach(*this, rank), *scheduler, {});
+    communicator = &group;
+    const Model& model = run_.model_;
+    const Placement placement = Placement::round_robin(model.neurons, group.size());
+    Host host(model, group, {.placement = placement}, *this);
+    const CheckpointPolicy policy{CheckpointPolicy::When::periodic, model.interval_steps};
+    spikemux::run(host, group, *disk, {"/run", placement, model.interval_steps, model.last_step, policy},
+                  *this);
+    group.leave();
+    has_left = true;
+  }
+
+  const Communicator* communicator = nullptr;
+  Epoch started_in = 0;
+  Step saved = 0;
+  bool is_asked_to_stop = false;
+  bool has_left = false;
+
+ private:
+  void on_connect() override {}
+  void on_compute(Interval /*interval*/) override { run_.timeline_.sleep(interval_time); }
+  bool on_idle() override { return false; }
+  void on_received(Step /*step*/) override {}
+  void on_state(Step /*step*/, SourceId /*id*/, std::uint64_t /*state*/) override {}
+  void on_close() override {}
+
+  void on_start(Step /*step*/) override { started_in = communicator->liveness().epoch; }
+  void on_saved(Step step) override { saved = step; }
+  bool stop_requested() override { return is_asked_to_stop; }
+
+  LargeRun& run_;
+};
+
+LargeRun::LargeRun(Machines machines, const Conditions& conditions,
+                   const std::function<void(LargeRun&)>& script)
+    : machines_(std::move(machines)),
+      conditions_(conditions),
+      model_(model_for(machines_.processes())),
+      timeline_(conditions.seed, stacks_, Detail::none),
+      network_(timeline_, machines_, conditions.longest_wake_up),
+      current_(machines_.processes()) {
+  while (volumes_.size() < machines_.count()) volumes_.push_back(std::make_shared<Volume>());
+  timeline_.start(director_, [&] {
+    script(*this);
+    timeline_.finish();
+  });
+  timeline_.run();
+  if (timeline_.violation()) throw Error(*timeline_.violation());
+}
+
+LargeRun::~LargeRun() = default;
+
+Phase LargeRun::start(const Ranks& absent) {
+  std::vector<Duration> delays(machines_.count());
+  for (Duration& delay : delays) delay = timeline_.chance().up_to(conditions_.start_spread);
+  const Ranks present = all_but(absent);
+  for (const Rank rank : present) start_process(rank, delays[machines_.of(rank)]);
+  if (!absent.empty()) return measure([&] { return agree_on(present, absent); });
+  return measure([&] { return all([](const Process& process) { return process.started_in != 0; }); });
+}
+
+Phase LargeRun::save() {
+  const auto next_save = [&] {
+    const Step saved = current_[0]->saved;
+    return measure([&] { return all([&](const Process& process) { return process.saved > saved; }); });
+  };
+  next_save();
+  return next_save();
+}
+
+Phase LargeRun::pause(const Ranks& ranks) {
+  for (const Rank rank : ranks) ++current_[rank]->pauses;
+  const Ranks others = all_but(ranks);
+  const Phase phase = measure([&] { return agree_on(others, ranks); });
+  for (const Rank rank : ranks) timeline_.after(0s, [this, rank] { timeline_.unpause(*current_[rank]); });
+  save();
+  return phase;
+}
+
+Phase LargeRun::cut_off(const std::vector<Machine>& side) {
+  std::vector<Route> routes;
+  for (Machine other = 0; other < machines_.count(); ++other) {
+    if (std::count(side.begin(), side.end(), other) > 0) continue;
+    for (const Machine one : side) routes.insert(routes.end(), {{one, other}, {other, one}});
+  }
+  network_.network().cut(routes);
+  const Ranks inside = ranks_on(side);
+  const Ranks outside = all_but(inside);
+  const Phase phase = measure([&] { return agree_on(inside, outside) && agree_on(outside, inside); });
+  network_.network().heal(routes);
+  save();
+  return phase;
+}
+
+Phase LargeRun::replace(Machine machine) {
+  const Epoch before = current_[0]->started_in;
+  volumes_[machine] = std::make_shared<Volume>();
+  for (const Rank rank : machines_.ranks_on(machine)) {
+    current_[rank]->is_dead = true;
+    network_.network().detach(*current_[rank], true);
+    start_process(rank, 0s);
+  }
+  return measure([&] { return all([&](const Process& process) { return process.started_in > before; }); });
+}
+
+Phase LargeRun::stop() {
+  for (Process* process : current_) process->is_asked_to_stop = true;
+  return measure([&] { return all([](const Process& process) { return process.has_left; }); });
+}
+
+void LargeRun::start_process(Rank rank, Duration delay) {
+  Process* process = current_[rank] = processes_.emplace_back(std::make_unique<Process>(*this)).get();
+  timeline_.start(*process, [this, process, rank, delay] {
+    timeline_.sleep(delay);
+    process->main(rank);
+  });
+}
+
+LargeRun::Ranks LargeRun::ranks_on(const std::vector<Machine>& machines) const {
+  Ranks ranks;
+  for (const Machine machine : machines) {
+    ranks.insert(ranks.end(), machines_.ranks_on(machine).begin(), machines_.ranks_on(machine).end());
+  }
+  return ranks;
+}
+
+LargeRun::Ranks LargeRun::all_but(const Ranks& ascending) const {
+  Ranks ranks(machines_.processes());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::erase_if(ranks,
+                [&](Rank rank) { return std::binary_search(ascending.begin(), ascending.end(), rank); });
+  return ranks;
+}
+
+bool LargeRun::all(const std::function<bool(const Process&)>& holds) const {
+  return std::all_of(current_.begin(), current_.end(),
+                     [&](const Process* process) { return holds(*process); });
+}
+
+bool LargeRun::agree_on(const Ranks& observers, const Ranks& missing) const {
+  std::optional<Step> done_step;
+  return std::all_of(observers.begin(), observers.end(), [&](Rank rank) {
+    if (current_[rank]->communicator == nullptr) return false;
+    const Liveness seen = current_[rank]->communicator->liveness();
+    if (!done_step) done_step = seen.done_step;
+    return seen.waiting_for == missing && seen.done_step == done_step;
+  });
+}
+
+Phase LargeRun::measure(const std::function<bool()>& has_settled) {
+  const Duration began = timeline_.now();
+  const Duration deadline = began + patience + conditions_.start_spread + 20 * conditions_.longest_wake_up;
+  network_.take_costs();
+  while (!has_settled() && timeline_.now() < deadline) timeline_.sleep(10ms);
+  return {has_settled(), timeline_.now() - began, network_.take_costs()};
+}
+
+}  // namespace spikemux::simulation

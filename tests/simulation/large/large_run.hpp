@@ -1,0 +1,67 @@
+// A whole run of up to thousands of processes in virtual time, with a local disk on each machine and a
+// checkpoint after every interval. A script takes it from phase to phase, and learns what each one cost.
+#pragma once
+
+#include "simulation/host.hpp"
+#include "simulation/large/metered_network.hpp"
+#include "simulation/volume.hpp"
+
+namespace spikemux::simulation {
+
+struct Conditions {
+  std::uint64_t seed = 1;      ///< Decides the network's delays.
+  Duration start_spread{};     ///< Between the first machine's start and the last's.
+  Duration longest_wake_up{};  ///< See MeteredNetwork.
+};
+
+struct Phase {
+  bool has_settled = false;
+  Duration took{};
+  Costs costs;
+};
+
+class LargeRun {
+ public:
+  using Ranks = std::vector<Rank>;
+
+  /// Returns when `script` has.
+  LargeRun(Machines machines, const Conditions& conditions, const std::function<void(LargeRun&)>& script);
+  ~LargeRun();
+
+  Ranks ranks_on(const std::vector<Machine>& machines) const;
+
+  /// Until all simulate, or else until all wait for the `absent`, which then never start.
+  Phase start(const Ranks& absent = {});
+  /// An interval and its checkpoint.
+  Phase save();
+  /// Until all others name these ranks and one done step. The pause then ends.
+  Phase pause(const Ranks& ranks);
+  /// Until each side names the other. The cut then heals.
+  Phase cut_off(const std::vector<Machine>& side);
+  /// By one with an empty disk, until all simulate again.
+  Phase replace(Machine machine);
+  /// From a request to stop until all have left.
+  Phase stop();
+
+ private:
+  class Process;
+
+  void start_process(Rank rank, Duration delay);
+  Ranks all_but(const Ranks& ascending) const;
+  bool all(const std::function<bool(const Process&)>& holds) const;
+  bool agree_on(const Ranks& observers, const Ranks& missing) const;
+  Phase measure(const std::function<bool()>& has_settled);
+
+  Machines machines_;
+  Conditions conditions_;
+  Model model_;
+  StackPool stacks_;
+  Timeline timeline_;
+  MeteredNetwork network_;
+  std::vector<std::shared_ptr<Volume>> volumes_;
+  Actor director_;
+  std::vector<std::unique_ptr<Process>> processes_;
+  std::vector<Process*> current_;
+};
+
+}  // namespace spikemux::simulation
