@@ -112,8 +112,8 @@ int main(int argc, char** argv) {
   Sweep sweep;
   CLI::App* time = app.add_subcommand("sweep", "The heuristic against the fixed settings, for plot_sweep.py");
   add_grid_options(*time, sweep);
-  time->add_option("--turns", sweep.turns)->capture_default_str();
-  time->add_option("--intervals", sweep.intervals, "In a turn")->capture_default_str();
+  time->add_option("--builds", sweep.builds)->capture_default_str();
+  time->add_option("--turns", sweep.turns, "With each build")->capture_default_str();
   time->callback([&] { sweep_time(sweep, setting); });
   CLI::App* memory =
       app.add_subcommand("memory", "The sweep's memory among many processes, for plot_sweep.py");

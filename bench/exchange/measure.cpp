@@ -134,6 +134,9 @@ class Trial {
           core_ns(result_.stats.busy - before.busy, result_.stats.deliveries - before.deliveries));
       deliver_ns.push_back(core_ns(time, result_.stats.deliveries - before.deliveries));
       for (const Spike spike : spikes_) step_factors[spike.source] += step_factor(spike.step);
+      result_.frames_ns = frames_ns.back();
+      result_.deliver_ns = deliver_ns.back();
+      if (setting_.after_interval) setting_.after_interval(result_);
     }
     result_.frames_ns = median(frames_ns);
     result_.deliver_ns = median(deliver_ns);

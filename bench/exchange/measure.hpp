@@ -9,6 +9,8 @@ namespace spikemux::bench {
 /// How the host takes its deliveries.
 enum class Host { visitor, masked_rows, dispatcher, canonical, own_order };
 
+struct Measurement;
+
 struct Setting {
   Worker workers = 1;
   Compression compression = Compression::automatic;
@@ -16,6 +18,7 @@ struct Setting {
   Host host = Host::visitor;
   bool with_floor = false;
   bool bound = false;
+  std::function<void(const Measurement&)> after_interval{};  ///< Gets that interval's times.
 };
 
 /// Times for each delivery are the median interval's, in nanoseconds of wall time x cores in use.

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "footprint.hpp"
+#include "paused_trial.hpp"
 
 namespace spikemux::bench {
 namespace {
@@ -40,7 +41,6 @@ std::vector<Point> points_of(const Sweep& sweep, const Setting& base) {
           sized(threads, fan_out, connections_per_worker * point.setting.workers);
       workload.types = types;
       workload.seed = sweep.seed;
-      workload.intervals = sweep.intervals;
       // With hubs, one source in a thousand fires half of all spikes.
       workload.rate_hz = hubs ? 2.5 : 5;
       workload.hub_share = hubs ? 0.001 : 0;
@@ -59,19 +59,18 @@ std::vector<Point> points_of(const Sweep& sweep, const Setting& base) {
 struct Contestant {
   std::string names;
   Setting setting;
-  std::vector<Measurement> turns;
-
-  bool has_tables_of(const Measurement& other) const {
-    const auto tables = [](const Measurement& result) {
-      const ExchangeStats& stats = result.stats;
-      return std::tuple(result.sharing, stats.table_bytes, stats.row_bytes, stats.dense_sources);
-    };
-    return tables(turns[0]) == tables(other);
-  }
+  std::unique_ptr<PausedTrial> trial;
 };
 
-/// Each has had its first turn.
-std::vector<Contestant> contestants_at(const Point& point) {
+bool have_same_tables(const PausedTrial& a, const PausedTrial& b) {
+  const auto tables = [](const Measurement& result) {
+    const ExchangeStats& stats = result.stats;
+    return std::tuple(result.sharing, stats.table_bytes, stats.row_bytes, stats.dense_sources);
+  };
+  return tables(a.latest()) == tables(b.latest());
+}
+
+std::vector<Contestant> contestants_at(const Point& point, std::uint32_t turns) {
   const std::vector<std::pair<std::string, Setting>> settings{
       {"auto", point.with(Compression::automatic)},
       {"by-target", point.with(Compression::automatic, Sharing::by_target)},
@@ -81,11 +80,12 @@ std::vector<Contestant> contestants_at(const Point& point) {
       {"off", point.with(Compression::off)}};
   std::vector<Contestant> contestants;
   for (const auto& [name, setting] : settings) {
-    const Measurement result = measure(point.workload, setting);
-    const auto same = std::find_if(contestants.begin(), contestants.end(),
-                                   [&](const Contestant& other) { return other.has_tables_of(result); });
+    auto trial = std::make_unique<PausedTrial>(point.workload, setting, turns);
+    const auto same = std::find_if(contestants.begin(), contestants.end(), [&](const Contestant& other) {
+      return have_same_tables(*other.trial, *trial);
+    });
     if (same == contestants.end()) {
-      contestants.push_back({name, setting, {result}});
+      contestants.push_back({name, setting, std::move(trial)});
     } else {
       same->names += "=" + name;
     }
@@ -93,18 +93,23 @@ std::vector<Contestant> contestants_at(const Point& point) {
   return contestants;
 }
 
-void time_point(const Point& point, std::uint32_t turns) {
-  std::vector<Contestant> contestants = contestants_at(point);
-  for (std::uint32_t turn = 1; turn < turns; ++turn) {
-    for (Contestant& each : contestants) each.turns.push_back(measure(point.workload, each.setting));
-  }
-  for (const Contestant& each : contestants) {
-    for (const Measurement& result : each.turns) {
-      const ExchangeStats& stats = result.stats;
-      fmt::print("{},{},{},{:.2f},{:.2f},{:.1f},{},{},{},{},{}\n", point.columns(), each.names,
-                 stats.table_bytes + stats.buffer_bytes, result.frames_ns, result.deliver_ns, result.build_ns,
-                 stats.plain_sources, stats.sparse_sources, stats.dense_sources, stats.row_bytes,
-                 stats.saved_bytes);
+void print_turn(const Point& point, const std::string& names, const Measurement& result) {
+  const ExchangeStats& stats = result.stats;
+  fmt::print("{},{},{},{:.2f},{:.2f},{:.1f},{},{},{},{},{}\n", point.columns(), names,
+             stats.table_bytes + stats.buffer_bytes, result.frames_ns, result.deliver_ns, result.build_ns,
+             stats.plain_sources, stats.sparse_sources, stats.dense_sources, stats.row_bytes,
+             stats.saved_bytes);
+}
+
+/// Where a build's pages happen to lie changes its speed by a few percent, hence several builds.
+void time_point(const Point& point, const Sweep& sweep) {
+  std::vector<Contestant> contestants = contestants_at(point, sweep.turns);
+  for (std::uint32_t build = 0; build < sweep.builds; ++build) {
+    for (Contestant& each : contestants) {
+      if (build > 0) each.trial = std::make_unique<PausedTrial>(point.workload, each.setting, sweep.turns);
+    }
+    for (std::uint32_t turn = 0; turn < sweep.turns; ++turn) {
+      for (Contestant& each : contestants) print_turn(point, each.names, each.trial->take_turn());
     }
   }
   std::fflush(stdout);
@@ -120,7 +125,7 @@ Workload sized(Thread threads, double fan_out, double connections) {
 void sweep_time(const Sweep& sweep, const Setting& base) {
   fmt::print("{},settings,bytes,frames_ns,deliver_ns,build_ns,plain,sparse,dense,row_bytes,saved_bytes\n",
              point_columns);
-  for (const Point& point : points_of(sweep, base)) time_point(point, sweep.turns);
+  for (const Point& point : points_of(sweep, base)) time_point(point, sweep);
 }
 
 void sweep_memory(const Sweep& sweep, const Setting& base, Rank processes) {

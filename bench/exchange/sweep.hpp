@@ -13,11 +13,11 @@ struct Sweep {
   std::vector<SynapseType> types_with_hubs{1};
   std::vector<double> fan_outs{0.01, 0.1, 1, 10, 100};
   std::uint64_t seed = 0;
-  std::uint32_t turns = 5;
-  std::uint32_t intervals = 200;
+  std::uint32_t builds = 3;
+  std::uint32_t turns = 8;  ///< With each build.
 };
 
-/// On one process. The settings take turns, each with tables built anew, and every turn is a line.
+/// On one process. The settings take turns, and every turn is a line.
 void sweep_time(const Sweep& sweep, const Setting& base);
 /// Of `automatic` and `off`, on as many of `processes` as hold 100M connections in all.
 void sweep_memory(const Sweep& sweep, const Setting& base, Rank processes);
