@@ -1,8 +1,8 @@
 #include "simulator/engine/source_traces.hpp"
 
 #include <algorithm>
+#include <compare>
 #include <map>
-#include <optional>
 #include <utility>
 
 namespace spikemux::sim {
@@ -78,34 +78,38 @@ void SourceTraces::reset_rows(Workers& workers) {
   });
 }
 
-void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
-  if (!any()) return;
-  Bytes own;
-  ByteWriter out(own);
+Bytes SourceTraces::list_by_type(Rank rank) const {
+  std::vector<Bytes> lists(network_.stores().size());
   for (std::uint32_t nth = 0; nth < entries_.size(); ++nth) {
-    const SourceId source = network_.placement().source_at(communicator.rank(), nth);
+    const SourceId source = network_.placement().source_at(rank, nth);
     for (const Entry& entry : entries_[network_.share().position_of(source)]) {
+      ByteWriter out(lists[entry.type]);
       out.put(source);
       write_trace(entry.type, entry.trace, out);
     }
   }
-  const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
+  Bytes all;
+  for (Bytes& list : lists) ByteWriter(all).raw(std::exchange(list, {}));
+  return all;
+}
+
+void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
+  if (!any()) return;
+  const std::vector<Bytes> all = communicator.all_gather(Channel::main, list_by_type(communicator.rank()));
 
   reset_rows(workers);
-  // Every process listed its sources in ascending order, so rows, which also ascend, only move a cursor on.
+  // Rows come in the lists' order, so they only move a cursor on.
   workers.run([&](Worker worker) {
-    std::vector<ByteReader> cursors;
-    std::optional<SynapseType> last_type;
+    std::vector<ByteReader> cursors(all.begin(), all.end());
     network_.for_own_rows(worker, has_trace, [&](SynapseType type, const Row& row) {
-      if (std::exchange(last_type, type) != type) cursors = std::vector<ByteReader>(all.begin(), all.end());
       ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
-      for (ByteReader in = cursor; !in.empty();) {
+      for (ByteReader in = cursor; !in.empty(); cursor = in) {
         const auto source = in.get<SourceId>();
-        if (source > row.source) break;
         SourceTrace trace;
-        const SynapseType its_type = read_trace(network_.model(), in, trace);
-        if (source < row.source) cursor = in;
-        if (source == row.source && its_type == type) network_.stores()[type].traces()[row.id] = trace;
+        const auto order =
+            std::pair(read_trace(network_.model(), in, trace), source) <=> std::pair(type, row.source);
+        if (std::is_eq(order)) network_.stores()[type].traces()[row.id] = trace;
+        if (std::is_gteq(order)) break;
       }
     });
   });

@@ -38,6 +38,9 @@ class SourceTraces {
     SourceTrace trace;
   };
 
+  /// This process's traces, by type and then by source.
+  Bytes list_by_type(Rank rank) const;
+
   Network& network_;
   std::vector<TypeSources> types_;
   std::vector<std::vector<Entry>> entries_;  // empty until a neuron's first spike
