@@ -42,11 +42,14 @@ class EdgeArrays:
         with file.open("w", encoding="utf-8") as out:
             out.write("source,target,weight,delay\n")
             for first in range(0, len(self.columns[0]), ROWS_PER_WRITE):
-                # As text in their own precision: a float32 delay of 0.35 must not become 0.3499999940.
-                texts = [
-                    column[first : first + ROWS_PER_WRITE].astype(str).tolist() for column in self.columns
-                ]
-                out.writelines(",".join(row) + "\n" for row in zip(*texts, strict=True))
+                values = [_printable(column[first : first + ROWS_PER_WRITE]) for column in self.columns]
+                out.write("".join(map("{},{},{},{}\n".format, *values)))
+
+
+def _printable(column: NDArray[Any]) -> list[Any]:
+    """In their own precision: a float32 delay of 0.35 must not become 0.3499999940."""
+    python_prints_alike = column.dtype.kind in "iu" or column.dtype == np.float64  # and is faster
+    return (column if python_prints_alike else column.astype(str)).tolist()
 
 
 class Model:

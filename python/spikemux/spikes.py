@@ -1,6 +1,7 @@
 """Spikes as NumPy arrays and Neo spike trains, from the program's binary export."""
 
 import json
+import math
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import IO, Any
@@ -12,6 +13,7 @@ from .errors import SpikemuxError
 
 FORMAT_VERSION = 1
 BYTES_PER_SPIKE = 8
+SPIKES_PER_READ = 1 << 17
 
 
 @dataclass(frozen=True)
@@ -68,11 +70,21 @@ def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
     if header["version"] != FORMAT_VERSION:
         raise SpikemuxError(f"the program's spikes have format {header['version']}, not {FORMAT_VERSION}")
     populations = tuple(Population(**population) for population in header["populations"])
-    size = -1 if batch_size is None else batch_size * BYTES_PER_SPIKE
-    data = export.read(size)
+    ids, steps = _read_batch(export, batch_size or math.inf)
     while True:
-        pairs = np.frombuffer(data, [("step", "<u4"), ("id", "<u4")], len(data) // BYTES_PER_SPIKE)
-        ids, steps = pairs["id"].astype(np.int64), pairs["step"].astype(np.int64)
         yield Spikes(ids, steps, header["step_us"], header["first_step"], header["last_step"], populations)
-        if not (data := export.read(size)):
+        ids, steps = _read_batch(export, batch_size or math.inf)
+        if len(ids) == 0:
             return
+
+
+def _read_batch(export: IO[bytes], most: float) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """The arrays grow in place, so that the export is never held beside them."""
+    ids, steps = np.empty(0, np.int64), np.empty(0, np.int64)
+    while data := export.read(int(min(SPIKES_PER_READ, most - len(ids))) * BYTES_PER_SPIKE):
+        pairs = np.frombuffer(data, [("step", "<u4"), ("id", "<u4")], len(data) // BYTES_PER_SPIKE)
+        first = len(ids)
+        for array, field in ((ids, "id"), (steps, "step")):
+            array.resize(first + len(pairs), refcheck=False)
+            array[first:] = pairs[field]
+    return ids, steps
