@@ -12,7 +12,7 @@
 
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"
-#include "spikemux/prefetch.hpp"
+#include "spikemux/row_prefetch.hpp"
 
 namespace spikemux {
 
@@ -34,7 +34,7 @@ class Dispatcher {
   /// they are in the cache when they are needed.
   template <class Synapse>
   void prefetch_from(SynapseType type, const Synapse* synapses) {
-    type_at(type).storage = {reinterpret_cast<std::uintptr_t>(synapses), sizeof(Synapse)};
+    type_at(type).storage = SlotArray(synapses);
   }
 
   /// As Exchange::deliver. Calls `receive(type, slot, step)`, with the step at which the source fired.
@@ -45,34 +45,16 @@ class Dispatcher {
   std::size_t bytes() const;
 
  private:
-  struct Storage {
-    std::uintptr_t first = 0;
-    std::size_t stride = 0;
-
-    void prefetch(Slot slot) const {
-      spikemux::prefetch(reinterpret_cast<const void*>(first + slot * stride));
-    }
-    /// Only its first lines: the processor follows a long row by itself.
-    void prefetch(const Row& row) const {
-      const std::uintptr_t start = first + row.first * stride;
-      const std::uintptr_t end = start + std::min<std::size_t>(row.count * stride, 1024);
-      for (std::uintptr_t line = start / 64 * 64; line < end; line += 64) {
-        spikemux::prefetch(reinterpret_cast<const void*>(line));
-      }
-    }
-  };
-
   /// A slot's worker, modulo 256. Kept only where any worker may read a row.
   using Owner = std::uint8_t;
   struct TypeInfo {
-    Storage storage;
+    SlotArray storage;
     LargeArray<Owner> owners;
     LargeArray<Owner> owners_high;  ///< The rest of it, if there are more than 256 workers.
 
     Worker owner_of(Slot slot) const {
       return owners[slot] + (owners_high.bytes() > 0 ? owners_high[slot] * 256 : 0);
     }
-    Storage owner_storage() const { return {reinterpret_cast<std::uintptr_t>(owners.data()), 1}; }
   };
 
   struct Delivery {

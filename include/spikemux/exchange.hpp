@@ -174,9 +174,9 @@ void Exchange::deliver(Worker worker, Visitor& visitor) {
     return out.flush();
   }
 
+  detail::LaneOut<Visitor> out(*handover, worker, visitor);
   std::exception_ptr error;
   try {
-    detail::LaneOut<Visitor> out(*handover, worker, visitor);
     read_all(out);
   } catch (...) {
     error = std::current_exception();

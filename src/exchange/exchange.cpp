@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <optional>
 
 #include "exchange/tables/builder.hpp"
@@ -53,7 +54,8 @@ void compare_options(const ExchangeOptions& options, Communicator& communicator)
 }
 
 struct alignas(64) Reader {
-  explicit Reader(const tables::Tables& tables) : batcher(static_cast<SynapseType>(tables.slot_counts.size())) {}
+  explicit Reader(const tables::Tables& tables)
+      : batcher(static_cast<SynapseType>(tables.slot_counts.size())) {}
 
   tables::Batcher batcher;
   std::uint64_t last_exchange = 0;  ///< The one that it delivered last.
@@ -178,7 +180,8 @@ void Exchange::finish() {
                    ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
                    : make_compressed_inbox(self.tables, self.router, self.options, self.workers);
   const Worker workers = self.tables.workers;
-  if (self.tables.hands_over()) self.handover.emplace(workers);
+  const std::vector<Slot>& slots = self.tables.slot_counts;
+  if (self.tables.hands_over()) self.handover.emplace(workers, std::reduce(slots.begin(), slots.end()));
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
   self.phase = Phase::finished;

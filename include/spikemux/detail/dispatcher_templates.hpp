@@ -18,18 +18,16 @@ class Dispatcher::Visitor {
   template <class Out>
   void read(SynapseType type, std::span<const RowSpike> rows, Out& out) {
     const TypeInfo& info = types_[type];
-    const Storage storage = Out::hands_over ? info.owner_storage() : info.storage;
-    for (const Row& row : rows.first(std::min(rows.size(), rows_ahead))) storage.prefetch(row);
-    for (std::size_t i = 0; i < rows.size(); ++i) {
-      if (i + rows_ahead < rows.size()) storage.prefetch(rows[i + rows_ahead]);
-      const RowSpike row = rows[i];
-      for (Slot slot = row.first; slot < row.first + row.count; ++slot) {
-        if constexpr (Out::hands_over) {
+    if constexpr (Out::hands_over) {
+      SlotArray(info.owners.data()).for_each(rows, [&](const RowSpike row) {
+        for (Slot slot = row.first; slot < row.first + row.count; ++slot) {
           out.send(info.owner_of(slot), {slot, row.step, type});
-        } else {
-          receive_(type, slot, row.step);
         }
-      }
+      });
+    } else {
+      info.storage.for_each(rows, [&](const RowSpike row) {
+        for (Slot slot = row.first; slot < row.first + row.count; ++slot) receive_(type, slot, row.step);
+      });
     }
   }
 
@@ -45,7 +43,7 @@ template <class Receive>
 void Dispatcher::walk_own(std::span<const Pass> passes, Receive& receive) const {
   for (std::size_t i = 0; i < passes.size(); ++i) {
     if (i + rows_ahead < passes.size()) {
-      types_[passes[i + rows_ahead].type].storage.prefetch(passes[i + rows_ahead].row);
+      types_[passes[i + rows_ahead].type].storage.prefetch(passes[i + rows_ahead].row.first);
     }
     const Pass pass = passes[i];
     for (Slot slot = pass.row.first; slot < pass.row.first + pass.row.count; ++slot) {
@@ -59,7 +57,7 @@ void Dispatcher::walk_shared(Worker worker, std::span<const Pass> passes,
                              detail::DirectOut<Visitor<Receive>>& out) const {
   for (std::size_t i = 0; i < passes.size(); ++i) {
     if (i + 2 * rows_ahead < passes.size()) {
-      types_[passes[i + 2 * rows_ahead].type].owner_storage().prefetch(passes[i + 2 * rows_ahead].row);
+      prefetch(types_[passes[i + 2 * rows_ahead].type].owners.data() + passes[i + 2 * rows_ahead].row.first);
     }
     const Pass& pass = passes[i];
     const TypeInfo& info = types_[pass.type];

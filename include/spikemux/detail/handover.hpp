@@ -1,8 +1,9 @@
 // How a delivery gets from the worker that read its synapse to the one that owns its target.
 //
-// Every worker writes to a lane of its own for each owner. Once all workers have either filled a lane or
-// run out of spikes, all empty the lanes addressed to them. An ordinary interval takes one such round and
-// one barrier; a burst takes more rounds, and no more memory.
+// Each pair of workers has a lane in each direction: a ring with one writer and one reader. Whenever a worker
+// has filled a part of some lane, it posts how far it got in all of them, and applies what others have posted
+// to it. So it waits only for room in a full lane, and at the end. A burst takes more laps, and no more
+// memory.
 #pragma once
 
 #include <algorithm>
@@ -23,54 +24,48 @@ namespace spikemux::detail {
 
 class Handover {
  public:
-  struct Lane {
+  /// The part of a lane that its sender may fill before it calls make_room.
+  struct Room {
     void* next = nullptr;
     void* end = nullptr;
   };
 
-  /// Applies the items from `first` up to `end` to `visitor`.
+  /// Calls a visitor for the items from `first` up to `end`.
   struct Consumer {
+    using Call = void (*)(void* visitor, const void* first, const void* end);
     void* visitor;
-    void (*apply)(void* visitor, const void* first, const void* end);
+    Call prefetch;
+    Call apply;
     std::size_t item_bytes;
   };
 
-  /// How far a consumer fetches ahead in a lane, whose lines come from another core.
-  static constexpr std::size_t prefetched_lane_bytes = 1536;
-
-  explicit Handover(Worker workers);
+  Handover(Worker workers, std::uint64_t synapses);
+  ~Handover();
 
   /// Before the workers start on an interval.
-  void prepare() { finished_.store(0, std::memory_order_relaxed); }
-  /// Returns the worker's lanes, by owner, each with room for an item.
-  Lane* begin(Worker worker, const Consumer& consumer);
-  /// Waits for a round, since one of the worker's lanes is full.
+  void prepare();
+  /// Returns the worker's room by owner, each enough for an item.
+  Room* begin(Worker worker, const Consumer& consumer);
+  /// Returns once each room is enough for an item again.
   void make_room(Worker worker);
-  /// Takes part in rounds until all workers have called this. After an `error`, of the caller or of its
-  /// consumer, it applies nothing more, but still keeps the others going and only then throws.
+  /// Applies items until all workers have called this. After an `error`, of the caller or of its consumer, it
+  /// applies nothing more, but still keeps the others going and only then throws.
   void finish(Worker worker, std::exception_ptr error);
   [[noreturn]] void refuse_owner(Worker owner) const;
 
-  Worker workers() const { return static_cast<Worker>(senders_.size()); }
+  Worker workers() const { return workers_; }
   std::size_t bytes() const;
-  static std::size_t longest_lane(Worker workers);
+  /// What bytes() comes to with 8-byte items, if no interval has more than so many deliveries.
+  static double bytes_for(Worker workers, double synapses, double deliveries);
 
  private:
-  struct alignas(64) Sender {
-    LargeArray<Lane> lanes;
-    LargeArray<std::byte> memory;
-    std::size_t lane_bytes = 0;
-    alignas(64) Consumer consumer{};
-    std::exception_ptr error;
-  };
+  class Station;
 
-  bool round(Worker worker);
-  void consume(Worker owner);
-  void rewind(Sender& sender, std::size_t lane_bytes);
-
-  std::vector<Sender> senders_;
-  Barrier barrier_;
-  alignas(64) std::atomic<Worker> finished_{0};
+  Worker workers_;
+  std::vector<Station> stations_;  // by worker
+  double deliveries_;              // that the lanes should take in one lap
+  LargeArray<std::byte> lanes_;
+  Barrier resizing_;
 };
 
 template <class Visitor>
@@ -125,7 +120,7 @@ class LaneOut {
   static constexpr bool hands_over = true;
 
   LaneOut(Handover& handover, Worker worker, Visitor& visitor)
-      : lanes_(handover.begin(worker, {&visitor, apply, sizeof(Item)})),
+      : rooms_(handover.begin(worker, {&visitor, prefetch_all, apply_all, sizeof(Item)})),
         workers_(handover.workers()),
         handover_(handover),
         worker_(worker) {}
@@ -134,33 +129,30 @@ class LaneOut {
     if (owner >= workers_) [[unlikely]] {
       handover_.refuse_owner(owner);
     }
-    Handover::Lane& lane = lanes_[owner];
-    Item* const next = new (lane.next) Item(item) + 1;
-    lane.next = next;
-    // The owner's cache holds the lane's lines since the last interval.
+    Handover::Room& room = rooms_[owner];
+    Item* const next = new (room.next) Item(item) + 1;
+    room.next = next;
+    // The lane's lines may still be in another core's cache.
     prefetch_to_write(reinterpret_cast<const std::byte*>(next) + 128);
-    if (next == lane.end) [[unlikely]] {
+    if (next == room.end) [[unlikely]] {
       handover_.make_room(worker_);
     }
   }
 
  private:
-  static void apply(void* its_visitor, const void* first, const void* end) {
-    constexpr std::size_t items_ahead = 64;
-    Visitor& visitor = *static_cast<Visitor*>(its_visitor);
-    const std::span items(static_cast<const Item*>(first), static_cast<const Item*>(end));
+  static std::span<const Item> items(const void* first, const void* end) {
+    return {static_cast<const Item*>(first), static_cast<const Item*>(end)};
+  }
+  static void prefetch_all(void* visitor, const void* first, const void* end) {
     if constexpr (Prefetching<Visitor>) {
-      for (const Item& item : items.first(std::min(items_ahead, items.size()))) visitor.prefetch(item);
-    }
-    for (std::size_t i = 0; i < items.size(); ++i) {
-      prefetch(reinterpret_cast<const std::byte*>(&items[i]) + Handover::prefetched_lane_bytes);
-      if constexpr (Prefetching<Visitor>)
-        visitor.prefetch(items[std::min(i + items_ahead, items.size() - 1)]);
-      visitor.apply(items[i]);
+      for (const Item& item : items(first, end)) static_cast<Visitor*>(visitor)->prefetch(item);
     }
   }
+  static void apply_all(void* visitor, const void* first, const void* end) {
+    for (const Item& item : items(first, end)) static_cast<Visitor*>(visitor)->apply(item);
+  }
 
-  Handover::Lane* lanes_;
+  Handover::Room* rooms_;
   std::size_t workers_;
   Handover& handover_;
   Worker worker_;

@@ -117,12 +117,6 @@ double shared_out_bytes(const ExchangeOptions& options, Worker workers, double e
   return frame_bytes(options, entries, own_spikes) + entries * unpacked_share * sizeof(Spike);
 }
 
-/// For 8-byte items. Lanes grow to the fullest that they have been, and past it.
-double lane_bytes(Worker workers, double deliveries) {
-  const double lanes = static_cast<double>(workers) * workers;
-  return std::min(2 * 8 * deliveries, lanes * static_cast<double>(detail::Handover::longest_lane(workers)));
-}
-
 }  // namespace
 
 Sharing cheaper_sharing(const Shape& shape) {
@@ -184,8 +178,9 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
   if (off) {
     forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * addressed_entry_bytes(options);
   } else if (by_source && workers > 1) {
-    forecast.buffer_bytes += shared_out_bytes(options, workers, forecast.entries, own_spikes) +
-                             lane_bytes(workers, firing_share * shape.connections);
+    forecast.buffer_bytes +=
+        shared_out_bytes(options, workers, forecast.entries, own_spikes) +
+        detail::Handover::bytes_for(workers, shape.connections, firing_share * shape.connections);
   } else {
     // Unpacked, and once more sorted by step.
     forecast.buffer_bytes +=
