@@ -39,6 +39,18 @@ HWY_INLINE hn::Vec<D> load_first(D d, const T* values, std::size_t used) {
 #endif
 }
 
+/// Touches only the first `used` values.
+template <class D, class T>
+HWY_INLINE void store_first(hn::Vec<D> lanes, D d, T* values, std::size_t used) {
+#if HWY_TARGET <= HWY_AVX3
+  hn::BlendedStore(lanes, hn::FirstN(d, used), d, values);
+#else  // AVX2's masked store is very slow on AMD's processors
+  std::array<T, hn::MaxLanes(D())> copy{};
+  hn::StoreU(lanes, d, copy.data());
+  std::copy_n(copy.begin(), used, values);
+#endif
+}
+
 /// Moves the lanes whose bits are set to the front, for any number of vectors of up to eight doubles. It
 /// stands in for Highway 1.0's Compress, whose table GCC copies to the stack at every call.
 template <class D>

@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
@@ -21,6 +22,30 @@ SourceTrace initial_trace(const SynapseTypeSpec& type);
 /// Passes a spike sent at `step`. For tsodyks2, the effective weight is then w * release(trace).
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace);
 inline double release(const SourceTrace& trace) { return trace.second * trace.first; }
+
+/// advance_trace() for many traces, so that their exponentials share vectors.
+class TraceBatch {
+ public:
+  explicit TraceBatch(double step_ms) : step_ms_(step_ms) {}
+
+  /// Keeps both references. A trace may be added again, in step order.
+  void add(const SynapseTypeSpec& type, Step step, SourceTrace& trace);
+  /// Empties the batch. Returns the release() just after each of its spikes.
+  std::span<const double> advance_all();
+
+ private:
+  struct Passage {
+    const SynapseTypeSpec* type;
+    SourceTrace* trace;
+    Step previous;
+    Step step;
+  };
+
+  double step_ms_;
+  std::vector<Passage> spikes_;
+  std::vector<double> decays_;  // two for each
+  std::vector<double> releases_;
+};
 
 /// The past spikes of some neurons, as incoming STDP synapses need them.
 class SpikeHistory {

@@ -4,7 +4,8 @@
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/weight_rounding.cpp"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+
+#include "simulator/dynamics/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -25,31 +26,23 @@ HWY_INLINE auto to_grid(D /*d*/, hn::Vec<D> exact, float quantum) {
   return hn::IfThenElse(hn::Lt(size, hn::Set(floats, 0x1p127F)), rounded, hn::Inf(floats));
 }
 
-template <class D>
-HWY_INLINE hn::Vec<D> load(D d, const double* weights) {
-  return hn::LoadU(d, weights);
-}
-
-template <class D>
-HWY_INLINE hn::Vec<D> load(D d, const float* weights) {
-  return hn::PromoteTo(d, hn::LoadU(hn::Rebind<float, D>(), weights));
-}
-
-/// Takes whole vectors from `first` on, and returns where they end.
-template <class D, class T>
-HWY_INLINE std::size_t round_vectors(D d, std::span<const T> weights, std::size_t first, double factor,
-                                     float quantum, float* effective) {
-  for (; first + hn::Lanes(d) <= weights.size(); first += hn::Lanes(d)) {
-    const auto rounded = to_grid(d, load(d, &weights[first]) * hn::Set(d, factor), quantum);
-    hn::StoreU(rounded, hn::Rebind<float, D>(), effective + first);
-  }
-  return first;
-}
-
 template <class T>
 HWY_INLINE void round_all(std::span<const T> weights, double factor, float quantum, float* effective) {
-  const std::size_t done = round_vectors(hn::ScalableTag<double>(), weights, 0, factor, quantum, effective);
-  round_vectors(hn::CappedTag<double, 1>(), weights, done, factor, quantum, effective);
+  const hn::ScalableTag<double> d;
+  const hn::Rebind<float, decltype(d)> floats;
+  const auto rounded = [&](std::size_t first, std::size_t used) HWY_ATTR {
+    const auto loaded = load_first(hn::Rebind<T, decltype(d)>(), &weights[first], used);
+    if constexpr (std::is_same_v<T, float>) {
+      return to_grid(d, hn::PromoteTo(d, loaded) * hn::Set(d, factor), quantum);
+    } else {
+      return to_grid(d, loaded, quantum);
+    }
+  };
+  std::size_t first = 0;
+  for (; first + hn::Lanes(d) <= weights.size(); first += hn::Lanes(d))
+    hn::StoreU(rounded(first, hn::Lanes(d)), floats, effective + first);
+  if (const std::size_t rest = weights.size() - first; rest > 0)
+    store_first(rounded(first, rest), floats, effective + first, rest);
 }
 
 void round_floats(std::span<const float> weights, double factor, float quantum, float* effective) {

@@ -39,7 +39,7 @@ SourceTraces::SourceTraces(Network& network) : network_(network) {
   if (any()) entries_.resize(network.share().neurons().size());
 }
 
-void SourceTraces::add(std::uint32_t position, Step step) {
+void SourceTraces::add(std::uint32_t position, Step step, TraceBatch& batch) {
   const Model& model = network_.model();
   std::vector<Entry>& entries = entries_[position];
   if (entries.empty()) {
@@ -48,8 +48,8 @@ void SourceTraces::add(std::uint32_t position, Step step) {
       entries.push_back({type, initial_trace(model.synapse_types[type])});
     }
   }
-  for (Entry& entry : entries)
-    advance_trace(model.synapse_types[entry.type], model.step_ms, step, entry.trace);
+  for (Entry& entry : entries) batch.add(model.synapse_types[entry.type], step, entry.trace);
+  batch.advance_all();
 }
 
 void SourceTraces::save(std::uint32_t position, ByteWriter& out) const {

@@ -17,7 +17,8 @@ class SourceTraces {
   explicit SourceTraces(Network& network);
 
   bool any() const { return !types_.empty(); }
-  void add(std::uint32_t position, Step step);
+  /// `batch` is the caller's scratch space.
+  void add(std::uint32_t position, Step step, TraceBatch& batch);
 
   void save(std::uint32_t position, ByteWriter& out) const;
   void load(std::uint32_t position, ByteReader& in);

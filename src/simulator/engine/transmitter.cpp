@@ -41,7 +41,11 @@ const NeuronRange* first_reaching(const std::vector<NeuronRange>& ranges, Source
 }  // namespace
 
 Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit)
-    : network_(network), worker_(worker), audit_(audit), reaches_parrots_(network.stores().size()) {
+    : network_(network),
+      worker_(worker),
+      audit_(audit),
+      reaches_parrots_(network.stores().size()),
+      traces_(network.model().step_ms) {
   if (history != nullptr) stdp_.emplace(network.model().step_ms, *history);
   const Model& model = network.model();
   for (const Population& population : model.populations) {
@@ -87,19 +91,17 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
 }
 
 void Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> batch) {
+  for (const RowSpike& row : batch) traces_.add(store.type(), row.step, store.traces()[row.id]);
+  const double* release = traces_.advance_all().data();
   float* weight = batch_.weights.data();
   for (const RowSpike& row : batch) {
-    SourceTrace& trace = store.traces()[row.id];
-    advance_trace(store.type(), network_.model().step_ms, row.step, trace);
-    network_.grid().round({weight, row.count}, release(trace), weight);
+    network_.grid().round({weight, row.count}, *release++, weight);
     weight += row.count;
   }
 }
 
 void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) {
   SynapseStore& store = network_.stores()[type];
-  const double step_ms = network_.model().step_ms;
-
   stdp_rows_.clear();
   std::size_t at = 0;
   for (const RowSpike& row : batch) {
@@ -109,9 +111,10 @@ void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) 
                           .targets = {positions_.data() + at, row.count},
                           .delays = {delays_.data() + at, row.count},
                           .weights = {store.learned(row.first), row.count}});
-    advance_trace(store.type(), step_ms, row.step, trace);
+    traces_.add(store.type(), row.step, trace);
     at += row.count;
   }
+  traces_.advance_all();
   stdp_->transmit(std::get<StdpSynapse>(store.type().model), stdp_rows_);
 
   float* effective = batch_.weights.data();

@@ -36,6 +36,7 @@ class Transmitter {
   std::vector<std::uint8_t> reaches_parrots_;  // by type
   std::vector<NeuronRange> parrots_;           // ascending
   std::optional<StdpRule> stdp_;
+  TraceBatch traces_;
 
   DeliveryBatch batch_;
   std::vector<std::uint32_t> positions_;

@@ -13,6 +13,7 @@ WorkerState::WorkerState(Network& network, Worker worker, SpikeHistory* history,
       worker_(worker),
       history_(history),
       traces_(traces),
+      trace_batch_(network.model().step_ms),
       input_(network.geometry(), network.grid(), PendingInput::form_for(network.geometry(), network.grid())),
       transmitter_(network, worker, history, audit) {
   const std::span<const SourceId> neurons = network.share().of_worker(worker);
@@ -47,7 +48,7 @@ void WorkerState::update(Interval interval) {
 void WorkerState::remember_spikes() {
   for (const Spike spike : fired_) {
     const std::uint32_t position = network_.share().position_of(spike.source);
-    traces_.add(position, spike.step);
+    traces_.add(position, spike.step, trace_batch_);
     if (network_.learning_onto(position) > 0) history_->add(position, spike.step);
   }
 }

@@ -52,6 +52,7 @@ class alignas(64) WorkerState {
   Worker worker_;
   SpikeHistory* history_;
   SourceTraces& traces_;
+  TraceBatch trace_batch_;
   std::deque<NeuronGroup> tiles_;
   PendingInput input_;
   Transmitter transmitter_;

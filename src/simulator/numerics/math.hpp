@@ -2,6 +2,8 @@
 // of the vector versions in math-inl.hpp, which states their accuracy.
 #pragma once
 
+#include <span>
+
 namespace spikemux::sim::math {
 
 double exp(double x);
@@ -10,5 +12,8 @@ double log(double x);
 double log1p(double x);
 /// For x >= 0, with 0^0 = 1.
 double pow(double x, double y);
+
+/// In place, with vector instructions.
+void exp(std::span<double> values);
 
 }  // namespace spikemux::sim::math
