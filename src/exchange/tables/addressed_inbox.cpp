@@ -76,7 +76,8 @@ class AddressedInbox final : public Inbox {
     while (position.sender < incoming_.size() && !batcher.full()) {
       const std::span<const Entry> own = next_own_entries(worker, room);
       for (const Entry entry : own) prefetch_row(entry);
-      for (const Entry entry : own) add_row(entry, batcher);
+      Batcher::Appender out(batcher, own.size());
+      for (const Entry entry : own) add_row(entry, out);
     }
     return true;
   }
@@ -148,11 +149,11 @@ class AddressedInbox final : public Inbox {
     prefetch(&table.listed_sources()[entry.row]);
   }
 
-  void add_row(Entry entry, Batcher& batcher) const {
+  void add_row(Entry entry, Batcher::Appender& out) const {
     const RowTable& table = tables_.rows[entry.thread()];
     const Section& section = table.sections()[table.section_of(entry.row)];
     const Row row = table.read(section, entry.row, table.listed_sources()[entry.row]);
-    batcher.add(section.type, row, first_step_ + entry.lag());
+    out.add(section.type, row, first_step_ + entry.lag());
   }
 
   const Tables& tables_;

@@ -25,8 +25,8 @@ void Batcher::restart() {
   size_ = next_type_ = next_row_ = 0;
 }
 
-void Batcher::grow() {
-  const std::size_t size = size_ + size_ / 4 + 16;
+void Batcher::grow(std::size_t rows) {
+  const std::size_t size = rows + rows / 8;
   const auto resize_exactly = [&](auto& vector) {
     vector.reserve(size);
     vector.resize(size);

@@ -15,21 +15,42 @@ class Batcher {
   /// Drops what is left.
   void restart();
 
-  /// Leaves out a row that is empty.
-  void add(SynapseType type, const Row& row, Step step) {
-    if (size_ == rows_.size()) [[unlikely]] {
-      grow();
+  /// Adds rows to a batcher, which nothing else may touch meanwhile.
+  class Appender {
+   public:
+    Appender(Batcher& batcher, std::size_t most_rows) : batcher_(batcher), size_(batcher.size_) {
+      if (size_ + most_rows > batcher.rows_.size()) batcher.grow(size_ + most_rows);
+      rows_ = batcher.rows_.data();
+      types_ = batcher.row_types_.data();
     }
-    RowSpike& added = rows_[size_];
-    added.first = row.first;
-    added.count = row.count;
-    added.id = row.id;
-    added.source = row.source;
-    added.step = step;
-    row_types_[size_] = static_cast<std::uint16_t>(type);
-    size_ += row.count > 0 ? 1 : 0;
-    deliveries_ += row.count;
-  }
+    Appender(const Appender&) = delete;
+    Appender& operator=(const Appender&) = delete;
+    ~Appender() {
+      batcher_.size_ = size_;
+      batcher_.deliveries_ += deliveries_;
+    }
+
+    /// Leaves out a row that is empty.
+    void add(SynapseType type, const Row& row, Step step) {
+      RowSpike& added = rows_[size_];
+      added.first = row.first;
+      added.count = row.count;
+      added.id = row.id;
+      added.source = row.source;
+      added.step = step;
+      types_[size_] = static_cast<std::uint16_t>(type);
+      size_ += row.count > 0 ? 1 : 0;
+      deliveries_ += row.count;
+    }
+
+   private:
+    Batcher& batcher_;
+    RowSpike* rows_;
+    std::uint16_t* types_;
+    std::size_t size_;
+    std::uint64_t deliveries_ = 0;
+  };
+
   /// Whether there are enough rows for long batches.
   bool full() const { return size_ >= enough_rows_; }
   /// Ends the adding. The rows of one type keep their order.
@@ -43,7 +64,7 @@ class Batcher {
   static double bytes_for(SynapseType types, double rows);
 
  private:
-  void grow();
+  void grow(std::size_t rows);
 
   std::size_t enough_rows_;
   std::size_t size_ = 0;

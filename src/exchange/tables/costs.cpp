@@ -85,8 +85,8 @@ double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_o
         std::max(largest.id, static_cast<std::uint32_t>(std::min(4e9, fan_out.sources * filled * groups)));
     largest.count = std::max(largest.count, static_cast<std::uint32_t>(3 + 6 * mean_count));
   }
-  range = std::min(range, static_cast<double>(options.placement.sources()));
-  return bytes + SparseIndex::bytes_for(packed_rows, range, largest);
+  const auto sources = static_cast<double>(options.placement.sources());
+  return bytes + SparseIndex::bytes_for(packed_rows, std::min(range, sources), range <= sources, largest);
 }
 
 /// As receiver and as sender: a bitmap of the sources, or a list if that is smaller.

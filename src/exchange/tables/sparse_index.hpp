@@ -1,14 +1,14 @@
 // Leads from a source to its packed rows in one table, of whatever types.
 //
-// It has a record for each row, by ascending source, so one cache miss brings all rows of a spike. The
-// records of a bucket of consecutive sources are told apart by a key: the low byte of the source. Buckets and
-// keys are small enough to stay in the cache, and a source without rows needs nothing else.
+// It has a record for each row, by ascending source, so one cache miss brings all rows of a spike. A directory
+// tells where a source's records lie.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "exchange/tables/batcher.hpp"
+#include "exchange/tables/directories.hpp"
 #include "exchange/tables/row_record.hpp"
 #include "exchange/tables/row_table.hpp"
 
@@ -24,26 +24,16 @@ class SparseIndex {
 
   /// Adds the rows that at most `most_spikes` spikes reach, in the spikes' order.
   void find(std::span<const Spike> spikes, Batcher& batcher) const;
-  std::size_t bytes() const { return buckets_.bytes() + keys_.bytes() + records_.bytes(); }
+  std::size_t bytes() const { return by_keys_.bytes() + by_bits_.bytes() + records_.bytes(); }
   /// For so many rows among `range` consecutive sources.
-  static double bytes_for(double rows, double range, const RowRecord& largest);
+  static double bytes_for(double rows, double range, bool one_row_each, const RowRecord& largest);
 
  private:
-  /// The records from `first` up to `end`.
-  struct Run {
-    std::uint32_t first;
-    std::uint32_t end;
-  };
+  /// Returns whether `by_bits_` could be filled.
+  bool fill(const RowTable& table, std::uint64_t first_source, std::uint64_t end_source);
 
-  void fill(const RowTable& table, std::uint64_t first_source, std::uint64_t end_source);
-  std::size_t bucket_of(SourceId source) const;
-  Run run_of(SourceId source) const;
-  Run search(Run bucket, std::uint8_t key) const;
-
-  SourceId lowest_ = 0;  // a multiple of 256
-  unsigned bucket_bits_ = 0;
-  LargeArray<std::uint32_t> buckets_;  // where the records of the sources from lowest_ + (i << bits) on begin
-  LargeArray<std::uint8_t> keys_;      // none if every source has a bucket of its own
+  KeyDirectory by_keys_;  // only one of the two is kept
+  BitDirectory by_bits_;
   RecordFormat format_;
   LargeArray<std::byte> records_;
 };

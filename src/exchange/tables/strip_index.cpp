@@ -43,16 +43,19 @@ std::span<const StripIndex::Strip> StripIndex::strips_of(Spike spike) const {
 void StripIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
   if (strips_.empty()) return;
   for (const Spike spike : spikes) prefetch(strips_.data() + blocks_[block_of(spike)]);
+  std::size_t rows = 0;
   for (const Spike spike : spikes) {
     for (const Strip strip : strips_of(spike)) {
       prefetch(table.address_of(strip.first_row + spike.source % strip_rows));
+      ++rows;
     }
   }
+  Batcher::Appender out(batcher, rows);
   for (const Spike spike : spikes) {
     for (const Strip strip : strips_of(spike)) {
       const Section& section = table.sections()[strip.section];
       const Row row = table.read(section, strip.first_row + spike.source % strip_rows, spike.source);
-      batcher.add(section.type, row, spike.step);
+      out.add(section.type, row, spike.step);
     }
   }
 }
