@@ -61,6 +61,9 @@ struct CommunicatorOptions {
   Routing routing = Routing::automatic;
   Duration timeout = std::chrono::seconds(300);       ///< For a peer that completes no round trip.
   Duration progress_timeout = std::chrono::hours(1);  ///< For one that answers but does not advance.
+  /// When this process was started, or the launcher that restarts it. Of two living processes with one rank,
+  /// the later keeps it.
+  std::chrono::system_clock::time_point started = std::chrono::system_clock::now();
 };
 
 /// Spike frames only, with headers and relaying.

@@ -67,6 +67,28 @@ TEST(Epochs, AReplacedProcessThatWakesFailsAlone) {
   run.finish();
 }
 
+TEST(Epochs, AProcessThatWasReplacedBeforeItJoinedFailsAlone) {
+  const CommunicatorOptions earlier{.started = std::chrono::system_clock::now() - 1s};
+  LiveRun run({8, 4});
+  ASSERT_TRUE(run.advances());
+  const Epoch epoch = run[0].epoch;
+  LiveProcess sleeper(run.network, 2, earlier);
+  EXPECT_THAT([&] { sleeper.finish(); }, ThrowsMessage<Fault>(HasSubstr("taken over rank 2")));
+  EXPECT_TRUE(run.advances());
+  EXPECT_EQ(run[0].epoch, epoch);
+  run.finish();
+}
+
+TEST(Epochs, ASuccessorWhoseClockIsBehindTakesOverBeforeTheTimeout) {
+  LiveRun run({4, 4}, {.timeout = 3s});
+  ASSERT_TRUE(run.advances());
+  const Epoch epoch = run[0].epoch;
+  run[2].port.set_isolated(true);
+  LiveProcess successor(run.network, 2, {.started = {}});
+  EXPECT_TRUE(eventually([&] { return successor.received_step > 0 || run[0].group.liveness().failed; }));
+  EXPECT_GT(successor.epoch, epoch);
+}
+
 TEST(Epochs, AProcessOfAnotherRunIsIgnored) {
   LiveRun run({4, 2}, {.run = 1});
   ASSERT_TRUE(run.advances());

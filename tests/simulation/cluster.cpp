@@ -61,8 +61,8 @@ Plan Cluster::draw_plan() {
 }
 
 Cluster::Place Cluster::new_place() {
-  return {computers_++,
-          has_shared_disk_ && !places_.empty() ? places_[0].volume : std::make_shared<Volume>()};
+  return {computers_++, has_shared_disk_ && !places_.empty() ? places_[0].volume : std::make_shared<Volume>(),
+          timeline_.now()};
 }
 
 void Cluster::move_to(Machine machines) {
@@ -93,7 +93,8 @@ void Cluster::start_job(Duration delay) {
   first_process_ = all_processes_.size();
   current_.assign(machines().processes(), nullptr);
   starts_.assign(machines().processes(), 0);
-  is_excused_ = has_rival();
+  is_excused_ = false;
+  for (Place& where : places_) where.launched = timeline_.now();
   for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
 }
 
@@ -103,8 +104,8 @@ void Cluster::start(Rank rank, Duration delay) {
   timeline_.after(delay + chance_.spread(100us, 100ms), [this, rank, number] {
     if (rank >= starts_.size() || starts_[rank] != number) return;
     const Place& where = place(machines().of(rank));
-    current_[rank] =
-        &all_processes_.emplace_back(around_, plans_.back(), last_step_, rank, where.computer, where.volume);
+    current_[rank] = &all_processes_.emplace_back(around_, plans_.back(), last_step_, rank, where.computer,
+                                                  where.volume, where.launched);
   });
 }
 
@@ -135,10 +136,6 @@ bool Cluster::has_seen_disk_error() const {
                      std::mem_fn(&Process::has_seen_disk_error));
 }
 
-bool Cluster::has_rival() const {
-  return std::any_of(rivals_.begin(), rivals_.end(), std::mem_fn(&Process::is_alive));
-}
-
 void Cluster::crash(Rank rank, Duration downtime) {
   if (current_[rank] == nullptr || !current_[rank]->is_alive()) return;
   current_[rank]->kill(false);
@@ -150,7 +147,8 @@ void Cluster::lose_power(Machine machine, Duration downtime) {
     if (current_[rank] != nullptr) current_[rank]->kill(true);
     start(rank, downtime);
   }
-  const Place& where = place(machine);
+  Place& where = places_[machine];
+  where.launched = timeline_.now();
   if (has_shared_disk_) return where.volume->lose_client(where.computer, chance_);
   where.volume->lose_power(&chance_);
 }
@@ -186,11 +184,7 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
   if (!has_shared_disk_) change_disk(machine, {});
-  for (const Rank rank : machines().ranks_on(machine)) {
-    if (current_[rank] != nullptr && !current_[rank]->has_joined) rivals_.push_back(current_[rank]);
-    start(rank, downtime);
-  }
-  is_excused_ |= has_rival();
+  for (const Rank rank : machines().ranks_on(machine)) start(rank, downtime);
 }
 
 void Cluster::on_stage(Process& process, Stage stage) {

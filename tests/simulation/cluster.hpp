@@ -10,6 +10,7 @@ class Cluster {
   struct Place {
     Computer computer;
     std::shared_ptr<Volume> volume;
+    Duration launched{};  ///< When its present launcher was started.
   };
 
   /// `on_stage` may strike with any of the calls below.
@@ -48,9 +49,6 @@ class Cluster {
 
  private:
   bool has_seen_disk_error() const;
-  /// Whether a process lives that was replaced before it had ever joined. Nothing shows that it is older than
-  /// its successor, so a job may stop for it. All other promises hold.
-  bool has_rival() const;
   void note_change_of_disks();
   Plan draw_plan();
   void move_to(Machine machines);
@@ -76,7 +74,6 @@ class Cluster {
   std::size_t first_process_ = 0;
   std::vector<Process*> current_;      ///< By rank. Null while the rank waits to be started.
   std::vector<std::uint64_t> starts_;  ///< By rank: the number of the start that is due.
-  std::vector<const Process*> rivals_;
   bool is_excused_ = false;
 
   unsigned jobs_started_ = 0;

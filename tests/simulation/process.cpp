@@ -14,14 +14,15 @@ Stage stage_of(DiskStep step) {
 }  // namespace
 
 Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank its_rank, Computer its_computer,
-                 std::shared_ptr<Volume> its_volume)
+                 std::shared_ptr<Volume> its_volume, Duration launched)
     : rank(its_rank),
       computer(its_computer),
       volume(std::move(its_volume)),
       around_(around),
       timeline_(around.timeline),
       plan_(plan),
-      last_step_(last_step) {
+      last_step_(last_step),
+      launched_(launched) {
   name = fmt::format("r{}@c{}", rank, computer);
   timeline_.start(*this, [this] { main(); });
 }
@@ -34,9 +35,12 @@ void Process::main() {
   const auto disk = make_disk(volume, computer, std::bind_front(&Process::on_disk_step, this));
   int status = 0;
   {
-    Communicator communicator(
-        transport, *scheduler,
-        {.run = 1, .routing = plan_.routing, .timeout = peer_timeout, .progress_timeout = progress_timeout});
+    Communicator communicator(transport, *scheduler,
+                              {.run = 1,
+                               .routing = plan_.routing,
+                               .timeout = peer_timeout,
+                               .progress_timeout = progress_timeout,
+                               .started = std::chrono::system_clock::time_point(launched_)});
     try {
       simulate(communicator, *disk);
       status = result->finished ? 0 : 3;
@@ -111,7 +115,6 @@ void Process::on_connect() {
   resume_floor_ = around_.checker.resume_floor();
   received_ = 0;
   intervals_since_request_ = 0;
-  has_joined = true;
   timeline_.trace(Detail::events, "joined epoch {:x}", epoch_);
   reach(Stage::connect);
 }

@@ -54,7 +54,7 @@ struct Surroundings {
 class Process final : public Actor, HostWitness, RunObserver {
  public:
   Process(Surroundings& around, const Plan& plan, Step last_step, Rank rank, Computer computer,
-          std::shared_ptr<Volume> volume);
+          std::shared_ptr<Volume> volume, Duration launched);
 
   void kill(bool lost_power);
   bool is_alive() const { return !is_dead && !exit_status; }
@@ -71,7 +71,6 @@ class Process final : public Actor, HostWitness, RunObserver {
   Duration next_compute_delay{};
 
   bool has_seen_disk_error = false;
-  bool has_joined = false;
   bool has_saved_since_start = false;
   std::optional<RunResult> result;
   std::optional<int> exit_status;
@@ -101,6 +100,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   Timeline& timeline_;
   const Plan& plan_;
   Step last_step_;
+  Duration launched_;
   const Communicator* in_run_ = nullptr;
   Epoch epoch_ = 0;
   Step resume_floor_ = 0;

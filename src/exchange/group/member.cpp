@@ -29,7 +29,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       options_(options),
       layout_(transport.machines()),
       plan_(layout_.routed(transport.rank())),
-      roster_(transport, scheduler, options.run, layout_.neighbours(transport.rank()), *this),
+      roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, layout_, transport.machines(), options),
       ending_(roster_),
@@ -267,6 +267,7 @@ void Member::on_tick(Duration elapsed) {
   since_repeat_ += elapsed;
   if (since_repeat_ >= Watch::probe_period) {
     since_repeat_ = {};
+    roster_.age_claims(Watch::probe_period);
     roster_.repeat_greetings();
     ending_.repeat();
     if (!ending_.verdict()) streams_.query_overdue(watch_.stall() ? 0 : ack_patience);

@@ -12,6 +12,7 @@ constexpr unsigned epoch_random_bits = 40;
 /// A greeting, a challenge, its answer and the confirmation.
 constexpr std::uint64_t handshake_replies = 3;
 constexpr std::size_t outcasts_per_rank = 16;
+constexpr Duration longest_claim_wait = std::chrono::seconds(30);
 /// Above all that streams leave with the transport, so only a peer that has long read nothing reaches it.
 constexpr std::size_t hopeless_backlog_bytes = 4 << 20;
 
@@ -23,12 +24,14 @@ Header header_of(Kind kind) {
 
 }  // namespace
 
-Roster::Roster(Transport& transport, Scheduler& scheduler, std::uint64_t run, std::vector<Rank> neighbours,
-               Listener& listener)
+Roster::Roster(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options,
+               std::vector<Rank> neighbours, Listener& listener)
     : transport_(transport),
       scheduler_(scheduler),
       listener_(listener),
-      run_(run),
+      run_(options.run),
+      started_(Duration(options.started.time_since_epoch()).count()),
+      claims_wait_(std::min(options.timeout / 2, longest_claim_wait)),
       rank_(transport.rank()),
       incarnation_(std::max<Incarnation>(1, static_cast<Incarnation>(mix(scheduler.random())))),
       neighbours_(std::move(neighbours)),
@@ -59,7 +62,6 @@ void Roster::enter(Epoch floor) {
 
 void Roster::confirm_joined() {
   joined_ = epoch_;
-  if (debut_ == 0) debut_ = epoch_;
   attempts_ = {epoch_};
   for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
     if (peers_[rank].heard && !is_neighbour(rank)) greet(rank, peers_[rank].incarnation, handshake_replies);
@@ -72,6 +74,7 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
   if (!message) return std::nullopt;
   const Header& header = message->header;
   const bool from_known = header.from == peers_[from].incarnation;
+  if (from_known) refute_claim(from);
 
   if (!from_known && is_outcast(from, header.from)) {
     if (header.kind != Kind::dismissal) transmit(from, header.from, header_of(Kind::dismissal), {});
@@ -126,36 +129,61 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
 // Decides whether a stranger is now the process of rank `from`. Messages can be late and a paused process can
 // wake, so the last to speak need not be the newest.
 void Roster::consider(Rank from, const Header& header, const Hello& hello) {
-  Peer& peer = peers_[from];
-  const auto admit = [&] {
-    peer = {.incarnation = header.from,
-            .is_neighbour = peer.is_neighbour,
-            .joined = hello.joined,
-            .earlier_debut = hello.debut};
-  };
-  if (peer.incarnation == 0 || !peer.is_neighbour) {
-    if (peer.joined == 0 || peer.joined != epoch_) admit();
+  const Peer& holder = peers_[from];
+  if (!knows(from)) return admit(from, header, hello);
+  const bool is_older = hello.started < holder.started;
+  if (!holder.is_neighbour) {
+    const auto is_member = [&](Epoch joined) { return joined != 0 && joined == epoch_; };
+    if (!is_member(holder.joined) && (!is_older || is_member(hello.joined))) admit(from, header, hello);
     return;
   }
 
-  // By naming the process that it replaces, a newcomer shows that it was alive after that one was admitted.
-  const bool is_newcomer = hello.joined == 0 && hello.replaces == peer.incarnation;
-  const bool is_younger = peer.earlier_debut != 0 && hello.debut > peer.earlier_debut;
+  const bool is_younger = hello.started > holder.started;
   // A join can end for a newcomer before each neighbour has heard of it.
   const bool shares_join = std::count(attempts_.begin(), attempts_.end(), hello.joined) > 0;
-  if (is_newcomer || is_younger) cast_out(from);
-  if (is_newcomer || is_younger || shares_join) {
-    admit();
+  if (!is_younger && !shares_join && hello.joined != 0 && joined_ != 0) {
+    return transmit(from, header.from, header_of(Kind::dismissal), {});
+  }
+  if (is_older && !has_outwaited_holder(from, header.from)) return;
+
+  // By naming the holder, a stranger shows that it was alive after that one was admitted.
+  const bool is_successor = hello.replaces == holder.incarnation && (is_younger || hello.joined == 0);
+  if (is_successor) cast_out(from, holder.incarnation);
+  if (is_successor || shares_join) {
+    admit(from, header, hello);
     propose(header.epoch);
-  } else if (hello.joined != 0 && joined_ != 0) {
-    transmit(from, header.from, header_of(Kind::dismissal), {});
   }
 }
 
-void Roster::cast_out(Rank rank) {
+// One that seems older has slept while it was replaced, or else its machine's clock is behind. So it gets the
+// rank only if the holder stays silent for long.
+bool Roster::has_outwaited_holder(Rank from, Incarnation claimant) {
+  Claim& claim = claims_[from];
+  if (claim.by != claimant) claim = {claimant};
+  peers_[from].heard = false;  // so it is greeted until it answers
+  return claim.age >= claims_wait_;
+}
+
+void Roster::age_claims(Duration elapsed) {
+  for (auto& [rank, claim] : claims_) claim.age += elapsed;
+}
+
+void Roster::refute_claim(Rank rank) {
+  if (const auto claim = claims_.extract(rank)) cast_out(rank, claim.mapped().by);
+}
+
+void Roster::admit(Rank from, const Header& header, const Hello& hello) {
+  peers_[from] = {.incarnation = header.from,
+                  .is_neighbour = is_neighbour(from),
+                  .joined = hello.joined,
+                  .started = hello.started};
+  claims_.erase(from);
+}
+
+void Roster::cast_out(Rank rank, Incarnation incarnation) {
   std::vector<Incarnation>& outcasts = outcasts_[rank];
   if (outcasts.size() == outcasts_per_rank) outcasts.erase(outcasts.begin());
-  outcasts.push_back(peers_[rank].incarnation);
+  outcasts.push_back(incarnation);
 }
 
 bool Roster::is_outcast(Rank from, Incarnation incarnation) const {
@@ -191,7 +219,7 @@ void Roster::greet_once(Rank to, Incarnation incarnation) {
 }
 
 void Roster::greet(Rank to, Incarnation incarnation, std::uint64_t replies, Incarnation replaces) {
-  const Hello hello{joined_, debut_, peers_[to].incarnation, replaces, replies};
+  const Hello hello{joined_, started_, peers_[to].incarnation, replaces, replies};
   transmit(to, incarnation, header_of(Kind::hello), bytes_of(hello));
 }
 

@@ -24,8 +24,8 @@ class Roster {
     virtual void on_dismissal(Rank by) = 0;
   };
 
-  Roster(Transport& transport, Scheduler& scheduler, std::uint64_t run, std::vector<Rank> neighbours,
-         Listener& listener);
+  Roster(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options,
+         std::vector<Rank> neighbours, Listener& listener);
 
   Rank rank() const { return rank_; }
   const std::vector<Rank>& neighbours() const { return neighbours_; }
@@ -56,6 +56,7 @@ class Roster {
   void on_link(Rank peer);
   /// Greets again the neighbours that have not been heard in this epoch.
   void repeat_greetings();
+  void age_claims(Duration elapsed);
 
  private:
   struct Peer {
@@ -64,14 +65,23 @@ class Roster {
     bool heard = false;    // in this epoch
     bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
     Epoch joined = 0;
-    Epoch earlier_debut = 0;  // if it had joined before it was met here, and so may be a replaced sleeper
+    std::int64_t started = 0;
+  };
+
+  /// To a neighbour's rank, by a process that seems older than the one that holds it.
+  struct Claim {
+    Incarnation by = 0;
+    Duration age{};
   };
 
   bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
   void on_hello(Rank from, const Header& header, const Hello& hello);
   void consider(Rank from, const Header& header, const Hello& hello);
+  bool has_outwaited_holder(Rank from, Incarnation claimant);
+  void refute_claim(Rank rank);
+  void admit(Rank from, const Header& header, const Hello& hello);
 
-  void cast_out(Rank rank);
+  void cast_out(Rank rank, Incarnation incarnation);
   bool is_outcast(Rank from, Incarnation incarnation) const;
   void hear(Rank from, Epoch epoch);
   void adopt(Epoch epoch);
@@ -83,15 +93,17 @@ class Roster {
   Scheduler& scheduler_;
   Listener& listener_;
   std::uint64_t run_;
+  std::int64_t started_;
+  Duration claims_wait_;
   Rank rank_;
   Incarnation incarnation_;
   std::vector<Rank> neighbours_;
   std::vector<Peer> peers_;
   std::map<Rank, std::vector<Incarnation>> outcasts_;
+  std::map<Rank, Claim> claims_;
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;
-  Epoch debut_ = 0;
   std::vector<Epoch> attempts_;  // the epoch last joined, and those entered since
 };
 

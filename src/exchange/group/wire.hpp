@@ -71,7 +71,7 @@ std::optional<Message> unseal(ByteView bytes, std::uint64_t run, Rank from, Rank
 
 struct Hello {
   Epoch joined = 0;          ///< The last epoch that the sender was a member of.
-  Epoch debut = 0;           ///< The first.
+  std::int64_t started = 0;  ///< CommunicatorOptions::started, in nanoseconds.
   Incarnation holds = 0;     ///< Whom the sender takes for the receiver's rank.
   Incarnation replaces = 0;  ///< The `holds` of the hello that this one answers.
   std::uint64_t replies_left = 0;

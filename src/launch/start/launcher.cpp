@@ -123,7 +123,7 @@ class Launcher {
         job.folder,
         {.index = rank, .launcher = launcher.launcher, .last_saved_step = launcher.last_saved_step});
     const auto transport = connect_rank(rank);
-    return run_rank(job, {*transport, status, *cores_, position, position == 0, end_now});
+    return run_rank(job, {*transport, status, *cores_, position, position == 0, end_now, started_});
   }
 
   std::unique_ptr<Transport> connect_rank(Rank rank) {
@@ -155,6 +155,7 @@ class Launcher {
   }
 
   const pid_t pid_ = getpid();
+  const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Hosts hosts_;
   Machine machine_;
   Bytes secret_;
