@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 
 #include "exchange/tables/batcher.hpp"
 #include "exchange/tables/row_table.hpp"
@@ -56,12 +55,6 @@ double chance_of_admission(const ExchangeOptions& options, const FanOut& fan_out
                   filled - options.threads / groups * (1 - missed) * std::pow(missed, options.threads - 1));
 }
 
-/// That a block becomes a strip, by the normal approximation.
-double chance_of_strip(double admitted) {
-  const double deviation = std::sqrt(strip_rows * admitted * (1 - admitted)) + 1e-9;
-  return std::erfc((fewest_in_strip - 0.5 - strip_rows * admitted) / deviation / std::numbers::sqrt2) / 2;
-}
-
 /// One of `groups` tables, with its index.
 double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_outs, double groups) {
   double bytes = 0;
@@ -71,7 +64,7 @@ double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_o
   for (const FanOut& fan_out : fan_outs) {
     const double filled = chance_of_row(fan_out, groups);
     const double admitted = chance_of_admission(options, fan_out, groups);
-    const double in_strips = chance_of_strip(admitted);
+    const double in_strips = admitted >= least_fill_for_strips ? 1 : 0;
     const double packed = filled - in_strips * admitted;
     bytes += fan_out.sources * in_strips * strip_bytes / strip_rows;
     if (packed * fan_out.sources * groups < 1) continue;

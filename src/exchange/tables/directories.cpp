@@ -73,7 +73,8 @@ void KeyDirectory::fill(SourceId first, std::span<const std::uint32_t> starts) {
     buckets_[(first + i - lowest_) >> bucket_bits_] = starts[i];
   }
   for (std::size_t i = 0; i + 1 < starts.size() && bucket_bits_ > 0; ++i) {
-    for (std::uint32_t place = starts[i]; place < starts[i + 1]; ++place) keys_[place] = static_cast<std::uint8_t>(i);
+    for (std::uint32_t place = starts[i]; place < starts[i + 1]; ++place)
+      keys_[place] = static_cast<std::uint8_t>(i);
   }
 }
 

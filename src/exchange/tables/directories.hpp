@@ -22,7 +22,8 @@ struct Match {
   std::uint32_t end;
 };
 
-/// For any list. The places of a bucket of consecutive sources are told apart by a key: the source's low byte.
+/// For any list. The places of a bucket of consecutive sources are told apart by a key: the source's low
+/// byte.
 class KeyDirectory {
  public:
   KeyDirectory() = default;

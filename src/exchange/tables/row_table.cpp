@@ -11,6 +11,9 @@ namespace spikemux::tables {
 namespace {
 
 constexpr std::uint64_t max_rows = std::numeric_limits<std::uint32_t>::max() - 1;
+/// Blocks that stand out from the rest of their type take the other form.
+constexpr std::uint32_t fewest_in_strip = strip_rows / 2;
+constexpr std::uint32_t always_a_strip = strip_rows * 7 / 8;
 constexpr std::size_t hints_per_section = 16;
 
 struct Survey {
@@ -18,29 +21,40 @@ struct Survey {
   std::uint64_t outside_strips = 0;
 };
 
-Survey survey(const CountedType& counted, FormRule rule) {
-  Survey result{{}, counted.tally->size()};
-  std::uint32_t block = 0;
+struct Block {
+  std::uint32_t number = 0;
   std::uint32_t admitted = 0;
-  const auto close_block = [&] {
-    if (admitted >= fewest_in_strip) {
-      result.strip_blocks.push_back(block);
-      result.outside_strips -= admitted;
-    }
-    admitted = 0;
-  };
+};
+
+/// Those with rows that may lie in a strip.
+std::vector<Block> blocks_of(const CountedType& counted, FormRule rule) {
+  std::vector<Block> blocks;
   std::uint64_t connections = 0;
   std::uint32_t largest = 0;
   counted.tally->for_each([&](SourceId source, std::uint32_t count) {
-    if (source / strip_rows != block) close_block();
-    block = source / strip_rows;
-    admitted += rule.admits_to_strip(source) ? 1 : 0;
     connections += count;
     largest = std::max(largest, count);
+    if (!rule.admits_to_strip(source)) return;
+    if (blocks.empty() || blocks.back().number != source / strip_rows)
+      blocks.push_back({source / strip_rows});
+    ++blocks.back().admitted;
   });
-  close_block();
   if (connections != counted.tally->connections() || largest == std::numeric_limits<std::uint32_t>::max()) {
     throw UsageError(fmt::format("a source has 2^32 - 1 or more connections of type {} here", counted.type));
+  }
+  return blocks;
+}
+
+Survey survey(const CountedType& counted, FormRule rule) {
+  const std::vector<Block> blocks = blocks_of(counted, rule);
+  double admitted = 0;
+  for (const Block block : blocks) admitted += block.admitted;
+  const bool dense = admitted >= least_fill_for_strips * strip_rows * static_cast<double>(blocks.size());
+  Survey result{{}, counted.tally->size()};
+  for (const Block block : blocks) {
+    if (block.admitted < (dense ? fewest_in_strip : always_a_strip)) continue;
+    result.strip_blocks.push_back(block.number);
+    result.outside_strips -= block.admitted;
   }
   return result;
 }

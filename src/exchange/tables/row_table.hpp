@@ -20,8 +20,10 @@ namespace spikemux::tables {
 
 inline constexpr unsigned strip_bits = 8;
 inline constexpr std::uint32_t strip_rows = 1U << strip_bits;
-/// Empty rows cost the host's per-row state too, so a strip must be half full.
-inline constexpr std::uint32_t fewest_in_strip = strip_rows / 2;
+/// A type's rows go into strips if they fill this share of the blocks that they touch. With more empty rows,
+/// packed ones are faster and hardly larger. A look-up is slow where forms alternate, hence one choice for
+/// all.
+inline constexpr double least_fill_for_strips = 0.7;
 
 /// The rows of one type.
 struct Section {
@@ -122,7 +124,7 @@ class RowTable {
   void accumulate();
   void make_hints();
   Slot start_of(std::uint32_t row) const { return starts_[row] + (wraps_.empty() ? 0 : high_part(row)); }
-  Slot high_part(std::uint32_t row) const;
+  [[gnu::pure]] Slot high_part(std::uint32_t row) const;
 
   std::vector<Section> sections_;
   std::vector<std::uint16_t> section_hints_;  // the section of every 2^hint_bits_th row

@@ -28,8 +28,8 @@ SparseIndex::SparseIndex(const RowTable& table, Workers& workers) {
     if (section.packed == 0) continue;
     const PackedRows& packed = table.packed_rows(section);
     rows += section.packed;
-    lowest =
-        std::min<SourceId>(lowest, table.packed_cursor(section).row().source / directory_step * directory_step);
+    lowest = std::min<SourceId>(lowest,
+                                table.packed_cursor(section).row().source / directory_step * directory_step);
     highest = std::max(highest, packed.highest_source());
     largest = {std::max(largest.first, section.first_slot + section.slots - 1),
                std::max(largest.id, section.first_id + section.rows() - 1),

@@ -1,7 +1,7 @@
 // Leads from a source to its packed rows in one table, of whatever types.
 //
-// It has a record for each row, by ascending source, so one cache miss brings all rows of a spike. A directory
-// tells where a source's records lie.
+// It has a record for each row, by ascending source, so one cache miss brings all rows of a spike. A
+// directory tells where a source's records lie.
 #pragma once
 
 #include <span>

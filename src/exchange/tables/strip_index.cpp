@@ -1,7 +1,9 @@
 #include "exchange/tables/strip_index.hpp"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
+#include <utility>
 
 #include "spikemux/prefetch.hpp"
 
@@ -30,33 +32,34 @@ StripIndex::StripIndex(const RowTable& table) {
   }
 }
 
-std::size_t StripIndex::block_of(Spike spike) const {
-  return std::min<std::size_t>(spike.source / strip_rows, blocks_.size() - 2);
-}
-
-std::span<const StripIndex::Strip> StripIndex::strips_of(Spike spike) const {
-  const std::size_t block = block_of(spike);
-  return {strips_.data() + blocks_[block], strips_.data() + blocks_[block + 1]};
-}
-
 // Each level is fetched for all spikes before any of them goes on to the next.
 void StripIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
   if (strips_.empty()) return;
-  for (const Spike spike : spikes) prefetch(strips_.data() + blocks_[block_of(spike)]);
-  std::size_t rows = 0;
+  const auto block_of = [blocks = blocks_.data(), last = blocks_.size() - 2](Spike spike) {
+    return blocks + std::min<std::size_t>(spike.source / strip_rows, last);
+  };
+  const Strip* strips = strips_.data();
+  for (const Spike spike : spikes) prefetch(strips + *block_of(spike));
+
+  std::array<Hit, 512> hits;
+  std::size_t found = 0;
   for (const Spike spike : spikes) {
-    for (const Strip strip : strips_of(spike)) {
-      prefetch(table.address_of(strip.first_row + spike.source % strip_rows));
-      ++rows;
+    const std::uint32_t* block = block_of(spike);
+    for (const Strip strip : std::span(strips + block[0], strips + block[1])) {
+      hits[found++] = {strip.first_row + spike.source % strip_rows, strip.section, spike.step, spike.source};
+      if (found == hits.size()) add({hits.data(), std::exchange(found, 0)}, table, batcher);
     }
   }
-  Batcher::Appender out(batcher, rows);
-  for (const Spike spike : spikes) {
-    for (const Strip strip : strips_of(spike)) {
-      const Section& section = table.sections()[strip.section];
-      const Row row = table.read(section, strip.first_row + spike.source % strip_rows, spike.source);
-      out.add(section.type, row, spike.step);
-    }
+  add({hits.data(), found}, table, batcher);
+}
+
+void StripIndex::add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher) {
+  for (const Hit& hit : hits) prefetch(table.address_of(hit.row));
+  Batcher::Appender out(batcher, hits.size());
+  const Section* sections = table.sections().data();
+  for (const Hit& hit : hits) {
+    const Section& section = sections[hit.section];
+    out.add(section.type, table.read(section, hit.row, hit.source), hit.step);
   }
 }
 

@@ -26,8 +26,15 @@ class StripIndex {
     std::uint32_t section;
   };
 
-  std::size_t block_of(Spike spike) const;
-  std::span<const Strip> strips_of(Spike spike) const;
+  /// A spike has reached a row, which may still turn out to be empty.
+  struct Hit {
+    std::uint32_t row;
+    std::uint32_t section;
+    Step step;
+    SourceId source;
+  };
+
+  static void add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher);
 
   // The strips of block b are strips_[blocks_[b]] up to strips_[blocks_[b + 1]].
   std::vector<std::uint32_t> blocks_;
