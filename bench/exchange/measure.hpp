@@ -7,7 +7,7 @@
 namespace spikemux::bench {
 
 /// How the host takes its deliveries.
-enum class Host { visitor, masked_rows, dispatcher, canonical, own_order };
+enum class Host { visitor, masked_rows, dispatcher, split, canonical, own_order };
 
 struct Measurement;
 

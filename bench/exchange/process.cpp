@@ -131,7 +131,7 @@ void Process::allocate() {
     synapses_.emplace_back(workload_.connections());
     return;
   }
-  if (setting_.host == Host::dispatcher) dispatcher_.emplace(exchange_);
+  if (setting_.host == Host::dispatcher || setting_.host == Host::split) dispatcher_.emplace(exchange_);
   if (setting_.host == Host::canonical) dispatcher_.emplace(exchange_, Order::canonical);
   for (SynapseType type = 0; type < workload_.types; ++type) {
     synapses_.emplace_back(exchange_.slot_count(type));
@@ -165,6 +165,11 @@ void Process::deliver(std::span<const Spike> spikes) {
     const LargeArray<Synapse>* synapses = synapses_.data();
     if (masked_rows_) {
       masked_rows_->deliver(worker, spikes, ring);
+    } else if (setting_.host == Host::split) {
+      dispatcher_->deliver_split(
+          worker,
+          [=](SynapseType type, Slot slot, Step step) { return ring.input_of(synapses[type][slot], step); },
+          [=](Input input) { ring.add(input); }, [=](Input input) { return ring.cells + input.cell; });
     } else if (dispatcher_) {
       dispatcher_->deliver(worker, [=](SynapseType type, Slot slot, Step step) {
         ring.add(ring.input_of(synapses[type][slot], step));

@@ -35,8 +35,8 @@ struct Ring {
 /// Calls `use(row, its synapses)` for each row.
 template <class Use>
 void stream_rows(const Synapse* synapses, std::span<const RowSpike> rows, Use&& use) {
-  SlotArray(synapses).for_each(
-      rows, [&](const RowSpike& row) { use(row, std::span(synapses + row.first, row.count)); });
+  for_each_prefetched(rows, SlotArray(synapses),
+                      [&](const RowSpike& row) { use(row, std::span(synapses + row.first, row.count)); });
 }
 
 }  // namespace spikemux::bench

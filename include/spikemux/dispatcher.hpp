@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <span>
+#include <type_traits>
 #include <vector>
 
 #include "spikemux/exchange.hpp"
@@ -24,6 +25,8 @@ enum class Order {
 };
 
 class Dispatcher {
+  struct Unlocated {};
+
  public:
   explicit Dispatcher(Exchange& exchange, Order order = Order::any);
 
@@ -41,21 +44,24 @@ class Dispatcher {
   template <class Receive>
   void deliver(Worker worker, Receive&& receive);
 
+  /// The same in two calls, and far faster where rows are short. `transmit(type, slot, step)` may run on any
+  /// worker. It may read and change that synapse, and returns what the target needs: a trivially copyable
+  /// item, best of 8 bytes. The target's worker then calls `apply(item)`, in the dispatcher's order. If
+  /// given, `locate(item)` names an address to prefetch for that.
+  template <class Transmit, class Apply, class Locate = Unlocated>
+  void deliver_split(Worker worker, Transmit&& transmit, Apply&& apply, Locate&& locate = {});
+
   /// Beside the exchange's tables and buffers.
   std::size_t bytes() const;
 
  private:
-  /// A slot's worker, modulo 256. Kept only where any worker may read a row.
-  using Owner = std::uint8_t;
   struct TypeInfo {
     SlotArray storage;
-    LargeArray<Owner> owners;
-    LargeArray<Owner> owners_high;  ///< The rest of it, if there are more than 256 workers.
-
-    Worker owner_of(Slot slot) const {
-      return owners[slot] + (owners_high.bytes() > 0 ? owners_high[slot] * 256 : 0);
-    }
+    /// A slot's worker, modulo 256. Kept only where any worker may read a row.
+    LargeArray<std::uint8_t> owners;
+    LargeArray<std::uint8_t> owners_high;  ///< The rest of it, if there are more than 256 workers.
   };
+  class Owners;
 
   struct Delivery {
     Slot slot;
@@ -64,9 +70,7 @@ class Dispatcher {
   };
 
   /// `repeats` equal spikes through one row.
-  struct Pass {
-    Row row;
-    Step step;
+  struct Pass : RowSpike {
     SynapseType type;
     std::uint32_t repeats;
   };
@@ -74,9 +78,11 @@ class Dispatcher {
     std::vector<Pass> list;
   };
 
-  static constexpr std::size_t rows_ahead = 8;
-
-  template <class Receive>
+  template <class Transmit>
+  using ItemOf = std::decay_t<std::invoke_result_t<Transmit&, SynapseType, Slot, Step>>;
+  template <class Apply, class Locate, class Item>
+  class Stage;
+  template <class Transmit, class Apply, class Locate>
   class Visitor;
   class Collector;
 
@@ -88,8 +94,14 @@ class Dispatcher {
   template <class Receive>
   void walk_own(std::span<const Pass> passes, Receive& receive) const;
   template <class Receive>
-  void walk_shared(Worker worker, std::span<const Pass> passes,
-                   detail::DirectOut<Visitor<Receive>>& out) const;
+  void walk_shared(Worker worker, Receive& receive) const;
+  template <class Receive>
+  void deliver_in_order(Worker worker, Receive&& receive);
+  auto locate_synapse() const {
+    return [types = types_.data()](const Delivery& delivery) {
+      return types[delivery.type].storage.at(delivery.slot);
+    };
+  }
 
   Exchange& exchange_;
   Order order_;
@@ -125,31 +137,16 @@ class OwnOrderDispatcher {
   /// Calls `receive(type, handle, step)`.
   template <class Receive>
   void deliver(Worker worker, Receive&& receive) {
-    dispatcher_.deliver(
-        worker, [&](SynapseType type, Slot slot, Step step) { receive(type, handles_[type][slot], step); });
+    dispatcher_.deliver_split(worker, look_up(), pass_to(receive));
   }
 
   /// The same, and faster: some dozen deliveries ahead, it prefetches the address that `locate(type, handle)`
   /// gives.
   template <class Receive, class Locate>
   void deliver(Worker worker, Receive&& receive, Locate&& locate) {
-    struct Stage {
-      struct Item {
-        Handle handle;
-        SynapseType type;
-        Step step;
-      };
-      void prefetch(const Item& item) { spikemux::prefetch(locate(item.type, item.handle)); }
-      void apply(const Item& item) { receive(item.type, item.handle, item.step); }
-
-      Receive& receive;
-      Locate& locate;
-    } stage{receive, locate};
-    detail::DirectOut<Stage> out(stage);
-    deliver(worker, [&](SynapseType type, const Handle& handle, Step step) {
-      out.send(worker, {handle, type, step});
+    dispatcher_.deliver_split(worker, look_up(), pass_to(receive), [&](const Delivery& delivery) {
+      return locate(delivery.type, delivery.handle);
     });
-    out.flush();
   }
 
   std::size_t bytes() const {
@@ -159,6 +156,22 @@ class OwnOrderDispatcher {
   }
 
  private:
+  struct Delivery {
+    Handle handle;
+    SynapseType type;
+    Step step;
+  };
+
+  auto look_up() const {
+    return [handles = handles_.data()](SynapseType type, Slot slot, Step step) {
+      return Delivery{handles[type][slot], type, step};
+    };
+  }
+  template <class Receive>
+  static auto pass_to(Receive& receive) {
+    return [&receive](const Delivery& delivery) { receive(delivery.type, delivery.handle, delivery.step); };
+  }
+
   Dispatcher dispatcher_;
   std::vector<LargeArray<Handle>> handles_;  // by type, then slot
 };

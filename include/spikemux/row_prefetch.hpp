@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <concepts>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 
 #include "spikemux/prefetch.hpp"
@@ -10,7 +12,7 @@
 
 namespace spikemux {
 
-/// An array with an element for each slot. It only prefetches, so it may be empty.
+/// An array with an element for each slot. It reads nothing, so it may be empty.
 class SlotArray {
  public:
   SlotArray() = default;
@@ -19,16 +21,13 @@ class SlotArray {
   template <class Element>
   explicit SlotArray(const Element* first) : SlotArray(first, sizeof(Element)) {}
 
-  void prefetch(Slot slot) const { fetch(address_of(slot)); }
+  const void* at(Slot slot) const { return reinterpret_cast<const void*>(address_of(slot)); }
 
   /// Call this for a hundred rows or so at once. Each row lies on a page of its own, and the processor looks
   /// up pages side by side only if no other work stands between the prefetches.
-  template <class Rows>
-  void prefetch_ends(const Rows& rows) const {
-    for (const Row& row : rows) {
-      fetch(address_of(row.first));
-      fetch(address_of(row.first + row.count) - 1);
-    }
+  void prefetch_ends(const Row& row) const {
+    fetch(address_of(row.first));
+    fetch(address_of(row.first + row.count) - 1);
   }
 
   /// What prefetch_ends leaves out. The processor follows a long row by itself.
@@ -41,32 +40,40 @@ class SlotArray {
     }
   }
 
-  /// Calls `use(row)` for each row, in order, and prefetches ahead of it.
-  template <class AnyRow, class Use>
-  void for_each(std::span<const AnyRow> rows, Use&& use) const {
-    while (!rows.empty()) {
-      const std::span<const AnyRow> part = rows.first(std::min(rows.size(), rows_at_once));
-      rows = rows.subspan(part.size());
-      prefetch_ends(part);
-      for (const Row& row : part.first(std::min(part.size(), rows_ahead))) prefetch_middle(row);
-      for (std::size_t i = 0; i < part.size(); ++i) {
-        if (i + rows_ahead < part.size()) prefetch_middle(part[i + rows_ahead]);
-        use(part[i]);
-      }
-    }
-  }
-
  private:
   static constexpr std::size_t line_bytes = 64;
   static constexpr std::size_t most_bytes = 2048;
-  static constexpr std::size_t rows_at_once = 256;
-  static constexpr std::size_t rows_ahead = 8;
 
-  static void fetch(std::uintptr_t address) { spikemux::prefetch(reinterpret_cast<const void*>(address)); }
+  static void fetch(std::uintptr_t address) { prefetch(reinterpret_cast<const void*>(address)); }
   std::uintptr_t address_of(Slot slot) const { return first_ + slot * stride_; }
 
   std::uintptr_t first_ = 0;
   std::size_t stride_ = 0;
 };
+
+/// Calls `use(row)` for each row, in order, and prefetches ahead of it in the SlotArray `array_of(row)`.
+template <class AnyRow, std::invocable<const AnyRow&> ArrayOf, class Use>
+void for_each_prefetched(std::span<const AnyRow> rows, ArrayOf&& array_of, Use&& use) {
+  constexpr std::size_t rows_at_once = 256;
+  constexpr std::size_t rows_ahead = 8;
+  const auto prefetch_middle = [&](const AnyRow& row) { array_of(row).prefetch_middle(row); };
+  while (!rows.empty()) {
+    const std::span<const AnyRow> part = rows.first(std::min(rows.size(), rows_at_once));
+    rows = rows.subspan(part.size());
+    for (const AnyRow& row : part) array_of(row).prefetch_ends(row);
+    for (const AnyRow& row : part.first(std::min(part.size(), rows_ahead))) prefetch_middle(row);
+    for (std::size_t i = 0; i < part.size(); ++i) {
+      if (i + rows_ahead < part.size()) prefetch_middle(part[i + rows_ahead]);
+      use(part[i]);
+    }
+  }
+}
+
+/// The same for rows of one array.
+template <class Use>
+void for_each_prefetched(std::span<const RowSpike> rows, SlotArray array, Use&& use) {
+  for_each_prefetched<RowSpike>(
+      rows, [array](const Row&) { return array; }, use);
+}
 
 }  // namespace spikemux

@@ -21,7 +21,7 @@ class Dispatcher::Collector {
   void read(SynapseType type, std::span<const RowSpike> rows, Out& out) {
     for (const RowSpike& row : rows) {
       const std::uint64_t key = (row.step - first_step_) * sources_ + row.source;
-      out.send(Out::hands_over ? static_cast<Worker>(key / keys_per_worker_) : 0, {row, row.step, type, 1});
+      out.send(Out::hands_over ? static_cast<Worker>(key / keys_per_worker_) : 0, {row, type, 1});
     }
   }
 
@@ -29,7 +29,7 @@ class Dispatcher::Collector {
 
   void sort() {
     const auto key = [](const Pass& pass) {
-      return std::tuple(std::uint64_t{pass.step} << 32 | pass.row.source, pass.type, pass.row.first);
+      return std::tuple(std::uint64_t{pass.step} << 32 | pass.source, pass.type, pass.first);
     };
     std::sort(passes_.begin(), passes_.end(), [&](const Pass& a, const Pass& b) { return key(a) < key(b); });
     std::size_t kept = 0;
@@ -60,8 +60,9 @@ Dispatcher::Dispatcher(Exchange& exchange, Order order)
   for (SynapseType type = 0; type < types_.size(); ++type) {
     unplaced_ += exchange.slot_count(type);
     if (!shared_rows_) continue;
-    types_[type].owners = LargeArray<Owner>(exchange.slot_count(type));
-    if (passes_.size() > 256) types_[type].owners_high = LargeArray<Owner>(exchange.slot_count(type));
+    const std::size_t size = exchange.slot_count(type) + Owners::slack;
+    types_[type].owners = LargeArray<std::uint8_t>(size);
+    if (passes_.size() > 256) types_[type].owners_high = LargeArray<std::uint8_t>(size);
   }
 }
 
@@ -77,9 +78,9 @@ void Dispatcher::place(Thread thread, SynapseType type, std::span<const SourceId
   if (!shared_rows_) return;
   TypeInfo& info = types_[type];
   const auto worker = static_cast<Worker>(thread % passes_.size());
-  for (const Slot slot : slots) info.owners[slot] = static_cast<Owner>(worker);
+  for (const Slot slot : slots) info.owners[slot] = static_cast<std::uint8_t>(worker);
   if (worker < 256) return;
-  for (const Slot slot : slots) info.owners_high[slot] = static_cast<Owner>(worker / 256);
+  for (const Slot slot : slots) info.owners_high[slot] = static_cast<std::uint8_t>(worker / 256);
 }
 
 void Dispatcher::check_all_placed() const {

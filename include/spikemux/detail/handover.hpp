@@ -6,14 +6,13 @@
 // memory.
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <atomic>
 #include <cstddef>
 #include <exception>
 #include <new>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "spikemux/large_array.hpp"
@@ -82,13 +81,15 @@ class DirectOut {
   static constexpr bool hands_over = false;
 
   explicit DirectOut(Visitor& visitor) : visitor_(visitor) {}
+  DirectOut(const DirectOut&) = delete;
+  DirectOut& operator=(const DirectOut&) = delete;
 
   void send(Worker /*owner*/, const Item& item) {
     if constexpr (Prefetching<Visitor>) {
-      visitor_.prefetch(item);
-      Item& oldest = waiting_[sent_ % depth];
-      if (sent_++ >= depth) visitor_.apply(oldest);
-      oldest = item;
+      *next_ = item;
+      if (++next_ == filling_ + batch_size) [[unlikely]] {
+        turn();
+      }
     } else {
       visitor_.apply(item);
     }
@@ -97,17 +98,27 @@ class DirectOut {
   /// Once, at the end.
   void flush() {
     if constexpr (Prefetching<Visitor>) {
-      for (std::size_t i = sent_ - std::min(sent_, depth); i < sent_; ++i)
-        visitor_.apply(waiting_[i % depth]);
+      turn();
+      turn();
     }
   }
 
  private:
-  static constexpr std::size_t depth = Prefetching<Visitor> ? 128 : 0;
+  static constexpr std::size_t batch_size = Prefetching<Visitor> ? 64 : 0;
+
+  /// Prefetches for the new batch, all at once so that the page look-ups overlap, and applies the one before.
+  void turn() {
+    const std::span<const Item> filled(filling_, next_);
+    for (const Item& item : filled) visitor_.prefetch(item);
+    for (const Item& item : std::exchange(fetched_, filled)) visitor_.apply(item);
+    next_ = filling_ = items_.data() + (filling_ == items_.data() ? batch_size : 0);
+  }
 
   Visitor& visitor_;
-  std::size_t sent_ = 0;
-  std::array<Item, depth> waiting_;
+  std::array<Item, 2 * batch_size> items_;
+  Item* filling_ = items_.data();
+  Item* next_ = filling_;
+  std::span<const Item> fetched_;
 };
 
 /// What a visitor's read() sends to when another worker may own the target.

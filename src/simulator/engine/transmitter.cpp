@@ -4,6 +4,7 @@
 #include <bitset>
 
 #include "simulator/engine/row_prefetcher.hpp"
+#include "spikemux/row_prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -63,6 +64,7 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
                            const std::function<void(const DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
   const bool learning = learns(store.type());
+  for (const Row& row : rows) SlotArray(store.record(0), store.record_bytes()).prefetch_ends(row);
   RowPrefetcher records(rows, store.record(0), store.record_bytes(),
                         learning ? learning_batch_synapses : prefetch_lead);
   RowPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double), 0);
