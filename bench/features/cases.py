@@ -6,6 +6,7 @@ import struct
 import subprocess
 import sys
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -30,6 +31,10 @@ def building(run: Run) -> Figure:
     """All of the command but simulating and saving, so reading the model counts."""
     seconds = run.cost.seconds - run.report["simulate_s"] - run.report["final_save_s"]
     return Figure("synapse built", run.report["synapses"], seconds, run.cost.peak_bytes)
+
+
+def setting_up(run: Run) -> Figure:
+    return replace(building(run), unit="neuron built", work=run.report["neurons"])
 
 
 def delivering(run: Run) -> Figure:
@@ -257,6 +262,8 @@ CASES: dict[str, Case] = {
     "the same by fixed_total_number": simulation(
         partial(networks.areas, size=80, rule="fixed_total_number"), 500, building
     ),
+    "20,000 populations of one, with generators": simulation(networks.inputs, 20_000, building, updating),
+    "parameters as lists": simulation(networks.listed_parameters, 200_000, setting_up),
     "start-up": start_up,
     "reference": reference,
     "resume, static": partial(resume, network=networks.recurrent),

@@ -3,6 +3,7 @@
 import json
 import random
 from pathlib import Path
+from typing import Any
 
 STEP_MS = 0.1
 INDEGREE = 1000
@@ -94,6 +95,27 @@ def spike_generators(neurons: int) -> str:
         keys = {"spike_times": times, "weight": uniform(-3, 3), "delay": uniform(0.1, 3)}
         sections.append(section("stimulus", model="spike_generator", target="n", **keys))
     return model(300, *sections)
+
+
+def inputs(count: int) -> str:
+    """Single parrots, each with its own spike times and its own projection, as a recorded input gives."""
+    draw = random.Random(1)
+    sections = [population(1000)]
+    for index in range(count):
+        times = sorted(draw.randrange(1, 3000) / 10 for _ in range(10))
+        sections.append(parrots(1, f"in{index}"))
+        sections.append(section("stimulus", model="spike_generator", target=f"in{index}", spike_times=times))
+        sections.append(projection("pairwise_bernoulli", source=f"in{index}", p=0.1))
+    return model(300, *sections)
+
+
+def listed_parameters(neurons: int) -> str:
+    draw = random.Random(1)
+    ranges = {"V_m": (-70, -55), "I_e": (376, 392), "tau_m": (10, 11)}
+    lists: dict[str, Any] = {
+        name: [draw.uniform(*ends) for _ in range(neurons)] for name, ends in ranges.items()
+    }
+    return model(20, population(neurons, **lists))
 
 
 def from_file(rows: int, file: Path) -> str:
