@@ -54,5 +54,12 @@ That is why `transmit` takes many rows. With AVX2 the main case took 17 ns while
 - Potentiating silent sources early, at the horizon, would bound the history with the same effective weights. It was
   built and removed, because exported weights would then differ from NEST's. [synapse-records.md](synapse-records.md) has
   what bounds it now.
+- **Loops split at every store whose address is computed**, on the guess that later loads wait for it, gained nothing: 5.3 to 5.7 ns
+  at best in all four variants.
+- **Fetching weights a line at a time inside the kernel**, instead of a batch at once before it, only moved the time: on
+  `cortex_62k_stdp` at 1×32, delivery took 38,600 samples against 39,300, within the spread of three runs.
+
+That whole run's delivery is 28% adding to the pending input, 25% look-up, 13% potentiation, 10% fetching rows and 6% depression.
+Twenty times NEST needs 30% less, and no one part can give that. Float32 powers would change the records.
 
 The aim of 4 ns is missed. The profile is flat: 40% rounds of potentiation, 35% look-up, 8% depression.

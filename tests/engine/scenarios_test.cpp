@@ -254,6 +254,27 @@ TEST(Scenarios, SilentSourcesDoNotMakeAHistoryGrow) {
   EXPECT_EQ(trial.run_to(model.last_step, {2, 2, 1}).outcome, expected);
 }
 
+// So many learning synapses are stored in several passes, and shared rows are read in parts.
+TEST(Scenarios, LearnedWeightsAreStoredAlikeHoweverRowsAreShared) {
+  std::string text = noisy_network(503, 1, 4) + fire("n", "1.0, 5.0", 1e5);
+  for (const char* type : {"a", "b"}) {
+    text += fmt::format("[[synapse_type]]\nname = '{}'\nmodel = 'stdp_pl_synapse_hom'\n", type) +
+            join("n", "n",
+                 fmt::format("synapse_type = '{}'\ndelay = 1.5\n", type) +
+                     "weight = { distribution = 'uniform', min = 0, max = 0.1 }");
+  }
+  const Model model = model_from(text, 9);
+  const Layout shared{1, 5, 3, Compression::automatic, Sharing::by_source};
+  Trial plain(model, false);
+  Trial mixed(model, false);
+  plain.run_to(90, {});
+  mixed.run_to(30, shared).run_to(45, {1, 2, 2, Compression::off}).run_to(90, shared);
+  ASSERT_GT(plain.outcome.synaptic_events, 3 * 503 * 503);
+  EXPECT_EQ(mixed.outcome, plain.outcome);
+  for (SourceId neuron = 0; neuron < 503; ++neuron)
+    ASSERT_TRUE(mixed.item(neuron) == plain.item(neuron)) << neuron;
+}
+
 // One worker with so many neurons and delays queues its input, and the burst overflows those queues.
 TEST(QueuedInput, SurvivesBurstsCheckpointsAndRaggedEnds) {
   const Model model = model_from(noisy_network(5000, 250, 4.5) + fire("n", "3.0", 1e5), 20);
