@@ -53,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--threads", type=int, default=4)
     parser.add_argument("--size", type=float, default=1, help="a factor on all inputs")
     parser.add_argument("--repeats", type=int, default=1, help="most commands' best of so many counts")
-    parser.add_argument("--scratch", type=Path, help="a folder with room for 4 GB")
+    parser.add_argument("--scratch", type=Path, help="a folder with room for 8 GB")
     return parser.parse_args()
 
 

@@ -125,6 +125,20 @@ def test_exports(lab):
     assert "learning" in lab.call("weights", "run", "--synapse-type", "lerning", expect=2).stderr
 
 
+def test_weights_of_one_learning_type_among_others(lab):
+    text = "[simulation]\nduration_ms = 2\n[[population]]\nname = 'n'\nsize = 150\nmodel = 'iaf_psc_exp'\n"
+    for weight in (1, 2, 3):
+        text += f"[[synapse_type]]\nname = 't{weight}'\nmodel = 'stdp_pl_synapse_hom'\n"
+    for weight in (3, 1, 2):
+        text += "[[projection]]\nsource = 'n'\ntarget = 'n'\nrule = 'fixed_total_number'\n"
+        text += f"N = {200 * weight}\nweight = {weight}\nsynapse_type = 't{weight}'\n"
+    (lab.path / "silent.toml").write_text(text)
+    lab.call("run", "silent.toml", "--out", "run")
+    for weight in (1, 2, 3):
+        rows = lab.call("weights", "run", "--synapse-type", f"t{weight}").stdout.splitlines()[1:]
+        assert [row.split(",", 2)[2] for row in rows] == [f"{weight},1"] * 200 * weight
+
+
 def test_plan(lab):
     words = ("plan", ROOT / "models/cortex_4m.toml", "--processes", 256, "--threads", 48, "--rate", 5)
     plan = json.loads(lab.call(*words, "--json").stdout)

@@ -41,6 +41,9 @@ class Generator {
       model = "tsodyks2_synapse"
       params = { U = 0.3, tau_rec = 40.0, tau_fac = 15.0 }
       [[synapse_type]]
+      name = "twin"
+      copy_of = "depressing"
+      [[synapse_type]]
       name = "learning"
       model = "stdp_pl_synapse_hom"
       params = { lambda = 0.05, alpha = 0.3 }
@@ -95,7 +98,7 @@ class Generator {
     const Group& to = groups_[target];
     if (to.parrot() && groups_[source].parrot() && target <= source)
       return "";  // a loop would never stop growing
-    const std::string type = one_of({"static_synapse", "copy", "depressing", "learning", "primed"});
+    const std::string type = one_of({"static_synapse", "copy", "depressing", "twin", "learning", "primed"});
     const bool may_inhibit = type != "learning" && type != "primed";
     const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, 1e-6}) : 1.0);
     return fmt::format(

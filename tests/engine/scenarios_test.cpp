@@ -114,18 +114,24 @@ TEST(Scenarios, EntriesAreThePairsOrTheTriples) {
   }
 }
 
-TEST(Scenarios, StaticTypesOfOneSourceShareARowButKeepTheirNamesInAnAudit) {
-  std::string text = parrots("a", 50) + parrots("b", 3) + fire("a", "1.0");
-  const Model one_type = model_from(text + join("a", "b"), 5);
-  for (int type = 0; type < 20; ++type) {
-    text += fmt::format("[[synapse_type]]\nname = 't{}'\nmodel = 'static_synapse'\n", type) +
-            join("a", "b", fmt::format("delay = 1.5\nsynapse_type = 't{}'", type));
+TEST(Scenarios, EqualTypesOfOneSourceShareARowButKeepTheirNamesInAnAudit) {
+  for (const std::string synapse : {"static_synapse", "tsodyks2_synapse"}) {
+    const auto with_types = [&](int types) {
+      std::string text =
+          parrots("a", 50) + parrots("b", 3) + parrots("c", 2) + fire("a", "1, 3") + fire("c", "1, 3");
+      for (int type = 0; type < types; ++type) {
+        text += fmt::format("[[synapse_type]]\nname = 't{}'\nmodel = '{}'\n", type, synapse) +
+                join(type == 7 ? "c" : "a", "b", fmt::format("delay = 1.5\nsynapse_type = 't{}'", type));
+      }
+      return model_from(text, 6);
+    };
+    const Model one = with_types(1);
+    const Model many = with_types(20);
+    Trial trial(many);
+    EXPECT_EQ(trial.run_to(30, {2, 2, 2}).run_to(60, {}).outcome, reference_outcome(many)) << synapse;
+    EXPECT_LT(trial.stats[0].exchange.table_bytes,
+              2 * Trial(one).run_to(60, {}).stats[0].exchange.table_bytes);
   }
-  const Model model = model_from(text, 5);
-  Trial trial(model);
-  EXPECT_EQ(trial.run_to(50, {}).outcome, reference_outcome(model));
-  EXPECT_LT(trial.stats[0].exchange.table_bytes,
-            2 * Trial(one_type).run_to(50, {}).stats[0].exchange.table_bytes);
 }
 
 TEST(Scenarios, MultiplicityIsCounted) {

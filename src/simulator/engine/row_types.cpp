@@ -1,26 +1,60 @@
 #include "simulator/engine/row_types.hpp"
 
 #include <algorithm>
+#include <map>
+
+#include "simulator/engine/synapse_store.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+/// For each type that does not learn, the first with its model and parameters. Else the type itself.
+std::vector<SynapseType> first_equals(const Model& model) {
+  std::map<std::vector<double>, SynapseType> by_parameters;
+  std::vector<SynapseType> firsts;
+  for (const SynapseTypeSpec& spec : model.synapse_types) {
+    const auto type = static_cast<SynapseType>(firsts.size());
+    std::vector<double> parameters;
+    if (const auto* synapse = std::get_if<Tsodyks2Synapse>(&spec.model)) {
+      const auto [U, u, x, tau_rec, tau_fac] = *synapse;  // so that a further one cannot be forgotten
+      parameters = {U, u, x, tau_rec, tau_fac};
+    }
+    firsts.push_back(learns(spec) ? type : by_parameters.try_emplace(parameters, type).first->second);
+  }
+  return firsts;
+}
+
+/// By the first of some equal types: whether two of them have a source in common.
+std::vector<bool> share_a_source(const Model& model, const std::vector<SynapseType>& firsts) {
+  std::vector<const Projection*> projections;
+  projections.reserve(model.projections.size());
+  for (const Projection& projection : model.projections) projections.push_back(&projection);
+  std::ranges::sort(projections, {}, [](const Projection* each) { return each->sources.first; });
+
+  struct Reach {
+    SourceId end = 0;  // of the sources so far, the last of which have `type`
+    SynapseType type = 0;
+  };
+  std::vector<Reach> reaches(firsts.size());
+  std::vector<bool> shared(firsts.size());
+  for (const Projection* projection : projections) {
+    const NeuronRange sources = projection->sources;
+    Reach& reach = reaches[firsts[projection->type]];
+    if (sources.first < reach.end && projection->type != reach.type) shared[firsts[projection->type]] = true;
+    reach = {std::max(reach.end, sources.first + sources.size), projection->type};
+  }
+  return shared;
+}
+
+}  // namespace
 
 RowTypes::RowTypes(const Model& model, Compression compression)
-    : model_(model), merged_(compression != Compression::off && static_types_share_a_source()) {}
-
-bool RowTypes::static_types_share_a_source() const {
-  std::vector<const Projection*> projections;
-  for (const Projection& projection : model_.projections) {
-    if (is_static(projection.type)) projections.push_back(&projection);
+    : row_types_(first_equals(model)),
+      mixed_(compression == Compression::off ? std::vector<bool>(row_types_.size())
+                                             : share_a_source(model, row_types_)) {
+  for (SynapseType type = 0; type < row_types_.size(); ++type) {
+    if (!mixed_[row_types_[type]]) row_types_[type] = type;
   }
-  std::ranges::sort(projections, {}, [](const Projection* each) { return each->sources.first; });
-  SourceId end = 0;  // of the sources so far, the last of which have `type`
-  SynapseType type = built_in;
-  for (const Projection* projection : projections) {
-    if (projection->sources.first < end && projection->type != type) return true;
-    end = std::max(end, projection->sources.first + projection->sources.size);
-    type = projection->type;
-  }
-  return false;
 }
 
 }  // namespace spikemux::sim

@@ -1,7 +1,7 @@
 // The types under which the exchange files a model's synapses.
 //
-// Static types differ only in name. Where sources have several of them, one long row for all is read many
-// times faster than a short one for each.
+// Copies of a type differ only in name. Where sources have several of them, one long row for all is read many
+// times faster than a short one for each. Types that learn stay apart: a checkpoint lists weights by type.
 #pragma once
 
 #include "simulator/model/model.hpp"
@@ -14,20 +14,14 @@ class RowTypes {
   /// Compression::off keeps all types apart, since it stands for sending an entry for each.
   RowTypes(const Model& model, Compression compression);
 
-  SynapseType of(SynapseType type) const { return merged_ && is_static(type) ? built_in : type; }
+  /// The type itself, or an earlier one that is equal.
+  SynapseType of(SynapseType type) const { return row_types_[type]; }
   /// Whether its rows hold synapses of several of the model's types.
-  bool is_mixed(SynapseType row_type) const { return merged_ && row_type == built_in; }
+  bool is_mixed(SynapseType row_type) const { return mixed_[row_type]; }
 
  private:
-  static constexpr SynapseType built_in = 0;
-
-  bool is_static(SynapseType type) const {
-    return std::holds_alternative<StaticSynapse>(model_.synapse_types[type].model);
-  }
-  bool static_types_share_a_source() const;
-
-  const Model& model_;
-  bool merged_;
+  std::vector<SynapseType> row_types_;
+  std::vector<bool> mixed_;
 };
 
 }  // namespace spikemux::sim

@@ -83,9 +83,10 @@ Bytes SourceTraces::list_by_type(Rank rank) const {
   for (std::uint32_t nth = 0; nth < entries_.size(); ++nth) {
     const SourceId source = network_.placement().source_at(rank, nth);
     for (const Entry& entry : entries_[network_.share().position_of(source)]) {
-      ByteWriter out(lists[entry.type]);
+      const SynapseType type = network_.row_types().of(entry.type);  // equal types have equal traces
+      ByteWriter out(lists[type]);
       out.put(source);
-      write_trace(entry.type, entry.trace, out);
+      write_trace(type, entry.trace, out);
     }
   }
   Bytes all;

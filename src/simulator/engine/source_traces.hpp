@@ -39,7 +39,7 @@ class SourceTraces {
     SourceTrace trace;
   };
 
-  /// This process's traces, by type and then by source.
+  /// This process's traces, by row type and then by source.
   Bytes list_by_type(Rank rank) const;
 
   Network& network_;
