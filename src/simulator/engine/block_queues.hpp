@@ -1,8 +1,6 @@
 // A queue of deliveries for each block of pending input, all drawing on one bounded pool of chunks.
 #pragma once
 
-#include <array>
-#include <span>
 #include <vector>
 
 #include "simulator/engine/input_geometry.hpp"
@@ -29,24 +27,14 @@ class BlockQueues {
   /// Whether so many can be appended, even if each needs a new chunk.
   bool has_room(std::size_t deliveries) const { return deliveries <= spare_chunks_; }
 
-  void append(std::uint32_t block, Delivery delivery) { write(reserve(block), delivery); }
-
-  /// From parallel arrays. In groups, because a virtual machine may hold every load back until the addresses
-  /// of all earlier stores are known, which would chain each delivery to the one before.
-  void append(std::span<const std::uint32_t> blocks, const Cell* cells, const float* weights) {
-    constexpr std::size_t group = 8;
-    std::size_t i = 0;
-    for (; i + group <= blocks.size(); i += group) {
-      std::array<std::uint32_t, group> ids;
-      std::array<Delivery*, group> places;
-#pragma GCC unroll 8
-      for (std::size_t j = 0; j < group; ++j) ids[j] = blocks[i + j];
-#pragma GCC unroll 8
-      for (std::size_t j = 0; j < group; ++j) places[j] = reserve(ids[j]);
-#pragma GCC unroll 8
-      for (std::size_t j = 0; j < group; ++j) write(places[j], {cells[i + j], weights[i + j]});
-    }
-    for (; i < blocks.size(); ++i) append(blocks[i], {cells[i], weights[i]});
+  void append(std::uint32_t block, Delivery delivery) {
+    Delivery*& tail = tails_[block];
+    Delivery* at = tail;
+    if (reinterpret_cast<std::uintptr_t>(at) % chunk_bytes == 0) [[unlikely]]
+      at = extend(block);
+    *at = delivery;
+    tail = at + 1;
+    prefetch_to_write(at + write_ahead);
   }
 
   bool empty(std::uint32_t block) const { return tails_[block] == nullptr; }
@@ -77,18 +65,6 @@ class BlockQueues {
   static constexpr std::ptrdiff_t line_size = 64 / sizeof(Delivery);
   static constexpr std::ptrdiff_t write_ahead = 4 * line_size;
 
-  Delivery* reserve(std::uint32_t block) {
-    Delivery*& tail = tails_[block];
-    Delivery* at = tail;
-    if (reinterpret_cast<std::uintptr_t>(at) % chunk_bytes == 0) [[unlikely]]
-      at = extend(block);
-    tail = at + 1;
-    return at;
-  }
-  static void write(Delivery* at, Delivery delivery) {
-    *at = delivery;
-    prefetch_to_write(at + write_ahead);
-  }
   Delivery* extend(std::uint32_t block);
   const Delivery* start_of(std::uint32_t chunk) const { return chunks_.data() + chunk * chunk_size; }
   std::uint32_t last_chunk(std::uint32_t block) const {

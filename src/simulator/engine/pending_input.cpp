@@ -111,10 +111,11 @@ void PendingInput::add(const DeliveryBatch& batch) {
     }
     return;
   }
-  for (std::size_t i = 0; i < size; i += BlockQueues::most_at_once) {
-    const std::size_t count = std::min(size - i, BlockQueues::most_at_once);
-    make_room(count);
-    queues_.append({batch.blocks.data() + i, count}, cells + i, weights + i);
+  const std::uint32_t* blocks = batch.blocks.data();
+  for (std::size_t i = 0; i < size;) {
+    const std::size_t end = std::min(size, i + BlockQueues::most_at_once);
+    make_room(end - i);
+    for (; i < end; ++i) queues_.append(blocks[i], {cells[i], weights[i]});
   }
 }
 
