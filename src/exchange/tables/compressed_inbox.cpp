@@ -1,6 +1,7 @@
 // Compression::on and automatic. An entry names its source, and the receiver looks up the rows.
 #include <algorithm>
 #include <atomic>
+#include <bit>
 #include <numeric>
 #include <utility>
 
@@ -90,6 +91,8 @@ class CompressedInbox : public Inbox {
   /// Makes the router's blocks what the workers will read.
   virtual void take_blocks() = 0;
 
+  std::uint64_t sources() const { return sources_; }
+
   std::size_t packed_spikes() const {
     std::size_t spikes = 0;
     for (std::size_t block = 0; block < router_.packed_blocks(); ++block)
@@ -128,7 +131,7 @@ class BroadcastInbox final : public CompressedInbox {
 
   std::size_t buffer_bytes() const override {
     return CompressedInbox::buffer_bytes() + sorted_.capacity() * sizeof(Spike) +
-           step_starts_.capacity() * sizeof(std::size_t);
+           starts_.capacity() * sizeof(std::size_t);
   }
 
  private:
@@ -136,25 +139,46 @@ class BroadcastInbox final : public CompressedInbox {
 
   void take_blocks() override {
     unpack_blocks();
-    if (sorts_) sort_by_step(interval_);
+    if (row_length_ >= long_row) {
+      sort_by_step();
+    } else if (row_length_ >= shortest_sorted_row && router_.packed_blocks() > 1) {
+      sort_by_source();
+    }
   }
 
   /// The host's input for a few steps then stays in the cache, instead of the whole interval's.
-  void sort_by_step(Interval interval) {
-    if (received_.size() < 4 * std::size_t{interval.steps()}) return;
-    step_starts_.assign(interval.steps(), 0);
-    for (const Spike spike : received_) ++step_starts_[spike.step - interval.first];
-    std::exclusive_scan(step_starts_.begin(), step_starts_.end(), step_starts_.begin(), std::size_t{0});
+  void sort_by_step() {
+    if (received_.size() < 4 * std::size_t{interval_.steps()}) return;
+    sort(interval_.steps(), [first = interval_.first](Spike spike) { return spike.step - first; });
+  }
+
+  /// Roughly. Rows are then read in the order of their addresses, which makes finding their pages cheap.
+  void sort_by_source() {
+    constexpr std::size_t most_buckets = 16384;
+    const std::size_t buckets = std::clamp<std::size_t>(received_.size() / 2, 1, most_buckets);
+    const unsigned shift = std::bit_width(sources() / buckets);
+    sort((sources() >> shift) + 1, [shift](Spike spike) { return std::uint64_t{spike.source} >> shift; });
+  }
+
+  /// Stable, so a source's steps still ascend.
+  template <class BucketOf>
+  void sort(std::size_t buckets, BucketOf bucket_of) {
+    starts_.assign(buckets, 0);
+    for (const Spike spike : received_) ++starts_[bucket_of(spike)];
+    std::exclusive_scan(starts_.begin(), starts_.end(), starts_.begin(), std::size_t{0});
     sorted_.reserve(received_.size());
     sorted_.resize(received_.size());
-    for (const Spike spike : received_) sorted_[step_starts_[spike.step - interval.first]++] = spike;
+    for (const Spike spike : received_) sorted_[starts_[bucket_of(spike)]++] = spike;
     received_.swap(sorted_);
   }
 
-  /// With shorter rows, look-ups in the order of the sources are worth more.
-  const bool sorts_ = tables_.synapses_per_source() >= 2 * tables_.workers;
+  /// In synapses for each source and worker. Below the first, no order repays the sorting.
+  static constexpr double shortest_sorted_row = 2;
+  static constexpr double long_row = 128;
+
+  const double row_length_ = tables_.synapses_per_source() / tables_.workers;
   std::vector<Spike> sorted_;
-  std::vector<std::size_t> step_starts_;
+  std::vector<std::size_t> starts_;
 };
 
 /// Workers claim parts of the spikes as they become free, and never split a source's. Where the senders'
