@@ -18,7 +18,7 @@ struct Visitor {
     stream_rows(synapses[type].data(), rows, [&](const RowSpike& row, std::span<const Synapse> part) {
       const Ring shape = ring;
       const Step step = row.step;
-      for (const Synapse synapse : part) out.send(synapse.owner, shape.input_of(synapse, step));
+      for (const Synapse& synapse : part) out.send(synapse.owner, shape.input_of(synapse, step));
     });
   }
   void apply(const Input& input) const { ring.add(input); }

@@ -51,6 +51,14 @@ class SlotArray {
   std::size_t stride_ = 0;
 };
 
+namespace detail {
+/// In a function of its own, a loop over a row gets all the registers.
+template <class Use, class AnyRow>
+[[gnu::noinline]] void call_apart(Use& use, const AnyRow& row) {
+  use(row);
+}
+}  // namespace detail
+
 /// Calls `use(row)` for each row, in order, and prefetches ahead of it in the SlotArray `array_of(row)`.
 template <class AnyRow, std::invocable<const AnyRow&> ArrayOf, class Use>
 void for_each_prefetched(std::span<const AnyRow> rows, ArrayOf&& array_of, Use&& use) {
@@ -64,7 +72,7 @@ void for_each_prefetched(std::span<const AnyRow> rows, ArrayOf&& array_of, Use&&
     for (const AnyRow& row : part.first(std::min(part.size(), rows_ahead))) prefetch_middle(row);
     for (std::size_t i = 0; i < part.size(); ++i) {
       if (i + rows_ahead < part.size()) prefetch_middle(part[i + rows_ahead]);
-      use(part[i]);
+      detail::call_apart(use, part[i]);
     }
   }
 }

@@ -19,9 +19,9 @@ constexpr std::size_t most_bytes_per_sender = 512 << 10;
 /// many laps, unless the lanes are at their longest.
 constexpr double most_laps = 256;
 constexpr std::size_t posts_per_lap = 4;
-constexpr std::size_t items_per_piece = 64;
+constexpr std::size_t items_per_piece = 128;
 /// How far a worker fetches ahead in its lanes, whose lines come from other cores.
-constexpr std::size_t pieces_ahead = 6;
+constexpr std::size_t pieces_ahead = 4;
 
 /// An odd number of cache lines, so that the lanes' heads fall into different cache sets.
 std::size_t lane_bytes_for(Worker workers, double deliveries, std::size_t item_bytes) {
