@@ -14,7 +14,7 @@ if(TARGET spikemux_mpi)
   install(EXPORT spikemux-mpi-targets NAMESPACE spikemux:: DESTINATION ${package_folder} COMPONENT library)
 endif()
 
-write_basic_package_version_file(spikemux-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(spikemux-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${CMAKE_CURRENT_LIST_DIR}/spikemux-config.cmake ${PROJECT_BINARY_DIR}/spikemux-config-version.cmake
         DESTINATION ${package_folder} COMPONENT library)
 

@@ -60,7 +60,8 @@ int plan(const Arguments& arguments) {
   const launch::Request& request = arguments.request;
   if (!std::isfinite(arguments.rate_hz) || arguments.rate_hz < 0)
     throw InputError("--rate must be 0 Hz or more");
-  const launch::Settings settings = launch::settings_from(request.options);
+  const launch::Settings settings =
+      launch::settings_from(launch::changed({{"processes", "1"}}, request.options));
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
   const Worker workers =
       launch::workers_for(settings.engine.threads, launch::usable_core_count(), settings.workers);
