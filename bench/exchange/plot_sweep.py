@@ -1,107 +1,119 @@
 #!/usr/bin/env python3
-"""Draws the CSV of `bench_exchange sweep`, and prints how far the heuristic is from the best fixed choice."""
+"""Draws the CSV of `bench_exchange sweep` and `memory`, and prints how far auto is from the best setting."""
 
 import argparse
 import csv
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 
 import matplotlib.pyplot as plt
 
 Row = dict[str, str]
-MANY_PROCESSES = 256
-SENDER_INDEX_BYTES = 8
+Network = tuple[str, ...]
+DELIVERY = ("deliver_ns",)
+INTERVAL = ("frames_ns", "deliver_ns")
 
 
 @dataclass
 class Point:
-    """One network, in every setting."""
+    """One network. Each setting has a row for each turn, and settings with the same tables share theirs."""
 
-    rows: dict[tuple[str, str], Row]
+    turns: dict[str, list[Row]]
 
     def value(self, column: str) -> float:
-        return float(self.rows["auto", "auto"][column])
+        return float(self.turns["auto"][0][column])
 
-    def memory(self, compression: str, sharing: str = "auto") -> float:
-        row = self.rows[compression, sharing]
-        return float(row["table_bytes"]) + float(row["buffer_bytes"])
+    def memory(self, setting: str) -> float:
+        return max(float(row["bytes"]) for row in self.turns[setting])
 
-    def time(self, compression: str, sharing: str = "auto") -> float:
-        """At the receiver. Sending is left out: one process does all of it here, which would flatter auto."""
-        return float(self.rows[compression, sharing]["deliver_ns"])
+    def memory_share(self) -> float:
+        return self.memory("auto") / self.memory("off")
 
-    def memory_share(self, processes: int = 1) -> float:
-        """Of off's, whose index of its own sources shrinks when they are spread over more processes."""
-        spread_bytes = SENDER_INDEX_BYTES * self.value("sources") * (1 - 1 / processes)
-        return self.memory("auto") / (self.memory("off") - spread_bytes)
+    def time_over(self, setting: str, columns: tuple[str, ...] = DELIVERY) -> float:
+        """Auto's time over the setting's: the median over the turns that they took side by side."""
+        pairs = zip(self.turns["auto"], self.turns[setting], strict=True)
+        return median(sum(float(a[c]) for c in columns) / sum(float(b[c]) for c in columns) for a, b in pairs)
 
-    def regret(self) -> float:
-        """The time of auto's choice, over that of the best setting that needs no more memory than off."""
-        chosen = self.time("auto", self.rows["auto", "auto"]["shared_by"])
-        fixed = [("auto", "target"), ("auto", "source"), ("off", "auto")]
-        return chosen / min(self.time(*each) for each in fixed if self.memory(*each) <= self.memory("off"))
-
-    def noise(self) -> float:
-        """Between two runs of the very same tables."""
-        times = self.time("auto"), self.time("auto", self.rows["auto", "auto"]["shared_by"])
-        return max(times) / min(times)
+    def regret(self, columns: tuple[str, ...] = DELIVERY) -> float:
+        """Over the fastest setting that needs no more memory than off. Exactly 1 if that has auto's tables."""
+        allowed = [setting for setting in self.turns if self.memory(setting) <= self.memory("off")]
+        return max(self.time_over(setting, columns) for setting in allowed)
 
 
-def read_points(path: Path) -> list[Point]:
-    groups: dict[tuple[str, ...], dict[tuple[str, str], Row]] = defaultdict(dict)
+def read_points(path: Path) -> dict[Network, Point]:
+    points: dict[Network, Point] = defaultdict(lambda: Point(defaultdict(list)))
     with path.open() as file:
         for row in csv.DictReader(file):
-            network = row["threads"], row["types"], row["hubs"], row["fan_out"]
-            groups[network][row["compression"], row["sharing"]] = row
-    return [Point(rows) for rows in groups.values()]
+            point = points[row["threads"], row["types"], row["hubs"], row["fan_out"]]
+            for setting in row["settings"].split("="):
+                point.turns[setting].append(row)
+    return dict(points)
 
 
-def draw(points: list[Point], output: Path) -> None:
-    thread_counts = sorted({int(point.value("threads")) for point in points})
-    figure, axes = plt.subplots(3, len(thread_counts), figsize=(11, 8), sharex=True, sharey="row")
-    for (memory, time, regret), threads in zip(axes.T, thread_counts, strict=True):
-        curves: dict[str, list[Point]] = defaultdict(list)
-        for point in points:
-            types = int(point.value("types"))
-            label = f"{types} type{'s' * (types > 1)}{', hubs' * int(point.value('hubs'))}"
-            if point.value("threads") == threads:
-                curves[label].append(point)
-        for index, (label, curve) in enumerate(curves.items()):
-            fan_outs, color = [point.value("fan_out") for point in curve], f"C{index}"
-            memory.loglog(fan_outs, [p.memory_share() for p in curve], "o-", color=color, label=label)
-            memory.loglog(fan_outs, [p.memory_share(MANY_PROCESSES) for p in curve], ":", color=color)
-            time.loglog(fan_outs, [p.time("auto") / p.time("off") for p in curve], "o-", color=color)
-            regret.semilogx(fan_outs, [p.regret() for p in curve], "o-", color=color)
-            workers = curve[0].value("workers")
-        memory.set_title(f"{threads} threads on {workers:.0f} workers")
+def curves_of(points: dict[Network, Point], threads: int) -> dict[str, list[Point]]:
+    curves: dict[str, list[Point]] = defaultdict(list)
+    for point in points.values():
+        types = int(point.value("types"))
+        if point.value("threads") == threads:
+            curves[f"{types} type{'s' * (types > 1)}{', hubs' * int(point.value('hubs'))}"].append(point)
+    return curves
+
+
+def draw(alone: dict[Network, Point], among_many: dict[Network, Point], output: Path) -> None:
+    workers = {int(point.value("threads")): int(point.value("workers")) for point in alone.values()}
+    figure, axes = plt.subplots(3, len(workers), figsize=(11, 8), sharex=True, sharey="row", squeeze=False)
+    for (memory, time, regret), threads in zip(axes.T, workers, strict=True):
+        lines: list[tuple[plt.Axes, dict[Network, Point], Callable[[Point], float], str]] = [
+            (memory, alone, Point.memory_share, "o-"),
+            (memory, among_many, Point.memory_share, ":"),
+            (time, alone, lambda point: point.time_over("off"), "o-"),
+            (time, alone, lambda point: point.time_over("off", INTERVAL), ":"),
+            (regret, alone, Point.regret, "o-"),
+            (regret, alone, lambda point: point.regret(INTERVAL), ":"),
+        ]
+        for panel, points, measure, style in lines:
+            for index, (label, curve) in enumerate(curves_of(points, threads).items()):
+                fan_outs, values = [p.value("fan_out") for p in curve], [measure(p) for p in curve]
+                panel.semilogx(fan_outs, values, style, color=f"C{index}", label=label * (style == "o-"))
+        memory.set_title(f"{threads} threads on {workers[threads]} workers")
         regret.set_xlabel("synapses per source and thread")
         for panel, limit in (memory, 1), (time, 1), (regret, 1.05):
             panel.axhline(limit, color="black", linewidth=0.8)
             panel.grid(alpha=0.3)
-    axes[0][0].set_ylabel(f"memory, auto / off\n(dotted: as on {MANY_PROCESSES} processes)")
-    axes[1][0].set_ylabel("delivery time, auto / off")
-    axes[2][0].set_ylabel("time, auto's choice / best choice")
-    axes[0][0].legend()
+    axes[0][0].set_ylabel("memory, auto / off\n(dotted: among many processes)")
+    axes[1][0].set_ylabel("delivery time, auto / off\n(dotted: with sending)")
+    axes[2][0].set_ylabel("delivery time, auto / fastest setting\n(dotted: with sending)")
+    axes[0][-1].legend()
     figure.tight_layout()
     figure.savefig(output, dpi=90)
+
+
+def summarize(name: str, limit: float, values: dict[Network, float]) -> None:
+    misses = {network: value for network, value in values.items() if value > limit}
+    within = len(values) - len(misses)
+    print(f"{name}: at most {limit} at {within} of {len(values)} points, at worst {max(values.values()):.2f}")
+    for (threads, types, hubs, fan_out), value in misses.items():
+        print(f"  {value:.2f} at {threads} threads, {types} types, fan-out {fan_out}{', hubs' * int(hubs)}")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("sweep", type=Path)
+    parser.add_argument("memory", type=Path)
     parser.add_argument("picture", type=Path)
     arguments = parser.parse_args()
-    points = read_points(arguments.sweep)
-    draw(points, arguments.picture)
-    for name, limit, values in (
-        ("memory over off's", 1, [point.memory_share() for point in points]),
-        (f"the same as on {MANY_PROCESSES} processes", 1, [p.memory_share(MANY_PROCESSES) for p in points]),
-        ("time over the best choice's", 1.05, [point.regret() for point in points]),
-        ("time over a rerun of the same tables", 1.05, [point.noise() for point in points]),
-    ):
-        within = sum(value <= limit for value in values)
-        print(f"{name}: at most {limit} at {within} of {len(values)} points, at worst {max(values):.2f}")
+    alone, among_many = read_points(arguments.sweep), read_points(arguments.memory)
+    draw(alone, among_many, arguments.picture)
+    summarize("memory over off's", 1, {key: point.memory_share() for key, point in alone.items()})
+    summarize("the same among many processes", 1, {key: p.memory_share() for key, p in among_many.items()})
+    summarize("delivery over off's", 1, {key: point.time_over("off") for key, point in alone.items()})
+    summarize("delivery over the fastest setting's", 1.05, {key: p.regret() for key, p in alone.items()})
+    summarize("the same with sending", 1.05, {key: point.regret(INTERVAL) for key, point in alone.items()})
+    same = sum(point.regret() == 1 for point in alone.values())
+    print(f"the fastest setting has auto's very tables at {same} of {len(alone)} points")
 
 
 if __name__ == "__main__":
