@@ -32,11 +32,10 @@ TEST(LongTables, SlotsPass2To32) {
   const auto found_by_spike = [&](SynapseType type, SourceId source) {
     const Spike spike{1, source};
     Batcher batcher(2);
-    index.strips.find({&spike, 1}, table, batcher);
-    index.sparse.find({&spike, 1}, batcher);
+    index.strips.find({&spike, 1}, {type, type + 1}, table, batcher);
+    index.sparse.find({&spike, 1}, {type, type + 1}, batcher);
     batcher.sort_by_type();
-    const detail::RowBatch first = batcher.next();
-    const Row row = (first.type == type ? first : batcher.next()).rows[0];
+    const Row row = batcher.next().rows[0];
     return std::tuple(row.first, row.count, row.id);
   };
 

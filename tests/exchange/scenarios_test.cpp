@@ -120,6 +120,20 @@ TEST(Scenario, TheDispatcherTellsApartMoreThan256Workers) {
   }
 }
 
+TEST(Scenario, WorkersShareOutManyDenseTypes) {
+  // Two blocks of strips for each type, and packed rows beyond them.
+  Network network = random_network(520, 40, 100'000);
+  fire_all(network, 30);
+  fire_all(network, 15);
+  for (const Worker workers : {2U, 3U, 7U}) {
+    const Layout layout{2, 7, workers, Compression::automatic, Sharing::by_source};
+    EXPECT_EQ(
+        expect_exact(network, {1, 7, workers, layout.compression, layout.sharing}).stats[0].dense_sources,
+        512U);
+    expect_exact(network, layout);
+  }
+}
+
 TEST(Forms, OnlySourcesWithSeveralThreadsGetARowWhenOn) {
   // Sources 0 to 255 reach two threads, 256 to 511 one, and beyond them a few of either kind.
   Network network{.neurons = 2000, .connections = {{900, 0}, {900, 1}, {1200, 3}, {1200, 7}, {1500, 2}}};

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "exchange/group/buffers.hpp"
+#include "exchange/tables/costs.hpp"
 #include "exchange/tables/inbox.hpp"
 
 namespace spikemux::tables {
@@ -57,8 +58,8 @@ class CompressedInbox : public Inbox {
     const std::size_t table = tables_.table_of(worker);
     while (!unread.empty() && !batcher.full()) {
       const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup_));
-      tables_.indices[table].strips.find(spikes, tables_.rows[table], batcher);
-      tables_.indices[table].sparse.find(spikes, batcher);
+      tables_.indices[table].strips.find(spikes, readers_[worker].types, tables_.rows[table], batcher);
+      tables_.indices[table].sparse.find(spikes, readers_[worker].types, batcher);
       unread = unread.subspan(spikes.size());
     }
     return true;
@@ -81,6 +82,7 @@ class CompressedInbox : public Inbox {
  protected:
   struct alignas(64) Reader {
     std::span<const Spike> unread;
+    TypeRange types;  ///< Those to deliver them to.
     std::vector<Spike> unpacked;
     bool has_claimed = false;
     std::uint64_t entries = 0;  ///< That it unpacked itself.
@@ -275,12 +277,73 @@ class SharedOutInbox final : public CompressedInbox {
   alignas(64) std::atomic<std::size_t> next_claim_{0};
 };
 
+/// Workers claim ranges of types as they become free, and take all spikes through each. Where sources use
+/// many types, that gives far longer batches than claiming spikes would.
+class TypeSharingInbox final : public CompressedInbox {
+ public:
+  TypeSharingInbox(const Tables& tables, SpikeRouter& router, const ExchangeOptions& options,
+                   Workers& workers, std::vector<TypeRange> claims)
+      : CompressedInbox(tables, router, options, workers), claims_(std::move(claims)) {}
+
+  bool empty() const override { return received_.empty(); }
+  void rewind(Worker worker) override {
+    readers_[worker].unread = received_;
+    readers_[worker].types = claims_[worker];
+  }
+
+ private:
+  void take_blocks() override {
+    unpack_blocks();
+    next_claim_.store(readers_.size(), std::memory_order_relaxed);
+  }
+
+  bool claim(Worker worker) override {
+    const std::size_t claim = next_claim_.fetch_add(1, std::memory_order_relaxed);
+    if (claim >= claims_.size()) return false;
+    readers_[worker].unread = received_;
+    readers_[worker].types = claims_[claim];
+    return true;
+  }
+
+  std::vector<TypeRange> claims_;
+  alignas(64) std::atomic<std::size_t> next_claim_{0};
+};
+
+/// Ranges with about equally many synapses, at least one for each worker. None if they would be uneven, or if
+/// looking up every spike for each would not pay.
+std::vector<TypeRange> type_claims(const Tables& tables) {
+  double in_strips = 0;
+  double packed = 0;
+  for (const Section& section : tables.rows[0].sections()) {
+    in_strips += section.unpacked();
+    packed += section.packed;
+  }
+  const std::vector<Slot>& slots = tables.slot_counts;
+  const Slot all_slots = std::accumulate(slots.begin(), slots.end(), Slot{0});
+  const std::size_t count = type_claims_for(tables.workers, tables.rows_per_source());
+  // Only strips can be looked up by type.
+  if (count == 0 || packed * static_cast<double>(count) >= 2 * in_strips) return {};
+  if (*std::max_element(slots.begin(), slots.end()) > all_slots / count / 3) return {};
+
+  std::vector<TypeRange> claims;
+  SynapseType type = 0;
+  Slot taken = 0;
+  while (claims.size() < count) {
+    const SynapseType first = type;
+    for (; taken < all_slots * (claims.size() + 1) / count; ++type) taken += slots[type];
+    claims.push_back({first, type});
+  }
+  return claims;
+}
+
 }  // namespace
 
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,
                                              const ExchangeOptions& options, Workers& workers) {
-  if (tables.hands_over()) return std::make_unique<SharedOutInbox>(tables, router, options, workers);
-  return std::make_unique<BroadcastInbox>(tables, router, options, workers);
+  if (!tables.hands_over()) return std::make_unique<BroadcastInbox>(tables, router, options, workers);
+  std::vector<TypeRange> claims = type_claims(tables);
+  if (claims.empty()) return std::make_unique<SharedOutInbox>(tables, router, options, workers);
+  return std::make_unique<TypeSharingInbox>(tables, router, options, workers, std::move(claims));
 }
 
 }  // namespace spikemux::tables

@@ -22,18 +22,20 @@ StripIndex::StripIndex(const RowTable& table) {
   }
   std::inclusive_scan(blocks_.begin(), blocks_.end(), blocks_.begin());
   strips_.resize(blocks_.back());
-  for (std::uint32_t index = 0; index < table.sections().size(); ++index) {
+  for (std::size_t index = table.sections().size(); index-- > 0;) {
     const Section& section = table.sections()[index];
     std::uint32_t row = section.first_row;
     for (const std::uint32_t block : table.strip_blocks(section)) {
-      strips_[--blocks_[block]] = {row, index};
+      strips_[--blocks_[block]] = {row, static_cast<std::uint16_t>(index),
+                                   static_cast<std::uint16_t>(section.type)};
       row += strip_rows;
     }
   }
 }
 
 // Each level is fetched for all spikes before any of them goes on to the next.
-void StripIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
+void StripIndex::find(std::span<const Spike> spikes, TypeRange types, const RowTable& table,
+                      Batcher& batcher) const {
   if (strips_.empty()) return;
   const auto block_of = [blocks = blocks_.data(), last = blocks_.size() - 2](Spike spike) {
     return blocks + std::min<std::size_t>(spike.source / strip_rows, last);
@@ -45,12 +47,20 @@ void StripIndex::find(std::span<const Spike> spikes, const RowTable& table, Batc
   std::size_t found = 0;
   for (const Spike spike : spikes) {
     const std::uint32_t* block = block_of(spike);
-    for (const Strip strip : std::span(strips + block[0], strips + block[1])) {
+    const std::span all(strips + block[0], strips + block[1]);
+    for (const Strip strip : types.is_all() ? all : narrow(all, types)) {
       hits[found++] = {strip.first_row + spike.source % strip_rows, strip.section, spike.step, spike.source};
       if (found == hits.size()) add({hits.data(), std::exchange(found, 0)}, table, batcher);
     }
   }
   add({hits.data(), found}, table, batcher);
+}
+
+std::span<const StripIndex::Strip> StripIndex::narrow(std::span<const Strip> strips, TypeRange types) {
+  const auto position_of = [&](SynapseType type) {
+    return std::partition_point(strips.begin(), strips.end(), [&](Strip strip) { return strip.type < type; });
+  };
+  return {position_of(types.first), position_of(types.end)};
 }
 
 void StripIndex::add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher) {

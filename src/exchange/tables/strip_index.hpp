@@ -15,7 +15,7 @@ class StripIndex {
   explicit StripIndex(const RowTable& table);
 
   /// Adds the rows that a few hundred spikes reach, in the spikes' order.
-  void find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const;
+  void find(std::span<const Spike> spikes, TypeRange types, const RowTable& table, Batcher& batcher) const;
   std::size_t bytes() const {
     return blocks_.size() * sizeof(std::uint32_t) + strips_.size() * sizeof(Strip);
   }
@@ -23,7 +23,8 @@ class StripIndex {
  private:
   struct Strip {
     std::uint32_t first_row;
-    std::uint32_t section;
+    std::uint16_t section;
+    std::uint16_t type;
   };
 
   /// A spike has reached a row, which may still turn out to be empty.
@@ -34,9 +35,10 @@ class StripIndex {
     SourceId source;
   };
 
+  static std::span<const Strip> narrow(std::span<const Strip> strips, TypeRange types);
   static void add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher);
 
-  // The strips of block b are strips_[blocks_[b]] up to strips_[blocks_[b + 1]].
+  // The strips of block b are strips_[blocks_[b]] up to strips_[blocks_[b + 1]], by type.
   std::vector<std::uint32_t> blocks_;
   std::vector<Strip> strips_;
 };
