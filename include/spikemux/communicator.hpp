@@ -93,6 +93,9 @@ class Communicator {
   Epoch join(Epoch newest_on_disk = 0);
   /// Ends the epoch everywhere, as a replaced process would.
   void end_epoch();
+  /// For a process that knows all results to be safe everywhere. A peer that has exited may then have left
+  /// during a fault, and is waited for only a few seconds before PeerTimeout is thrown.
+  void allow_departures();
   /// Collective, and the last call of a run that ends in order: waits until no peer needs this one.
   void leave();
   /// Ends the run. Blocking calls throw PeerAborted from now on, here and on every process that hears of it.

@@ -21,8 +21,8 @@ class Receiver {
   virtual void on_link(Rank peer) = 0;
 };
 
-/// The caller serialises send, backlog and poll. Any thread may call wait and wake at any time, but only
-/// one waits at once.
+/// The caller serialises send, backlog, is_vacant and poll. Any thread may call wait and wake at any time,
+/// but only one waits at once.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -36,6 +36,8 @@ class Transport {
   virtual void send(Rank to, std::span<const ByteView> parts) = 0;
   /// The bytes for `to` that the transport still holds.
   virtual std::size_t backlog(Rank to) const = 0;
+  /// Whether the peer's machine has answered that no process listens for it, and none has since.
+  virtual bool is_vacant(Rank /*peer*/) const { return false; }
   /// Does all that can be done without blocking. A message may need it in order to leave.
   virtual void poll(Receiver& receiver) = 0;
   /// Blocks until poll may have something to do, wake is called, or `limit` passes. With `spin`, it first

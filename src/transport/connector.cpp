@@ -74,6 +74,11 @@ void Connector::on_timer(TimePoint now) {
   if (!attempts_.empty()) poller_.remind_at(attempts_.begin()->second.started + attempt_limit);
 }
 
+bool Connector::was_refused_by(Rank peer) const {
+  const auto entry = dialling_.find(peer);
+  return entry != dialling_.end() && entry->second.was_refused;
+}
+
 void Connector::accept_all(std::uint32_t listener, TimePoint now) {
   const auto end_oldest_stranger = [&] {
     const auto is_stranger = [](const auto& entry) { return !entry.second.dialled; };
@@ -140,6 +145,7 @@ void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
     if (!address) return back_off(dialling, now);
     ++dialling.tcp_dials;
     socket = start_connecting(*address);
+    if (!socket && errno == ECONNREFUSED) dialling.was_refused = true;
     if (!socket && is_out_of_descriptors() && strangers_ == 0) fail_for_descriptors();
     if (!socket) return back_off(dialling, now);
   }

@@ -35,6 +35,7 @@ class Connector {
   void want(Rank peer, Duration delay);
   void handle(Token token, TimePoint now);
   void on_timer(TimePoint now);
+  bool was_refused_by(Rank peer) const;
 
  private:
   using AttemptId = std::uint32_t;  ///< Ascending in time; 0 is none.
@@ -65,6 +66,7 @@ class Connector {
     AttemptId hasty = 0;
     unsigned tcp_dials = 0;
     unsigned local_failures = 0;
+    bool was_refused = false;
   };
 
   // connector.cpp

@@ -38,12 +38,13 @@ bool Connector::on_connected(Attempt& attempt, TimePoint now) {
   attempt.ours = credentials_.greet(*attempt.dialled);
   const Transfer sent = send_with(attempt.socket.get(), bytes_of(attempt.ours), {});
   if (sent == 0) return true;  // a false alarm
+  const bool was_refused = !sent && errno == ECONNREFUSED;
+  const auto entry = dialling_.find(*attempt.dialled);
+  if (entry != dialling_.end() && (sent || was_refused)) entry->second.was_refused = was_refused;
   if (sent != sizeof(Hello)) return false;
   attempt.socket.watch_for_room(false);
   attempt.stage = Stage::hello;
-  if (const auto entry = dialling_.find(*attempt.dialled); entry != dialling_.end()) {
-    entry->second.next = now + connected_retry;
-  }
+  if (entry != dialling_.end()) entry->second.next = now + connected_retry;
   return true;
 }
 

@@ -70,6 +70,8 @@ class TcpTransport final : public Transport, LinkOwner {
     return peer.link ? peer.link->backlog() : peer.early.size();
   }
 
+  bool is_vacant(Rank peer) const override { return connector_.was_refused_by(peer); }
+
   void poll(Receiver& receiver) override {
     const TimePoint now = Clock::now();
     const bool look = now < busy_until_ || now >= next_look_ || waiter_.shared_links().empty();

@@ -76,6 +76,15 @@ def test_machines_that_disagree_say_so(lab, mistake, cause):
     lab.check()
 
 
+def test_a_machine_that_is_resumed_after_the_others_have_finished(lab):
+    cluster = Cluster(lab, 2)
+    assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
+    assert cluster.resume(0, *lab.soon(), "--timeout", 1).end() == 3
+    late = cluster.resume(0, "--timeout", 5)
+    assert late.end() == 0 and "finished at" in late.log
+    lab.check()
+
+
 def test_a_port_that_is_taken(lab):
     cluster = Cluster(lab, 2)
     with socket.create_server(("127.0.0.1", cluster.ports[0])):

@@ -26,6 +26,7 @@ Scheduler& Communicator::scheduler() const { return impl_->member.scheduler(); }
 Liveness Communicator::liveness() const { return impl_->member.liveness(); }
 Traffic Communicator::traffic() const { return impl_->member.traffic(); }
 void Communicator::end_epoch() { impl_->member.end_epoch(); }
+void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
 Epoch Communicator::join(Epoch newest_on_disk) {

@@ -62,6 +62,11 @@ void Member::end_epoch() {
     roster_.propose();
 }
 
+void Member::allow_departures() {
+  const Pump::Lock lock = pump_.lock();
+  watch_.allow_departures();
+}
+
 void Member::finish() {
   Pump::Lock lock = pump_.lock();
   declare({Verdict::Cause::finished, rank(), 0, {}, {}});
@@ -243,7 +248,7 @@ void Member::on_verdict(Rank from, Verdict verdict) {
   const bool wants_reply = verdict.wants_reply;
   // The sender may be the one that is cut off, so what this process saw for itself comes first.
   if (!was_over && verdict.cause == Verdict::Cause::timed_out && !watch_.silent().empty()) {
-    time_out({true, watch_.silent()});
+    time_out({true, watch_.silent(), options_.timeout});
   }
   declare(std::move(verdict));
   ending_.on_verdict(from, wants_reply);
@@ -251,10 +256,10 @@ void Member::on_verdict(Rank from, Verdict verdict) {
 
 void Member::time_out(const Watch::Expiry& expiry) {
   const std::string ranks = describe_ranks(expiry.ranks, machines());
-  const std::string what =
-      expiry.silent ? fmt::format("no answer from {} for {:g} s", ranks, to_seconds(options_.timeout))
-                    : fmt::format("no progress for {:g} s, waiting for {}",
-                                  to_seconds(options_.progress_timeout), ranks);
+  const double seconds = to_seconds(expiry.limit);
+  const std::string what = expiry.silent
+                               ? fmt::format("no answer from {} for {:g} s", ranks, seconds)
+                               : fmt::format("no progress for {:g} s, waiting for {}", seconds, ranks);
   const std::string when = roster_.joined() == 0 || roster_.joined() != roster_.epoch()
                                ? "while the processes were joining"
                                : fmt::format("in the interval after step {}", watch_.done_step());

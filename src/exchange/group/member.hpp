@@ -33,6 +33,7 @@ class Member final : Pump::Client, Roster::Listener {
   /// After a barrier in the entered epoch. Returns that epoch.
   Epoch confirm_joined();
   void end_epoch();
+  void allow_departures();
   /// After a barrier that showed that all are leaving. Returns when the neighbours know, or seem gone.
   void finish();
   bool has_finished() const;

@@ -18,6 +18,8 @@ constexpr Duration fresh_for = 400ms;
 constexpr Duration slow_named_after = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
+/// Longer than a launcher takes to start a rank again.
+constexpr Duration departed_after = 2s;
 /// These bound the links that one process of a large run opens to look behind late peers.
 constexpr std::size_t extra_peers = 16;
 constexpr std::size_t extra_peers_when_cut_off = 64;
@@ -295,11 +297,13 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
 
 std::optional<Watch::Expiry> Watch::check_limits() {
   for (const Rank rank : watched_) {
-    if (unanswered_for(rank) >= timeout_ && !silent_.is_empty()) return Expiry{true, silent()};
+    const bool may_have_left = allows_departures_ && roster_.is_vacant(rank);
+    const Duration limit = may_have_left ? std::min(departed_after, timeout_) : timeout_;
+    if (unanswered_for(rank) >= limit && !silent_.is_empty()) return Expiry{true, silent(), limit};
   }
   if (!stall_ || waited() < progress_timeout_) return std::nullopt;
   const std::vector<Rank> ranks = culprits();
-  return Expiry{false, ranks.empty() ? missing_ : ranks};
+  return Expiry{false, ranks.empty() ? missing_ : ranks, progress_timeout_};
 }
 
 std::vector<Rank> Watch::silent() const {

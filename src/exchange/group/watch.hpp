@@ -36,6 +36,7 @@ class Watch {
   struct Expiry {
     bool silent = false;  ///< Otherwise there was no progress.
     std::vector<Rank> ranks;
+    Duration limit{};
   };
 
   Watch(Roster& roster, const Layout& layout, const Machines& machines, const CommunicatorOptions& options);
@@ -45,6 +46,7 @@ class Watch {
                                 const std::vector<Rank>& unresponsive);
   void on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels);
   void on_contact(Rank peer);
+  void allow_departures() { allows_departures_ = true; }
 
   /// These two need no lock.
   Step done_step() const { return done_step_.load(std::memory_order_relaxed); }
@@ -98,6 +100,7 @@ class Watch {
   const Machines& machines_;
   Duration timeout_;
   Duration progress_timeout_;
+  bool allows_departures_ = false;
 
   std::atomic<Step> done_step_{0};
 

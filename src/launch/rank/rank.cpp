@@ -69,6 +69,7 @@ class RankRun {
       write_report(job_.folder, report);
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
     ending_ = ending_of(report);
+    communicator_.allow_departures();
     communicator_.leave();
     return true;
   } catch (const EpochEnded&) {

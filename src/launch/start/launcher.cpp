@@ -57,8 +57,8 @@ class Launcher {
   int run() {
     Outcome outcome;
     try {
-      session_.agree([this] { return connect_launchers(); });
-      outcome = run_ranks();
+      const std::optional<Ending> ending = session_.agree([this] { return connect_launchers(); });
+      outcome = ending ? outcome_of(*ending) : run_ranks();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
     }

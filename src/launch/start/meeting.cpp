@@ -30,6 +30,14 @@ Meeting::Meeting(Transport& transport, const Path& folder, std::optional<Manifes
 
 std::string Meeting::name_of(Rank member) const { return machines_.name(machines_.of(member)); }
 
+bool Meeting::finds_company(Duration limit) {
+  while (gossip_.unheard().size() + 1 == machines_.processes()) {
+    if (Clock::now() - began_ > limit) return false;
+    turn(gossip_.unheard());
+  }
+  return true;
+}
+
 void Meeting::wait_for_all() {
   while (!gossip_.settled()) {
     const std::vector<Rank> unheard = gossip_.unheard();

@@ -22,6 +22,8 @@ class Meeting {
   Gossip& gossip() { return gossip_; }
   std::string name_of(Rank member) const;
 
+  /// False if no other member is heard of within `limit`.
+  bool finds_company(Duration limit);
   /// Until the manifest is settled, or it is this member's turn to do so, or no member has one.
   void wait_for_all();
   /// From whichever neighbour has it. Returns its files.

@@ -130,11 +130,12 @@ Duration Session::timeout() const {
   return settings_from(changed(stored_ ? stored_->options : Options(), request_.options)).timeout;
 }
 
-void Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
+std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
   if (group_.members > 1) return meet(*connect());
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with");
   adopt(decide(*stored_));
+  return {};
 } catch (const InputError&) {
   if (new_run_) take_back_new_run();
   throw;
@@ -148,10 +149,23 @@ void Session::take_back_new_run() {
   });
 }
 
-void Session::meet(Transport& transport) {
+/// If this launcher's folder says that all it is asked for is done.
+std::optional<Ending> Session::own_finish() const {
+  if (group_.role != Role::launcher || !damage_.empty()) return {};
+  if (!disagreement(request_.options, stored_->options).empty()) return {};
+  const std::optional<Ending> ending = read_ending(job_.folder);
+  return ending && ending->state == State::finished ? ending : std::nullopt;
+}
+
+std::optional<Ending> Session::meet(Transport& transport) {
   Meeting meeting(transport, job_.folder, damage_.empty() ? stored_ : std::nullopt, *status_, timeout(),
                   [this](const auto& members, const auto& manifest) { return ranks_of(members, manifest); });
   Gossip& gossip = meeting.gossip();
+  // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
+  if (auto ending = own_finish(); ending && !meeting.finds_company(timeout() / 5)) {
+    say("no other machine answers, and the run in this folder needs none");
+    return ending;
+  }
   meeting.wait_for_all();
   if (!gossip.newest()) {
     meeting.linger();
@@ -172,6 +186,7 @@ void Session::meet(Transport& transport) {
   }
   if (group_.role == Role::rank) meeting.wait_for_neighbours();
   status_->publish(State::building);
+  return {};
 }
 
 Manifest Session::decide(Manifest newest) const {
@@ -233,9 +248,9 @@ void Session::adopt(Manifest agreed) {
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
   lock_->exclusively([&] {
+    remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
     remember_seat(job_.folder, request_.seat);
-    remove_report(job_.folder);
   });
 }
 

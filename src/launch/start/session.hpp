@@ -6,6 +6,7 @@
 #include "launch/rank/rank.hpp"
 #include "launch/start/group.hpp"
 #include "launch/start/meeting.hpp"
+#include "launch/status/report_file.hpp"
 
 namespace spikemux::launch {
 
@@ -16,7 +17,8 @@ class Session {
   Session(Request request, Group group, bool reference = false);
 
   /// Settles the job with the other members, if there are any; `connect` then gives a transport to them.
-  void agree(const std::function<std::unique_ptr<Transport>()>& connect = {});
+  /// Returns an ending instead if there is no job: the run has finished, and the others seem to have left.
+  std::optional<Ending> agree(const std::function<std::unique_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
   StatusFile& status() { return *status_; }
@@ -36,7 +38,8 @@ class Session {
   void inspect_folder();
   void take_back_new_run();
 
-  void meet(Transport& transport);
+  std::optional<Ending> own_finish() const;
+  std::optional<Ending> meet(Transport& transport);
   Manifest decide(Manifest newest) const;
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Meeting& meeting, const Manifest& agreed);
