@@ -89,7 +89,8 @@ class Communicator {
   Scheduler& scheduler() const;
 
   /// Collective. Returns once all processes are in one new epoch, later than each one's `newest_on_disk`.
-  /// No other task may be in a call.
+  /// No other task may be in a call. Throws Fault if a new process's disk shows that the run went on without
+  /// this one.
   Epoch join(Epoch newest_on_disk = 0);
   /// Ends the epoch everywhere, as a replaced process would.
   void end_epoch();

@@ -79,6 +79,24 @@ TEST(Epochs, AProcessThatWasReplacedBeforeItJoinedFailsAlone) {
   run.finish();
 }
 
+TEST(Epochs, ADiskTellsASleeperThatItWasReplacedThoughNoProcessKnows) {
+  LiveRun run({2, 2});
+  ASSERT_TRUE(run.advances());
+  const Epoch first = run[0].epoch;
+  LiveProcess& sleeper = *run.start(1);
+  ASSERT_TRUE(run.advances(first));
+  const Epoch second = run[0].epoch;
+  run[1].port.set_isolated(true);
+  run.start(0, second);
+
+  sleeper.port.set_isolated(false);
+  ASSERT_TRUE(eventually([&] { return sleeper.group.liveness().failed || sleeper.epoch > first; }));
+  ASSERT_EQ(sleeper.epoch, first);
+  run[1].port.set_isolated(false);
+  EXPECT_TRUE(run.advances(second));
+  run.finish();
+}
+
 TEST(Epochs, ASuccessorWhoseClockIsBehindTakesOverBeforeTheTimeout) {
   LiveRun run({4, 4}, {.timeout = 3s});
   ASSERT_TRUE(run.advances());

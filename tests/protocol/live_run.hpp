@@ -115,6 +115,7 @@ class LiveRun {
       old->port.set_isolated(true);
       processes_.push_back(std::move(processes_[rank]));
     }
+    options_.started = std::chrono::system_clock::now();
     processes_[rank] = std::make_unique<LiveProcess>(network, rank, options_, newest_on_disk);
     return old;
   }

@@ -30,11 +30,13 @@ void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
 Epoch Communicator::join(Epoch newest_on_disk) {
+  // If all others have restarted, only their disks can tell a process that it slept and was replaced.
+  const Epoch brought = liveness().epoch == 0 ? newest_on_disk : 0;
   while (true) {
     try {
       impl_->member.enter(newest_on_disk);
-      barrier(Channel::main);
-      return impl_->member.confirm_joined();
+      return impl_->member.confirm_joined(
+          spikemux::all_reduce(*this, Channel::main, {brought}, Reduction::max)[0]);
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.
     }

@@ -49,9 +49,11 @@ void Member::enter(Epoch floor) {
   roster_.enter(floor);
 }
 
-Epoch Member::confirm_joined() {
+Epoch Member::confirm_joined(Epoch newest_brought) {
   const Pump::Lock lock = pump_.lock();
   if (roster_.epoch() != roster_.entered()) throw EpochEnded("the epoch ended as it began");
+  if (roster_.has_missed(newest_brought)) give_way("the epoch on another machine's disk");
+  if (failure_) std::rethrow_exception(failure_);
   roster_.confirm_joined();
   return roster_.entered();
 }
@@ -326,9 +328,11 @@ void Member::on_contact(Rank peer) {
   watch_.on_contact(peer);
 }
 
-void Member::on_dismissal(Rank by) {
-  on_failure(std::make_exception_ptr(Fault(fmt::format("another process has taken over rank {}, says {}",
-                                                       rank(), describe_ranks({by}, machines())))));
+void Member::on_dismissal(Rank by) { give_way(describe_ranks({by}, machines())); }
+
+void Member::give_way(const std::string& witness) {
+  on_failure(std::make_exception_ptr(
+      Fault(fmt::format("another process has taken over rank {}, says {}", rank(), witness))));
 }
 
 }  // namespace spikemux::group

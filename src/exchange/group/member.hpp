@@ -30,8 +30,9 @@ class Member final : Pump::Client, Roster::Listener {
 
   /// Makes all calls belong to an epoch that is later than `floor` and that this process has not joined.
   void enter(Epoch floor);
-  /// After a barrier in the entered epoch. Returns that epoch.
-  Epoch confirm_joined();
+  /// After a collective in the entered epoch, which gave the newest epoch on the newcomers' disks. Returns
+  /// the entered one.
+  Epoch confirm_joined(Epoch newest_brought);
   void end_epoch();
   void allow_departures();
   /// After a barrier that showed that all are leaving. Returns when the neighbours know, or seem gone.
@@ -70,6 +71,7 @@ class Member final : Pump::Client, Roster::Listener {
   void throw_if_over() const;
   [[noreturn]] void throw_verdict(const Verdict& verdict) const;
   void declare(Verdict verdict);
+  void give_way(const std::string& witness);
   void time_out(const Watch::Expiry& expiry);
   void dispatch(Rank from, const Message& message);
   void on_verdict(Rank from, Verdict verdict);

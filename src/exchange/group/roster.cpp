@@ -60,9 +60,15 @@ void Roster::enter(Epoch floor) {
   attempts_.push_back(epoch_);
 }
 
+bool Roster::has_missed(Epoch epoch) const {
+  // With the same counter it may be an earlier attempt, whose only trace was on a disk that was then absent.
+  const bool is_later = epoch >> epoch_random_bits > joined_ >> epoch_random_bits;
+  return joined_ != 0 && is_later && std::count(attempts_.begin(), attempts_.end(), epoch) == 0;
+}
+
 void Roster::confirm_joined() {
   joined_ = epoch_;
-  attempts_ = {epoch_};
+  attempts_.clear();
   for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
     if (peers_[rank].heard && !is_neighbour(rank)) greet(rank, peers_[rank].incarnation, handshake_replies);
   }
@@ -137,22 +143,12 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     if (!is_member(holder.joined) && (!is_older || is_member(hello.joined))) admit(from, header, hello);
     return;
   }
-
-  const bool is_younger = hello.started > holder.started;
-  // A join can end for a newcomer before each neighbour has heard of it.
-  const bool shares_join = std::count(attempts_.begin(), attempts_.end(), hello.joined) > 0;
-  if (!is_younger && !shares_join && hello.joined != 0 && joined_ != 0) {
-    return transmit(from, header.from, header_of(Kind::dismissal), {});
-  }
   if (is_older && !has_outwaited_holder(from, header.from)) return;
-
   // By naming the holder, a stranger shows that it was alive after that one was admitted.
-  const bool is_successor = hello.replaces == holder.incarnation && (is_younger || hello.joined == 0);
-  if (is_successor) cast_out(from, holder.incarnation);
-  if (is_successor || shares_join) {
-    admit(from, header, hello);
-    propose(header.epoch);
-  }
+  if (hello.replaces != holder.incarnation) return;
+  cast_out(from, holder.incarnation);
+  admit(from, header, hello);
+  propose(header.epoch);
 }
 
 // One that seems older has slept while it was replaced, or else its machine's clock is behind. So it gets the

@@ -45,6 +45,8 @@ class Roster {
   void propose(Epoch floor = 0);
   /// Takes part in the present epoch, or in a new one if it has before or `floor` is not earlier.
   void enter(Epoch floor);
+  /// Whether `epoch`, which all ranks entered, had another process for this rank since this one joined.
+  bool has_missed(Epoch epoch) const;
   void confirm_joined();
 
   /// Handles greetings, and returns any other message if it is whole, and from and for the right process.
@@ -105,7 +107,7 @@ class Roster {
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;
-  std::vector<Epoch> attempts_;  // the epoch last joined, and those entered since
+  std::vector<Epoch> attempts_;  // entered since the last join
 };
 
 }  // namespace spikemux::group
