@@ -166,10 +166,11 @@ void Cluster::change_disk(Machine machine, Volume volume) {
   for (Place& other : places_) {
     if (has_shared_disk_) other.volume = places_[machine].volume;
   }
-  note_loss_of_files();
+  note_loss_of_files(machine);
 }
 
-void Cluster::note_loss_of_files() {
+void Cluster::note_loss_of_files(Machine machine) {
+  unmended_.insert(machine);
   has_lost_files_ = true;
   note_change_of_disks();
 }
@@ -187,14 +188,34 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
   for (const Rank rank : machines().ranks_on(machine)) start(rank, downtime);
 }
 
-void Cluster::on_stage(Process& process, Stage stage) {
-  if (stage == Stage::started && !has_recovered_) {
-    const auto is_it = [&](const Process& other) { return &other == &process; };
-    // A process from before the change may be reporting a recovery from before it.
-    has_recovered_ = std::any_of(all_processes_.begin() + first_since_change_, all_processes_.end(), is_it);
-    for (const Place& where : places_) where.volume->is_spoilt &= !has_recovered_;
+const Process* Cluster::replaced_member_of(Epoch epoch) const {
+  for (const Process& process : all_processes_) {
+    if (process.epoch != epoch || process.rank >= current_.size()) continue;
+    if (process.computer != place(machines().of(process.rank)).computer) return &process;
   }
+  return nullptr;
+}
+
+void Cluster::on_stage(Process& process, Stage stage) {
+  if (stage == Stage::started) on_start(process);
   strike_(process, stage);
+}
+
+void Cluster::on_start(const Process& process) {
+  // A replaced machine that takes part again brings an old disk, and its successor's is not mended.
+  const Process* sleeper = has_shared_disk_ ? nullptr : replaced_member_of(process.epoch);
+  if (sleeper != nullptr) note_loss_of_files(machines().of(sleeper->rank));
+  if (sleeper != nullptr && unmended_.size() > 1) return around_.checker.forgive_all_checkpoints();
+  around_.checker.check_start(process.started_after, process.resume_floor);
+
+  // A process from before the change may be reporting a recovery from before it.
+  const auto is_it = [&](const Process& other) { return &other == &process; };
+  if (has_recovered_ ||
+      std::none_of(all_processes_.begin() + first_since_change_, all_processes_.end(), is_it))
+    return;
+  has_recovered_ = true;
+  unmended_.clear();
+  for (const Place& where : places_) where.volume->is_spoilt = false;
 }
 
 void Cluster::on_exit(Process& process) {

@@ -39,7 +39,7 @@ class Cluster {
   void end_job(bool lose_power, Duration downtime);
   /// For a machine that is down.
   void change_disk(Machine machine, Volume volume);
-  void note_loss_of_files();
+  void note_loss_of_files(Machine machine);
   bool has_lost_files() const { return has_lost_files_; }
   /// Starts the machine's ranks on a new computer, and leaves the old processes as they are.
   void replace_machine(Machine machine, Duration downtime);
@@ -55,7 +55,9 @@ class Cluster {
   Place new_place();
   void start_job(Duration delay);
   void start(Rank rank, Duration delay);
+  const Process* replaced_member_of(Epoch epoch) const;
   void on_stage(Process& process, Stage stage);
+  void on_start(const Process& process);
   void on_exit(Process& process);
   void judge_exit(const Process& process);
 
@@ -81,6 +83,7 @@ class Cluster {
   Duration excused_until_{};
   bool has_seen_faults_ = false;
   bool has_lost_files_ = false;
+  std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
   bool had_sleepers_ = false;
   bool has_recovered_ = false;
   std::size_t first_since_change_ = 0;  ///< Of the processes that started after disks or machines changed.

@@ -87,7 +87,7 @@ std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
   const Path file = chance_.pick(files);
   timeline_.trace(Detail::events, "FAULT {} rots on c{}", file.native(), victim.computer);
   victim.volume->spoil(file, chance_);
-  cluster_.note_loss_of_files();
+  cluster_.note_loss_of_files(machine_of(victim));
   return 0s;
 }
 

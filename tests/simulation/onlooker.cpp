@@ -84,6 +84,7 @@ void Onlooker::read_record() {
   const Cluster::Place place =
       cluster_.place(chance.one_in(2) ? 0 : chance.below(cluster_.machines().count()));
   const bool was_spoilt = place.volume->is_spoilt;
+  const unsigned power_losses = place.volume->power_losses;
   const auto disk =
       make_disk(place.volume, place.computer, [&](DiskStep, const char* operation, const Path& path) {
         if (chance.one_in(2)) timeline_.sleep(chance.spread(10us, 20ms));
@@ -96,6 +97,7 @@ void Onlooker::read_record() {
     checker_.check_record(*disk);
   } catch (const FormatError& error) {
     if (was_spoilt || place.volume->is_spoilt) return;
+    if (place.volume->power_losses != power_losses) return;  // which a real reader does not outlive
     timeline_.fail(fmt::format("same record: an undamaged record cannot be read: {}", error.what()));
   }
 }

@@ -111,17 +111,17 @@ bool Process::on_disk_step(DiskStep step, const char* operation, const Path& pat
 }
 
 void Process::on_connect() {
-  epoch_ = in_run_->liveness().epoch;
-  resume_floor_ = around_.checker.resume_floor();
+  epoch = in_run_->liveness().epoch;
+  resume_floor = around_.checker.resume_floor();
   received_ = 0;
   intervals_since_request_ = 0;
-  timeline_.trace(Detail::events, "joined epoch {:x}", epoch_);
+  timeline_.trace(Detail::events, "joined epoch {:x}", epoch);
   reach(Stage::connect);
 }
 
 void Process::on_compute(Interval interval) {
   timeline_.trace(Detail::disk, "computes steps {} to {}", interval.first, interval.last);
-  around_.checker.check_all_received(epoch_, received_before_last_, "a process is two intervals past");
+  around_.checker.check_all_received(epoch, received_before_last_, "a process is two intervals past");
   if (is_asked_to_stop && ++intervals_since_request_ > 1)
     timeline_.fail("stop: a request to stop is ignored");
   reach(Stage::compute);
@@ -137,7 +137,7 @@ bool Process::on_idle() {
 
 void Process::on_received(Step step) {
   received_before_last_ = std::exchange(received_, step);
-  around_.checker.note_received(epoch_, rank, plan_.machines.processes(), step);
+  around_.checker.note_received(epoch, rank, plan_.machines.processes(), step);
 }
 
 void Process::on_state(Step step, SourceId id, std::uint64_t state) {
@@ -146,15 +146,14 @@ void Process::on_state(Step step, SourceId id, std::uint64_t state) {
 
 void Process::on_start(Step step) {
   timeline_.trace(Detail::events, "goes on after step {}", step);
-  around_.checker.check_start(step, resume_floor_);
-  started_after_ = step;
+  started_after = step;
   reach(Stage::started);
 }
 
 void Process::on_saved(Step step) {
   timeline_.trace(rank == 0 ? Detail::events : Detail::disk, "saved step {}", step);
-  has_saved_since_start = step > started_after_;
-  if (has_saved_since_start) around_.checker.check_all_received(epoch_, step, "a process reports as saved");
+  has_saved_since_start = step > started_after;
+  if (has_saved_since_start) around_.checker.check_all_received(epoch, step, "a process reports as saved");
   around_.checker.note_saved(step);
   reach(Stage::saved);
 }

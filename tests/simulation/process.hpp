@@ -70,6 +70,9 @@ class Process final : public Actor, HostWitness, RunObserver {
   bool fails_next_write = false;
   Duration next_compute_delay{};
 
+  Epoch epoch = 0;
+  Step resume_floor = 0;  ///< When it joined that epoch.
+  Step started_after = 0;
   bool has_seen_disk_error = false;
   bool has_saved_since_start = false;
   std::optional<RunResult> result;
@@ -102,9 +105,6 @@ class Process final : public Actor, HostWitness, RunObserver {
   Step last_step_;
   Duration launched_;
   const Communicator* in_run_ = nullptr;
-  Epoch epoch_ = 0;
-  Step resume_floor_ = 0;
-  Step started_after_ = 0;
   Step received_before_last_ = 0;
   Step received_ = 0;
   unsigned intervals_since_request_ = 0;

@@ -87,6 +87,7 @@ std::vector<Path> Volume::files_in(const Path& folder) const {
 }
 
 void Volume::lose_power(Chance* chance) {
+  ++power_losses;
   for_each_inode(*root_, [&](Inode& inode) { (inode.is_folder ? lose_names : lose_content)(inode, chance); });
 }
 

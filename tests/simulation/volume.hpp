@@ -56,6 +56,7 @@ class Volume {
   void import(const Volume& from, const Path& folder, const Path& to);
 
   Duration full_until{};
+  unsigned power_losses = 0;
   /// Files may be damaged or missing, from when that was done until a recovery has mended them.
   bool is_spoilt = false;
 
