@@ -42,7 +42,7 @@ TEST(Options, ACheckpointPeriodIsRoundedUpButNotByItsOwnError) {
 }
 
 TEST(Manifest, ReadsBackAndRefusesDamage) {
-  const Manifest manifest{~0ULL, 3, 42, {{"threads", "4"}}, {{"model.toml", 10, 77}}};
+  const Manifest manifest{~0ULL, 3, 42, completed({{"threads", "4"}}), {{"model.toml", 10, 77}}};
   const std::string text = to_text(manifest);
   EXPECT_EQ(manifest_from(text), manifest);
   for (std::size_t size = 0; size < text.size() - 1; ++size) {

@@ -72,7 +72,9 @@ class Crowd {
   std::vector<std::optional<Gossip>> members_;
 };
 
-Manifest revision(std::uint64_t number) { return {.run = 5, .revision = number, .model = 9}; }
+Manifest revision(std::uint64_t number) {
+  return {.run = 5, .revision = number, .model = 9, .options = completed({})};
+}
 
 TEST(Gossip, NeighboursAreFewAndMutual) {
   for (const Rank members : {2, 3, 7, 8, 256, 1000}) {
