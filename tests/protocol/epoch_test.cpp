@@ -79,6 +79,34 @@ TEST(Epochs, AProcessThatWasReplacedBeforeItJoinedFailsAlone) {
   run.finish();
 }
 
+TEST(Epochs, AReplacedLeaderTakesTheOthersOfItsLauncherWithIt) {
+  const CommunicatorOptions earlier{.timeout = 5s, .started = std::chrono::system_clock::now() - 1s};
+  LiveRun run({4, 2}, {}, {3});
+  const auto is_remote = [](Rank from, Rank to) { return from / 2 != to / 2; };
+  ASSERT_TRUE(eventually([&] { return !run[0].group.liveness().waiting_for.empty(); }));
+  run.network.cut(is_remote);
+  run[2].port.set_isolated(true);
+  LiveProcess leader(run.network, 2, earlier);
+  LiveProcess follower(run.network, 3, earlier);
+  ASSERT_TRUE(eventually([&] { return !follower.group.liveness().waiting_for.empty(); }));
+
+  run.network.cut([](Rank from, Rank to) { return from == 3 || (to == 3 && from != 2); });
+  run[2].port.set_isolated(false);
+  EXPECT_THAT([&] { follower.finish(); }, ThrowsMessage<Fault>(HasSubstr("taken over rank 3")));
+}
+
+TEST(Epochs, TheTimeoutOfAProcessThatNeverJoinedDoesNotEndALaterCommand) {
+  LiveRun run({2, 2}, {}, {0, 1});
+  LiveProcess sleeper(run.network, 1, {.timeout = 300ms, .started = {}});
+  EXPECT_THROW(sleeper.finish(), PeerTimeout);
+  run.start(0);
+  std::this_thread::sleep_for(600ms);
+  ASSERT_FALSE(run[0].group.liveness().failed);
+  run.start(1);
+  EXPECT_TRUE(run.advances());
+  run.finish();
+}
+
 TEST(Epochs, ADiskTellsASleeperThatItWasReplacedThoughNoProcessKnows) {
   LiveRun run({2, 2});
   ASSERT_TRUE(run.advances());

@@ -13,13 +13,17 @@ constexpr Duration doubt_lasts = std::chrono::seconds(5);
 }  // namespace
 
 bool Ending::believes(Rank from, const Verdict& verdict) {
-  if (verdict_ || verdict.joined == roster_.joined()) return true;
+  // A timeout's wait began before this process did, if it is that young.
+  const bool is_from_before =
+      verdict.cause == Verdict::Cause::timed_out && roster_.joined() == 0 && age_ < timeout_ / 2;
+  if (verdict_ || (verdict.joined == roster_.joined() && !is_from_before)) return true;
   if (roster_.joined() != 0) return roster_.is_neighbour(from);
   if (!doubt_) doubt_ = Doubt{from, roster_.incarnation_of(from), verdict, {}};
   return false;
 }
 
 std::optional<Verdict> Ending::on_tick(Duration elapsed) {
+  age_ += elapsed;
   if (!doubt_) return std::nullopt;
   doubt_->age += elapsed;
   const bool is_replaced = roster_.incarnation_of(doubt_->from) != doubt_->incarnation;

@@ -10,7 +10,7 @@ namespace spikemux::group {
 
 class Ending {
  public:
-  explicit Ending(Roster& roster) : roster_(roster) {}
+  Ending(Roster& roster, Duration timeout) : roster_(roster), timeout_(timeout) {}
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   /// Tells `others` once, and the neighbours until they confirm it, unless they are `silent`.
@@ -35,6 +35,8 @@ class Ending {
   };
 
   Roster& roster_;
+  Duration timeout_;
+  Duration age_{};
   std::optional<Doubt> doubt_;
   std::optional<Verdict> verdict_;
   std::set<Rank> unconfirmed_;

@@ -32,7 +32,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, layout_, transport.machines(), options),
-      ending_(roster_),
+      ending_(roster_, options.timeout),
       pump_(transport, scheduler, *this) {
   roster_.repeat_greetings();
   if (layout_.size() > 1) pump_.start();
@@ -331,6 +331,7 @@ void Member::on_contact(Rank peer) {
 void Member::on_dismissal(Rank by) { give_way(describe_ranks({by}, machines())); }
 
 void Member::give_way(const std::string& witness) {
+  roster_.dismiss_siblings();
   on_failure(std::make_exception_ptr(
       Fault(fmt::format("another process has taken over rank {}, says {}", rank(), witness))));
 }

@@ -197,6 +197,14 @@ void Roster::post(Rank to, Header header, ByteView payload) {
 
 void Roster::post(Rank to, Kind kind, ByteView payload) { post(to, header_of(kind), payload); }
 
+void Roster::dismiss_siblings() {
+  const Machines& machines = transport_.machines();
+  for (const Rank rank : neighbours_) {
+    if (machines.of(rank) == machines.of(rank_) && peers_[rank].started == started_)
+      post(rank, Kind::dismissal, {});
+  }
+}
+
 void Roster::on_link(Rank peer) {
   if (peer >= peers_.size() || peer == rank_) return;
   greet(peer, peers_[peer].incarnation, handshake_replies);

@@ -56,6 +56,8 @@ class Roster {
   void post(Rank to, Kind kind, ByteView payload);
   /// Asks who has the rank now, and what it has joined.
   void introduce(Rank to) { greet_once(to, peers_[to].incarnation); }
+  /// Tells the neighbours that this process's launcher started that they were replaced with it.
+  void dismiss_siblings();
   void on_link(Rank peer);
   /// Greets again the neighbours that have not been heard in this epoch.
   void repeat_greetings();
