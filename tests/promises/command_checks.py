@@ -8,6 +8,7 @@ from evidence import BLOCKING, Evidence, Violations
 from history import Exit, Line, Listeners, Refusal, Sample
 
 ALIVE = ("building", "running", "waiting")
+LAYOUT_OPTIONS = ("processes", "threads", "workers", "compression", "routing", "sharing", "shares")
 
 
 def _has_cause(evidence: Evidence, ending: Exit) -> bool:
@@ -61,6 +62,27 @@ def a_stop_saves_one_step(evidence: Evidence) -> Violations:
             yield stop, f"{len(first)} machines ended as {sorted(outcomes)}"
 
 
+def state_tells_the_cause(evidence: Evidence) -> Violations:
+    """A command leaves the state `finished` if it exits with 0, and `stopped` only on the user's request."""
+    history = evidence.history
+    for ending in history.of(Exit):
+        after = (s for s in history.of(Sample, ending.machine) if s.idle and s.begin >= ending.end)
+        if sample := next(after, None):
+            asked = any(ending.begin <= stop.begin <= ending.end for stop in history.faults(["stop"]))
+            if (sample.state == "stopped" and not asked) or (ending.status == 0 and sample.state != "finished"):
+                yield sample, f"{sample.state} after exit status {ending.status}"
+
+
+def options_are_in_force(evidence: Evidence) -> Violations:
+    """A report lists the layout that its command asked for. Else equal records would show little."""
+    for ending in evidence.history.of(Exit):
+        command = evidence.history.command_at(ending.begin)
+        for name in LAYOUT_OPTIONS if ending.report else ():
+            asked, found = command.option(f"--{name}"), ending.report["options"].get(name)
+            if asked not in (None, found):
+                yield ending, f"--{name} is {found}, not {asked}"
+
+
 def dead_is_not_alive(evidence: Evidence) -> Violations:
     """No process outlives its command, and a run without processes never shows as alive."""
     for ending in evidence.history.of(Exit):
@@ -99,6 +121,8 @@ CHECKS = (
     exit_statuses,
     failures_say_how_to_go_on,
     a_stop_saves_one_step,
+    state_tells_the_cause,
+    options_are_in_force,
     dead_is_not_alive,
     one_run_to_a_folder,
     strangers_are_turned_away,

@@ -52,8 +52,7 @@ class Faults:
             time.sleep(self._random.choice([0.0, 0.003, 0.03, 0.1]))
             with self._logged("crash", machines=[machine.index]):
                 machine.crash()
-        for machine in self._site.machines:
-            self._site.boot(machine)
+        self._site.boot_all()
 
     def kill_launcher(self) -> None:
         machine = self._any_machine()
@@ -66,6 +65,42 @@ class Faults:
 
     def long_pause(self) -> None:
         self._pause_ranks(1, self._timeout_s + 2 * self._hold_s)
+
+    def stutter(self) -> None:
+        """Ranks take turns at being late by milliseconds, and one of them is killed amid that."""
+        pids = self._site.ranks()
+        with self._logged("stutter"):
+            deadline = time.monotonic() + self._hold_s
+            while time.monotonic() < deadline:
+                late = [self._random.choice(pids)]
+                send(late, signal.SIGSTOP)
+                time.sleep(self._random.uniform(0.001, 0.02))
+                send(late, signal.SIGCONT)
+        self._kill(1)
+
+    def kill_in_a_wait(self) -> None:
+        """The others have used the wait for work that the recovery must undo."""
+        with self._paused_briefly():
+            self._kill(1)
+
+    def stop_in_a_wait(self) -> None:
+        """The others have used the wait for work that the checkpoint must not hold twice."""
+        with self._logged("stop"):
+            with self._paused_briefly() as others:
+                send([self._random.choice(others)], signal.SIGUSR1)
+            self._site.wait_for_the_end()
+        self._resume_otherwise()
+
+    def crash_all(self) -> None:
+        """Like `stop`, this leaves the run down."""
+        with self._logged("crash", machines=[machine.index for machine in self._site.machines]):
+            for machine in self._site.machines:
+                machine.crash()
+
+    def crash_and_change(self) -> None:
+        """All go down, and come back with another layout."""
+        self.crash_all()
+        self._resume_otherwise()
 
     def pause_machine(self) -> None:
         machine = self._any_machine()
@@ -103,8 +138,7 @@ class Faults:
     def blackout(self) -> None:
         """All machines lose power within a moment, so no copy can hide a missing sync."""
         self._lose_power(self._site.machines, 0.0)
-        for machine in self._site.machines:
-            self._site.boot(machine)
+        self._site.boot_all()
 
     def empty_disk(self) -> None:
         self._crash("empty_disk", lambda machine: shutil.rmtree(machine.folder))
@@ -135,7 +169,7 @@ class Faults:
 
     def second_command(self) -> None:
         machine = self._any_machine()
-        folder, options = str(machine.folder), [*self._site.options, *machine.host_options]
+        folder, options = str(machine.folder), [*self._site.options(), *machine.host_options]
         with self._logged("second_command"):
             for command in (["run", str(self._site.model), "--out", folder], ["resume", folder]):
                 self._attempt(machine, command[0], [*command, *options])
@@ -164,6 +198,27 @@ class Faults:
         finally:
             self._log.add(Fault(-1, begin, time.time(), kind, **targets))
 
+    @contextlib.contextmanager
+    def _paused_briefly(self) -> Iterator[list[int]]:
+        """Pauses one rank, and gives the pids of the others."""
+        ranks, late = self._some_ranks(1)
+        others = [pid for pid in self._site.ranks() if pid not in late]
+        with self._paused(late, ranks=ranks):
+            time.sleep(self._random.uniform(0.05, 0.4))
+            yield others
+
+    @contextlib.contextmanager
+    def _paused(self, pids: list[int], **targets: list[int]) -> Iterator[None]:
+        send(pids, signal.SIGSTOP)
+        with self._logged("pause", **targets):
+            yield
+        alive = {pid for machine in self._site.machines for pid in machine.processes()}
+        send([pid for pid in pids if pid in alive], signal.SIGCONT)
+
+    def _resume_otherwise(self) -> None:
+        self._site.layout = self._site.layout.redrawn(self._random, len(self._site.machines))
+        self._site.boot_all()
+
     def _attempt(self, machine: Machine, name: str, arguments: list[str]) -> None:
         begin = time.time()
         command = [str(machine.program), *arguments]
@@ -189,11 +244,8 @@ class Faults:
         self._pause(pids, seconds, ranks=ranks)
 
     def _pause(self, pids: list[int], seconds: float, **targets: list[int]) -> None:
-        send(pids, signal.SIGSTOP)
-        with self._logged("pause", **targets):
+        with self._paused(pids, **targets):
             time.sleep(seconds)
-        alive = {pid for machine in self._site.machines for pid in machine.processes()}
-        send([pid for pid in pids if pid in alive], signal.SIGCONT)
 
     def _partition(self, kind: str, seconds: float, reset: bool = False) -> None:
         everyone = range(len(self._site.machines))

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from disks import Disks
+from layouts import Layout
 from network import Network
 from processes import processes_of, send, wait_until
 
@@ -79,13 +80,16 @@ class Machine:
 class Site:
     """The machines of one run, and the options that all of them are started with."""
 
-    def __init__(self, program: Path, model: Path, root: Path, count: int, privileged: bool) -> None:
+    def __init__(
+        self, program: Path, model: Path, root: Path, count: int, layout: Layout, privileged: bool = False
+    ) -> None:
         self.model = model
+        self.layout = layout
         self.root = root
         self.network = Network() if privileged else None
         self.disks = Disks() if privileged else None
-        self.recorder_options: list[str] = []
-        self.options: list[str] = []
+        self.launcher: str | None = None
+        self.common_options: list[str] = []
         secret = new_secret(root / "secret")
         first = free_ports(count * PORTS_PER_MACHINE)
         ports = [first + i * PORTS_PER_MACHINE for i in range(count)]
@@ -101,8 +105,21 @@ class Site:
             files = (disk / "run", root / f"machine{i}.jsonl")
             self.machines.append(Machine(i, program, *files, joint if count > 1 else [], group))
 
+    def options(self) -> list[str]:
+        processes = [] if self.launcher else ["--processes", str(self.layout.processes)]
+        return [*self.common_options, *self.layout.options(), *processes]
+
     def boot(self, machine: Machine, fresh: bool = False) -> None:
-        machine.boot([*self.recorder_options, *(["--model", str(self.model)] if fresh else [])], self.options)
+        wrapper = ["--wrapper", f"{self.launcher} -n {self.layout.processes}"] if self.launcher else []
+        machine.boot([*wrapper, *(["--model", str(self.model)] if fresh else [])], self.options())
+
+    def boot_all(self, fresh: bool = False) -> None:
+        for machine in self.machines:
+            self.boot(machine, fresh)
+
+    def install(self, program: Path) -> None:
+        for machine in self.machines:
+            machine.program = program
 
     def close(self) -> None:
         for machine in self.machines:

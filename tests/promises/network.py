@@ -8,7 +8,7 @@ import contextlib
 import subprocess
 from collections.abc import Iterator
 
-from processes import CLONE_NEWNET, unshare
+from processes import private_network
 
 FIRST_GROUP = 20_000
 
@@ -17,8 +17,7 @@ class Network:
     """Moves this process and its later children to a network of their own, so no rule touches any other."""
 
     def __init__(self) -> None:
-        unshare(CLONE_NEWNET)
-        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+        private_network()
         self._ports: list[str] = []
         self._apply(
             "add table ip cuts",

@@ -5,6 +5,7 @@ import ctypes
 import ipaddress
 import os
 import signal
+import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -37,6 +38,12 @@ def unshare(kind: int) -> None:
     """Gives this process and its later children a namespace of their own."""
     if ctypes.CDLL(None, use_errno=True).unshare(kind) != 0:
         raise OSError(f"no private namespace: {os.strerror(ctypes.get_errno())}")
+
+
+def private_network() -> None:
+    """Moves this process and its later children to a loopback of their own."""
+    unshare(CLONE_NEWNET)
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def processes_of(folder: Path, program: Path) -> list[int]:

@@ -27,11 +27,13 @@ def final_record(evidence: Evidence) -> Violations:
 
 
 def final_report(evidence: Evidence) -> Violations:
-    """The digests and counts cover every spike and delivery once, and no burst cost a round."""
+    """On every machine, the digests and counts cover every spike and delivery once, and no burst cost a round."""
     expected = {key: evidence.reference.report[key] for key in COUNTS}
     expected |= {"resend_rounds": 0, "last_saved_step": evidence.last_step}
+    if "--audit" not in evidence.history.command_at(math.inf).arguments:
+        del expected["delivery_digest"]
     for ending in evidence.history.of(Exit):
-        if ending.status == 0 and (ending.report or ending.machine == 0):
+        if ending.status == 0:
             for key, value in expected.items():
                 if (found := (ending.report or {}).get(key)) != value:
                     yield ending, f"{key} is {found}, not {value}"

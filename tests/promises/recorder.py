@@ -75,7 +75,7 @@ class Recorder:
         contents = json.loads(report.read_text()) if fresh else None
         self._log.add(Exit(self._machine, begin, end, status, lingering, checkpoints, contents))
         sample = self._sample_between_commands()
-        return status == 0 or (sample is not None and sample.state == "stopped")
+        return status == 0 or (sample is not None and sample.state == "stopped" and fresh)
 
     def _log_lines(self, process: "subprocess.Popen[str]") -> None:
         for text in process.stderr or ():

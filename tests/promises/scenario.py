@@ -11,64 +11,98 @@ import shutil
 import sys
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import checker
 from faults import Faults
+from layouts import Layout
 from machines import HERE, Site
-from processes import StuckError
+from processes import StuckError, wait_until
 
 FAR_END_MS = 10_000_000
 STEPS_PER_MS = 10
+EARLIER_STEPS = 5000
 PROCESS_FAULTS = ("kill", "pause", "kill_twice", "kill_several", "kill_launcher", "pause_machine", "crash")
 
 
 @dataclass(frozen=True)
 class Scenario:
     machines: int
-    processes: tuple[int, int]  # Before and after the stop.
-    routing: str
+    first: Layout
+    last: Layout  # After the stop.
     short: tuple[str, ...]  # The faults of a short run. Together, these lists hold all but the slow ones.
     long: tuple[str, ...]
+    model: str = "bursting.toml"
+    launcher: str | None = None
+
+
+def plain(processes: tuple[int, int], routing: str) -> tuple[Layout, Layout]:
+    return Layout(processes[0], routing=routing), Layout(processes[1], 2, compression="off", routing=routing)
+
+
+def uneven(routing: str) -> tuple[Layout, Layout]:
+    first = Layout(4, 5, 2, routing=routing, sharing="by-source", shares="1,6,0.2,2")
+    return first, replace(first, shares="3,1,1,0.5", workers=3)
 
 
 ALONE = (*PROCESS_FAULTS, "garbage", "second_command", "storm", "long_pause")
 JOINED = (*ALONE, "empty_disk", "old_disk", "damaged_disk", "stranger")
 OUTAGES = ("power_loss", "cut", "one_way_cut", "resetting_cut", "link_cut", "long_cut")
+UNSETTLING = ("stutter", "kill_in_a_wait", "stop_in_a_wait", "crash_and_change")
+MANAGED = ("kill", "pause", "crash", "long_pause", *UNSETTLING)
 SCENARIOS = {
-    "one_machine": Scenario(1, (4, 3), "auto", (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
-    "direct": Scenario(3, (4, 6), "direct", ("kill_twice", "pause", "old_disk", "storm", "stranger"), JOINED),
-    "routed": Scenario(5, (7, 5), "routed", ("kill", "pause_machine", "empty_disk", "damaged_disk"), JOINED),
-    "sixteen": Scenario(16, (37, 32), "routed", ("kill", "pause_machine", "empty_disk"), JOINED),
-    "mpi": Scenario(1, (3, 4), "auto", ("kill", "pause"), ("kill", "pause", "crash", "long_pause")),
+    "one_machine": Scenario(1, *plain((4, 3), "auto"), (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
+    "direct": Scenario(
+        3, *plain((4, 6), "direct"), ("kill_twice", "pause", "old_disk", "storm", "stranger"), JOINED
+    ),
+    "routed": Scenario(
+        5, *plain((7, 5), "routed"), ("kill", "pause_machine", "empty_disk", "damaged_disk"), JOINED
+    ),
+    "sixteen": Scenario(16, *plain((37, 32), "routed"), ("kill", "pause_machine", "empty_disk"), JOINED),
+    "crowd": Scenario(9, *plain((75, 66), "routed"), ("kill", "pause"), ("kill", "pause", "pause_machine")),
+    "uneven": Scenario(1, *uneven("direct"), UNSETTLING, (*ALONE, *UNSETTLING), "wide.toml"),
+    "uneven_machines": Scenario(3, *uneven("routed"), UNSETTLING, (*JOINED, *UNSETTLING), "wide.toml"),
+    "mpi": Scenario(1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="mpirun"),
+    "slurm": Scenario(
+        1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="srun --mpi=none --kill-on-bad-exit"
+    ),
 }
 
 
-def set_layout(site: Site, settings: argparse.Namespace, leg: int, duration_ms: int) -> None:
-    scenario = SCENARIOS[settings.scenario]
-    processes = str(scenario.processes[leg])
-    routing = settings.routing or scenario.routing
-    site.options = ["--audit", "--routing", routing, "--duration", str(duration_ms)]
-    site.options += ["--threads", ("3", "2")[leg], "--compression", ("auto", "off")[leg], "--workers", "1"]
-    site.options += ["--checkpoint-every", settings.checkpoint_every, "--timeout", str(settings.timeout)]
-    if settings.scenario == "mpi":
-        site.recorder_options = ["--wrapper", f"{settings.mpirun} -n {processes}"]
+def set_end(site: Site, settings: argparse.Namespace, duration_ms: int) -> None:
+    site.common_options = [*([] if settings.no_audit else ["--audit"]), "--duration", str(duration_ms)]
+    site.common_options += ["--checkpoint-every", settings.checkpoint_every]
+    site.common_options += ["--timeout", str(settings.timeout)]
+
+
+def begin_with_earlier_release(site: Site, settings: argparse.Namespace, faults: Faults) -> None:
+    """The earlier release saves for a while, and then crashes or stops."""
+    layout, site.layout = site.layout, replace(site.layout, shares=None)
+    site.install(settings.earlier.resolve())
+    site.boot_all(fresh=True)
+    wait_until(lambda: site.saved_step() > EARLIER_STEPS, "the earlier release to save")
+    if settings.seed % 2:
+        faults.crash_all()
     else:
-        site.options += ["--processes", processes]
+        faults.stop()
+    site.install(settings.program.resolve())
+    site.layout = layout
+    site.boot_all()
 
 
-def play(site: Site, settings: argparse.Namespace) -> None:
+def play(site: Site, scenario: Scenario, settings: argparse.Namespace) -> None:
     draws = random.Random(settings.seed)
     faults = Faults(site, settings.seed, 3.5 if settings.long else 0.5, settings.timeout)
-    scenario = SCENARIOS[settings.scenario]
     usual = scenario.long if settings.long else scenario.short
     if settings.privileged:
         usual += ("blackout", *(OUTAGES if scenario.machines > 1 else ()))
     kinds = settings.only or usual
-    set_layout(site, settings, 0, FAR_END_MS)
-    for machine in site.machines:
-        site.boot(machine, fresh=True)
+    set_end(site, settings, FAR_END_MS)
+    if settings.earlier:
+        begin_with_earlier_release(site, settings, faults)
+    else:
+        site.boot_all(fresh=True)
     site.wait_for_a_new_save()
     for _ in range(settings.rounds):
         for kind in draws.sample(kinds, len(kinds)):
@@ -77,18 +111,19 @@ def play(site: Site, settings: argparse.Namespace) -> None:
             site.wait_for_a_new_save()
     faults.stop()
     end_ms = site.saved_step() // STEPS_PER_MS + 40
-    set_layout(site, settings, 1, end_ms)
-    for machine in site.machines:
-        site.boot(machine)
+    set_end(site, settings, end_ms)
+    site.layout = scenario.last
+    site.boot_all()
     faults.crash_at_the_end(end_ms * STEPS_PER_MS)
     site.wait_for_the_end()
 
 
-def main() -> int:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("--program", type=Path, required=True)
-    parser.add_argument("--model", type=Path, default=HERE / "bursting.toml", help="with steps of 0.1 ms")
+    parser.add_argument("--earlier", type=Path, help="a release that begins the run, and gives the reference")
+    parser.add_argument("--model", type=Path, help="with steps of 0.1 ms, in place of the scenario's")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault occurs")
     parser.add_argument("--only", nargs="+", metavar="FAULT", help="in place of the scenario's faults")
@@ -97,22 +132,38 @@ def main() -> int:
         "--privileged", action="store_true", help="cut the power and the network too; needs root"
     )
     parser.add_argument("--checkpoint-every", default="1.5", metavar="MS")
+    parser.add_argument("--no-audit", action="store_true", help="leave out --audit, as most users do")
     parser.add_argument("--routing", help="in place of the scenario's")
-    parser.add_argument("--mpirun", default="mpirun", help="the MPI launcher, with its options")
+    parser.add_argument("--machines", type=int, help="in place of the scenario's")
+    parser.add_argument("--launcher", help="in place of the scenario's mpirun or srun, with its options")
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
     settings = parser.parse_args()
     settings.timeout = 10 if settings.long else 100
+    return settings
+
+
+def chosen_scenario(settings: argparse.Namespace) -> Scenario:
+    scenario = SCENARIOS[settings.scenario]
+    routing = settings.routing or scenario.first.routing
+    first, last = (replace(layout, routing=routing) for layout in (scenario.first, scenario.last))
+    return replace(scenario, first=first, last=last, machines=settings.machines or scenario.machines)
+
+
+def main() -> int:
+    settings = parse_arguments()
+    scenario = chosen_scenario(settings)
     root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))
     root.mkdir(parents=True, exist_ok=True)
-    program = settings.program.resolve()
-    site = Site(program, settings.model, root, SCENARIOS[settings.scenario].machines, settings.privileged)
+    program, model = settings.program.resolve(), settings.model or HERE / scenario.model
+    site = Site(program, model, root, scenario.machines, scenario.first, settings.privileged)
+    site.launcher = settings.launcher or scenario.launcher
     try:
-        play(site, settings)
+        play(site, scenario, settings)
     except StuckError as error:
         print(f"stuck: {error}")
     finally:
         site.close()
-    kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, settings.model, settings.long)
+    kept = checker.judge_files(sorted(root.glob("*.jsonl")), settings.earlier or program, model, settings.long)
     if kept and not settings.keep:
         shutil.rmtree(root)
     else:

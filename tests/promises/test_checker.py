@@ -14,7 +14,7 @@ from reference import Reference
 RECORD = b"1 3\n2 20\n1 50\n2 149\n"
 REPORT = {"record_digest": "aa", "delivery_digest": "bb", "spikes": 4, "synaptic_events": 8, "neurons": 2}
 REPORT |= {"synapses": 4, "intervals": 10, "last_step": 150, "interval_steps": 15, "step_ms": 0.1}
-OPTIONS = ["--timeout", "10", "--checkpoint-every", "1.5"]
+OPTIONS = ["--audit", "--shares", "1,3", "--timeout", "10", "--checkpoint-every", "1.5"]
 KEPT = ["step0000000135-parts2-epoch3", "step0000000150-parts2-epoch3"]
 
 Doctoring = Callable[[list[Event]], list[Event]]
@@ -48,6 +48,7 @@ def honest() -> list[Event]:
     ]
     for m, failed in enumerate((13.0, 21.0)):
         report = REPORT | {"first_step": 90, "last_saved_step": 150, "resend_rounds": 0}
+        report["options"] = {"shares": "1,3"}
         events += [Start(m, time, time, ["spikemux", "resume", *OPTIONS]) for time in (0, 22, 40)]
         events += [Line(m, time, time, "saved; to go on: spikemux resume run") for time in (failed, 31)]
         events += [sample(m, 1, "running", 15), sample(m, 2, "running", 30)]
@@ -80,6 +81,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("final_record", change(Exit, 45, status=3)),
     ("final_report", change_report(delivery_digest="bc")),
     ("final_report", change_report(resend_rounds=1)),
+    ("final_report", change(Exit, 45, report=None)),
     ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n"))),
     ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n2 20\n2 20\n"))),
     ("readers_answer", add(Refusal(0, 8, 8, "spikes", 1, "a segment is missing"))),
@@ -95,6 +97,9 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("exit_statuses", change(Fault, 20, end=5)),
     ("failures_say_how_to_go_on", change(Line, 13, text="failed")),
     ("a_stop_saves_one_step", change(Sample, 31, last_saved_step=75)),
+    ("state_tells_the_cause", change(Sample, 13, state="stopped")),
+    ("state_tells_the_cause", change(Sample, 45, state="failed")),
+    ("options_are_in_force", change_report(options={"shares": "equal"})),
     ("dead_is_not_alive", change(Sample, 13, state="waiting")),
     ("dead_is_not_alive", change(Exit, 13, lingering=[7])),
     ("one_run_to_a_folder", change(Refusal, 1.5, status=0)),

@@ -1,0 +1,36 @@
+"""The options that may change no spike."""
+
+import random
+from dataclasses import dataclass, fields, replace
+
+
+@dataclass(frozen=True)
+class Layout:
+    processes: int
+    threads: int = 3
+    workers: int = 1
+    compression: str = "auto"
+    routing: str = "auto"
+    sharing: str = "auto"
+    shares: str | None = None  # Releases before this option must not be given it.
+
+    def options(self) -> list[str]:
+        """All but the processes, which `mpirun` and `srun` take instead."""
+        values = {f"--{field.name}": getattr(self, field.name) for field in fields(self)[1:]}
+        return [word for name, value in values.items() if value is not None for word in (name, str(value))]
+
+    def redrawn(self, draws: random.Random, machines: int) -> "Layout":
+        """Another layout with this routing. Half of them keep the processes, but not their shares."""
+        nearby = draws.randint(max(machines, 2, self.processes - 2), self.processes + 2)
+        processes = draws.choice([self.processes, nearby])
+        uneven = ",".join(draws.choice(["0.01", "0.7", "1", "1.3", "4"]) for _ in range(processes))
+        workers = draws.choice([1, 2, 3])
+        return replace(
+            self,
+            processes=processes,
+            threads=draws.choice([workers, 4, 7]),
+            workers=workers,
+            compression=draws.choice(["auto", "auto", "on", "off"]),
+            sharing=draws.choice(["by-source", "by-source", "by-target"]),
+            shares=draws.choice([uneven, uneven, uneven, "equal"]),
+        )

@@ -1,0 +1,55 @@
+"""Runs a command beside a Slurm of one node, on a private network. Needs root, `ip` and Debian's slurm-wlm."""
+
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from processes import private_network, wait_until
+
+CONFIGURATION = """
+ClusterName=promises
+SlurmctldHost={host}(127.0.0.1)
+SlurmUser=root
+AuthType=auth/none
+CredType=cred/none
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SlurmdParameters=config_overrides
+ReturnToService=2
+StateSaveLocation={folder}
+SlurmdSpoolDir={folder}
+SlurmctldPidFile={folder}/slurmctld.pid
+SlurmdPidFile={folder}/slurmd.pid
+NodeName={host} NodeAddr=127.0.0.1 CPUs=256
+PartitionName=all Nodes=ALL Default=YES OverSubscribe=FORCE
+"""
+
+
+def is_idle() -> bool:
+    return "idle" in subprocess.run(["sinfo"], capture_output=True, text=True).stdout
+
+
+def main() -> int:
+    private_network()
+    # The resolver answers Slurm only if some address is not a loopback one.
+    subprocess.run(["ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
+    with tempfile.TemporaryDirectory() as folder:
+        configuration = Path(folder) / "slurm.conf"
+        configuration.write_text(CONFIGURATION.format(host=socket.gethostname(), folder=folder))
+        os.environ["SLURM_CONF"] = str(configuration)
+        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        daemons = [subprocess.Popen([name, "-D"], **quiet) for name in ("slurmctld", "slurmd")]
+        try:
+            wait_until(is_idle, "Slurm to start")
+            return subprocess.run(sys.argv[1:]).returncode
+        finally:
+            for daemon in daemons:
+                daemon.terminate()
+                daemon.wait()
+
+
+if __name__ == "__main__":
+    sys.exit(main())
