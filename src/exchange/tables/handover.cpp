@@ -21,7 +21,7 @@ constexpr double most_laps = 256;
 constexpr std::size_t posts_per_lap = 4;
 constexpr std::size_t items_per_piece = 128;
 /// How far a worker fetches ahead in its lanes, whose lines come from other cores.
-constexpr std::size_t pieces_ahead = 4;
+constexpr std::size_t pieces_ahead = 3;
 
 /// An odd number of cache lines, so that the lanes' heads fall into different cache sets.
 std::size_t lane_bytes_for(Worker workers, double deliveries, std::size_t item_bytes) {
@@ -86,9 +86,7 @@ class alignas(64) Handover::Station {
     const std::size_t workers = all.size();
     for (Worker other = 0; other < workers; ++other) {
       std::byte* out = lanes + (self_ * workers + other) * lane_bytes;
-      std::byte* in = lanes + (other * workers + self_) * lane_bytes;
-      // A worker writes to the lines that it read in the last interval, so they change caches only once.
-      if (odd_) std::swap(out, in);
+      const std::byte* in = lanes + (other * workers + self_) * lane_bytes;
       links_[other] = {out, in, &post_to(other, odd_), &all[other].post_to(self_, odd_), out};
       rooms_[other] = {out, out + room_bytes_};
       prefetch_to_write(out);
