@@ -8,8 +8,8 @@ import socket
 from pathlib import Path
 
 import pytest
-from cluster import Cluster
-from lab import MODEL, send
+from cluster import Cluster, reserve_ports
+from lab import ENDLESS, MODEL, send, until
 
 
 def spoil(lab, folder, how):
@@ -83,6 +83,26 @@ def test_a_machine_that_is_resumed_after_the_others_have_finished(lab):
     late = cluster.resume(0, "--timeout", 5)
     assert late.end() == 0 and "finished at" in late.log
     lab.check()
+
+
+def test_a_machine_that_was_replaced_before_it_joined_wakes_and_fails_alone(lab):
+    cluster = Cluster(lab, 2)
+    options = (*ENDLESS, "--processes", 4, "--threads", 2, "--workers", 1, "--checkpoint-every", 30)
+    cluster.folders[1] = "old"
+    sleeper = cluster.run(1, *options)
+    sleeper.when_waiting_for([0, 1])
+    send([sleeper.pid], signal.SIGSTOP)
+
+    cluster.folders[1] = "new"
+    cluster.ports_seen_by[0][1] = cluster.ports_seen_by[1][1] = reserve_ports(lab)
+    runs = [cluster.run(machine, *options) for machine in cluster.all]
+    runs[1].when_saved_again()
+    send([sleeper.pid], signal.SIGCONT)
+    until(lambda: sleeper.process.poll() or runs[1].process.poll(), "one of them to give way")
+    assert sleeper.process.poll() == 3 and "taken over" in sleeper.log
+    runs[1].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
 
 
 def test_a_port_that_is_taken(lab):
