@@ -1,8 +1,33 @@
 #include "simulator/engine/block_queues.hpp"
 
+#if defined(__x86_64__)
+#include <emmintrin.h>
+#endif
+
+#include <algorithm>
 #include <utility>
 
 namespace spikemux::sim {
+namespace {
+
+/// More than these do not stay in a core's caches until they are read.
+constexpr std::size_t cached_chunks = (2 << 20) / BlockQueues::chunk_bytes;
+
+/// Unlike plain stores, these neither read the lines that they fill nor take room in the caches.
+void stream_chunk(const Delivery* from, Delivery* to) {
+#if defined(__x86_64__)
+  const auto* source = reinterpret_cast<const __m128i*>(from);
+  auto* target = reinterpret_cast<__m128i*>(to);
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < BlockQueues::chunk_bytes / sizeof(__m128i); ++i) {
+    _mm_stream_si128(target + i, _mm_load_si128(source + i));
+  }
+#else
+  std::copy_n(from, BlockQueues::chunk_size, to);
+#endif
+}
+
+}  // namespace
 
 // The extra chunks also make the pool large enough to be mapped, and so aligned to pages.
 BlockQueues::BlockQueues(std::uint32_t blocks, std::size_t capacity_bytes)
@@ -16,9 +41,16 @@ Delivery* BlockQueues::extend(std::uint32_t block) {
     next_.push_back(no_chunk);
   }
   const std::uint32_t chunk = free_;
-  free_ = std::exchange(next_[chunk], last_chunk(block));
+  const std::uint32_t full = last_chunk(block);
   --spare_chunks_;
-  return &chunks_[chunk * chunk_size];
+  if (full == no_chunk || next_.size() <= cached_chunks) {
+    free_ = std::exchange(next_[chunk], full);
+    return &chunks_[chunk * chunk_size];
+  }
+  // The full chunk is in the cache, so it is the better one to fill again.
+  stream_chunk(start_of(full), &chunks_[chunk * chunk_size]);
+  free_ = std::exchange(next_[chunk], std::exchange(next_[full], chunk));
+  return &chunks_[full * chunk_size];
 }
 
 void BlockQueues::clear(std::uint32_t block) {

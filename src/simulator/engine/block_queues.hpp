@@ -72,10 +72,10 @@ class BlockQueues {
                         : static_cast<std::uint32_t>((tails_[block] - 1 - chunks_.data()) / chunk_size);
   }
 
-  // A queue is a list of aligned chunks, newest first, so a full one shows in the bits of its tail.
+  // A queue is a list of aligned chunks, the unfinished one first, so a full one shows in the bits of its tail.
   LargeArray<Delivery> chunks_;
   std::vector<Delivery*> tails_;     // by block; null if its queue is empty
-  std::vector<std::uint32_t> next_;  // by chunk used so far: the older one in its queue, or the next free one
+  std::vector<std::uint32_t> next_;  // by chunk used so far: the next in its queue, or the next free one
   std::uint32_t free_ = no_chunk;    // most recently used first, since that one is still in the cache
   std::size_t spare_chunks_ = 0;
 };
