@@ -128,6 +128,8 @@ class Exchange {
                   const std::function<bool()>& idle = {}, const std::function<void()>& early = {});
   /// That of the last exchange().
   Interval interval() const;
+  /// Whether that was given `early`, so that its deliveries may come in parts.
+  bool in_parts() const;
 
   /// Called by all workers at the same time, once after each exchange() and in each `early`. The visitor has
   ///
@@ -135,6 +137,7 @@ class Exchange {
   ///   template <class Out> void read(SynapseType, std::span<const RowSpike>, Out& out);
   ///   void apply(const Item&);
   ///   void prefetch(const Item&);  // optional: called some dozen items ahead; apply then always comes later
+  ///   void apply_all(std::span<const Item>);  // optional: takes the place of apply for handed-over items
   ///
   /// read goes through the rows' slots and calls out.send(owner, item) for each, where `owner` is the worker
   /// that serves the target. The owner's visitor then gets apply(item). `Out::hands_over` is a constant:

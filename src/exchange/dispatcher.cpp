@@ -92,6 +92,9 @@ void Dispatcher::collect(Worker worker) {
   if (worker >= passes_.size()) {
     throw UsageError(fmt::format("there is no worker {}: the exchange has {}", worker, passes_.size()));
   }
+  if (exchange_.in_parts()) {
+    throw UsageError("the canonical order needs a whole interval at once: give exchange() no `early`");
+  }
   passes_[worker].list.clear();
   Collector collector(exchange_, passes_[worker].list);
   try {

@@ -127,6 +127,7 @@ class Exchange::Impl {
   std::vector<Reader> readers;  // by worker
   std::uint64_t exchanges = 0;
   Interval interval;
+  bool in_parts = false;
   ExchangeStats stats;
 };
 
@@ -211,6 +212,7 @@ Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballo
   self.require(self.all_delivered(), "every worker must deliver() before the next exchange()");
   self.check_spikes(interval, fired);
   self.interval = interval;
+  self.in_parts = static_cast<bool>(early);
   const std::function<void()> deliver_part = [&self, &early] {
     self.open_delivery();
     early();
@@ -222,6 +224,8 @@ Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballo
 }
 
 Interval Exchange::interval() const { return impl_->interval; }
+
+bool Exchange::in_parts() const { return impl_->in_parts; }
 
 detail::Handover* Exchange::begin_delivery(Worker worker) {
   Impl& self = *impl_;

@@ -40,7 +40,8 @@ class Process {
         exchange_(communicator, *workers_,
                   {placement_, layout.threads, network.types, layout.compression, layout.sharing, 0, 0}),
         arrived_(arrived),
-        last_step_(network.connections.size()) {}
+        last_step_(network.connections.size()),
+        last_transmitted_(network.connections.size()) {}
 
   const Exchange& exchange() const { return exchange_; }
 
@@ -52,7 +53,8 @@ class Process {
       synapses_.emplace_back(exchange_.slot_count(type), unused);
       row_steps_.emplace_back(exchange_.row_count(type));
     }
-    if (layout_.host == Host::dispatcher) dispatcher_.emplace(exchange_, layout_.order);
+    if (layout_.host == Host::dispatcher || layout_.host == Host::split)
+      dispatcher_.emplace(exchange_, layout_.order);
     if (layout_.host == Host::own_order) own_order_.emplace(exchange_, layout_.order);
     for_each_batch([&](auto... batch) { place(batch...); });
     exchange_.finish();
@@ -195,6 +197,17 @@ class Process {
             receive(worker, {step, connection});
           },
           [&](SynapseType, std::uint32_t connection) { return &network_.connections.at(connection); });
+    } else if (layout_.host == Host::split) {
+      dispatcher_->deliver_split(
+          worker,
+          [&](SynapseType type, Slot slot, Step step) {
+            const std::uint32_t connection = synapses_[type].at(slot);
+            // Unguarded, so that the race detector sees it if two workers change one synapse.
+            check(std::exchange(last_transmitted_[connection], step) <= step,
+                  "a synapse transmits in step order");
+            return Delivery{step, connection};
+          },
+          [&](Delivery delivery) { receive(worker, delivery); });
     } else if (dispatcher_) {
       dispatcher_->deliver(worker, [&](SynapseType type, Slot slot, Step step) {
         receive(worker, {step, synapses_[type].at(slot)});
@@ -224,6 +237,7 @@ class Process {
   std::vector<std::vector<std::uint32_t>> synapses_;  // by type, then slot
   std::vector<std::vector<Step>> row_steps_;          // by type, then row id
   std::vector<Step> last_step_;                       // by connection
+  std::vector<Step> last_transmitted_;                // by connection
 };
 
 }  // namespace

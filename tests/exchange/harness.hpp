@@ -25,7 +25,7 @@ struct Network {
 };
 
 /// Through which of the library's interfaces the host takes its deliveries.
-enum class Host { visitor, dispatcher, own_order };
+enum class Host { visitor, dispatcher, split, own_order };
 
 struct Layout {
   Rank processes = 1;

@@ -56,7 +56,8 @@ TEST(Property, DeliveriesAndEntriesEqualTheNaiveModel) {
   EXPECT_TRUE(rc::check([] {
     const Network network = pick_network();
     Layout layout = pick_layout();
-    layout.host = *rc::gen::element(Host::visitor, Host::visitor, Host::dispatcher, Host::own_order);
+    layout.host =
+        *rc::gen::element(Host::visitor, Host::visitor, Host::dispatcher, Host::split, Host::own_order);
     RC_LOG() << layout;
     const Outcome outcome = simulate(network, layout);
     RC_ASSERT((outcome.sorted() == expected_deliveries(network)));
@@ -68,7 +69,7 @@ TEST(Property, TheCanonicalOrderDependsOnNoLayout) {
   EXPECT_TRUE(rc::check([] {
     const Network network = pick_network();
     Layout layout = pick_layout();
-    layout.host = *rc::gen::element(Host::dispatcher, Host::own_order);
+    layout.host = *rc::gen::element(Host::dispatcher, Host::split, Host::own_order);
     layout.order = Order::canonical;
     RC_LOG() << layout;
     RC_ASSERT((simulate(network, layout).arrived == expected_canonical_deliveries(network)));

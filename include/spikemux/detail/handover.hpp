@@ -159,8 +159,13 @@ class LaneOut {
       for (const Item& item : items(first, end)) static_cast<Visitor*>(visitor)->prefetch(item);
     }
   }
-  static void apply_all(void* visitor, const void* first, const void* end) {
-    for (const Item& item : items(first, end)) static_cast<Visitor*>(visitor)->apply(item);
+  static void apply_all(void* its_visitor, const void* first, const void* end) {
+    Visitor& visitor = *static_cast<Visitor*>(its_visitor);
+    if constexpr (requires { visitor.apply_all(items(first, end)); }) {
+      visitor.apply_all(items(first, end));
+    } else {
+      for (const Item& item : items(first, end)) visitor.apply(item);
+    }
   }
 
   Handover::Room* rooms_;

@@ -30,7 +30,9 @@ class DeliveryVisitor {
     });
   }
 
+  void prefetch(const Delivery& delivery) const { input_.prefetch(delivery); }
   void apply(const Delivery& delivery) { input_.add(delivery); }
+  void apply_all(std::span<const Delivery> deliveries) { input_.add(deliveries); }
 
  private:
   const InputGeometry& geometry_;

@@ -119,6 +119,25 @@ void PendingInput::add(const DeliveryBatch& batch) {
   }
 }
 
+void PendingInput::add(std::span<const Delivery> deliveries) {
+  if (form_ == Form::summed) {
+    double* ring = ring_.data();
+    for (const Delivery delivery : deliveries) ring[delivery.cell] += delivery.weight;
+    return;
+  }
+  // Multiplying by this divides any 32-bit number exactly.
+  __extension__ using Wide = unsigned __int128;
+  const std::uint64_t per_block = ~std::uint64_t{0} / geometry_.block_cells() + 1;
+  while (!deliveries.empty()) {
+    const auto part = deliveries.first(std::min(deliveries.size(), BlockQueues::most_at_once));
+    deliveries = deliveries.subspan(part.size());
+    make_room(part.size());
+    for (const Delivery delivery : part) {
+      queues_.append(static_cast<std::uint32_t>(Wide{per_block} * delivery.cell >> 64), delivery);
+    }
+  }
+}
+
 void PendingInput::add_queue(std::uint32_t block, Sums sums) const {
   const Cell first = block * geometry_.block_cells();
   if (sums.fine == nullptr) {

@@ -28,6 +28,10 @@ class PendingInput {
   PendingInput(const InputGeometry& geometry, const InputGrid& grid, Form form);
 
   void add(const DeliveryBatch& batch);
+  void add(std::span<const Delivery> deliveries);
+  void prefetch(Delivery delivery) const {
+    if (form_ == Form::summed) prefetch_to_write(ring_.data() + delivery.cell);
+  }
   void add(Delivery delivery) {
     if (form_ == Form::summed) {
       ring_[delivery.cell] += delivery.weight;
