@@ -151,19 +151,21 @@ bool Builder::sharing_by_source_is_cheaper(const Reach& reach) const {
   for (SynapseType type = 0; type < options_.synapse_types; ++type) {
     // As if the workers drew their sources from the type's range independently.
     double range = 0;
+    double rows = 0;
     double missed_by_all = 1;
     for (const Tallies& tallies : tallies_) {
       const Tally* tally = tallies[type].tally.get();
       if (tally == nullptr) continue;
       shape.connections += static_cast<double>(tally->connections());
-      shape.rows_by_target += static_cast<double>(tally->size());
+      rows += static_cast<double>(tally->size());
       range = std::max(range, static_cast<double>(tally->range()));
       missed_by_all *= 1 - static_cast<double>(tally->size()) / range;
     }
-    shape.rows_by_source += std::min(range * (1 - missed_by_all), shape.wanted_sources);
+    shape.by_target.add(rows, range * shape.workers);
+    shape.by_source.add(std::min(range * (1 - missed_by_all), shape.wanted_sources), range);
   }
-  shape.rows_by_source = std::max(shape.rows_by_source, shape.wanted_sources);
-  return cheaper_sharing(shape) == Sharing::by_source;
+  shape.by_source.all = std::max(shape.by_source.all, shape.wanted_sources);
+  return cheaper_sharing(options_, shape) == Sharing::by_source;
 }
 
 void Builder::merge_tallies() {

@@ -9,16 +9,31 @@ inline constexpr double strip_bytes = 256 * 4 + 16;
 /// Start and source at the receiver, and the sender's entry.
 inline constexpr double uncompressed_row_bytes = 4 + 4 + 8;
 
+/// Those that are not empty.
+struct RowCounts {
+  double all = 0;
+  double in_strips = 0;
+
+  /// Adds one type's, of which there could be `room`.
+  void add(double rows, double room);
+};
+
 /// Sizes of one process, counted or expected.
 struct Shape {
   double workers = 1;
   double connections = 0;
   double wanted_sources = 0;
-  double rows_by_target = 0;  ///< (source, type, worker) triples.
-  double rows_by_source = 0;  ///< (source, type) pairs.
+  RowCounts by_target{};  ///< (source, type, worker) triples.
+  RowCounts by_source{};  ///< (source, type) pairs.
 };
 
-Sharing cheaper_sharing(const Shape& shape);
+/// The chance that a source has a synapse in one of `groups` equal groups of targets.
+double chance_of_row(const FanOut& fan_out, double groups);
+/// For counting the connections to one such group.
+double tally_bytes(const FanOut& fan_out, double groups);
+Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs);
+
+Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape);
 
 /// Into how many ranges workers that share by source should divide the types, if their rows lie in strips.
 /// 0 if they should divide the spikes instead.

@@ -27,8 +27,11 @@ Digest digest_of(const ConnectionBatch& batch, std::span<const SourceId> targets
 ExchangeOptions exchange_options(const Model& model, const Placement& placement,
                                  const EngineOptions& options) {
   double connections = 0;
+  double with_traces = 0;
   for (const Projection& projection : model.projections) {
-    connections += bounds_of(model, projection).expected_connections;
+    const double expected = bounds_of(model, projection).expected_connections;
+    connections += expected;
+    if (has_trace(model.synapse_types[projection.type])) with_traces += expected;
   }
   return {.placement = placement,
           .threads = options.threads,
@@ -36,7 +39,9 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
           .compression = options.compression,
           .sharing = options.sharing,
           .expected_connections = static_cast<std::uint64_t>(connections / placement.processes()),
-          .fewest_early_deliveries = options.fewest_early_deliveries};
+          .fewest_early_deliveries = options.fewest_early_deliveries,
+          // Without hand-overs, static synapses are delivered in vectors. A trace makes a row cost more too.
+          .handover_cost = 2 - with_traces / std::max(connections, 1.0)};
 }
 
 Step delay_bound(const Model& model) {

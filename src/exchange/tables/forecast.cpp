@@ -1,0 +1,139 @@
+// Exchange::predict: the bytes of tables and buffers, if connections are spread at random.
+#include <algorithm>
+#include <cmath>
+
+#include "exchange/tables/batcher.hpp"
+#include "exchange/tables/costs.hpp"
+#include "exchange/tables/sparse_index.hpp"
+#include "exchange/tables/target_table.hpp"
+
+namespace spikemux {
+namespace tables {
+namespace {
+
+/// A row's announcement to its sender, with all its copies on the way.
+constexpr double announcement_bytes = 24;
+
+double rows_of(std::span<const FanOut> fan_outs, double groups) {
+  double rows = 0;
+  for (const FanOut& fan_out : fan_outs) rows += fan_out.sources * groups * chance_of_row(fan_out, groups);
+  return rows;
+}
+
+/// The chance that a source has a row in one of `groups` tables, and may lie in a strip there.
+double chance_of_admission(const ExchangeOptions& options, const FanOut& fan_out, double groups) {
+  const double filled = chance_of_row(fan_out, groups);
+  if (options.compression != Compression::on) return filled;
+  // Less the sources that reach just one thread, and that one in this table.
+  const double missed = 1 - chance_of_row(fan_out, options.threads);
+  return std::max(0.0,
+                  filled - options.threads / groups * (1 - missed) * std::pow(missed, options.threads - 1));
+}
+
+/// One of `groups` tables, with its index.
+double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_outs, double groups) {
+  double bytes = 0;
+  double packed_rows = 0;
+  double range = 0;
+  RowRecord largest{.type = std::max(options.synapse_types, 1U) - 1};
+  for (const FanOut& fan_out : fan_outs) {
+    const double filled = chance_of_row(fan_out, groups);
+    const double admitted = chance_of_admission(options, fan_out, groups);
+    const double in_strips = admitted >= least_fill_for_strips ? 1 : 0;
+    const double packed = filled - in_strips * admitted;
+    bytes += fan_out.sources * in_strips * strip_bytes / strip_rows;
+    if (packed * fan_out.sources * groups < 1) continue;
+    const double mean_count = fan_out.connections / fan_out.sources / groups;
+    const double several = (1 - in_strips) * (1 - mean_count * (1 - filled) / filled);
+    bytes += fan_out.sources * packed * PackedRows::bytes_per_row(packed, several);
+    packed_rows += fan_out.sources * packed;
+    range += fan_out.sources;
+    largest.first = std::max(largest.first, static_cast<Slot>(fan_out.connections));
+    largest.id =
+        std::max(largest.id, static_cast<std::uint32_t>(std::min(4e9, fan_out.sources * filled * groups)));
+    largest.count = std::max(largest.count, static_cast<std::uint32_t>(3 + 6 * mean_count));
+  }
+  const auto sources = static_cast<double>(options.placement.sources());
+  return bytes + SparseIndex::bytes_for(packed_rows, std::min(range, sources), range <= sources, largest);
+}
+
+/// As receiver and as sender: a bitmap of the sources, or a list if that is smaller.
+double subscription_bytes(const ExchangeOptions& options, const Shape& shape) {
+  const double set_bytes =
+      std::min(static_cast<double>(options.placement.sources()) / 8, 4 * shape.wanted_sources);
+  return set_bytes * (options.placement.processes() > 1 ? 2 : 1);
+}
+
+/// The sender's keys and their sorting space, and the frames that are received and passed on.
+double frame_bytes(const ExchangeOptions& options, double entries, double own_spikes) {
+  return own_spikes * 16 + (options.placement.processes() > 1 ? entries * 2 : 0);
+}
+
+/// As sent and as received. Between processes also in pooled messages, and kept until acknowledged.
+double addressed_entry_bytes(const ExchangeOptions& options) {
+  return options.placement.processes() > 1 ? 40 : 16;
+}
+
+/// With more senders than workers, each worker holds only one sender's spikes at a time.
+double shared_out_bytes(const ExchangeOptions& options, Worker workers, double entries, double own_spikes) {
+  const double unpacked_share = std::min(1.0, static_cast<double>(workers) / options.placement.processes());
+  return frame_bytes(options, entries, own_spikes) + entries * unpacked_share * sizeof(Spike);
+}
+
+}  // namespace
+
+}  // namespace tables
+
+ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker workers,
+                                   std::span<const FanOut> fan_outs, double firing_share) {
+  using namespace tables;
+  const Shape shape = shape_of(options, workers, fan_outs);
+  const auto sources = static_cast<double>(options.placement.sources());
+  const bool off = options.compression == Compression::off;
+  const bool counted_together = counts_per_process(options, workers);
+
+  ExchangeForecast forecast;
+  forecast.sharing = off ? Sharing::by_target : options.sharing;
+  if (forecast.sharing == Sharing::automatic) {
+    forecast.sharing = counted_together ? Sharing::by_source : cheaper_sharing(options, shape);
+  }
+  const bool by_source = forecast.sharing == Sharing::by_source;
+  const double busy_workers = std::min(workers, options.threads);
+  const double groups = off ? options.threads : by_source ? 1 : busy_workers;
+  const double counting_groups = off ? options.threads : counted_together ? 1 : busy_workers;
+
+  forecast.rows = rows_of(fan_outs, groups);
+  forecast.setup_bytes = (options.threads + 2) * sources / 8;
+  for (const FanOut& fan_out : fan_outs) {
+    forecast.setup_bytes += counting_groups * tally_bytes(fan_out, counting_groups);
+  }
+  forecast.table_bytes =
+      off ? forecast.rows * uncompressed_row_bytes + 8 * sources / options.placement.processes()
+          : groups * table_bytes(options, fan_outs, groups) + subscription_bytes(options, shape);
+
+  // The sender's half of those tables is made only when the tallies are gone.
+  if (off) {
+    forecast.setup_bytes =
+        std::max(forecast.setup_bytes - forecast.rows * sizeof(Target),
+                 announcement_bytes * std::min<double>(forecast.rows, TargetTable::rows_per_round));
+  }
+
+  forecast.entries = firing_share * (off ? forecast.rows : shape.wanted_sources);
+  const double own_spikes = firing_share * sources / options.placement.processes();
+  forecast.buffer_bytes =
+      workers * Batcher::bytes_for(options.synapse_types, firing_share * forecast.rows / workers);
+  if (off) {
+    forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * addressed_entry_bytes(options);
+  } else if (by_source && workers > 1) {
+    forecast.buffer_bytes +=
+        shared_out_bytes(options, workers, forecast.entries, own_spikes) +
+        detail::Handover::bytes_for(workers, shape.connections, firing_share * shape.connections);
+  } else {
+    // Unpacked, and once more sorted by step.
+    forecast.buffer_bytes +=
+        frame_bytes(options, forecast.entries, own_spikes) + forecast.entries * 2 * sizeof(Spike);
+  }
+  return forecast;
+}
+
+}  // namespace spikemux
