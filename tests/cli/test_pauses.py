@@ -81,6 +81,14 @@ def test_a_pause_during_setup(lab, lasts):
     lab.finish("--timeout", 300)
 
 
+def test_a_stop_that_a_missing_rank_prevents_is_a_failure(lab):
+    run = lab.start_endless(2)
+    send(run.status()["pids"][:1], signal.SIGSTOP)
+    run.stop(signal.SIGTERM)
+    assert "without saving" in run.log and run.status()["state"] == "failed"
+    lab.finish()
+
+
 def test_status_is_right_while_the_launcher_is_paused(lab):
     run = lab.start_endless(3)
     run.process.send_signal(signal.SIGSTOP)

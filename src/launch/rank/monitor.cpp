@@ -85,16 +85,16 @@ Liveness Monitor::refresh_status() {
 void Monitor::give_up_if_stuck(const Liveness& liveness) {
   if (!signalled_at_) return;
   const Duration asked = Clock::now() - *signalled_at_;
-  std::string when;
+  Outcome outcome;
   if (!started_ && asked > patience_while_building) {
-    when = "while building";
+    outcome = outcome_of(Interrupted("while building"));
   } else if (stop_is_urgent_ && !liveness.waiting_for.empty() &&
              std::min(asked, liveness.waited) > patience_while_waiting) {
-    when = "while waiting for " + name_ranks(status_.status().waiting_for, communicator_.machines());
+    outcome = outcome_of(Fault("asked to stop, and gave up without saving while waiting for " +
+                               name_ranks(status_.status().waiting_for, communicator_.machines())));
   } else {
     return;
   }
-  const Outcome outcome = outcome_of(Interrupted(when));
   communicator_.abort(outcome.exit_status, outcome.message);
   end_with(outcome);
 }
