@@ -125,6 +125,9 @@ void sort_newest_first(std::vector<CheckpointId>& ids) {
 }
 
 Epoch newest_epoch_in(Disk& disk, const Path& run_folder) {
+  for (const Path& folder : {checkpoints_in(run_folder), record_in(run_folder)}) {
+    if (disk.is_folder(folder)) disk.sync_folder(folder);
+  }
   Epoch epoch = 0;
   for (const Path& folder : run_folders_in(disk, run_folder)) {
     const std::vector<std::string> checkpoints = disk.list(checkpoints_in(folder));

@@ -94,7 +94,7 @@ std::vector<CheckpointId> checkpoints_at(Disk& disk, const Path& run_folder);
 /// Also drops repeats.
 void sort_newest_first(std::vector<CheckpointId>& ids);
 
-/// The latest epoch that any name in those folders holds.
+/// The latest epoch that any name in those folders holds. A power loss brings back no later one.
 Epoch newest_epoch_in(Disk& disk, const Path& run_folder);
 
 }  // namespace spikemux::checkpoint

@@ -9,6 +9,7 @@ spikemux_set_flags(simulated_world)
 target_include_directories(simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulated_world PUBLIC spikemux::checkpoint spikemux::exchange fmt::fmt)
 add_subdirectory(large)
+add_subdirectory(power)
 
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources ${world})

@@ -1,0 +1,1 @@
+spikemux_add_test(power_loss simulated_world)
