@@ -45,8 +45,8 @@ class Handover {
   void prepare();
   /// Returns the worker's room by owner, each enough for an item.
   Room* begin(Worker worker, const Consumer& consumer);
-  /// Returns once each room is enough for an item again.
-  void make_room(Worker worker);
+  /// The worker has filled its room for `owner`. Returns once there is more.
+  void make_room(Worker worker, Worker owner);
   /// Applies items until all workers have called this. After an `error`, of the caller or of its consumer, it
   /// applies nothing more, but still keeps the others going and only then throws.
   void finish(Worker worker, std::exception_ptr error);
@@ -146,7 +146,7 @@ class LaneOut {
     // The lane's lines may still be in another core's cache.
     prefetch_to_write(reinterpret_cast<const std::byte*>(next) + 128);
     if (next == room.end) [[unlikely]] {
-      handover_.make_room(worker_);
+      handover_.make_room(worker_, owner);
     }
   }
 

@@ -51,8 +51,9 @@ struct Link {
   const std::byte* in = nullptr;
   Post* own_post = nullptr;
   const Post* their_post = nullptr;
-  const std::byte* unposted = nullptr;  ///< The first such item in `out`.
+  const std::byte* uncounted = nullptr;  ///< The first item in `out` that `sent` leaves out.
   std::uint64_t sent = 0;
+  std::uint64_t limit = 0;  ///< Up to which it may send before it must post.
   std::uint64_t taken = 0;
   bool ended = false;  ///< Whether all that will come in has been taken.
 };
@@ -87,8 +88,8 @@ class alignas(64) Handover::Station {
     for (Worker other = 0; other < workers; ++other) {
       std::byte* out = lanes + (self_ * workers + other) * lane_bytes;
       const std::byte* in = lanes + (other * workers + self_) * lane_bytes;
-      links_[other] = {out, in, &post_to(other, odd_), &all[other].post_to(self_, odd_), out};
-      rooms_[other] = {out, out + room_bytes_};
+      links_[other] = {out, in, &post_to(other, odd_), &all[other].post_to(self_, odd_), out, 0, room_bytes_};
+      open_room(other);
       prefetch_to_write(out);
       prefetch_to_write(out + line_bytes);
       // Those of the last interval have been read, and those of this one may be read already.
@@ -98,18 +99,34 @@ class alignas(64) Handover::Station {
     return rooms_.data();
   }
 
-  void make_room() {
-    post_sent(0);
-    take_until([&] { return renew_rooms(); });
+  void make_room(Worker owner) {
+    const Link& full = count_sent(owner);
+    if (full.sent < full.limit) return open_room(owner);  // it only came to the end of a lap
+
+    for (Worker other = 0; other < links_.size(); ++other) {
+      // The line that is being written stays in this core's cache, unless the lane is full without it.
+      const Link& link = count_sent(other);
+      const std::uint64_t bytes = link.sent - (other == owner ? 0 : link.sent % (8 * consumer_.item_bytes));
+      std::atomic<std::uint64_t>& posted = link.own_post->sent;
+      posted.store(std::max(bytes, posted.load(std::memory_order_relaxed)), std::memory_order_release);
+    }
+    take_until([&] { return furthest(full) > full.sent; });
+    for (Worker other = 0; other < links_.size(); ++other) {
+      links_[other].limit = std::min(links_[other].sent + room_bytes_, furthest(links_[other]));
+      open_room(other);
+    }
     if (error_) std::rethrow_exception(error_);
   }
 
   void finish(std::exception_ptr error) {
     if (!error_) error_ = std::move(error);
-    post_sent(Post::last);
-    std::uint64_t sent = 0;
-    for (const Link& link : links_) sent += link.sent;
-    items_sent_ = sent / consumer_.item_bytes;
+    std::uint64_t bytes = 0;
+    for (Worker other = 0; other < links_.size(); ++other) {
+      const Link& link = count_sent(other);
+      link.own_post->sent.store(link.sent | Post::last, std::memory_order_release);
+      bytes += link.sent;
+    }
+    items_sent_ = bytes / consumer_.item_bytes;
     take_until([&] { return std::ranges::all_of(links_, &Link::ended); });
     if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
   }
@@ -117,33 +134,34 @@ class alignas(64) Handover::Station {
  private:
   Post& post_to(Worker other, bool odd) { return posts_[(odd ? posts_.size() / 2 : 0) + other]; }
 
-  void post_sent(std::uint64_t flag) {
-    for (Worker other = 0; other < links_.size(); ++other) {
-      Link& link = links_[other];
-      const auto* next = static_cast<const std::byte*>(rooms_[other].next);
-      link.sent += next - std::exchange(link.unposted, next);
-      link.own_post->sent.store(link.sent | flag, std::memory_order_release);
-    }
+  const Link& count_sent(Worker other) {
+    Link& link = links_[other];
+    const auto* next = static_cast<const std::byte*>(rooms_[other].next);
+    link.sent += next - std::exchange(link.uncounted, next);
+    return link;
   }
 
-  /// Returns whether no lane is full.
-  bool renew_rooms() {
-    for (Worker other = 0; other < links_.size(); ++other) {
-      Link& link = links_[other];
-      const std::size_t free =
-          link.their_post->taken.load(std::memory_order_acquire) + lap_bytes_ - link.sent;
-      if (free == 0) return false;
-      const std::size_t at = link.sent % lap_bytes_;
-      link.unposted = link.out + at;
-      rooms_[other] = {link.out + at, link.out + at + std::min({room_bytes_, free, lap_bytes_ - at})};
-    }
-    return true;
+  /// How much can have been sent when the lane is full.
+  std::uint64_t furthest(const Link& link) const {
+    return link.their_post->taken.load(std::memory_order_acquire) + lap_bytes_;
+  }
+
+  void open_room(Worker other) {
+    Link& link = links_[other];
+    const std::size_t at = link.sent % lap_bytes_;
+    link.uncounted = link.out + at;
+    rooms_[other] = {link.out + at, link.out + at + std::min(link.limit - link.sent, lap_bytes_ - at)};
   }
 
   /// Whoever waits goes on taking, so two full lanes cannot block each other.
   template <class Done>
   void take_until(Done&& done) {
-    const auto progress = [&] { return take() || done(); };
+    const auto progress = [&] {
+      if (take() || done()) return true;
+      // Looking at every lane is work, which would slow down another thread of this core.
+      for (int i = 0; i < 4; ++i) relax_cpu();
+      return false;
+    };
     do {
       if (spin_until(std::chrono::milliseconds(2), progress)) continue;
       // Any of the others may end the wait, so there is no one word to sleep on.
@@ -248,7 +266,7 @@ Handover::Room* Handover::begin(Worker worker, const Consumer& consumer) {
   return station.begin(consumer, lanes_.data(), lane_bytes, stations_);
 }
 
-void Handover::make_room(Worker worker) { stations_[worker].make_room(); }
+void Handover::make_room(Worker worker, Worker owner) { stations_[worker].make_room(owner); }
 
 void Handover::finish(Worker worker, std::exception_ptr error) { stations_[worker].finish(std::move(error)); }
 
