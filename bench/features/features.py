@@ -9,21 +9,28 @@ import argparse
 import re
 import sys
 import tempfile
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from cases import CASES, Case
+from cases import CASES
 from harness import TOP, Figure, Harness, WrongAnswer
 
 COLUMNS = ["Feature", "Unit", "Units, large", "Small", "Large", "Growth", "Peak MB, small", "Large", "Growth"]
 
 
-def measure(args: argparse.Namespace, case: Case, is_large: bool) -> list[Figure]:
+def measure(args: argparse.Namespace, name: str, is_large: bool) -> list[Figure]:
     with tempfile.TemporaryDirectory(dir=args.scratch) as scratch:
         yardstick = args.yardstick or args.spikemux
         harness = Harness(
             args.spikemux, yardstick, args.threads, args.repeats, Path(scratch).resolve(), is_large
         )
-        return case(harness, args.size if is_large else args.size / 10)
+        return CASES[name](harness, args.size if is_large else args.size / 10)
+
+
+def measure_apart(args: argparse.Namespace, name: str, is_large: bool) -> list[Figure]:
+    """In a process of its own, so that the memory of generating one input does not count for the next."""
+    with ProcessPoolExecutor(1) as process:
+        return process.submit(measure, args, name, is_large).result()
 
 
 def duration(seconds: float) -> str:
@@ -62,11 +69,12 @@ def main() -> int:
     print_row(*COLUMNS)
     print_row("---", "---", *["---:"] * (len(COLUMNS) - 2))
     status = 0
-    for name, case in CASES.items():
+    for name in CASES:
         if not re.search(args.pattern, name):
             continue
         try:
-            for small, large in zip(measure(args, case, False), measure(args, case, True), strict=True):
+            sizes = [measure_apart(args, name, is_large) for is_large in (False, True)]
+            for small, large in zip(*sizes, strict=True):
                 print_figures(name, small, large)
         except WrongAnswer as error:
             print(f"{name}: {error}", file=sys.stderr)
