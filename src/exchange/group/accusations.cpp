@@ -31,7 +31,7 @@ void Accusations::merge(const std::vector<Accusation>& heard, Duration now) {
   auto hint = words_.begin();
   for (const Accusation& accusation : heard) {
     const Duration age = std::max<Duration>(accusation.age_ms * 1ms, -withdrawal_lead);
-    if (age <= lifetime_) hint = note(hint, accusation.rank, {now - age, accusation.is_withdrawn != 0}, now);
+    if (age <= lifetime_) hint = note(hint, accusation.rank, {now - age, accusation.is_withdrawn}, now);
   }
 }
 
@@ -69,7 +69,7 @@ std::vector<Accusation> Accusations::to_send(Duration now, Duration since) const
   for (const auto& [rank, word] : words_) {
     if (accusations.size() == 2 * limit_) break;
     if (word.news_at < since) continue;
-    const auto age_ms = static_cast<std::int16_t>((now - word.time + age_per_hop) / 1ms);
+    const auto age_ms = static_cast<int>((now - word.time + age_per_hop) / 1ms);
     accusations.push_back({rank, age_ms, word.is_withdrawn});
   }
   return accusations;

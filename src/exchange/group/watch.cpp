@@ -46,7 +46,7 @@ bool has(const std::vector<Rank>& ranks, Rank rank) {
 
 bool names(const std::vector<Accusation>& words, Rank rank) {
   return std::any_of(words.begin(), words.end(),
-                     [&](const Accusation& word) { return word.rank == rank && word.is_withdrawn == 0; });
+                     [&](const Accusation& word) { return word.rank == rank && !word.is_withdrawn; });
 }
 
 void sort_unique(std::vector<Rank>& ranks) {
@@ -204,7 +204,8 @@ void Watch::bear_witness() {
   if (is_small()) return;
   const bool looks_behind =
       std::any_of(watched_.begin(), watched_.end(), [&](Rank rank) { return is_worth_looking_behind(rank); });
-  const bool is_witness = looks_behind || clock_ < witness_until_ || silent_.has(roster_.rank());
+  const bool is_accused_relay = silent_.has(roster_.rank()) && roster_.neighbours().size() > 1;
+  const bool is_witness = looks_behind || clock_ < witness_until_ || is_accused_relay;
   witnesses_.renew(std::vector<Rank>(is_witness ? 1 : 0, roster_.rank()), clock_);
 }
 

@@ -1,5 +1,7 @@
 #include "exchange/group/wire.hpp"
 
+#include <utility>
+
 namespace spikemux::group {
 namespace {
 
@@ -13,9 +15,27 @@ void check_rank(Rank rank, Rank size) {
   if (rank >= size) throw FormatError("a message names a rank that the run does not have");
 }
 
+/// Keeps ages positive. A withdrawal's lies a little in the future.
+constexpr int age_bias_ms = 1000;
+
+/// In about three bytes each, as a stall can spread thousands.
+void write_accusations(ByteWriter& writer, const std::vector<Accusation>& ascending) {
+  writer.varint(ascending.size());
+  Rank previous = 0;
+  for (const Accusation& accusation : ascending) {
+    writer.varint(accusation.rank - std::exchange(previous, accusation.rank));
+    writer.varint(2 * (accusation.age_ms + age_bias_ms) + (accusation.is_withdrawn ? 1 : 0));
+  }
+}
+
 std::vector<Accusation> read_accusations(ByteReader& reader, Rank size) {
-  auto accusations = reader.array<Accusation>();
-  for (const Accusation& accusation : accusations) check_rank(accusation.rank, size);
+  std::vector<Accusation> accusations;
+  Rank rank = 0;
+  for (std::uint64_t count = reader.varint(); count > 0; --count) {
+    check_rank(rank += static_cast<Rank>(reader.varint()), size);
+    const auto word = static_cast<std::uint16_t>(reader.varint());
+    accusations.push_back({rank, word / 2 - age_bias_ms, word % 2 != 0});
+  }
   return accusations;
 }
 
@@ -45,9 +65,9 @@ Bytes encode(const Status& status) {
   writer.put(status.done_step);
   writer.put(status.blocked_channels);
   writer.varint(status.wants_reply);
-  writer.array(status.silent);
-  writer.array(status.slow);
-  writer.array(status.witnesses);
+  write_accusations(writer, status.silent);
+  write_accusations(writer, status.slow);
+  write_accusations(writer, status.witnesses);
   return bytes;
 }
 

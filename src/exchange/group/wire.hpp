@@ -79,8 +79,8 @@ struct Hello {
 
 struct Accusation {
   Rank rank = 0;
-  std::int16_t age_ms = 0;  ///< Since a process last saw it for itself.
-  std::uint16_t is_withdrawn = 0;
+  int age_ms = 0;  ///< Since a process last saw it for itself.
+  bool is_withdrawn = false;
 };
 
 struct Status {
