@@ -14,6 +14,7 @@ import waiting_checks
 from evidence import HARMLESS, Evidence
 from history import Fault, History, Read, Sample
 from reference import Reference
+from timeline import witnessed
 
 CHECKS = (*record_checks.CHECKS, *command_checks.CHECKS, *waiting_checks.CHECKS)
 TIMED_CHECKS = (*record_checks.TIMED_CHECKS, *waiting_checks.TIMED_CHECKS)
@@ -50,15 +51,15 @@ def summarise(evidence: Evidence) -> None:
         faults = history.faults([kind])
         lone = [fault for fault in faults if waiting_checks.finds_run_going(evidence, fault)]
         times = [t for fault in lone if (t := seconds_to_go_on(history, fault)) < math.inf]
-        text = f"  {len(faults):3} {kind:15}"
+        text = f"  {len(faults):3} {kind:15} {len(lone):3} alone"
         if times and kind not in (*HARMLESS, "stop"):
-            text += f" simulating again within {statistics.median(times):.2f} s (median), {max(times):.2f} s"
+            text += f", simulating again within {statistics.median(times):.2f} s (median), {max(times):.2f} s"
         print(text)
 
 
 def judge_files(paths: list[Path], program: Path, model: Path, timed: bool) -> bool:
     """Prints the verdict, and tells whether all promises were kept."""
-    history = History.load(paths)
+    history = witnessed(History.load(paths))
     step_ms = tomllib.loads(model.read_text())["simulation"]["step_ms"]
     last_step = max(sample.done_step for sample in history.of(Sample))
     asked_ms = float(history.command_at(math.inf).option("--duration") or math.inf)

@@ -87,8 +87,23 @@ class Listeners(Event):
 
 
 @dataclass
+class Silence(Event):
+    """None of the machine's beacons reached `receiver`, or it was down and has `restarted`."""
+
+    receiver: int
+    restarted: bool
+
+
+@dataclass
+class Lags(Event):
+    """For each sender, the least time from a beacon's stamp to its arrival here; infinite if none came."""
+
+    seconds: list[float]
+
+
+@dataclass
 class Fault(Event):
-    """A fault, in force from `begin` to `end` for certain. `machine` is -1.
+    """A fault, in force from `begin` to `end` for certain. `machine` is the one whose clock was read, or -1.
 
     `machines` lists those that it hit as a whole, or one side of a cut. `ranks` lists single processes.
     """

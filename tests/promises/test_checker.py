@@ -1,15 +1,18 @@
 """Each check accepts an honest history, and rejects one that is doctored in a single place."""
 
 import hashlib
+import math
 import unittest
 from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
 import checker
+from beacon import Beacon, silence_between
 from evidence import Evidence
-from history import Event, Exit, Fault, History, Line, Listeners, Read, Refusal, Sample, Start
+from history import Event, Exit, Fault, History, Lags, Line, Listeners, Read, Refusal, Sample, Silence, Start
 from reference import Reference
+from timeline import witnessed
 
 RECORD = b"1 3\n2 20\n1 50\n2 149\n"
 REPORT = {"record_digest": "aa", "delivery_digest": "bb", "spikes": 4, "synaptic_events": 8, "neurons": 2}
@@ -116,7 +119,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
 
 
 def judge(events: list[Event]) -> dict[str, list[str]]:
-    return checker.judge(Evidence(History(events), Reference(REPORT, RECORD)), timed=True)
+    return checker.judge(Evidence(witnessed(History(events)), Reference(REPORT, RECORD)), timed=True)
 
 
 class CheckerTest(unittest.TestCase):
@@ -131,6 +134,36 @@ class CheckerTest(unittest.TestCase):
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
         self.assertEqual(checks, {check for check, _ in DOCTORED})
+
+
+def seen_by_beacons(events: list[Event]) -> list[Event]:
+    """The pause becomes a cut that only the beacons tell of, and the second clock is 0.3 s ahead."""
+    events = [e for e in events if not isinstance(e, Fault) or e.kind != "pause"]
+    events = [e for e in events if not (isinstance(e, Sample) and e.end == 8)]
+    events += [Silence(0, 3, 7.02, 1, False), Silence(1, 3.1, 7.2, 0, False)]
+    events += [Lags(0, 0, 1, [math.inf, 0.001 - 0.3]), Lags(1, 0, 1, [0.001 + 0.3, math.inf])]
+    leads = {-1: 0.0, 0: -0.15, 1: 0.15}
+    return [replace(e, begin=e.begin + leads[e.machine], end=e.end + leads[e.machine]) for e in events]
+
+
+class TimelineTest(unittest.TestCase):
+    def test_a_cut_lasts_from_the_first_link_down_to_the_first_link_up(self) -> None:
+        (cut,) = witnessed(History(seen_by_beacons(honest()))).faults(["cut"])
+        self.assertEqual((round(cut.begin, 6), round(cut.end, 6), cut.machines), (3, 7.02, [0]))
+
+    def test_judges_a_cut_to_its_edges_despite_skewed_clocks(self) -> None:
+        for time, rejected in ((4.99, False), (5.01, True), (7.01, True), (7.03, False)):
+            found = judge(seen_by_beacons([*honest(), sample(1, time, "waiting", 45, [0, 1])]))
+            self.assertEqual("name_the_missing" in found, rejected, time)
+
+    def test_a_machine_is_down_since_it_was_last_heard(self) -> None:
+        events = [Fault(1, 9, 9, "power_loss", [1]), Silence(1, 5, 9.1, 0, True)]
+        self.assertEqual(witnessed(History(events)).of(Fault)[0].begin, 5)
+
+    def test_only_lost_beacons_make_a_silence(self) -> None:
+        last = Beacon(1, 0, 0.9, 1)
+        self.assertIsNone(silence_between(last, Beacon(1, 0, 1, 5), 0))
+        self.assertEqual(silence_between(last, Beacon(1, 0, 4.9, 5), 0), Silence(1, 1, 4.9, 0, False))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,137 @@
+"""Faults that end a run, and peers that it must turn away. Most take seconds, and judge wall time."""
+
+import re
+import signal
+import subprocess
+import time
+
+from client import FAR_END, Claim, Claims, Client
+from disks import Disks
+from processes import send, wait_until
+
+RUN = "run model.toml --audit --threads 1"
+SLOW_MODEL = """
+simulation = { duration_ms = 1000 }
+population = [{ name = "A", size = 100000, model = "iaf_psc_exp" }]
+projection = [{ source = "A", target = "A", rule = "one_to_one", delay = 1000 }]
+stimulus = [{ model = "poisson_generator", target = "A", rate = 8000, weight = 1 }]
+"""
+
+
+def finish_a_little_later(client: Client, folder: str) -> Claims:
+    saved = client.status(folder)["last_saved_step"]
+    end_ms = saved // 10 + 50
+    yield Claim("`resume` goes on", client.do(f"resume {folder} --duration {end_ms}").status, 0)
+    yield Claim("from the last save", client.report(folder)["first_step"], slice(saved, saved + 500))
+    yield from client.is_right(folder, end_ms)
+
+
+def full_disk(client: Client) -> Claims:
+    """Needs root."""
+    disks, disk = Disks(), client.root / "disk"
+    disk.mkdir()
+    disks.add(disk)
+    client.callback(disks.unmount, disk)
+    command = client.start(f"{RUN} --out disk/run --processes 2 --checkpoint-every 3 {FAR_END}")
+    client.wait_for("running", "disk/run")
+    with (disk / "filler").open("wb") as filler:
+        while command.process.poll() is None:
+            subprocess.run(["cat", "/dev/zero"], stdout=filler, stderr=subprocess.DEVNULL)
+    yield Claim("a full disk stops the run", command.finish().status, 3)
+    yield Claim("it names the file and the reason", command.words, re.compile("disk/run/.*No space"))
+    (disk / "filler").unlink()
+    yield from finish_a_little_later(client, "disk/run")
+
+
+def rank_that_keeps_crashing(client: Client) -> Claims:
+    command = client.start(f"{RUN} --out run --processes 2 --checkpoint-every never {FAR_END}")
+    crashed: list[int] = []
+
+    def crash_again() -> bool:
+        status = client.status("run")
+        if status["state"] == "running" and status["pids"][1] not in crashed:
+            crashed.append(status["pids"][1])
+            send(crashed[-1:], signal.SIGABRT)
+        return command.process.poll() is not None
+
+    wait_until(crash_again, "the launcher to give up")
+    yield Claim("the launcher gives up", command.status, 3)
+    yield Claim("after three crashes", len(crashed), 3)
+    yield Claim("and the run has failed", client.status("run")["state"], "failed")
+
+
+def signal_while_a_rank_is_missing(client: Client) -> Claims:
+    command = client.start(f"{RUN} --out run --processes 3 --checkpoint-every 3 {FAR_END}")
+    pids = client.wait_for("running", "run")
+    send(pids[1:2], signal.SIGSTOP)
+    client.wait_for("waiting", "run")
+    begin = time.monotonic()
+    send(pids[:1], signal.SIGTERM)
+    yield Claim("SIGTERM ends the wait", command.status, 3)
+    yield Claim("after 10 s", time.monotonic() - begin, slice(9.5, 15))
+    yield from finish_a_little_later(client, "run")
+
+
+def second_interrupt(client: Client) -> Claims:
+    command = client.start(f"{RUN} --out run --processes 2 --checkpoint-every 3 {FAR_END}")
+    send(client.wait_for("running", "run")[:1], signal.SIGSTOP)
+    for _ in range(2):
+        time.sleep(0.5)
+        command.process.send_signal(signal.SIGINT)
+    begin = time.monotonic()
+    yield Claim("a second SIGINT ends the run", command.status, 3)
+    yield Claim("at once", time.monotonic() - begin, slice(0, 2))
+    yield from finish_a_little_later(client, "run")
+
+
+def slow_peer(client: Client) -> Claims:
+    (client.root / "slow.toml").write_text(SLOW_MODEL)
+    run = "run slow.toml --processes 2 --threads 1 --shares 1,1000"
+    command = client.start(f"{run} --out patient --timeout 1")
+    client.wait_for("waiting", "patient")
+    time.sleep(1.5)
+    yield Claim("a slow rank is named", client.status("patient")["waiting_for"], [1])
+    yield Claim("and waited for, past the timeout", command.status, 0)
+    yield Claim("up to the longer limit", client.do(f"{run} --out hasty --progress-timeout 2").status, 3)
+
+
+def automatic_saves(client: Client) -> Claims:
+    command = client.start(f"{RUN} --out run --processes 2 {FAR_END}")
+    client.wait_for("running", "run")
+    for _ in range(2):
+        begin, saved = time.monotonic(), client.status("run")["last_saved_step"]
+        wait_until(lambda: client.status("run")["last_saved_step"] > saved, "a save")  # noqa: B023
+        yield Claim("`auto` saves every 10 s", time.monotonic() - begin, slice(0, 10))
+    command.process.terminate()
+    command.finish()
+    report = client.report("run")
+    yield Claim("for under 3%", report["phase_s"]["checkpoint"] / report["simulate_s"], slice(0, 0.03))
+
+
+def peers_that_do_not_belong(client: Client) -> Claims:
+    """All of them know the secret."""
+    run = f"{RUN} --duration 200 --timeout 30"
+    client.do_everywhere(f"{run} --out other{{}}", 2)
+    first = client.start(f"{run} --out run0 {client.host_options(0, 2)}")
+    second = client.host_options(1, 2)
+    for difference in ("--seed 8", "--compression off", "--shares 1,2"):
+        command = client.do(f"{run} --out {difference[2:5]} {difference} {second}")
+        yield Claim(f"a machine with {difference} is refused", command.status, 2)
+    yield Claim("so is a disk of another run", client.do(f"resume other1 {second}").status, 2)
+    if client.earlier:
+        command = client.start(f"{RUN} --duration 200 --timeout 3 --out old {second}", client.earlier).finish()
+        yield Claim("an earlier release does not join", command.status, slice(2, 3))
+    client.do(f"{run} --out run1 {second}")
+    yield Claim("the others wait for the corrected command", first.status, 0)
+    yield from client.is_right("run0", 200)
+
+
+CASES = (
+    full_disk,
+    rank_that_keeps_crashing,
+    signal_while_a_rank_is_missing,
+    second_interrupt,
+    slow_peer,
+    automatic_saves,
+    peers_that_do_not_belong,
+)

@@ -1,0 +1,109 @@
+"""Resuming after changes to the options, the files and the machines."""
+
+import re
+import shutil
+from pathlib import Path
+
+from client import Claim, Claims, Client
+
+RUN = "run model.toml --audit --duration 200 --checkpoint-every 30 --threads 2 --workers 1"
+LOSS = re.compile("lost|damaged|recomput")
+
+
+def flip_a_bit(path: Path, position: int) -> None:
+    data = bytearray(path.read_bytes())
+    data[position] ^= 2
+    path.write_bytes(data)
+
+
+def extending(client: Client) -> Claims:
+    client.do(f"{RUN} --out run --processes 3 --shares 1,5,2")
+    before = client.report("run")["options"]
+    yield Claim("a larger duration extends a run", client.do("resume run --duration 301.1").status, 0)
+    yield Claim("from where it ended", client.report("run")["first_step"], 2000)
+    kept = [sorted(options.items()) for options in (client.report("run")["options"], before)]
+    yield Claim("with the earlier options", *([o for o in k if o[0] != "duration"] for k in kept))
+    client.do("resume run --duration 400 --processes 2")
+    yield Claim("other processes drop the shares", client.report("run")["options"]["shares"], "equal")
+    client.do(f"resume run --duration 450 --shares {client.report('run')['balanced_shares']}")
+    yield Claim("ends are not recoveries", client.report("run")["recoveries"], 0)
+    yield from client.is_right("run", 450)
+
+
+def never_saving(client: Client) -> Claims:
+    client.do("run model.toml --audit --out run --duration 100 --processes 2 --checkpoint-every never")
+    yield Claim("`never` writes no checkpoint", client.stored("run", "*.state"), [])
+    yield Claim("an earlier end is refused", client.do("resume run --duration 50").status, 2)
+    client.do("resume run --duration 200")
+    yield Claim("a longer run starts from step 0", client.report("run")["first_step"], 0)
+    yield from client.is_right("run", 200)
+
+
+def refusals(client: Client) -> Claims:
+    client.do(f"{RUN} --out run --processes 2")
+    files = client.stored("run")
+    yield Claim("`run` points to `resume`", client.do(f"{RUN} --out run").words, re.compile("resume"))
+    for line in (f"{RUN} --out run --resume --seed 8", "resume run --duration 90", "resume run --shares 1,2,3"):
+        yield Claim(f"refused: {line}", client.do(line).status, 2)
+    copy = client.root / "run/model/model.toml"
+    text = copy.read_text()
+    copy.write_text(text.replace("indegree = 20", "indegree = 21"))
+    yield Claim("an edited model is refused", client.do("resume run --duration 300").status, 2)
+    copy.write_text(text)
+    yield Claim("nothing is removed", client.stored("run"), files)
+    yield Claim("`run --resume` goes on", client.do(f"{RUN} --out run --resume").status, 0)
+    yield Claim("a refusal changes no option", client.report("run")["options"]["shares"], "equal")
+    yield from client.is_right("run", 200)
+
+
+def damage_on_the_only_disk(client: Client) -> Claims:
+    client.do(f"{RUN} --out run --processes 2")
+    flip_a_bit(client.stored("run", "*.state")[-1], 5000)
+    yield Claim("the run says what is lost", client.do("resume run --duration 300").words, LOSS)
+    yield Claim("and falls back to the older checkpoint", client.report("run")["first_step"], 1800)
+    flip_a_bit(client.stored("run", "*.spikes")[0], 100)
+    yield Claim("`spikes` prints no damaged record", client.do("spikes run").status, slice(1, 2))
+    yield Claim("a damaged record is recomputed", client.do("resume run").words, LOSS)
+    yield from client.is_right("run", 300)
+
+
+def two_lost_disks(client: Client) -> Claims:
+    client.do_everywhere(f"{RUN} --out run{{}}", 4)
+    for folder in ("run0", "run1"):
+        shutil.rmtree(client.root / folder)
+    commands = client.do_everywhere("resume run{} --duration 300 --audit", 4)
+    yield Claim("the run says what is lost", "".join(command.words for command in commands), LOSS)
+    yield from client.is_right("run0", 300)
+
+
+def other_machines(client: Client) -> Claims:
+    client.do_everywhere(f"{RUN} --out run{{}} --processes 3 --shares 1,0.1,3", 3)
+    client.do_everywhere("resume run{} --duration 300 --processes 7", 5)
+    yield Claim("more machines need nothing", client.report("run4")["first_step"], 2000)
+    for index in (2, 3, 4):
+        shutil.move(client.root / f"run{index}", client.root / f"run1/from{index}")
+    client.do_everywhere("resume run{} --duration 400 --processes 2", 2)
+    yield Claim("fewer machines need the others' folders", client.report("run0")["first_step"], 3000)
+    shutil.move(client.root / "run1", client.root / "run0/from1")
+    client.do("resume run0 --duration 500 --hosts localhost")
+    yield Claim("and so does one alone", client.report("run0")["first_step"], 4000)
+    yield from client.is_right("run0", 500)
+
+
+def shared_folder(client: Client) -> Claims:
+    client.do_everywhere(f"{RUN} --out run", 3)
+    yield Claim("machines find out that they share the folder", client.stored("run", "copy*"), [])
+    client.do("resume run --duration 300")
+    yield Claim("without an index, the run goes on alone", client.report("run")["layout"]["hosts"], 1)
+    yield from client.is_right("run", 300)
+
+
+CASES = (
+    extending,
+    never_saving,
+    refusals,
+    damage_on_the_only_disk,
+    two_lost_disks,
+    other_machines,
+    shared_folder,
+)
