@@ -12,6 +12,7 @@ endfunction()
 
 set(program --program $<TARGET_FILE:spikemux>)
 add_promise_test(checker test_checker.py)
+add_promise_test(cases cases.py ${program})
 foreach(scenario one_machine direct routed uneven)
   add_promise_test(${scenario} scenario.py ${scenario} ${program})
 endforeach()

@@ -38,7 +38,8 @@ def main() -> int:
     settings = parser.parse_args()
     program, earlier = settings.program.resolve(), settings.earlier and settings.earlier.resolve()
     names = settings.only or (CASES if settings.long else SHORT)
-    return 0 if all([passes(CASES[name], program, earlier) for name in names]) else 1
+    failed = [name for name in names if not passes(CASES[name], program, earlier)]
+    return 1 if failed else 0
 
 
 if __name__ == "__main__":

@@ -45,15 +45,14 @@ Claims = Iterator[Claim]
 
 class Command:
     def __init__(self, arguments: list[str], folder: Path) -> None:
-        self._files = [tempfile.TemporaryFile("w+") for _ in range(2)]
-        self.process = subprocess.Popen(arguments, cwd=folder, stdout=self._files[0], stderr=self._files[1])
+        self._logs = Path(tempfile.mkdtemp(dir=folder))
+        with (self._logs / "output").open("w") as output, (self._logs / "words").open("w") as words:
+            self.process = subprocess.Popen(arguments, cwd=folder, stdout=output, stderr=words)
         self.output = self.words = ""
 
     def finish(self) -> "Command":
         self.process.wait(PATIENCE_S)
-        for file in self._files:
-            file.seek(0)
-        self.output, self.words = (file.read() for file in self._files)
+        self.output, self.words = ((self._logs / name).read_text() for name in ("output", "words"))
         return self
 
     @property

@@ -69,7 +69,8 @@ def state_tells_the_cause(evidence: Evidence) -> Violations:
         after = (s for s in history.of(Sample, ending.machine) if s.idle and s.begin >= ending.end)
         if sample := next(after, None):
             asked = any(ending.begin <= stop.begin <= ending.end for stop in history.faults(["stop"]))
-            if (sample.state == "stopped" and not asked) or (ending.status == 0 and sample.state != "finished"):
+            allowed = ["finished"] if ending.status == 0 else ["finished", "failed", *["stopped"] * asked]
+            if sample.state not in allowed:
                 yield sample, f"{sample.state} after exit status {ending.status}"
 
 

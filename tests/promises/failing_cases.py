@@ -7,15 +7,17 @@ import time
 
 from client import FAR_END, Claim, Claims, Client
 from disks import Disks
+from machines import HERE
 from processes import send, wait_until
 
 RUN = "run model.toml --audit --threads 1"
+# Its one interval takes several seconds.
 SLOW_MODEL = """
 simulation = { duration_ms = 1000 }
 population = [{ name = "A", size = 100000, model = "iaf_psc_exp" }]
 projection = [{ source = "A", target = "A", rule = "one_to_one", delay = 1000 }]
-stimulus = [{ model = "poisson_generator", target = "A", rate = 8000, weight = 1 }]
 """
+SLOW_MODEL += 12 * '[[stimulus]]\nmodel = "poisson_generator"\ntarget = "A"\nrate = 8000\nweight = 0.1\n'
 
 
 def finish_a_little_later(client: Client, folder: str) -> Claims:
@@ -43,21 +45,36 @@ def full_disk(client: Client) -> Claims:
     yield from finish_a_little_later(client, "disk/run")
 
 
-def rank_that_keeps_crashing(client: Client) -> Claims:
-    command = client.start(f"{RUN} --out run --processes 2 --checkpoint-every never {FAR_END}")
-    crashed: list[int] = []
+def _deaths_until_giving_up(client: Client, cause: signal.Signals, wanted: slice) -> Claims:
+    command = client.start(f"{RUN} --out {cause.name} --processes 2 --checkpoint-every never {FAR_END}")
+    dead: list[int] = []
 
-    def crash_again() -> bool:
-        status = client.status("run")
-        if status["state"] == "running" and status["pids"][1] not in crashed:
-            crashed.append(status["pids"][1])
-            send(crashed[-1:], signal.SIGABRT)
+    def strike_again() -> bool:
+        status = client.status(cause.name)
+        if status["state"] == "running" and status["pids"][1] not in dead:
+            dead.append(status["pids"][1])
+            send(dead[-1:], cause)
         return command.process.poll() is not None
 
-    wait_until(crash_again, "the launcher to give up")
+    wait_until(strike_again, "the launcher to give up")
     yield Claim("the launcher gives up", command.status, 3)
-    yield Claim("after three crashes", len(crashed), 3)
-    yield Claim("and the run has failed", client.status("run")["state"], "failed")
+    yield Claim(f"after so many {cause.name}", len(dead), wanted)
+    yield Claim("and the run has failed", client.status(cause.name)["state"], "failed")
+
+
+def rank_that_keeps_dying(client: Client) -> Claims:
+    yield from _deaths_until_giving_up(client, signal.SIGABRT, slice(3, 3))
+    yield from _deaths_until_giving_up(client, signal.SIGKILL, slice(11, 30))
+
+
+def signal_during_a_long_build(client: Client) -> Claims:
+    command = client.start(f"run {HERE.parents[1] / 'models/cortex_62k.toml'} --out run --threads 1")
+    time.sleep(2.5)
+    yield Claim("the run is still building", client.status("run")["state"], "building")
+    begin = time.monotonic()
+    command.process.terminate()
+    yield Claim("a signal ends the build", command.status, 3)
+    yield Claim("at once", time.monotonic() - begin, slice(0, 2))
 
 
 def signal_while_a_rank_is_missing(client: Client) -> Claims:
@@ -69,6 +86,7 @@ def signal_while_a_rank_is_missing(client: Client) -> Claims:
     send(pids[:1], signal.SIGTERM)
     yield Claim("SIGTERM ends the wait", command.status, 3)
     yield Claim("after 10 s", time.monotonic() - begin, slice(9.5, 15))
+    yield Claim("as a failure", client.status("run")["state"], "failed")
     yield from finish_a_little_later(client, "run")
 
 
@@ -108,6 +126,16 @@ def automatic_saves(client: Client) -> Claims:
     yield Claim("for under 3%", report["phase_s"]["checkpoint"] / report["simulate_s"], slice(0, 0.03))
 
 
+def alone_with_a_finished_run(client: Client) -> Claims:
+    client.do_everywhere(f"{RUN} --out run{{}} --duration 100 --timeout 10", 3)
+    begin = time.monotonic()
+    yield Claim("one machine may resume a finished run", client.do("resume run1").status, 0)
+    yield Claim("in a fifth of the timeout", time.monotonic() - begin, slice(0, 4))
+    yield Claim("but not extend it", client.do("resume run0 --duration 200 --timeout 1").status, 3)
+    client.do_everywhere("resume run{} --duration 150 --timeout 10", 3)
+    yield from client.is_right("run0", 150)
+
+
 def peers_that_do_not_belong(client: Client) -> Claims:
     """All of them know the secret."""
     run = f"{RUN} --duration 200 --timeout 30"
@@ -119,7 +147,9 @@ def peers_that_do_not_belong(client: Client) -> Claims:
         yield Claim(f"a machine with {difference} is refused", command.status, 2)
     yield Claim("so is a disk of another run", client.do(f"resume other1 {second}").status, 2)
     if client.earlier:
-        command = client.start(f"{RUN} --duration 200 --timeout 3 --out old {second}", client.earlier).finish()
+        command = client.start(
+            f"{RUN} --duration 200 --timeout 3 --out old {second}", client.earlier
+        ).finish()
         yield Claim("an earlier release does not join", command.status, slice(2, 3))
     client.do(f"{run} --out run1 {second}")
     yield Claim("the others wait for the corrected command", first.status, 0)
@@ -128,10 +158,12 @@ def peers_that_do_not_belong(client: Client) -> Claims:
 
 CASES = (
     full_disk,
-    rank_that_keeps_crashing,
+    rank_that_keeps_dying,
+    signal_during_a_long_build,
     signal_while_a_rank_is_missing,
     second_interrupt,
     slow_peer,
     automatic_saves,
+    alone_with_a_finished_run,
     peers_that_do_not_belong,
 )

@@ -5,13 +5,17 @@ import os
 import re
 from unittest import mock
 
-from client import HERE, Claim, Claims, Client
+from client import Claim, Claims, Client
+from machines import HERE
 
 RUN = "run model.toml --audit --duration 200 --workers 1"
 FANNING_MODEL = """
 simulation = { duration_ms = 10 }
 synapse_type = [{ name = "copy", copy_of = "static_synapse" }]
-population = [{ name = "A", size = 5, model = "parrot_neuron" }, { name = "B", size = 60, model = "iaf_psc_exp" }]
+population = [
+  { name = "A", size = 5, model = "parrot_neuron" },
+  { name = "B", size = 60, model = "iaf_psc_exp" },
+]
 projection = [
   { source = "A", target = "B", rule = "all_to_all" },
   { source = "A", target = "B", rule = "all_to_all", synapse_type = "copy" },

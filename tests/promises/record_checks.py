@@ -27,7 +27,7 @@ def final_record(evidence: Evidence) -> Violations:
 
 
 def final_report(evidence: Evidence) -> Violations:
-    """On every machine, the digests and counts cover every spike and delivery once, and no burst cost a round."""
+    """Each machine's digests and counts cover every spike and delivery once, and no burst cost a round."""
     expected = {key: evidence.reference.report[key] for key in COUNTS}
     expected |= {"resend_rounds": 0, "last_saved_step": evidence.last_step}
     if "--audit" not in evidence.history.command_at(math.inf).arguments:

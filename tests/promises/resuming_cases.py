@@ -1,7 +1,9 @@
 """Resuming after changes to the options, the files and the machines."""
 
+import ctypes
 import re
 import shutil
+import struct
 from pathlib import Path
 
 from client import Claim, Claims, Client
@@ -43,7 +45,11 @@ def refusals(client: Client) -> Claims:
     client.do(f"{RUN} --out run --processes 2")
     files = client.stored("run")
     yield Claim("`run` points to `resume`", client.do(f"{RUN} --out run").words, re.compile("resume"))
-    for line in (f"{RUN} --out run --resume --seed 8", "resume run --duration 90", "resume run --shares 1,2,3"):
+    for line in (
+        f"{RUN} --out run --resume --seed 8",
+        "resume run --duration 90",
+        "resume run --shares 1,2,3",
+    ):
         yield Claim(f"refused: {line}", client.do(line).status, 2)
     copy = client.root / "run/model/model.toml"
     text = copy.read_text()
@@ -54,6 +60,19 @@ def refusals(client: Client) -> Claims:
     yield Claim("`run --resume` goes on", client.do(f"{RUN} --out run --resume").status, 0)
     yield Claim("a refusal changes no option", client.report("run")["options"]["shares"], "equal")
     yield from client.is_right("run", 200)
+
+
+def later_format(client: Client) -> Claims:
+    """The newest checkpoint gets the header of format 2, with the checksum that belongs to it."""
+    client.do(f"{RUN} --out run")
+    checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    checksum.restype, checksum.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
+    header = struct.pack("<8sII", b"spikemux", 2, 1)
+    files = client.stored("run")
+    with client.stored("run", "*.state")[-1].open("r+b") as part:
+        part.write(header + struct.pack("<Q", checksum(header, len(header))))
+    yield Claim("a later format is refused", client.do("resume run --duration 300").status, 2)
+    yield Claim("nothing is removed", client.stored("run"), files)
 
 
 def damage_on_the_only_disk(client: Client) -> Claims:
@@ -102,6 +121,7 @@ CASES = (
     extending,
     never_saving,
     refusals,
+    later_format,
     damage_on_the_only_disk,
     two_lost_disks,
     other_machines,

@@ -163,7 +163,9 @@ def main() -> int:
         print(f"stuck: {error}")
     finally:
         site.close()
-    kept = checker.judge_files(sorted(root.glob("*.jsonl")), settings.earlier or program, model, settings.long)
+    kept = checker.judge_files(
+        sorted(root.glob("*.jsonl")), settings.earlier or program, model, settings.long
+    )
     if kept and not settings.keep:
         shutil.rmtree(root)
     else:

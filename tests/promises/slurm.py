@@ -1,4 +1,4 @@
-"""Runs a command beside a Slurm of one node, on a private network. Needs root, `ip` and Debian's slurm-wlm."""
+"""Runs a command beside a Slurm of one node, on a private network. Needs root, `ip` and slurm-wlm."""
 
 import os
 import socket
