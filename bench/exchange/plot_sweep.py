@@ -38,7 +38,7 @@ class Point:
         return median(sum(float(a[c]) for c in columns) / sum(float(b[c]) for c in columns) for a, b in pairs)
 
     def regret(self, columns: tuple[str, ...] = DELIVERY) -> float:
-        """Over the fastest setting that needs no more memory than off. Exactly 1 if that has auto's tables."""
+        """Over the fastest setting that needs no more memory than off. 1 if that has auto's tables."""
         allowed = [setting for setting in self.turns if self.memory(setting) <= self.memory("off")]
         return max(self.time_over(setting, columns) for setting in allowed)
 
