@@ -12,6 +12,9 @@ namespace spikemux {
 /// A huge page at an array's ragged end wastes up to 2 MB, which adds up if there are many such arrays.
 enum class RaggedEnd { huge_page, small_pages };
 
+/// The memory that an array of so many bytes takes once it is filled, with RaggedEnd::huge_page.
+std::size_t large_array_footprint(std::size_t bytes);
+
 namespace detail {
 struct Unmap {
   std::size_t bytes;

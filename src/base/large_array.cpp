@@ -52,3 +52,5 @@ void Unmap::operator()(void* memory) const {
 }
 
 }  // namespace spikemux::detail
+
+std::size_t spikemux::large_array_footprint(std::size_t bytes) { return detail::mapped_size(bytes); }

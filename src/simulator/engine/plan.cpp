@@ -6,6 +6,7 @@
 
 #include "simulator/engine/learned_weights.hpp"
 #include "simulator/engine/pending_input.hpp"
+#include "simulator/engine/source_traces.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -98,6 +99,30 @@ struct Census {
   }
 };
 
+/// The synapses' arrays, as used and with the rest of their last huge pages.
+struct StoreBytes {
+  double used = 0;
+  double held = 0;
+
+  /// `settings` name a sharing.
+  StoreBytes(const Model& model, const Census& census, const ExchangeOptions& settings, Worker workers,
+             unsigned address_bytes) {
+    std::map<SynapseType, std::vector<FanOut>> by_type;
+    for (std::size_t i = 0; i < census.fan_outs.size(); ++i)
+      by_type[census.types[i]].push_back(census.fan_outs[i]);
+    for (const auto& [type, fan_outs] : by_type) {
+      double slots = 0;
+      for (const FanOut& fan_out : fan_outs) slots += fan_out.connections;
+      const double rows = Exchange::predict(settings, workers, fan_outs, 0).rows;
+      for (const double bytes :
+           SynapseStore::predict_bytes(model.synapse_types[type], slots, rows, address_bytes)) {
+        used += bytes;
+        held += static_cast<double>(large_array_footprint(static_cast<std::size_t>(std::min(bytes, 1e19))));
+      }
+    }
+  }
+};
+
 /// Rice-coded gaps between a sender's spikes take about this much.
 double bytes_per_entry(double spikes_per_step, Compression compression) {
   if (compression == Compression::off) return sizeof(std::uint64_t);
@@ -114,13 +139,10 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
   const Census census(model, parts, RowTypes(model, options.compression));
-  const auto forecast = [&](std::span<const FanOut> fan_outs, const ExchangeOptions& settings, double share) {
-    return Exchange::predict(settings, workers, fan_outs, share);
-  };
   ExchangeOptions settings = exchange_options(model, placement, options);
-  const ExchangeForecast exchange = forecast(census.fan_outs, settings, firing_share);
+  const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   const double burst_exchange_bytes =
-      forecast(census.fan_outs, settings, std::max(1.0, firing_share)).buffer_bytes;
+      Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
   const InputGeometry geometry(Share::largest(placement.largest_count(), options.threads, workers),
@@ -131,25 +153,23 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
     return workers * PendingInput::predict_bytes(geometry, grid, deliveries / workers);
   };
   const double pending = census.delay_steps * spikes_per_step;
+  const StoreBytes stores(model, census, settings, workers, geometry.address_bytes);
+  const double traces = SourceTraces::predict_count(model) / parts;
 
   Plan result{.synapses = census.synapses * parts,
+              .synapse_bytes = stores.used,
               .table_bytes = exchange.table_bytes,
               .buffer_bytes = exchange.buffer_bytes};
-  for (std::size_t i = 0; i < census.fan_outs.size(); ++i) {
-    const SynapseTypeSpec& type = model.synapse_types[census.types[i]];
-    const double rows = has_trace(type) ? forecast({&census.fan_outs[i], 1}, settings, 0).rows : 0;
-    result.synapse_bytes +=
-        SynapseStore::predict_bytes(type, census.fan_outs[i].connections, rows, geometry.address_bytes);
-  }
   const double histories = census.learning > 0 ? neurons : 0;
   result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
                         input_bytes(pending) + histories * SpikeHistory::predict_bytes(rate_hz * history_s);
   result.burst_buffer_bytes =
       burst_exchange_bytes + input_bytes(census.synapses + pending) - input_bytes(pending);
 
-  const double while_running =
-      result.buffer_bytes + result.neuron_bytes + workers * weight_list_bytes(census.learning / workers);
-  const double built = census.from_files * kept_edge_bytes + result.synapse_bytes + result.table_bytes;
+  const double while_running = result.buffer_bytes + result.neuron_bytes +
+                               SourceTraces::predict_bytes(traces) +
+                               workers * weight_list_bytes(census.learning / workers);
+  const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
   result.peak_rss =
       process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
@@ -157,7 +177,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double cells = 2 * neurons * geometry.max_delay;
   const double stored_sums = cells * -std::expm1(-pending / cells);
   result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_sums * (sizeof(double) + 2) +
-                            census.learning * sizeof(double) +
+                            census.learning * sizeof(double) + traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
 
   result.entries = firing_share * entries_of_all_sources(model, processes, options);

@@ -24,18 +24,29 @@ SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
   return static_cast<SynapseType>(type);
 }
 
-}  // namespace
-
-SourceTraces::SourceTraces(Network& network) : network_(network) {
+/// For each type with a trace, the range that covers its sources.
+std::map<SynapseType, NeuronRange> covers_of(const Model& model) {
   std::map<SynapseType, NeuronRange> covers;
-  for (const Projection& projection : network.model().projections) {
-    if (!has_trace(network.model().synapse_types[projection.type])) continue;
+  for (const Projection& projection : model.projections) {
+    if (!has_trace(model.synapse_types[projection.type])) continue;
     const NeuronRange more = projection.sources;
     NeuronRange& cover = covers.try_emplace(projection.type, more).first->second;
     const SourceId first = std::min(cover.first, more.first);
     cover = {first, std::max(cover.first + cover.size, more.first + more.size) - first};
   }
-  for (const auto& [type, sources] : covers) types_.push_back({type, sources});
+  return covers;
+}
+
+}  // namespace
+
+double SourceTraces::predict_count(const Model& model) {
+  double count = 0;
+  for (const auto& [type, sources] : covers_of(model)) count += sources.size;
+  return count;
+}
+
+SourceTraces::SourceTraces(Network& network) : network_(network) {
+  for (const auto& [type, sources] : covers_of(network.model())) types_.push_back({type, sources});
   if (any()) entries_.resize(network.share().neurons().size());
 }
 
@@ -47,6 +58,7 @@ void SourceTraces::add(std::uint32_t position, Step step, TraceBatch& batch) {
       if (!sources.contains(network_.share().neurons()[position])) continue;
       entries.push_back({type, initial_trace(model.synapse_types[type])});
     }
+    entries.shrink_to_fit();
   }
   for (Entry& entry : entries) batch.add(model.synapse_types[entry.type], step, entry.trace);
   batch.advance_all();

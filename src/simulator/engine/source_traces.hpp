@@ -16,6 +16,11 @@ class SourceTraces {
  public:
   explicit SourceTraces(Network& network);
 
+  /// How many all processes hold once every neuron has fired.
+  static double predict_count(const Model& model);
+  static double predict_bytes(double count) { return count * sizeof(Entry); }
+  static constexpr double saved_bytes = 20;  ///< Of each.
+
   bool any() const { return !types_.empty(); }
   /// `batch` is the caller's scratch space.
   void add(std::uint32_t position, Step step, TraceBatch& batch);

@@ -1,6 +1,8 @@
 // The synapses of one row type, in the exchange's slot order.
 #pragma once
 
+#include <array>
+
 #include "simulator/dynamics/synapses.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"
@@ -27,11 +29,11 @@ class SynapseStore {
         traces_(has_trace(type) ? rows : 0),
         model_types_(lists_types ? slots : 0) {}
 
-  static double predict_bytes(const SynapseTypeSpec& type, double slots, double rows,
-                              unsigned address_bytes) {
-    const std::size_t weight_bytes = learns(type) ? sizeof(double) : sizeof(float);
-    return slots * static_cast<double>(address_bytes + weight_bytes) +
-           (has_trace(type) ? rows * sizeof(SourceTrace) : 0);
+  /// Of each array.
+  static std::array<double, 3> predict_bytes(const SynapseTypeSpec& type, double slots, double rows,
+                                             unsigned address_bytes) {
+    return {slots * static_cast<double>(address_bytes + (learns(type) ? 0 : sizeof(float))),
+            learns(type) ? slots * sizeof(double) : 0, has_trace(type) ? rows * sizeof(SourceTrace) : 0};
   }
 
   const SynapseTypeSpec& type() const { return type_; }
