@@ -15,6 +15,8 @@ constexpr double row_ns = 56;
 constexpr double further_strip_ns = 21;
 /// For a delivery that changes workers.
 constexpr double handover_ns = 3.1;
+/// Beyond so many, workers no longer share a cache, and their lanes get short.
+constexpr double close_workers = 8;
 /// For each worker and interval: the lanes' upkeep, and waiting for the last reader.
 constexpr double meeting_ns = 8500;
 constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
@@ -58,9 +60,10 @@ Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const F
 
 Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape) {
   const double handed_over = shape.connections * (1 - 1 / shape.workers);
+  const double distance = std::sqrt(std::max(1.0, shape.workers / close_workers));
   const double by_target = reading_ns(shape.by_target, shape.wanted_sources, shape.workers);
   const double by_source = reading_ns(shape.by_source, shape.wanted_sources, 1) +
-                           handed_over * handover_ns * options.handover_cost +
+                           handed_over * handover_ns * distance * options.handover_cost +
                            intervals_per_spike * shape.workers * meeting_ns;
   return shape.workers > 1 && by_source < by_target ? Sharing::by_source : Sharing::by_target;
 }
