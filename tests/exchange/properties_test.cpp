@@ -86,5 +86,17 @@ TEST(Sharing, AutomaticHandsOverShortRowsAndKeepsLongOnes) {
   EXPECT_EQ(simulate(long_rows, {1, 8, 8}).sharings[0], Sharing::by_target);
 }
 
+TEST(Sharing, DearerHandOversNeedShorterRows) {
+  const auto sharing_for = [](double synapses_per_source_and_worker, double handover_cost) {
+    const FanOut fan_out{1e6, 8e6 * synapses_per_source_and_worker};
+    const ExchangeOptions options{
+        .placement = Placement::round_robin(1'000'000, 1), .threads = 8, .handover_cost = handover_cost};
+    return Exchange::predict(options, 8, {&fan_out, 1}, 0.01).sharing;
+  };
+  EXPECT_EQ(sharing_for(10, 1), Sharing::by_source);
+  EXPECT_EQ(sharing_for(10, 4), Sharing::by_target);
+  EXPECT_EQ(sharing_for(2, 4), Sharing::by_source);
+}
+
 }  // namespace
 }  // namespace spikemux::test

@@ -60,7 +60,7 @@ Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const F
 
 Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape) {
   const double handed_over = shape.connections * (1 - 1 / shape.workers);
-  const double distance = std::sqrt(std::max(1.0, shape.workers / close_workers));
+  const double distance = std::cbrt(std::max(1.0, shape.workers / close_workers));
   const double by_target = reading_ns(shape.by_target, shape.wanted_sources, shape.workers);
   const double by_source = reading_ns(shape.by_source, shape.wanted_sources, 1) +
                            handed_over * handover_ns * distance * options.handover_cost +

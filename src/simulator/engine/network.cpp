@@ -27,11 +27,8 @@ Digest digest_of(const ConnectionBatch& batch, std::span<const SourceId> targets
 ExchangeOptions exchange_options(const Model& model, const Placement& placement,
                                  const EngineOptions& options) {
   double connections = 0;
-  double with_traces = 0;
   for (const Projection& projection : model.projections) {
-    const double expected = bounds_of(model, projection).expected_connections;
-    connections += expected;
-    if (has_trace(model.synapse_types[projection.type])) with_traces += expected;
+    connections += bounds_of(model, projection).expected_connections;
   }
   return {.placement = placement,
           .threads = options.threads,
@@ -39,9 +36,7 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
           .compression = options.compression,
           .sharing = options.sharing,
           .expected_connections = static_cast<std::uint64_t>(connections / placement.processes()),
-          .fewest_early_deliveries = options.fewest_early_deliveries,
-          // Without hand-overs, static synapses are delivered in vectors. A trace makes a row cost more too.
-          .handover_cost = 2 - with_traces / std::max(connections, 1.0)};
+          .fewest_early_deliveries = options.fewest_early_deliveries};
 }
 
 Step delay_bound(const Model& model) {
