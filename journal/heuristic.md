@@ -4,47 +4,75 @@
 
 NEST's prototype compressed a source only if two threads held two synapses each, and sent the rest once for each thread.
 At 0.9 synapses for each source and thread that saves 1.5×, not 28×. Its release gave every source a dense row, which
-costs more memory than no compression. We wanted one entry always, and never more memory than `off`.
+costs more memory than no compression. We wanted one entry always, never more memory than `off`, and the time of the
+fastest setting.
 
-## The choices
+The first release was within 5% of that at only 37 of the sweep's 60 points. Up to about one synapse for each source,
+`off` delivered 2.4 times as fast, and with 300 types the choice cost up to 1.6 times. We had written the first down as
+the price of the single entry, since `off`'s senders find the rows. That was wrong: it was the price of our index.
 
-**The form of a row** is chosen by bytes. `off` pays 16 for each source, thread and type. A listed row costs 14 for each
-source, table and type, and a block of 256 sources 1,040. The block is cheaper from 76 rows on; we take it from 128, since
-its empty rows also cost the host's state for each row.
+## The look-up
 
-**The sharing** is chosen by a model of time: 8 ns for a look-up, 56 for a row, 3.2 for a hand-over, and 5 µs for each
-worker at a barrier. It breaks even at 20 synapses for each source, type and worker. Our first guess, before measuring, was
-9; the [layouts](table-layout.md) tie near 30 on 8 workers, and a hand-over costs more on more cores.
+A row costs about as many times 9 ns as it has cache misses. `off` has three: the row's start, its source, the synapses.
+We had four, three of them in a chain: a bucket, its entries, the row's start, the synapses. Each entry of a bucket also
+cost a mispredicted branch.
 
-## The sweep
-
-`bench_exchange sweep --workers 8`: 0.01 to 100 synapses for each source and thread; 2, 8 and 48 threads; 1, 16 and 300
-types; and hubs, where one source in a thousand fires half of all spikes. Each setting's best of three runs counts.
-
-| Question | Points of 60 | Worst |
+| Design | Bytes a row | Time ÷ `off`'s, 2 threads, fan-out 0.1, hubs |
 | --- | ---: | ---: |
-| Memory at most `off`'s | 60 | 0.82 |
-| The same, less `off`'s index of other processes' sources, as on 256 processes | 55 | 1.47 |
-| Delivery within 5% of the best setting | 37 | 2.40 |
-| Within 5% of a second run of the same tables | 48 | 1.14 |
+| Buckets of entries that name rows | 13.75 | 2.2 |
+| Finished records by source; a bucket's keys compared in one word | 9 to 11 | 1.1 to 1.2 |
+| The same records, behind a bit for each source and a running count | 8 to 10 | 0.75 |
 
-The machine was idle, and the last row shows the noise. A first sweep on a loaded machine had shown 42 points within 5%,
-and we took most of its misses for noise. They were not:
+The bits need sources with one row, and cost 12 bytes a row at 0.02 rows for each source, which is more than `off` leaves
+once subscriptions are counted. So both directories stay. Listing rows by type, which checkpoints need, no longer has an
+array to read: it decodes a byte or two for each row.
 
-- **Memory**, at 0.02 synapses for each source in the process: 1.5 times `off`'s 0.8 MB, and about equal at 0.08. Every
-  source is plain, so a row saves just 2 bytes, and subscriptions and buffers outweigh that.
-- **Time**, at up to about one synapse for each source in the process: `off` delivers up to 2.4 times as fast, because its
-  sender has already found the row. We count only the receiver's time. Giving up the single entry would win there, and
-  we do not.
-- **Time**, with 300 types: up to 1.6 times the best setting, at nine points. The model of time has no term for short
-  batches. That is not mended.
+**Strips or records.** They take the same time where strips are full, and strips half the memory. The old rule made a
+strip of every block that was half full. At 55% that mixed the forms from block to block, and `on`, which happened to use
+records only, was 1.37 times as fast. Now a type takes one form, strips from 70% on, and only blocks that stand out differ.
 
-## What the sweep found
+## Many types
 
-- With 300 types, `by_source` took twice as long as `by_target`. Each worker made four claims an interval, which left
-  batches of a few rows, too short for the host to prefetch. Claims now get fewer as types get more: on 2 workers at 10
-  synapses, 81 ns became 40.
-- We estimated the shared table's rows as the most that any one worker had. With many types the workers' rows hardly
-  overlap, so that was several times too few, and favoured `by_source`. They are now taken as independent draws.
+With 300 types and a dozen spikes for each worker, a batch had a few rows, and the host waited for memory once a batch.
+Both sharings then took about 24 ns a delivery, whatever their rows, and no model of rows could tell them apart.
+
+| 48 threads on 8 workers, 300 types, fan-out 100 | ns a delivery |
+| --- | ---: |
+| By target | 24 |
+| By source, claiming spikes | 25 |
+| By source, claiming types | 9 |
+
+Claiming types failed for records: every worker had to fetch and search all of a source's, and 29 ns became 35. So only
+strips are divided that way.
+
+## The choice of sharing
+
+A model of time decides: 16 ns for a look-up, 56 for a row, 21 for each further strip of a source, 3.1 for a delivery
+that changes workers, and 8.5 µs for each worker and interval. We searched the constants for the least lost time over 128
+points on 2, 4 and 8 workers. Without the term for strips one point lost 24%. A term for short batches gained too little.
+
+The simulator's delivery phase suggested that hand-overs cost it twice as much, and we briefly told the model so. But its
+whole runs tie where the benchmark does: near 20 synapses for each source and worker on 8 workers, and 10 on 32. Hence
+the cube root of the workers beyond 8.
+
+The choice is made before any spike, and slots depend on it. It cannot know that hubs keep their rows in the cache, which
+moves the tie from about 25 synapses to 10 on two workers.
+
+## Measuring
+
+- Runs of a second each differed by up to half for the same tables, and the best of three did not mend that. Now all
+  settings are built side by side and take turns every 32 intervals, and ratios are taken within a turn.
+- Settings that build the same tables are timed as one.
+- Memory on many processes was an estimate, and left out what relays keep. It is now measured with all ranks wired. We
+  expected to have to shrink the subscriptions too, and did not need to.
 - On one process, `off` looks up every spike of the network in the sender's table, which a real rank does for 1/256 of
-  them. Counting that time made `automatic` look better than it is, so the picture leaves sending out.
+  them. Counting that flatters `automatic`, and leaving it out flatters `off`. We tuned for the second, and show both.
+
+## `off`'s setup
+
+`plan` knew 53% of its peak on `cortex_500k_fanout` at 32×48: 744 MB. Smaller rounds of announcements gave 567. We looked
+for the rest in the messages, but it was rounding: 96 tables and 96 tallies of 1 to 2 MB each took a whole huge page.
+With small pages at their ends the peak is 427 MB. Each row was also announced twice in 12 bytes, to count and then to
+file it. Counts by source and steps from the row before take an eighth of that.
+
+The same rounding, and the senders' own traces, were what `plan` missed with 100 plastic types: 61% became 93%.
