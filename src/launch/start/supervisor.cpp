@@ -22,7 +22,7 @@ using Clock = std::chrono::steady_clock;
 /// build.
 constexpr Duration grace = 3s;
 /// Some programs send one Ctrl-C twice: to the process, and to its group.
-constexpr Duration second_interrupt_after = 1s;
+constexpr Duration second_interrupt_after = 100ms;
 
 /// Where ranks leave their outcomes: in shared memory, since the failure may be that of the disk.
 class Mailboxes {
