@@ -131,9 +131,15 @@ bool Cluster::has_result() const {
 
 bool Cluster::is_ending() const { return is_excused_ || has_result() || has_seen_disk_error(); }
 
+// Also in a replaced process, if it took part in one of the job's epochs.
 bool Cluster::has_seen_disk_error() const {
-  return std::any_of(all_processes_.begin() + first_process_, all_processes_.end(),
-                     std::mem_fn(&Process::has_seen_disk_error));
+  return std::any_of(all_processes_.begin(), all_processes_.end(), [this](const Process& failed) {
+    const auto is_it_or_its_peer = [&](const Process& own) {
+      return &own == &failed || (own.epoch != 0 && own.epoch == failed.epoch);
+    };
+    return failed.has_seen_disk_error &&
+           std::any_of(all_processes_.begin() + first_process_, all_processes_.end(), is_it_or_its_peer);
+  });
 }
 
 void Cluster::crash(Rank rank, Duration downtime) {
