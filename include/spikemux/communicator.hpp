@@ -89,9 +89,9 @@ class Communicator {
   Scheduler& scheduler() const;
 
   /// Collective. Returns once all processes are in one new epoch, later than each one's `newest_on_disk`.
-  /// No other task may be in a call. Throws Fault if a new process's disk shows that the run went on without
-  /// this one.
-  Epoch join(Epoch newest_on_disk = 0);
+  /// No other task may be in a call. `newest_begun` is the newest epoch that the disk shows all ranks to have
+  /// worked in. A process that has slept through a newcomer's was replaced, and gets a Fault.
+  Epoch join(Epoch newest_on_disk = 0, Epoch newest_begun = 0);
   /// Ends the epoch everywhere, as a replaced process would.
   void end_epoch();
   /// For a process that knows all results to be safe everywhere. A peer that has exited may then have left

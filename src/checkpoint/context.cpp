@@ -68,8 +68,13 @@ Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, 
     if (first != probe.machine) sightings.push_back({probe.machine, first});
   }
   sightings = concatenate_all(communicator, sightings);
-  if (probes) disk.remove(checkpoints_in(folder) / probe.name());
   return group_by_sightings(machines, sightings);
+}
+
+void remove_probe(const Context& context) {
+  const Probe probe{context.epoch, context.communicator.machines().of(context.rank())};
+  if (is_first_on_machine(context.communicator))
+    context.disk.remove(checkpoints_in(context.folder) / probe.name());
 }
 
 std::optional<Rank> Context::copy_holder() const {

@@ -11,7 +11,8 @@ namespace spikemux::checkpoint {
 
 bool is_first_on_machine(const Communicator& communicator);
 
-/// Collective. A site is a group of machines that share the run's folder. Also makes that folder.
+/// Collective. A site is a group of machines that share the run's folder. Also makes that folder, and
+/// leaves a probe in it.
 Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch);
 
 struct Context {
@@ -40,5 +41,7 @@ struct Context {
 
   Path folder_of(const CheckpointId& id) const { return checkpoints_in(folder) / id.name(); }
 };
+
+void remove_probe(const Context& context);
 
 }  // namespace spikemux::checkpoint

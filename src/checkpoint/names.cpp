@@ -124,20 +124,21 @@ void sort_newest_first(std::vector<CheckpointId>& ids) {
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 }
 
-Epoch newest_epoch_in(Disk& disk, const Path& run_folder) {
+StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder) {
   for (const Path& folder : {checkpoints_in(run_folder), record_in(run_folder)}) {
     if (disk.is_folder(folder)) disk.sync_folder(folder);
   }
-  Epoch epoch = 0;
+  StoredEpochs epochs;
   for (const Path& folder : run_folders_in(disk, run_folder)) {
     const std::vector<std::string> checkpoints = disk.list(checkpoints_in(folder));
-    raise_to_newest<CheckpointId>(epoch, checkpoints);
-    raise_to_newest<Probe>(epoch, checkpoints);
+    raise_to_newest<Probe>(epochs.named, checkpoints);
+    raise_to_newest<CheckpointId>(epochs.begun, checkpoints);
     const std::vector<std::string> record = disk.list(record_in(folder));
-    raise_to_newest<SegmentId>(epoch, record);
-    raise_to_newest<Mark>(epoch, record);
+    raise_to_newest<SegmentId>(epochs.begun, record);
+    raise_to_newest<Mark>(epochs.begun, record);
   }
-  return epoch;
+  epochs.named = std::max(epochs.named, epochs.begun);
+  return epochs;
 }
 
 }  // namespace spikemux::checkpoint

@@ -67,7 +67,8 @@ struct SummaryId {
   static std::optional<SummaryId> parse(std::string_view name);
 };
 
-/// An empty file that lets machines see whether they share a folder.
+/// An empty file that lets machines see whether they share a folder. Until the epoch has a mark, it also
+/// keeps later starts from choosing an earlier epoch.
 struct Probe {
   Epoch epoch = 0;
   Machine machine = 0;
@@ -94,7 +95,12 @@ std::vector<CheckpointId> checkpoints_at(Disk& disk, const Path& run_folder);
 /// Also drops repeats.
 void sort_newest_first(std::vector<CheckpointId>& ids);
 
-/// The latest epoch that any name in those folders holds. A power loss brings back no later one.
-Epoch newest_epoch_in(Disk& disk, const Path& run_folder);
+struct StoredEpochs {
+  Epoch named = 0;
+  Epoch begun = 0;  ///< Without probes, and so after every machine had put its probe on its disk.
+};
+
+/// The latest that the names in those folders hold. A power loss brings back no later ones.
+StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder);
 
 }  // namespace spikemux::checkpoint

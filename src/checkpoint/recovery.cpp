@@ -166,6 +166,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   declare_saved(
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.step, .recoveries = start.recoveries});
+  remove_probe(context);
   if (start.checkpoint) remove_outdated(context, *start.checkpoint, options, observer);
   return start;
 }

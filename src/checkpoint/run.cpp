@@ -61,7 +61,7 @@ class Runner {
 
   RunResult run_epoch() {
     const Context context = join();
-    const StartingPoint start = recover(context, simulation_, recovery_, observer_);
+    const StartingPoint start = recover_or_refuse(context);
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, progress_).run();
     RunResult result = progress_.result;
@@ -71,9 +71,18 @@ class Runner {
     return result;
   }
 
+  StartingPoint recover_or_refuse(const Context& context) try {
+    return recover(context, simulation_, recovery_, observer_);
+  } catch (const Error& error) {
+    const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
+    if (is_refused) remove_probe(context);  // so the folder stays as it was
+    throw;
+  }
+
   Context join() {
     const bool lists = is_first_on_machine(communicator_);
-    const Epoch epoch = communicator_.join(lists ? newest_epoch_in(disk_, options_.folder) : 0);
+    const StoredEpochs stored = lists ? newest_epochs_in(disk_, options_.folder) : StoredEpochs();
+    const Epoch epoch = communicator_.join(stored.named, stored.begun);
     const Digest model = simulation_.connect();
     return {communicator_,
             disk_,

@@ -1,6 +1,7 @@
 // Runs with ended epochs, lost or damaged disks, and folders that must be refused.
 #include <map>
 
+#include "checkpoint/names.hpp"
 #include "checkpoint/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
 
@@ -127,6 +128,19 @@ TEST_F(Faults, ARunThatEndedWithoutACheckpointStillMendsAndTidiesItsLastOne) {
     EXPECT_THAT(finish(3, 3, 100).intervals, IsEmpty());
   }
   EXPECT_EQ(finish(3, 3, 120).result.first_step, 80U);
+}
+
+// Or a process that slept in the middle of it could wake in a later epoch than its successor's.
+TEST_F(Faults, AnEpochShowsOnEveryDiskThroughoutItsRecovery) {
+  finish(2, 2, 40);
+  const Epoch before = checkpoint::newest_epochs_in(disk, folder()).named;
+  before_load = [&](Rank rank) {
+    const checkpoint::StoredEpochs stored = checkpoint::newest_epochs_in(disk, folder(rank));
+    EXPECT_GT(stored.named, before);
+    EXPECT_EQ(stored.begun, before);
+  };
+  finish(2, 2, 40);
+  EXPECT_THAT(files_in(scratch.path(), ".probe"), IsEmpty());
 }
 
 TEST_F(Faults, OneDiskAfterAnotherMayBeLost) {

@@ -59,7 +59,7 @@ class LiveProcess {
     SpikeRouter router(group, work.placement);
     while (true) {
       try {
-        const Epoch joined = group.join(newest_on_disk);
+        const Epoch joined = group.join(newest_on_disk, newest_on_disk);
         EXPECT_GT(joined, std::max<Epoch>(epoch, newest_on_disk));
         received_step = 0;
         epoch = joined;

@@ -12,6 +12,19 @@ void check_peer(Rank peer, Rank size) {
   if (peer >= size) throw UsageError(fmt::format("there is no rank {} among {} processes", peer, size));
 }
 
+/// Collective. If all other machines' processes are new, only their disks can tell a survivor that it slept
+/// and was replaced. Returns the newest epoch on those then, and otherwise 0.
+Epoch gather_evidence(Communicator& communicator, Epoch newest_begun) {
+  const Machine machines = communicator.machines().count();
+  const Machine here = communicator.machines().of(communicator.rank());
+  using Values = std::vector<std::uint64_t>;
+  const Values own =
+      communicator.liveness().epoch == 0 ? Values{newest_begun, 0, 0} : Values{0, here, machines - here};
+  const Values most = all_reduce(communicator, Channel::main, own, Reduction::max);
+  const bool survivors_share_a_machine = most[1] == machines - most[2];  // their last is their first
+  return survivors_share_a_machine ? most[0] : 0;
+}
+
 }  // namespace
 
 Communicator::Communicator(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
@@ -29,14 +42,11 @@ void Communicator::end_epoch() { impl_->member.end_epoch(); }
 void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
-Epoch Communicator::join(Epoch newest_on_disk) {
-  // If all others have restarted, only their disks can tell a process that it slept and was replaced.
-  const Epoch brought = liveness().epoch == 0 ? newest_on_disk : 0;
+Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun) {
   while (true) {
     try {
       impl_->member.enter(newest_on_disk);
-      return impl_->member.confirm_joined(
-          spikemux::all_reduce(*this, Channel::main, {brought}, Reduction::max)[0]);
+      return impl_->member.confirm_joined(gather_evidence(*this, newest_begun));
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.
     }

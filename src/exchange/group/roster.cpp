@@ -61,7 +61,7 @@ void Roster::enter(Epoch floor) {
 }
 
 bool Roster::has_missed(Epoch epoch) const {
-  // With the same counter it may be an earlier attempt, whose only trace was on a disk that was then absent.
+  // A successor's epoch has a higher counter. One with the same was on a disk that the last join did not see.
   const bool is_later = epoch >> epoch_random_bits > joined_ >> epoch_random_bits;
   return joined_ != 0 && is_later && std::count(attempts_.begin(), attempts_.end(), epoch) == 0;
 }

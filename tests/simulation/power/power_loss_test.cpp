@@ -18,9 +18,9 @@ TEST(PowerLoss, BringsBackNoEpochThatAJoinDidNotSee) {
   for (const char* folder : {"/", "/run", "/run/checkpoints"}) disk->sync_folder(folder);
   disk->remove(probe);
 
-  const Epoch seen = newest_epoch_in(*disk, "/run");
+  const Epoch seen = newest_epochs_in(*disk, "/run").named;
   volume->lose_power(nullptr);
-  EXPECT_EQ(newest_epoch_in(*disk, "/run"), seen);
+  EXPECT_EQ(newest_epochs_in(*disk, "/run").named, seen);
 }
 
 }  // namespace
