@@ -10,4 +10,5 @@ use every recorded neuron. The first version left out the name of a population w
 are now moved apart instead.
 
 **HDF5 and cairo** are linked into the one program, which with them loads 65 shared libraries and starts in 20 ms.
-SVG needs neither, so a build without them can still plot.
+They are 10 of the 31 ms that a tiny run takes. A plug-in would save that, but the program would then need a second file wherever it
+is copied, so it was not built; the CMake options leave them out. SVG needs neither, so a build without them can still plot.
