@@ -20,6 +20,7 @@ constexpr Duration slow_named_after = 1s;
 constexpr Duration deadlocked_after = 3s;
 /// Longer than a launcher takes to start a rank again.
 constexpr Duration departed_after = 2s;
+constexpr Duration links_heal_within = 1s;
 /// These bound the links that one process of a large run opens to look behind late peers.
 constexpr std::size_t extra_peers = 16;
 constexpr std::size_t extra_peers_when_cut_off = 64;
@@ -75,6 +76,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
   choose_watched(activities, unresponsive);
   accuse();
   bear_witness();
+  if (2 * silent().size() > layout_.size()) outnumbered_until_ = clock_ + links_heal_within;
 
   std::uint8_t blocked_channels = 0;
   for (std::size_t i = 0; i < channel_count; ++i) blocked_channels |= activities[i].blocked << i;
@@ -232,14 +234,15 @@ void Watch::send_status(Rank to, std::uint8_t blocked_channels, bool wants_reply
   if (tells_all) peer.told_all = clock_;
 
   stamp_ = std::max<std::uint64_t>(stamp_ + 1, clock_.count());
-  const Status status{.stamp = stamp_,
-                      .echo = peer.stamp,
-                      .done_step = done_step(),
-                      .blocked_channels = blocked_channels,
-                      .wants_reply = wants_reply,
-                      .silent = silent_.to_send(clock_, since),
-                      .slow = slow_.to_send(clock_, since),
-                      .witnesses = witnesses_.to_send(clock_, since)};
+  const Status status{
+      .stamp = stamp_,
+      .echo = peer.stamp,
+      .done_step = done_step(),
+      .blocked_channels = blocked_channels,
+      .wants_reply = wants_reply,
+      .silent = clock_ < peer.spared_until ? std::vector<Accusation>() : silent_.to_send(clock_, since),
+      .slow = slow_.to_send(clock_, since),
+      .witnesses = witnesses_.to_send(clock_, since)};
   roster_.post(to, Kind::status, encode(status));
 }
 
@@ -271,6 +274,10 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
   Peer& peer = peers_[from];
   if (status.stamp <= peer.stamp) return;  // late, or a duplicate
   peer.stamp = status.stamp;
+  // On the smaller side of a cut that heals, the others that it accuses are about to answer too.
+  if (clock_ - std::exchange(peer.heard, clock_) >= silent_after && clock_ < outnumbered_until_) {
+    peer.spared_until = clock_ + links_heal_within;
+  }
   const Duration echo_age = clock_ - Duration(std::min(status.echo, stamp_));
   if (status.echo > peer.echo && status.echo <= stamp_) {
     peer.echo = status.echo;

@@ -74,6 +74,8 @@ class Watch {
     std::optional<Duration> probed;
     std::optional<Duration> unanswered_since;
     Duration last_delay{};
+    Duration heard{};
+    Duration spared_until{};  // from accusations
     Duration told{};
     Duration told_all{};
     std::vector<Rank> ring;  // whom to probe if it is late, from the one after this process on
@@ -117,6 +119,7 @@ class Watch {
   Accusations witnesses_;               // each speaks only of itself
   Duration witness_until_{};            // as a witness from afar is in touch
   Duration nobody_silent_at_{};         // last
+  Duration outnumbered_until_{};        // a while after it last missed most ranks
   mutable std::optional<Reach> reach_;  // made when first needed
   std::uint64_t stamp_ = 0;
   bool has_news_ = false;

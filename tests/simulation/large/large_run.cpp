@@ -114,6 +114,13 @@ Phase LargeRun::cut_off(const std::vector<Machine>& side) {
   const Ranks outside = all_but(inside);
   const Phase phase = measure([&] { return agree_on(inside, outside) && agree_on(outside, inside); });
   network_.network().heal(routes);
+  const Step saved = current_[0]->saved;
+  measure([&] {
+    for (const Rank rank : current_[outside.front()]->communicator->liveness().waiting_for) {
+      if (std::binary_search(outside.begin(), outside.end(), rank)) named_after_healing_.insert(rank);
+    }
+    return current_[0]->saved > saved;
+  });
   save();
   return phase;
 }

@@ -38,6 +38,8 @@ class LargeRun {
   Phase pause(const Ranks& ranks);
   /// Until each side names the other. The cut then heals.
   Phase cut_off(const std::vector<Machine>& side);
+  /// How many ranks outside `side` one of them has named while a cut healed.
+  std::size_t named_after_healing() const { return named_after_healing_.size(); }
   /// By one with an empty disk, until all simulate again.
   Phase replace(Machine machine);
   /// From a request to stop until all have left.
@@ -62,6 +64,7 @@ class LargeRun {
   Actor director_;
   std::vector<std::unique_ptr<Process>> processes_;
   std::vector<Process*> current_;
+  std::set<Rank> named_after_healing_;
 };
 
 }  // namespace spikemux::simulation

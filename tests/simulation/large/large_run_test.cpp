@@ -55,6 +55,14 @@ TEST(LargeRuns, NameAllRanksOnTheOtherSideOfACut) {
   });
 }
 
+TEST(LargeRuns, DoNotBelieveTheSmallerSideOfACutWhenItHeals) {
+  const LargeRun whole(make_machines(128, 64), {}, [](LargeRun& run) {
+    run.start();
+    expect_in_time(run.cut_off({5, 6, 7}));
+  });
+  EXPECT_EQ(whole.named_after_healing(), 0U);
+}
+
 TEST(LargeRuns, NameExactlyThePausedRanks) {
   for (const Machine machines : {1, 4, 40}) {
     const LargeRun whole(make_machines(160, machines), {}, [](LargeRun& run) {
