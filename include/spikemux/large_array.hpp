@@ -10,6 +10,7 @@
 namespace spikemux {
 
 /// A huge page at an array's ragged end wastes up to 2 MB, which adds up if there are many such arrays.
+/// `small_pages` takes one only where that adds at most a sixteenth.
 enum class RaggedEnd { huge_page, small_pages };
 
 /// The memory that an array of so many bytes takes once it is filled, with RaggedEnd::huge_page.
