@@ -25,7 +25,8 @@ cost a mispredicted branch.
 
 The bits need sources with one row, and cost 12 bytes a row at 0.02 rows for each source, which is more than `off` leaves
 once subscriptions are counted. So both directories stay. Listing rows by type, which checkpoints need, no longer has an
-array to read: it decodes a byte or two for each row.
+array to read: it decodes a byte or two for each row. One flat loop over all spikes' records, to spare a mispredicted
+branch for each spike, was about a tenth slower: each row then waits for the one before.
 
 **Strips or records.** They take the same time where strips are full, and strips half the memory. The old rule made a
 strip of every block that was half full. At 55% that mixed the forms from block to block, and `on`, which happened to use
@@ -47,9 +48,10 @@ strips are divided that way.
 
 ## The choice of sharing
 
-A model of time decides: 16 ns for a look-up, 56 for a row, 21 for each further strip of a source, 3.1 for a delivery
-that changes workers, and 8.5 µs for each worker and interval. We searched the constants for the least lost time over 128
-points on 2, 4 and 8 workers. Without the term for strips one point lost 24%. A term for short batches gained too little.
+A model of time decides: 16 ns for a look-up, 56 for a row, 15 for each further strip of a source, 3 for a delivery
+that changes workers, and 12 µs for each worker and interval. We searched the constants for the least lost time over 212
+points on 2 to 8 workers. Without the term for strips one point lost 24%. Terms for short batches, or a lower cost for
+records, gained too little.
 
 The simulator's delivery phase suggested that hand-overs cost it twice as much, and we briefly told the model so. But its
 whole runs tie where the benchmark does: near 20 synapses for each source and worker on 8 workers, and 10 on 32. Hence

@@ -12,13 +12,13 @@ namespace {
 constexpr double lookup_ns = 16;
 constexpr double row_ns = 56;
 /// A source's packed rows come with one cache miss, but each further strip takes its own.
-constexpr double further_strip_ns = 21;
+constexpr double further_strip_ns = 15;
 /// For a delivery that changes workers.
-constexpr double handover_ns = 3.1;
+constexpr double handover_ns = 3;
 /// Beyond so many, workers no longer share a cache, and their lanes get short.
 constexpr double close_workers = 8;
 /// For each worker and interval: the lanes' upkeep, and waiting for the last reader.
-constexpr double meeting_ns = 8500;
+constexpr double meeting_ns = 12000;
 constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
 
 /// Counting per worker leaves the choice open until all is known. It may take this much memory.
