@@ -36,8 +36,9 @@ and the source's lowest byte. An entry that held the row itself would save a cac
 would cost what `Compression::off` does. Finding a row's type by bisection made the look-up 15% of the whole
 benchmark at 300 types; with a small table of hints, and prefetching moved to where rows are read, it is 5% plus 3%.
 
-## Where a process of `cortex_4m` spends its time
+## Where a process of `cortex_4m` spent its time at first
 
+[hand-over.md](hand-over.md) goes on from here, and from the two sections on rounds and on the simple layer.
 24 workers, from profiler samples, which do not count waiting:
 
 | Step | Core-ns |
@@ -64,7 +65,7 @@ We overlooked the serial part at first. Unpacking an interval's 30,000 spikes to
 for each delivery when 48 wait for it. The workers now claim senders' blocks and unpack them themselves: on 24 workers the
 frames went from 8.0 to 2.5 core-ns.
 
-## Rounds, not queues
+## Rounds, not queues, at first
 
 Lock-free queues for each pair of workers would need no barrier, but every `send` would have to publish its item, and a
 full queue needs a way out of deadlock. In rounds, `send` is a store, an add and a compare, and an exception only has to
