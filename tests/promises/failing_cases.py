@@ -74,7 +74,7 @@ def signal_during_a_long_build(client: Client) -> Claims:
     begin = time.monotonic()
     command.process.terminate()
     yield Claim("a signal ends the build", command.status, 3)
-    yield Claim("at once", time.monotonic() - begin, slice(0, 2))
+    yield Claim("when it has had 2 s", time.monotonic() - begin, slice(2, 3))
 
 
 def signal_while_a_rank_is_missing(client: Client) -> Claims:
