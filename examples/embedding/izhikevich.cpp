@@ -27,24 +27,25 @@ struct SynapseModel {
   double use;  ///< The share of its resources that a spike takes from a synapse.
   double recovery_per_step;
 };
+constexpr SynapseModel fixed{0, 0};
 constexpr SynapseModel depressing{0.3, 0.002};
-/// Static, depressing, and a copy of that which recovers faster.
-constexpr std::array<SynapseModel, 3> models{{{0, 0}, depressing, {depressing.use, 0.02}}};
+constexpr SynapseModel depressing_copy{depressing.use, 0.02};
+constexpr std::array<SynapseModel, 3> models{fixed, depressing, depressing_copy};
 
 struct Synapse {
   double weight = 0;
   std::uint32_t target = 0;  ///< Its index in this process.
-  std::uint32_t number = 0;  ///< Among the target's synapses.
   Step delay = 0;
+  struct State {
+    double resources = 1;
+    double last_step = 0;
+  } state = {};
 };
 
-/// All that changes. Slots differ between layouts, so a synapse's state is kept with its target.
 struct Neuron {
   double v = -65;
   double u = -13;
   std::array<double, ring_steps> input = {};
-  std::array<double, inputs_per_neuron> depletion = {};  ///< The share of each synapse's resources in use.
-  std::array<Step, inputs_per_neuron> last_step = {};
 };
 
 /// In [0, 1). It depends on what is drawn, and not on who draws it or when.
@@ -55,9 +56,11 @@ double draw(std::uint64_t neuron, std::uint64_t number, std::uint64_t purpose) {
 class Host final : public Simulation {
  public:
   Host(Communicator& communicator, const Placement& placement, Compression compression)
-      : rank_(communicator.rank()),
+      : placement_(placement),
+        rank_(communicator.rank()),
         exchange_(communicator, workers_, {placement, workers_.size(), models.size(), compression}),
-        neurons_(placement.count_on(rank_)) {
+        neurons_(placement.count_on(rank_)),
+        incoming_(neurons_.size()) {
     for_each_connection([&](Thread thread, SynapseType type, SourceId source, const Synapse&) {
       exchange_.count(thread, type, {&source, 1});
     });
@@ -70,7 +73,7 @@ class Host final : public Simulation {
     for_each_connection([&](Thread thread, SynapseType type, SourceId source, const Synapse& synapse) {
       Slot slot = 0;
       dispatcher_->place(thread, type, {&source, 1}, {&slot, 1});
-      synapses_[type][slot] = synapse;
+      incoming_[synapse.target].push_back(&(synapses_[type][slot] = synapse));
     });
     exchange_.finish();
   }
@@ -81,71 +84,94 @@ class Host final : public Simulation {
   }
 
   void reset() override {
-    neurons_.assign(neurons_.size(), {});
-    digest_ = 0;
+    for_each_neuron([&](Thread, std::uint32_t index, SourceId) {
+      neurons_[index] = {};
+      for (Synapse* synapse : incoming_[index]) synapse->state = {};
+    });
+    loaded_digest_ = 0;
   }
 
+  // Slots differ between layouts, so synapses are stored in the order in which they were drawn.
   void save(ItemWriter& items) override {
-    for_each_neuron([&](Thread, auto index, SourceId id) { items.add(id, bytes_of(neurons_[index])); });
+    for_each_neuron([&](Thread, std::uint32_t index, SourceId id) {
+      Bytes item;
+      ByteWriter out(item);
+      out.put(neurons_[index]);
+      for (const Synapse* synapse : incoming_[index]) out.put(synapse->state);
+      items.add(id, item);
+    });
   }
 
   void load(Step, ItemReader& items) override {
     for_each_neuron([&](Thread, std::uint32_t index, SourceId id) {
       Bytes item;
       items.read(id, item);
-      neurons_[index] = ByteReader(item).get<Neuron>();
+      ByteReader in(item);
+      neurons_[index] = in.get<Neuron>();
+      for (Synapse* synapse : incoming_[index]) synapse->state = in.get<Synapse::State>();
     });
-    digest_ = 0;
+    loaded_digest_ = state_digest();
   }
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
     std::vector<Spike> fired;
-    for_each_neuron([&](Thread, std::uint32_t index, SourceId id) {
+#pragma omp parallel for num_threads(workers_.size())
+    for (std::size_t index = 0; index < neurons_.size(); ++index) {
+      const SourceId id = placement_.source_at(rank_, index);
       for (Step step = interval.first; step <= interval.last; ++step) {
         if (!update(neurons_[index], id, step)) continue;
 #pragma omp critical
         fired.push_back({step, id});
       }
-    });
-    for (const Neuron& neuron : neurons_) digest_ += checksum(bytes_of(neuron.v));
+    }
     record.insert(record.end(), fired.begin(), fired.end());
     const Ballot tally = exchange_.exchange(interval, fired, ballot);
-    const auto receive = [&](SynapseType type, Slot slot, Step step) { transmit(type, slot, step); };
-    workers_.run([&](Worker worker) { dispatcher_->deliver(worker, receive); });
+    workers_.run([&](Worker worker) {
+      dispatcher_->deliver(worker, [&](SynapseType type, Slot slot, Step step) {
+        transmit(models[type], synapses_[type][slot], step);
+      });
+    });
     return tally;
   }
 
   void close() override { exchange_.close(); }
-  Totals totals() const override { return {digest_}; }  // they add up over processes and resumes
+
+  // Totals add up over processes and resumes, so the run's is the digest of all final states.
+  Totals totals() const override { return {state_digest() - loaded_digest_}; }
 
  private:
+  Digest state_digest() const {
+    Digest sum = 0;
+    for (const Neuron& neuron : neurons_) sum += checksum(bytes_of(neuron));
+    return sum;
+  }
+
   /// Returns whether the neuron fired.
   static bool update(Neuron& neuron, SourceId id, Step step) {
-    const auto [a, d] = id < excitatory_count ? std::pair(0.02, 8.0) : std::pair(0.1, 2.0);
+    const bool excitatory = id < excitatory_count;
     const double noise = 20 * draw(id, step, 0) - 7;
     neuron.v += step_ms * (0.04 * neuron.v * neuron.v + 5 * neuron.v + 140 - neuron.u + noise) +
                 std::exchange(neuron.input[step % ring_steps], 0);
     const bool fires = neuron.v >= 30;
     if (fires) neuron.v = -65;
-    neuron.u += step_ms * a * (0.2 * neuron.v - neuron.u) + (fires ? d : 0);
+    neuron.u += step_ms * (excitatory ? 0.02 : 0.1) * (0.2 * neuron.v - neuron.u) +
+                (fires ? (excitatory ? 8 : 2) : 0);
     return fires;
   }
 
-  /// Runs on the target's thread.
-  void transmit(SynapseType type, Slot slot, Step step) {
-    const Synapse& synapse = synapses_[type][slot];
-    Neuron& target = neurons_[synapse.target];
-    const Step pause = step - std::exchange(target.last_step[synapse.number], step);
-    double& depletion = target.depletion[synapse.number];
-    const double resources = std::min(1.0, 1 - depletion + pause * models[type].recovery_per_step);
-    target.input[(step + synapse.delay) % ring_steps] += synapse.weight * resources;
-    depletion = 1 - resources * (1 - models[type].use);
+  void transmit(const SynapseModel& model, Synapse& synapse, Step step) {
+    Synapse::State& state = synapse.state;
+    const double resources =
+        std::min(1.0, state.resources + (step - state.last_step) * model.recovery_per_step);
+    neurons_[synapse.target].input[(step + synapse.delay) % ring_steps] += synapse.weight * resources;
+    state = {resources * (1 - model.use), static_cast<double>(step)};
   }
 
   void for_each_neuron(const std::function<void(Thread, std::uint32_t, SourceId)>& visit) {
     workers_.run([&](Worker worker) {
-      for (std::uint32_t index = worker; index < neurons_.size(); index += workers_.size())
-        visit(worker, index, exchange_.options().placement.source_at(rank_, index));
+      for (std::uint32_t index = worker; index < neurons_.size(); index += workers_.size()) {
+        visit(worker, index, placement_.source_at(rank_, index));
+      }
     });
   }
 
@@ -156,19 +182,21 @@ class Host final : public Simulation {
         const auto source = static_cast<SourceId>(draw(id, n, 1) * neuron_count);
         const auto delay = static_cast<Step>(min_delay + draw(id, n, 2) * 20);
         const bool excitatory = source < excitatory_count;
-        const double weight = draw(id, n, 3) * (excitatory ? 3 : -8);
-        visit(thread, excitatory ? 1 + n % 2 : 0, source, {weight, index, n, delay});
+        visit(thread, excitatory ? 1 + n % 2 : 0, source,
+              {draw(id, n, 3) * (excitatory ? 3 : -8), index, delay});
       }
     });
   }
 
+  Placement placement_;
   Rank rank_;
   OpenMpWorkers workers_;
   Exchange exchange_;
   std::optional<Dispatcher> dispatcher_;
   std::vector<Neuron> neurons_;
   std::array<std::vector<Synapse>, models.size()> synapses_;  // by type, then slot
-  Digest digest_ = 0;                                         // of every potential after every interval
+  std::vector<std::vector<Synapse*>> incoming_;               // by neuron
+  Digest loaded_digest_ = 0;
 };
 
 struct Progress final : RunObserver {
@@ -179,15 +207,17 @@ void simulate(Transport& transport, const Path& folder, Step steps, Compression 
   const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
   Communicator communicator(transport, *scheduler, {});
   // Blocks of 100 neurons take turns: any placement will do.
-  const auto rank_of = [&](SourceId id) { return id / 100 % communicator.size(); };
-  const Placement placement = Placement::custom(neuron_count, communicator.size(), rank_of);
+  const Rank processes = communicator.size();
+  const Placement placement =
+      Placement::custom(neuron_count, processes, [&](SourceId id) { return id / 100 % processes; });
   Host host(communicator, placement, compression);
+
   Progress progress;
   RunObserver silent;
-  const bool first = communicator.rank() == 0;
   const RunOptions options{folder, placement, min_delay, steps, {CheckpointPolicy::When::periodic, 300}};
-  const RunResult result = run(host, communicator, *make_system_disk(), options, first ? progress : silent);
-  if (first) {
+  const RunResult result =
+      run(host, communicator, *make_system_disk(), options, communicator.rank() == 0 ? progress : silent);
+  if (communicator.rank() == 0) {
     std::cout << "began after step " << result.first_step << "\nrecord: " << result.recorded_spikes
               << " spikes, digest " << result.record_digest << ", states " << result.totals[0] << std::endl;
   }
