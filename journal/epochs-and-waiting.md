@@ -15,9 +15,40 @@ The first version passed its own tests. The fault simulation then found, each in
 | A newcomer was dismissed | No join ends for a process before all its neighbours have heard of it. With one-way links it can. | A stranger that joined an epoch which this process entered is admitted. |
 | Old and new machine took turns as one rank | The one with the later last epoch is the younger. | The one with the later first epoch is. |
 
-What remains: if a replaced machine lives on and all its neighbours restart, they cannot tell it from a survivor until
-its successor speaks. In 1 of 60,000 seeds the successor and its neighbour then dismissed each other. The run stops
-with status 3 and can be resumed.
+That left two holes. A process that was replaced before it had ever joined looks exactly like a newcomer, and pushed its
+successor out. And if all its neighbours restart, nobody alive knows that a sleeper was replaced.
+
+| Way to order two claimants | Verdict |
+| --- | --- |
+| The one that answers at the rank's address | Exact, but a second connection for every link, and it would refuse a spare machine at another address. Not built. |
+| The holder keeps the rank while it answers | Every restart would wait for a dead process's silence, and a sleeper that wakes in that time wins. Not built. |
+| Ages, on monotonic clocks | Each neighbour gets another error, so they can disagree; and a paused virtual machine's clock may stand still. Not built. |
+| The launchers' start times, on the wall clock | Chosen. All neighbours see one order. The older claimant is refused only if the holder speaks, so a wrong clock costs 30 s and not the run. |
+
+It replaced the rules on first epochs and shared joins in the table above.
+
+For the second hole, a new process brings the newest epoch on its disk into the join, and a survivor that never entered
+that epoch gives way. The idea took four corrections, each from one seed in 50,000 to 200,000, and each time a healthy
+process had given way:
+
+| The later epoch came from | Now |
+| --- | --- |
+| A failed start whose only trace was on a disk that the last join did not see | The counter must be higher, not only the random bits. |
+| A removed probe that a power loss brought back | The folders are synced before they are listed. |
+| A probe that a sleeper wrote on waking | Probes do not count here. That also showed that an epoch had no name on disk between its probes and its mark, so a restart could choose an earlier one. Probes now stay until the mark. |
+| A sleeper that had taken part while its successor was down | Disks count only if all survivors are on one machine. |
+
+A dismissed leader's followers used to linger, end epochs by calling strangers, and at last pass their timeout to a
+process that had just started. The leader now dismisses them, and a young process doubts a timeout.
+
+What remains: a sleeper takes part while its successor is down, if no process or disk knows better.
+
+## A split ending
+
+Whoever leaves first cannot know that its last message arrived. A shorter timeout at the end only moves the problem:
+those that give up early strand the ones a step behind, which still have the long one. So the wait is cut short only on
+evidence, a closed port, and only once every machine is known to have its report. With one launcher killed in that
+window, the other exits with 0 after 2.2 s. A peer that is merely silent is waited for as ever.
 
 ## Whom the run waits for
 
@@ -34,14 +65,43 @@ start and exchange in 3.3 s on four cores.
 Accusations at first only faded, which took up to 2 s, so ranks that had been slow in one interval were still named in
 the next. Now the accuser withdraws them.
 
-`bench_large_run --processes 4000 --machines 1000`, in virtual time with delays of at most 4 ms:
+### All missing ranks, without probing them
 
-| Fault | All agree after | Messages a machine | Most links from a machine |
-| --- | ---: | ---: | ---: |
-| One process paused | 1.08 s | 281 | 21 |
-| A leader paused | 0.93 s | 183 | 24 |
-| A machine paused | 1.27 s | 260 | 30 |
-| A machine restarted (all exchange again) | 0.06 s | 341 | 30 |
+With a limit of 64 extra links, a machine that was cut off from 63 others named only a part of their ranks, however
+long it waited.
+
+| Option | Verdict |
+| --- | --- |
+| Probe on without a limit | Links linear in the run, when it can least afford them. |
+| Flood who is present, with ages | Every status as long as the run, in every stall. |
+| Infer: missing is whatever cannot be reached along the neighbours without passing a silent rank | Chosen. Alone it blames the healthy followers of a paused leader, so those who find a way around say so, as witnesses. |
+
+The search then only has to find a way around, and could shrink. That mattered more than expected. On a network that
+delays the first packet on an idle path by seconds, one late peer made a process call others, which were late for the
+same reason. With delays of up to 3 s, 64 machines had 490 links each by their second checkpoint; they now have 22.
+
+Two older faults showed on the way. A process that had not itself been blocked kept its hearsay, and spread it in the
+next stall. And when a cut healed, the first link to come back carried the smaller side's accusations to everybody: 101
+healthy ranks of 128 were named. Sparing only peers that were still counted as missing left 3, as that set shrinks
+with the first link; the smaller side now holds back for a second from every peer that returns.
+
+Scattered machines on the small side of a cut did not find each other with 16 extra links, so a process that has lost
+most of its neighbours may use 64.
+
+### Cost by size
+
+`bench_large_run` with 4 processes a machine, in virtual time, for the busiest machine. Rounds are the longest chain of
+messages between machines, acknowledgements included.
+
+| Machines | Setup: links, messages, rounds | Interval with checkpoint | Recovery from an empty disk | A paused machine is named after |
+| ---: | --- | --- | --- | ---: |
+| 16 | 6, 191, 119 | 19, 49, 41 | 19, 299, 236 | 0.91 s |
+| 64 | 9, 323, 193 | 22, 95, 102 | 22, 483, 440 | 1.45 s |
+| 256 | 12, 508, 289 | 28, 78, 94 | 28, 599, 684 | 1.45 s |
+| 1,000 | 21, 921, 384 | 39, 158, 171 | 39, 818, 891 | 1.46 s |
+
+At 1,000 machines, a machine that is cut off and the rest name each other after 1.45 s, and two halves after 2.01 s. All
+these times count from the fault, up to 0.2 s before the run stands still.
 
 ## Who drives the transport
 

@@ -15,36 +15,23 @@ Tests with real processes wait in real time, and cannot repeat a failure. The si
 - **A run that stops without need is a failure too.** Most findings came from that rule and from the one on
   `waiting_for`, not from comparing records.
 
-## 100,000 seeds
+## Long runs
 
-Seeds 1 to 100,000 at commit 388071e: 323,862 faults, 9,184 standstills judged and 76 hours of virtual time, in 91 s
-on 12 cores. No seed gave a wrong spike. **Two failed**, 58508 and 76643, and they are not fixed.
+The first two runs of 100,000 seeds gave no wrong spike, but five seeds failed. Any change to the code shifts the seeds,
+so each cause has a test of its own.
 
-In both, one of two machines is replaced while its old processes are only paused. When the run goes back too far,
-the replacement's processes have exited, so the one intact disk takes no part, and both disks that do are bad:
+| Seed | What happened | Whose fault |
+| --- | --- | --- |
+| 54979 | A recovery removed no older checkpoint unless one of them was whole. | The system's. |
+| 84480 | The resume of a run that had finished without a final checkpoint ignored its last one. It did not tidy it, and nor did it restore its second copy, which no seed had shown. | The system's. |
+| 61457 | A process that was replaced before it had joined pushed its successor out and finished the run, so the successor's disk stayed empty. Then another disk was lost. | The system's first. But the judge also took that for a recovery of the empty disk. |
+| 76643 | A replaced machine woke after the other had restarted with a damaged disk, which named a later epoch. | The system's: that disk now stops the sleeper. |
+| 58508 | The same, but the other disk was put back to before the replacement, and the successor had exited. | The judge's. Nothing that takes part knows of the successor, and both disks are old, where the promise covers one. |
 
-| Seed | The replacement | First disk | Second disk |
-| --- | --- | --- | --- |
-| 58508 | Saved step 6, then timed out while the other machine had no power. | The woken old machine's, from before any save. | Put back to a copy from before that save. |
-| 76643 | Saved step 32 and exited with status 0. | The woken old machine's, from before the replacement. | Damaged in both copies that it held of the first machine's state. The run says so, and recomputes from step 27. |
+[Epochs and waiting](epochs-and-waiting.md) has the mends. They were tried on a variant in which at least a third of all faults
+replace a living machine. That found 5 failures in its first 50,000 seeds, when 40,000 ordinary ones had found none.
 
-The other machine's processes are new and know nothing of the replacement, so they admit the sleepers. That is two
-bad disks, one more than the promise covers, and the record is still right. In 76643 the damaged disk names an epoch
-that the sleepers never joined, so they could be made to stop instead. That is not built: it would also stop healthy
-survivors whenever a machine returns with a disk from a later epoch than the others know.
-
-In another range of seeds a restarted process joined with such a sleeper before it met the successor. The successor
-then took it for a sleeper in turn, and both exited with status 3. Nothing saved is lost, but the stop was needless.
-Ending a machine's processes before replacing it avoids all three. The checker still counts them as failures, so a
-change that shifts the seeds has a small chance of bringing one into the 3,000 that CI runs.
-
-A second run of the 100,000, at commit 2279a79 and with a stricter check of disk use, gave no wrong spike either. The
-seeds had shifted, and three others failed. They are not fixed:
-
-| Seed | What happens |
-| --- | --- |
-| 61457 | A finished run is resumed with one machine exchanged, and a second is replaced before that recovery ends. Both copies of one state are then gone. The run says so and recomputes from the start. The checker counts one lost disk where there are two. |
-| 54979, 84480 | Processes crash during a resume on another layout. The finished run then keeps three checkpoints and not two, since two epochs saved the same step. |
+RESULT
 
 ## What it found, all since fixed
 
@@ -76,9 +63,10 @@ more each time. A recovery now finishes that clean-up.
 
 - It replaced the only machine of a run while that lived on. That makes two whole runs in one folder, which is for
   the launcher to prevent.
-- It replaced living processes that had never joined. Nothing then shows which of two is the newer, and either may
-  win. The job may therefore stop while such a process lives; all other checks apply. In a trial of 25,000 seeds with it, and with needless stops allowed, no spike was wrong, and
-  three seeds went back too far in the way described above.
+- It took a recovery in which a replaced machine took part for one that had mended the successor's disk. The old disk now
+  counts as that machine's lost one: the saved step must still hold, unless another machine's disk is bad too.
+- It did not accept a disk error in such a machine as a cause for the job to stop.
+- Its reader of the record outlived a power loss of the disk that it was reading, and missed files that it had listed.
 - It counted the two seconds for `waiting_for` from the start of the last computation instead of its end, and went on
   judging an outage after the job had ended.
 - It took the step that a process reports on starting as one that the new epoch must have received.

@@ -24,6 +24,10 @@ starting. Three designs were weighed; only the last was built.
 "The highest revision wins" would let a mistyped `resume --threads 4` on one machine take over a running run. So only
 host 0 settles, only when nobody is running, and a settled launcher never changes its mind.
 
+Telling every change at once was linear after all, since machines start one by one: the busiest of 16, 64 and 256 sent 68,
+390 and 2,056 messages. Now only a doubling of those heard of, or a halving of the others, is told at once: 32, 66 and
+112. The rest is told five times a second.
+
 One mistake got as far as a test. Launchers passed on the saved step that they had heard, so that a machine with an empty
 disk would not show an older one. A stranger with another run's folder adopted the settled manifest, told its own saved
 step, and only then noticed the mismatch and left; `status` then showed 2,000 saved steps of a run that had 1,614. Now a

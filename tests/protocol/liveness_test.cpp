@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "protocol/live_run.hpp"
 
 namespace spikemux::test {
@@ -112,6 +114,30 @@ TEST(Liveness, NamesAMachineThatNeverStarts) {
   for (const Rank rank : run.all_but(absent)) {
     EXPECT_THAT([&] { run[rank].finish(); }, ThrowsMessage<PeerTimeout>(HasSubstr("ranks 0-2 on host0")));
   }
+}
+
+TEST(Liveness, StillNamesASilentPeerWhenAnotherEndsOneWait) {
+  FaultyNetwork network(make_machines(3, 3));
+  const auto scheduler = make_system_scheduler();
+  std::deque<FaultyNetwork::Port> ports;
+  std::deque<Communicator> groups;
+  for (const Rank rank : {0, 1, 2})
+    groups.emplace_back(ports.emplace_back(network, rank), *scheduler, CommunicatorOptions());
+  run_threads(3, [&](Rank rank) { groups[rank].join(); });
+  ports[2].set_isolated(true);
+  std::atomic<bool> has_one = false;
+  const std::jthread waiting([&] {
+    groups[0].receive(Channel::main, 1);
+    has_one = true;
+    groups[0].receive(Channel::main, 2);
+  });
+  EXPECT_TRUE(eventually([&] { return groups[0].liveness().waited > 1500ms; }));
+  groups[1].send(Channel::main, 0, {});
+  Liveness seen;
+  EXPECT_TRUE(eventually([&] { return has_one && !(seen = groups[0].liveness()).waiting_for.empty(); }));
+  EXPECT_GT(seen.waited, 1500ms);
+  ports[2].set_isolated(false);
+  groups[2].send(Channel::main, 0, {});
 }
 
 TEST(Liveness, ABackgroundChannelTimesOutToo) {

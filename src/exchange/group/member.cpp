@@ -203,7 +203,7 @@ Liveness Member::liveness() const {
   if (ending_.verdict() && ending_.verdict()->cause != Verdict::Cause::finished) liveness.failed = true;
   if (const auto& stall = watch_.stall()) {
     const Wait& wait = waits_[index_of(stall->channel)];
-    if (wait.blocked && wait.count == stall->wait) {
+    if (wait.blocked && (wait.count == stall->wait || watch_.stall_persists())) {
       liveness.waiting_for = watch_.culprits();
       liveness.waited = watch_.waited();
     }

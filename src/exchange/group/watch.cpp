@@ -86,14 +86,15 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
 
 // A background channel's wait holds the run up only while the main channel stands still too.
 void Watch::find_stall(const Activities& activities) {
+  const bool persists = stall_persists();
   const bool was_stalled = std::exchange(stall_, std::nullopt).has_value();
   for (std::size_t i = 0; i < channel_count; ++i) {
-    if (std::exchange(waits_seen_[i], activities[i].waits) != activities[i].waits) {
+    if (!persists && std::exchange(waits_seen_[i], activities[i].waits) != activities[i].waits) {
       unchanged_since_[i] = clock_;
     }
     const Duration since = std::max(unchanged_since_[i], unchanged_since_[index_of(Channel::main)]);
     if (!stall_ && activities[i].blocked && clock_ - since >= stalled_after) {
-      stall_ = Stall{static_cast<Channel>(i), activities[i].waits, since};
+      stall_ = Stall{static_cast<Channel>(i), waits_seen_[i], since, done_step()};
       missing_ = activities[i].missing;
       sort_unique(missing_);
     }

@@ -57,8 +57,11 @@ class Watch {
     Channel channel = Channel::main;
     std::uint64_t wait = 0;
     Duration since{};
+    Step done_step = 0;
   };
   const std::optional<Stall>& stall() const { return stall_; }
+  /// Whether the stall outlasts its wait: a late message can end that while the silent ranks stay silent.
+  bool stall_persists() const { return stall_ && !silent_.is_empty() && done_step() == stall_->done_step; }
   Duration waited() const { return stall_ ? clock_ - stall_->since : Duration{}; }
   std::vector<Rank> culprits() const;
   /// With the ranks beyond them.
