@@ -203,7 +203,7 @@ void Watch::accuse() {
 }
 
 void Watch::bear_witness() {
-  if (silent_.is_empty()) nobody_silent_at_ = clock_;
+  (silent_.is_empty() ? nobody_silent_at_ : somebody_silent_at_) = clock_;
   if (is_small()) return;
   const bool looks_behind =
       std::any_of(watched_.begin(), watched_.end(), [&](Rank rank) { return is_worth_looking_behind(rank); });
@@ -326,6 +326,7 @@ std::vector<Rank> Watch::silent() const {
 
 std::vector<Rank> Watch::culprits() const {
   std::vector<Rank> ranks = silent();
+  if (ranks.empty() && clock_ - somebody_silent_at_ < probe_period) return ranks;  // all are catching up
   // Those that look slow may only be waiting for silent ones, which take a while to show.
   if (ranks.empty() && waited() >= slow_named_after) ranks = slow_.ranks();
   return ranks.empty() && waited() >= deadlocked_after ? missing_ : ranks;

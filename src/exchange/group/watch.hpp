@@ -123,6 +123,7 @@ class Watch {
   Duration witness_until_{};            // as a witness from afar is in touch
   Duration nobody_silent_at_{};         // last
   Duration outnumbered_until_{};        // a while after it last missed most ranks
+  Duration somebody_silent_at_{};       // last
   mutable std::optional<Reach> reach_;  // made when first needed
   std::uint64_t stamp_ = 0;
   bool has_news_ = false;
