@@ -4,7 +4,7 @@
 #include <atomic>
 #include <future>
 
-#include "exchange/spike_router.hpp"
+#include "exchange/routing/spike_router.hpp"
 #include "processes.hpp"
 
 namespace spikemux::bench {

@@ -1,7 +1,7 @@
 // Frames that carry their length, against fixed buffers that are resized and sent again when they overflow.
 #include <fmt/core.h>
 
-#include "exchange/spike_router.hpp"
+#include "exchange/routing/spike_router.hpp"
 #include "processes.hpp"
 
 namespace spikemux::bench {

@@ -5,8 +5,8 @@
 #include <charconv>
 
 #include "cli/commands.hpp"
-#include "launch/outcome.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 

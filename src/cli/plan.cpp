@@ -7,7 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
-#include "launch/outcome.hpp"
+#include "launch/status/outcome.hpp"
 
 #include "launch/status/console.hpp"
 #include "launch/system/cores.hpp"

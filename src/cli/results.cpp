@@ -5,8 +5,8 @@
 
 #include "cli/commands.hpp"
 #include "launch/folder/model_copy.hpp"
-#include "launch/outcome.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
 #include "simulator/engine/weights.hpp"
 #include "simulator/model/names.hpp"

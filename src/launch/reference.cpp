@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "launch/launch.hpp"
 #include "launch/start/hosts.hpp"
 #include "launch/start/session.hpp"
 #include "launch/system/files.hpp"

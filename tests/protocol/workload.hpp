@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "exchange/spike_router.hpp"
+#include "exchange/routing/spike_router.hpp"
 
 namespace spikemux::test {
 

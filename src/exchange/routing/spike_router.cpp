@@ -1,4 +1,4 @@
-#include "exchange/spike_router.hpp"
+#include "exchange/routing/spike_router.hpp"
 
 #include <fmt/core.h>
 

@@ -3,7 +3,7 @@
 
 #include <memory>
 
-#include "exchange/spike_router.hpp"
+#include "exchange/routing/spike_router.hpp"
 #include "exchange/tables/batcher.hpp"
 #include "exchange/tables/tables.hpp"
 

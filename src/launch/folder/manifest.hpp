@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "launch/options.hpp"
+#include "launch/folder/options.hpp"
 
 namespace spikemux::launch {
 

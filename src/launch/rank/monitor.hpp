@@ -5,8 +5,8 @@
 #include <atomic>
 #include <thread>
 
-#include "launch/outcome.hpp"
 #include "launch/rank/histogram.hpp"
+#include "launch/status/outcome.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/binding.hpp"
 #include "launch/system/signals.hpp"

@@ -1,7 +1,7 @@
 // Puts the figures of all processes together into the run's report.
 #pragma once
 
-#include "launch/options.hpp"
+#include "launch/folder/options.hpp"
 #include "launch/rank/histogram.hpp"
 #include "launch/status/report_file.hpp"
 

@@ -1,7 +1,7 @@
 // Fits a run to this machine.
 #pragma once
 
-#include "launch/options.hpp"
+#include "launch/folder/options.hpp"
 #include "launch/start/group.hpp"
 
 namespace spikemux::launch {

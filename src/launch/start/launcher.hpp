@@ -1,7 +1,7 @@
 // Starts this machine's share of a run's processes, which talk over TCP and shared memory.
 #pragma once
 
-#include "launch/launch.hpp"
+#include "launch/start/request.hpp"
 
 namespace spikemux::launch {
 

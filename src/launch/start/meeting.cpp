@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "launch/outcome.hpp"
+#include "launch/status/outcome.hpp"
 #include "launch/status/progress.hpp"
 
 namespace spikemux::launch {

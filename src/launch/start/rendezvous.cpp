@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "launch/outcome.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "launch/system/signals.hpp"

@@ -2,10 +2,10 @@
 #pragma once
 
 #include "launch/folder/folder_lock.hpp"
-#include "launch/launch.hpp"
 #include "launch/rank/rank.hpp"
 #include "launch/start/group.hpp"
 #include "launch/start/meeting.hpp"
+#include "launch/start/request.hpp"
 #include "launch/status/report_file.hpp"
 
 namespace spikemux::launch {

@@ -1,4 +1,4 @@
-#include "launch/options.hpp"
+#include "launch/folder/options.hpp"
 
 #include <fmt/format.h>
 

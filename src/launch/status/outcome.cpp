@@ -1,4 +1,4 @@
-#include "launch/outcome.hpp"
+#include "launch/status/outcome.hpp"
 
 #include <new>
 

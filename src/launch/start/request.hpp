@@ -1,0 +1,23 @@
+// The run that a command asks for.
+#pragma once
+
+#include "launch/folder/options.hpp"
+#include "launch/folder/seat.hpp"
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::launch {
+
+enum class TransportChoice { automatic, tcp, mpi };
+
+struct Request {
+  std::string program = "spikemux";  ///< As the user would type it again.
+  Path folder;
+  std::optional<Path> model_file;  ///< Empty to resume.
+  sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
+  bool resume_if_started = false;
+  Options options;
+  Seat seat;
+  TransportChoice transport = TransportChoice::automatic;
+};
+
+}  // namespace spikemux::launch
