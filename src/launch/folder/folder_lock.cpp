@@ -6,6 +6,8 @@
 
 #include <thread>
 
+#include "launch/system/file_locks.hpp"
+
 namespace spikemux::launch {
 namespace {
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::launch {

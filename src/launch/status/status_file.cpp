@@ -7,6 +7,7 @@
 #include <array>
 #include <thread>
 
+#include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
 

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::launch {

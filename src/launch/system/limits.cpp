@@ -8,7 +8,7 @@
 #include <cmath>
 #include <fstream>
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 
 namespace spikemux::launch {
 namespace {

@@ -1,7 +1,7 @@
 // A listening socket on a port that the system picks, so that no other program can take it meanwhile.
 #pragma once
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 
 namespace spikemux::launch {
 

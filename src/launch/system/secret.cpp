@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 
 namespace spikemux::launch {
 

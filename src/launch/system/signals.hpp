@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "launch/system/descriptor.hpp"
+#include "launch/system/open_files.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::launch {
