@@ -97,9 +97,9 @@ Demand demand_of(const Model& model) {
   for (const Projection& projection : model.projections) {
     const ProjectionBounds bounds = bounds_of(model, projection);
     if (bounds.expected_connections == 0) continue;
-    const std::size_t first = &population_of(model, projection.targets.first) - model.populations.data();
-    const std::size_t last = &population_of(model, projection.targets.first + projection.targets.size - 1) -
-                             model.populations.data();
+    const NeuronRange targets = projection.targets;
+    const std::size_t first = find_population(model.populations, targets.first);
+    const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
     const Needs needs = needs_of(model, projection, bounds);
     const double indegree = indegree_of(projection, bounds);
     for (std::size_t p = first; p <= last; ++p) {

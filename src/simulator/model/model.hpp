@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -137,11 +138,17 @@ struct Model {
   }
 };
 
+/// The position of the last of some consecutive populations that begins at or before `neuron`.
+inline std::size_t find_population(std::span<const Population> populations, SourceId neuron) {
+  const auto after =
+      std::partition_point(populations.begin(), populations.end(),
+                           [&](const Population& each) { return each.neurons.first <= neuron; });
+  return after - populations.begin() - 1;
+}
+
 /// `neuron` must be one of the model's.
 inline const Population& population_of(const Model& model, SourceId neuron) {
-  return *std::partition_point(model.populations.begin(), model.populations.end(), [&](const Population& p) {
-    return p.neurons.first + p.neurons.size <= neuron;
-  });
+  return model.populations[find_population(model.populations, neuron)];
 }
 
 inline bool is_recorded(const Model& model, SourceId neuron) {

@@ -26,12 +26,10 @@ inline constexpr int philox_rounds = 7;
 
 /// Names a family of independent random blocks, one for each neuron and counter.
 struct RandomKey {
-  static constexpr std::uint32_t max_attempt = (1U << 24) - 1;
-
   std::uint64_t seed = 0;
   Purpose purpose = Purpose::neuron_parameter;
   std::uint32_t index = 0;
-  std::uint32_t attempt = 0;  ///< For whoever needs further bits for the same neuron and counter.
+  std::uint32_t attempt = 0;  ///< Below 2^24. Gives further bits for the same neuron and counter.
 
   RandomKey with_attempt(std::uint32_t number) const { return {seed, purpose, index, number}; }
 

@@ -87,15 +87,14 @@ std::span<const Spike> Selection::next() {
   return {};
 }
 
-std::size_t Selection::population_of(SourceId neuron) const {
-  const auto after = std::ranges::upper_bound(
-      populations_, neuron, {}, [](const Population& population) { return population.neurons.first; });
-  const Population& population = *std::prev(after);
+std::size_t Selection::recorded_population_of(SourceId neuron) const {
+  const std::size_t position = find_population(populations_, neuron);
+  const Population& population = populations_[position];
   if (neuron - population.neurons.first >= population.recorded) {
     throw FormatError(fmt::format("the record of {} has neuron {}, which its model does not record",
                                   folder_.string(), neuron + 1));
   }
-  return &population - populations_.data();
+  return position;
 }
 
 }  // namespace spikemux::sim

@@ -43,7 +43,7 @@ class Selection {
     for (auto spikes = next(); !spikes.empty(); spikes = next()) {
       for (const Spike spike : spikes) {
         if (!recorded.contains(spike.source)) {
-          population = population_of(spike.source);
+          population = recorded_population_of(spike.source);
           recorded = {populations_[population].neurons.first, populations_[population].recorded};
         }
         take(spike, population);
@@ -54,7 +54,7 @@ class Selection {
   void rewind();
 
  private:
-  std::size_t population_of(SourceId neuron) const;
+  std::size_t recorded_population_of(SourceId neuron) const;
 
   Path folder_;
   Model model_;
