@@ -11,8 +11,8 @@
 #include <random>
 #include <utility>
 
+#include "simulator/engine/paced_prefetcher.hpp"
 #include "simulator/engine/pending_input.hpp"
-#include "simulator/engine/row_prefetcher.hpp"
 #include "simulator/engine/transmitter.hpp"
 #include "simulator/model/model_file.hpp"
 #include "support/local_network.hpp"
@@ -50,7 +50,7 @@ class ScalarAddressing {
   void deliver(const SynapseStore& store, std::span<const RowSpike> rows, PendingInput& input) const {
     constexpr std::size_t prefetch_lead = 512;
     const InputGeometry geometry = geometry_;
-    RowPrefetcher prefetcher(rows, store.record(0), store.record_bytes(), prefetch_lead);
+    PacedPrefetcher prefetcher(rows, store.record(0), store.record_bytes(), prefetch_lead);
     for (const RowSpike& row : rows) {
       prefetcher.advance(row.count);
       const Cell* by_delay = &by_arrival_[(row.step - 1) % geometry.ring_steps()];

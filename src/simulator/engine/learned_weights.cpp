@@ -202,21 +202,6 @@ double weight_list_bytes(double synapses) {
   return sizeof(double) * std::max(synapses / passes, std::min(synapses, always_in_one_pass));
 }
 
-std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
-                                                      std::span<const SourceId> neurons) {
-  std::vector<std::vector<Connection>> lists(neurons.size());
-  wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
-    for (std::size_t i = 0; i < batch.sources.size(); ++i) {
-      lists[batch.targets[i]].push_back({batch.type, batch.sources[i], batch.delays[i], batch.weights[i]});
-    }
-  });
-  for (std::vector<Connection>& list : lists) {
-    std::ranges::stable_sort(
-        list, {}, [](const Connection& each) { return std::uint64_t{each.type} << 32 | each.source; });
-  }
-  return lists;
-}
-
 void read_weight_list(ByteReader& in, std::span<double> weights) {
   if (in.varint() != weights.size()) throw FormatError("a neuron's stored weights do not fit its synapses");
   const ByteView bytes = in.raw(weights.size_bytes());

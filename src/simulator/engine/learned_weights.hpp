@@ -1,7 +1,4 @@
-// Learning weights, which lie by source in memory, as each target neuron's list.
-//
-// A list's order is one that no layout changes: by synapse type, then by source, then as the wiring draws
-// them.
+// Learning weights, which lie by source in memory, as each target neuron's list, in connections_onto's order.
 #pragma once
 
 #include <functional>
@@ -9,17 +6,6 @@
 #include "simulator/engine/network.hpp"
 
 namespace spikemux::sim {
-
-struct Connection {
-  SynapseType type = 0;
-  SourceId source = 0;
-  Step delay = 0;
-  double weight = 0;
-};
-
-/// All connections onto each of some ascending neurons, in that order, with their initial weights.
-std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
-                                                      std::span<const SourceId> neurons);
 
 /// Reads the list that a checkpoint's item begins with, which must be as long as `weights`.
 void read_weight_list(ByteReader& in, std::span<double> weights);

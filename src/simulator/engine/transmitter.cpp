@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
-#include "simulator/engine/row_prefetcher.hpp"
+#include "simulator/engine/paced_prefetcher.hpp"
 #include "spikemux/row_prefetch.hpp"
 
 namespace spikemux::sim {
@@ -65,9 +65,9 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
   SynapseStore& store = network_.stores()[type];
   const bool learning = learns(store.type());
   for (const Row& row : rows) SlotArray(store.record(0), store.record_bytes()).prefetch_ends(row);
-  RowPrefetcher records(rows, store.record(0), store.record_bytes(),
-                        learning ? learning_batch_synapses : prefetch_lead);
-  RowPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double), 0);
+  PacedPrefetcher records(rows, store.record(0), store.record_bytes(),
+                          learning ? learning_batch_synapses : prefetch_lead);
+  PacedPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double), 0);
   if (has_trace(store.type())) {
     for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/engine/connection_lists.hpp"
 #include "simulator/engine/learned_weights.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 

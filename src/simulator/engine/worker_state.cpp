@@ -1,5 +1,6 @@
 #include "simulator/engine/worker_state.hpp"
 
+#include "simulator/engine/connection_lists.hpp"
 #include "simulator/engine/delivery_visitor.hpp"
 #include "simulator/engine/learned_weights.hpp"
 

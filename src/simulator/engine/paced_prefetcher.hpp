@@ -9,11 +9,12 @@
 namespace spikemux::sim {
 
 /// Rows are short and lie anywhere, so the processor cannot guess them. This cursor runs a fixed number of
-/// slots ahead of the reader, from one row into the next.
-class RowPrefetcher {
+/// slots ahead of the reader, from one row into the next. Unlike for_each_prefetched, which goes row by row,
+/// it suits a reader that takes whole batches of rows.
+class PacedPrefetcher {
  public:
-  RowPrefetcher(std::span<const RowSpike> rows, const void* slots, std::size_t slot_bytes,
-                std::size_t lead_slots)
+  PacedPrefetcher(std::span<const RowSpike> rows, const void* slots, std::size_t slot_bytes,
+                  std::size_t lead_slots)
       : rows_(rows), slots_(reinterpret_cast<std::uintptr_t>(slots)), slot_bytes_(slot_bytes) {
     advance(lead_slots);
   }
