@@ -45,7 +45,7 @@ struct ExchangeOptions {
   std::uint64_t expected_connections = 0;
   /// An early part that would bring each worker fewer deliveries is not worth a meeting of the workers.
   std::uint32_t fewest_early_deliveries = 4096;
-  /// What Sharing::automatic multiplies the time of a hand-over by: 1 for a visitor, 4 for a Dispatcher.
+  /// Scales the time that Sharing::automatic assumes for a hand-over. 4 suits Dispatcher::deliver.
   double handover_cost = 1;
 };
 

@@ -1,8 +1,8 @@
 #include "spikemux/dispatcher.hpp"
 
-#include <fmt/core.h>
-
 #include <tuple>
+
+#include "exchange/tables/check_id.hpp"
 
 namespace spikemux {
 
@@ -67,8 +67,8 @@ Dispatcher::Dispatcher(Exchange& exchange, Order order)
 }
 
 Dispatcher::TypeInfo& Dispatcher::type_at(SynapseType type) {
-  if (type < types_.size()) return types_[type];
-  throw UsageError(fmt::format("there is no synapse type {}: the exchange has {}", type, types_.size()));
+  tables::check_id("synapse type", type, types_.size());
+  return types_[type];
 }
 
 void Dispatcher::place(Thread thread, SynapseType type, std::span<const SourceId> sources,
@@ -89,9 +89,7 @@ void Dispatcher::check_all_placed() const {
 }
 
 void Dispatcher::collect(Worker worker) {
-  if (worker >= passes_.size()) {
-    throw UsageError(fmt::format("there is no worker {}: the exchange has {}", worker, passes_.size()));
-  }
+  tables::check_id("worker", worker, passes_.size());
   if (exchange_.in_parts()) {
     throw UsageError("the canonical order needs a whole interval at once: give exchange() no `early`");
   }

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "exchange/tables/builder.hpp"
+#include "exchange/tables/check_id.hpp"
 #include "exchange/tables/inbox.hpp"
 
 namespace spikemux {
@@ -78,20 +79,13 @@ class Exchange::Impl {
 
   void check_type(SynapseType type) const {
     require(phase != Phase::counting, "slots and rows are known only after assign_slots()");
-    if (type < options.synapse_types) return;
-    throw UsageError(
-        fmt::format("there is no synapse type {}: the exchange has {}", type, options.synapse_types));
+    tables::check_id("synapse type", type, options.synapse_types);
   }
 
-  void check_worker(Worker worker) const {
-    if (worker < tables.workers) return;
-    throw UsageError(fmt::format("there is no worker {}: the exchange has {}", worker, tables.workers));
-  }
+  void check_worker(Worker worker) const { tables::check_id("worker", worker, tables.workers); }
 
   void check_spikes(Interval interval, std::span<const Spike> fired) const {
-    if (interval.first == 0 || interval.first > interval.last || interval.last > max_step) {
-      throw UsageError(fmt::format("steps {} to {} are no interval", interval.first, interval.last));
-    }
+    check_interval(interval);
     const Rank rank = communicator.rank();
     for (const Spike spike : fired) {
       if (spike.source >= options.placement.sources() || options.placement.rank_of(spike.source) != rank) {

@@ -24,6 +24,12 @@ group::Plan make_plan(const group::Member& member, bool direct, const group::Sha
 
 }  // namespace
 
+void check_interval(Interval interval) {
+  if (interval.first == 0 || interval.last < interval.first || interval.last > max_step) {
+    throw UsageError(fmt::format("steps {} to {} are no interval", interval.first, interval.last));
+  }
+}
+
 class SpikeRouter::Impl {
  public:
   Impl(Communicator& communicator, Placement placement, const group::Shape& shape)
@@ -106,9 +112,7 @@ class SpikeRouter::Impl {
 
  private:
   void begin(Interval interval, const IdleWork& idle) {
-    if (interval.first == 0 || interval.last < interval.first || interval.last > max_step) {
-      throw UsageError(fmt::format("steps {} to {} are no interval", interval.first, interval.last));
-    }
+    check_interval(interval);
     const Epoch epoch = member_.check();
     if (std::exchange(epoch_, epoch) != epoch) member_.set_done_step(epoch, interval.first - 1);
     idle_ = idle ? &idle : nullptr;

@@ -13,6 +13,9 @@
 
 namespace spikemux {
 
+/// Throws a UsageError unless it has steps, all from 1 to max_step.
+void check_interval(Interval interval);
+
 struct RouterTimes {
   Duration busy{};     ///< Encoding, sending, relaying and decoding.
   Duration waiting{};  ///< Blocked on peers, without the time given to idle work.

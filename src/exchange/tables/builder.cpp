@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "exchange/tables/check_id.hpp"
 #include "exchange/tables/costs.hpp"
 #include "exchange/tables/parallel.hpp"
 
@@ -47,13 +48,8 @@ Builder::Builder(const ExchangeOptions& options, Workers& workers)
 }
 
 void Builder::check(Thread thread, SynapseType type, std::span<const SourceId> sources) const {
-  if (thread >= options_.threads) {
-    throw UsageError(fmt::format("there is no thread {}: the exchange has {}", thread, options_.threads));
-  }
-  if (type >= options_.synapse_types) {
-    throw UsageError(
-        fmt::format("there is no synapse type {}: the exchange has {}", type, options_.synapse_types));
-  }
+  check_id("thread", thread, options_.threads);
+  check_id("synapse type", type, options_.synapse_types);
   // The top bit of either term marks a source out of range. Unlike a maximum, this vectorises everywhere.
   const auto last = static_cast<SourceId>(options_.placement.sources() - 1);
   SourceId marks = 0;
