@@ -72,7 +72,7 @@ class BlockQueues {
                         : static_cast<std::uint32_t>((tails_[block] - 1 - chunks_.data()) / chunk_size);
   }
 
-  // A queue is a list of aligned chunks, the unfinished one first, so a full one shows in the bits of its tail.
+  // A queue is a list of aligned chunks, the unfinished one first, so its tail's bits show when that is full.
   LargeArray<Delivery> chunks_;
   std::vector<Delivery*> tails_;     // by block; null if its queue is empty
   std::vector<std::uint32_t> next_;  // by chunk used so far: the next in its queue, or the next free one
