@@ -211,7 +211,8 @@ void Cluster::on_start(const Process& process) {
   // A replaced machine that takes part again brings an old disk, and its successor's is not mended.
   const Process* sleeper = has_shared_disk_ ? nullptr : replaced_member_of(process.epoch);
   if (sleeper != nullptr) note_loss_of_files(machines().of(sleeper->rank));
-  if (sleeper != nullptr && unmended_.size() > 1) return around_.checker.forgive_all_checkpoints();
+  if (sleeper != nullptr && unmended_.size() > 1 && process.started_after < process.resume_floor)
+    return around_.checker.forgive_all_checkpoints();
   around_.checker.check_start(process.started_after, process.resume_floor);
 
   // A process from before the change may be reporting a recovery from before it.
