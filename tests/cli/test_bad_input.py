@@ -1,6 +1,7 @@
 """Bad input exits with status 2, names its cause, and writes nothing."""
 
 import os
+import re
 import resource
 import shutil
 
@@ -59,6 +60,13 @@ def test_a_model_too_large_for_the_machine(lab):
     words = ("run", ROOT / "models/cortex_4m.toml", "--out", "run", "--processes", 2, *sizes)
     message = refusal(lab, *words, preexec_fn=spare_the_machine)
     assert "cortex_4m.toml" in message and "too large" in message
+
+    def bytes_needed(message):
+        number, prefix = re.search(r"need about ([\d.]+) ([MGT])B", message).groups()
+        return float(number) * {"M": 1e6, "G": 1e9, "T": 1e12}[prefix]
+
+    uneven = refusal(lab, *words, "--shares", "30,1", preexec_fn=spare_the_machine)
+    assert bytes_needed(uneven) == pytest.approx(bytes_needed(message), rel=0.25)
 
 
 @pytest.mark.parametrize(

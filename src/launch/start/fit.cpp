@@ -23,6 +23,19 @@ unsigned cores_per_rank(Rank processes, const Group& group) {
   return std::clamp(shared / group.ranks_here(processes), 1U, usable);
 }
 
+/// How many processes as large as the largest this machine's ranks come to. Those of other members on it are
+/// taken to be like this member's.
+double load_here(const sim::Model& model, const Settings& settings, const Group& group) {
+  const double ranks = group.ranks_here(settings.processes);
+  if (settings.engine.shares.empty()) return ranks;
+  const Placement placement = settings.engine.placement(model, settings.processes);
+  const Machines members = Machines::in_blocks(std::vector<std::string>(group.members), settings.processes);
+  const std::span<const Rank> own = members.ranks_on(group.member);
+  double neurons = 0;
+  for (const Rank rank : own) neurons += placement.count_on(rank) * ranks / static_cast<double>(own.size());
+  return std::min(neurons, static_cast<double>(placement.sources())) / placement.largest_count();
+}
+
 }  // namespace
 
 Thread default_threads(const sim::Model& model, Rank processes, const Group& group) {
@@ -39,13 +52,13 @@ void check_memory(const sim::Model& model, const Path& model_file, const Setting
       workers_for(settings.engine.threads, cores_per_rank(settings.processes, group), settings.workers);
   const sim::Plan plan = sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
   const auto usable = static_cast<double>(usable_memory_bytes());
-  if (plan.peak_rss * ranks <= usable) return;
-  throw InputError(
-      fmt::format("{}: the model is too large for this machine's memory: its {} neurons and their synapses "
-                  "need about {} in "
-                  "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need",
-                  model_file.string(), model.neurons(), size_text(plan.peak_rss * ranks), ranks,
-                  settings.processes, size_text(usable)));
+  const double needed = plan.peak_rss * load_here(model, settings, group);
+  if (needed <= usable) return;
+  throw InputError(fmt::format(
+      "{}: the model is too large for this machine's memory: its {} neurons and their synapses "
+      "need about {} in "
+      "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need",
+      model_file.string(), model.neurons(), size_text(needed), ranks, settings.processes, size_text(usable)));
 }
 
 }  // namespace spikemux::launch
