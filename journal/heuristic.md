@@ -31,6 +31,8 @@ branch for each spike, was about a tenth slower: each row then waits for the one
 **Strips or records.** They take the same time where strips are full, and strips half the memory. The old rule made a
 strip of every block that was half full. At 55% that mixed the forms from block to block, and `on`, which happened to use
 records only, was 1.37 times as fast. Now a type takes one form, strips from 70% on, and only blocks that stand out differ.
+At 86% records are still 6% faster. Asking for 90% did not gain that back, probably because a few stray strips made every spike
+look in both indices.
 
 ## Many types
 
@@ -59,6 +61,9 @@ the cube root of the workers beyond 8.
 
 The choice is made before any spike, and slots depend on it. It cannot know that hubs keep their rows in the cache, which
 moves the tie from about 25 synapses to 10 on two workers.
+
+The sweep is now within 5% at 58 of 60 points, and at worst 6% off. On 60 points that we had not fitted to, 55 to 57 are;
+the two that always miss, by 17 to 36%, have hubs and lie near the tie.
 
 ## Measuring
 
