@@ -65,7 +65,7 @@ void Builder::count(Thread thread, SynapseType type, std::span<const SourceId> s
   check(thread, type, sources);
   if (sources.empty()) return;
   ThreadState& state = threads_[thread];
-  if (state.counted == 0) state.reached = SourceSet(options_.placement.sources());
+  if (state.counted == 0) state.reached = SourceBitmap(options_.placement.sources());
   state.counted += sources.size();
   for (const SourceId source : sources) state.reached.insert(source);
 
@@ -100,7 +100,7 @@ Tables Builder::assign_slots(ExchangeStats& stats) {
 }
 
 Builder::Reach Builder::merge_reach() {
-  Reach reach{SourceSet(options_.placement.sources()), SourceSet(options_.placement.sources())};
+  Reach reach{SourceBitmap(options_.placement.sources()), SourceBitmap(options_.placement.sources())};
   const std::span<std::uint64_t> once = reach.one_or_more.words();
   const std::span<std::uint64_t> twice = reach.several.words();
   std::atomic<std::uint64_t> pairs{0};
@@ -120,7 +120,7 @@ Builder::Reach Builder::merge_reach() {
     pairs += own_pairs;
   });
   reach.pairs = pairs;
-  for (ThreadState& state : threads_) state.reached = SourceSet();
+  for (ThreadState& state : threads_) state.reached = SourceBitmap();
   return reach;
 }
 
@@ -208,7 +208,7 @@ void Builder::count_forms(const Reach& reach, ExchangeStats& stats) {
   stats.plain_sources = reach.one_or_more.size();
   if (options_.compression == Compression::off) return;
 
-  SourceSet dense(options_.placement.sources());
+  SourceBitmap dense(options_.placement.sources());
   std::atomic<std::uint64_t> row_bytes{0};
   std::atomic<std::uint64_t> multiplexing_rows{0};
   for_each_table([&](std::size_t table, Workers& workers) {

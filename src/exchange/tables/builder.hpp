@@ -24,7 +24,7 @@ class Builder {
 
  private:
   struct alignas(64) ThreadState {
-    SourceSet reached;
+    SourceBitmap reached;
     std::uint64_t counted = 0;
     std::uint64_t placed = 0;
   };
@@ -37,8 +37,8 @@ class Builder {
 
   /// Which sources reach how many threads.
   struct Reach {
-    SourceSet one_or_more;
-    SourceSet several;
+    SourceBitmap one_or_more;
+    SourceBitmap several;
     std::uint64_t pairs = 0;  ///< (source, thread)
   };
 

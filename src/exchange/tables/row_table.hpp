@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "exchange/tables/packed_rows.hpp"
-#include "exchange/tables/source_set.hpp"
+#include "exchange/tables/source_bitmap.hpp"
 #include "exchange/tables/tally.hpp"
 #include "spikemux/row.hpp"
 #include "spikemux/workers.hpp"
@@ -57,7 +57,7 @@ struct CountedType {
 
 struct FormRule {
   bool listed = false;
-  const SourceSet* only_in_strips = nullptr;  ///< Null for all sources.
+  const SourceBitmap* only_in_strips = nullptr;  ///< Null for all sources.
 
   bool admits_to_strip(SourceId source) const {
     return !listed && (only_in_strips == nullptr || only_in_strips->contains(source));

@@ -50,8 +50,8 @@ double Tables::packed_row_bytes(std::size_t table) const {
   return packed > 0 ? static_cast<double>(bytes) / static_cast<double>(packed) : 0;
 }
 
-SourceSet Tables::wanted(std::uint64_t sources, Workers& pool) const {
-  SourceSet set(sources);
+SourceBitmap Tables::wanted(std::uint64_t sources, Workers& pool) const {
+  SourceBitmap set(sources);
   for_each_index(pool, rows.size(), [&](std::size_t index) {
     for (const Section& section : rows[index].sections()) {
       rows[index].for_each_row(section, [&](const Row& row, bool) { set.insert_shared(row.source); });

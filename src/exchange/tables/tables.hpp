@@ -49,7 +49,7 @@ struct Tables {
   /// The mean, with its share of the index. Only for tables that are not per thread.
   double packed_row_bytes(std::size_t table) const;
   /// The sources that have a row. Only for tables that are not per thread.
-  SourceSet wanted(std::uint64_t sources, Workers& pool) const;
+  SourceBitmap wanted(std::uint64_t sources, Workers& pool) const;
   void for_each_row(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
 
  private:

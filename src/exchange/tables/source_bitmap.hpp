@@ -11,10 +11,10 @@
 
 namespace spikemux::tables {
 
-class SourceSet {
+class SourceBitmap {
  public:
-  SourceSet() = default;
-  explicit SourceSet(std::uint64_t sources) : words_((sources + 63) / 64) {}
+  SourceBitmap() = default;
+  explicit SourceBitmap(std::uint64_t sources) : words_((sources + 63) / 64) {}
 
   bool contains(SourceId source) const { return (words_[source / 64] & bit_of(source)) != 0; }
   void insert(SourceId source) { words_[source / 64] |= bit_of(source); }
