@@ -21,5 +21,8 @@ We expected an interval of the full model to take one machine's computing plus a
 benchmarks of each. On 234 one-core machines it took 58 ms. The exchange was as expected, at 8 to 9 ms in the median. The
 computing was not: the model fires at 6 Hz and not 5, a process held 9% more than at 256, and a delivery took 7.7 ns on the
 mean machine and 12 to 16 on the slowest. That leaves about 22 ms. The likely cause is that another machine is slowest in
-each interval; we did not record times by machine and interval, so that is unproven. Drawing the next random input is the
-only work that overlaps the wait, and neurons are not moved from slow machines to fast ones.
+each interval. [Times by machine and interval](waiting.md) later bore that out, and led to 35 ms on 256 machines.
+
+With `off` at 256 machines in the study, the fit's mean error rose from 14% to 27%: that run takes three times what the
+others predict. A cost for each message in the computing, for the tunnel's use of the core, gave 22%. We kept the
+model as it was, because its prediction lies at 1.0, where any change of ours could be chosen for the answer it gives.

@@ -43,14 +43,21 @@ in one process gave these medians, in ms, on four machines:
 | By source, in 16,384 buckets (chosen) | 6.8 | 8.5 | 6.0 | 10.1 |
 | The same, with groups and prefetched ends | 6.9 | 8.8 | 6.2 | 9.7 |
 
+**The queues** of pending input were then 70% of the computing. Each line was read from memory only to be overwritten. Now
+a queue fills one chunk again and again, which stays in the cache, and a full chunk is copied out with streaming stores. On six
+machines, in turns as above, an interval's computing went from 6.2–9.5 ms to 5.7–8.1. Copying with plain stores gained nothing.
+Whole runs on 32 cores showed no difference above their noise.
+
 **Shares** are an option and not the default, because the default placement is part of the users' interface, and a fast machine's
 memory grows with its share: here from 1.29 to 1.86 GB. They gain less than the speeds suggest, since a machine's speed drifts
 within a minute.
 
+On 256 machines, with all but the shares, `cortex_4m`'s real-time factor was 23.2, against 38.6 on 234 before.
+
 ## Wrong guesses, and what was not built
 
 - **Memory bandwidth** was the first suspect: the queues move 37 MB an interval, and the machines share hosts. But 24 copies of one
-  process on one host slowed each other by only a third.
+  process on one host slowed each other by only a third. What counted was each core's own wait for those lines.
 - **Appending in groups** was a third faster in a probe of that loop alone, and gained nothing in a real interval.
 - **The tunnel** that carries a machine's packets shares its core, so frames might have lain there while the process computed.
   Yielding changed nothing.
