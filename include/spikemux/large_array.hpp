@@ -10,8 +10,11 @@
 namespace spikemux {
 
 /// A huge page at an array's ragged end wastes up to 2 MB, which adds up if there are many such arrays.
-/// `small_pages` takes one only where that adds at most a sixteenth.
-enum class RaggedEnd { huge_page, small_pages };
+enum class RaggedEnd {
+  huge_page,
+  thrifty,      ///< A huge page only where that adds at most a sixteenth.
+  small_pages,  ///< For an array of which parts may never be written.
+};
 
 /// The memory that an array of so many bytes takes once it is filled, with RaggedEnd::huge_page.
 std::size_t large_array_footprint(std::size_t bytes);

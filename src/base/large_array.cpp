@@ -37,9 +37,9 @@ void* map_zeroed(std::size_t bytes, RaggedEnd end) {
   std::byte* start = static_cast<std::byte*>(mapped) + head;
   if (head > 0) munmap(mapped, head);
   munmap(start + size, huge_page - head);
-  const bool wastes_little = size - bytes <= bytes / 16;
-  const std::size_t huge_bytes =
-      end == RaggedEnd::huge_page || wastes_little ? size : bytes / huge_page * huge_page;
+  const bool huge_end =
+      end == RaggedEnd::huge_page || (end == RaggedEnd::thrifty && size - bytes <= bytes / 16);
+  const std::size_t huge_bytes = huge_end ? size : bytes / huge_page * huge_page;
   madvise(start, huge_bytes, MADV_HUGEPAGE);
   if (huge_bytes < size) madvise(start + huge_bytes, size - huge_bytes, MADV_NOHUGEPAGE);
   return start;

@@ -63,8 +63,8 @@ std::uint32_t count_bits(std::uint32_t bits) {
 KeyDirectory::KeyDirectory(SourceId lowest, std::uint64_t range, std::uint64_t places)
     : lowest_(lowest),
       bucket_bits_(bucket_bits_for(static_cast<double>(range), static_cast<double>(places))),
-      buckets_((range >> bucket_bits_) + 2, RaggedEnd::small_pages),
-      keys_(bucket_bits_ > 0 ? places + keys_per_word : 0, RaggedEnd::small_pages) {
+      buckets_((range >> bucket_bits_) + 2, RaggedEnd::thrifty),
+      keys_(bucket_bits_ > 0 ? places + keys_per_word : 0, RaggedEnd::thrifty) {
   std::fill(buckets_.end() - 2, buckets_.end(), static_cast<std::uint32_t>(places));
 }
 
@@ -109,7 +109,7 @@ double KeyDirectory::bytes_for(double range, double places) {
 }
 
 BitDirectory::BitDirectory(SourceId lowest, std::uint64_t range)
-    : lowest_(lowest), words_(range / sources_per_word + 1, RaggedEnd::small_pages) {}
+    : lowest_(lowest), words_(range / sources_per_word + 1, RaggedEnd::thrifty) {}
 
 bool BitDirectory::fill(SourceId first, std::span<const std::uint32_t> starts) {
   std::uint32_t all_counts = 0;

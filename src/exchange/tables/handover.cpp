@@ -33,7 +33,7 @@ std::size_t lane_bytes_for(Worker workers, double deliveries, std::size_t item_b
 
 /// Empty if there is no memory, since the other workers wait to hear of it.
 LargeArray<std::byte> try_to_allocate(std::size_t bytes) try {
-  return LargeArray<std::byte>(bytes, RaggedEnd::small_pages);
+  return LargeArray<std::byte>(bytes, RaggedEnd::thrifty);
 } catch (const std::bad_alloc&) {
   return {};
 }

@@ -95,9 +95,9 @@ void RowTable::lay_out(std::span<const CountedType> types, FormRule rule, Worker
     strip_blocks_.insert(strip_blocks_.end(), blocks.begin(), blocks.end());
   }
   strip_blocks_.shrink_to_fit();
-  starts_ = LargeArray<std::uint32_t>(unpacked + std::size_t{1}, RaggedEnd::small_pages);
+  starts_ = LargeArray<std::uint32_t>(unpacked + std::size_t{1}, RaggedEnd::thrifty);
   if (rule.listed) {
-    listed_sources_ = LargeArray<SourceId>(unpacked, RaggedEnd::small_pages);
+    listed_sources_ = LargeArray<SourceId>(unpacked, RaggedEnd::thrifty);
   } else {
     packed_.resize(types.size());
   }

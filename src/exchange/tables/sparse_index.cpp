@@ -41,8 +41,7 @@ SparseIndex::SparseIndex(const RowTable& table, Workers& workers) {
   by_keys_ = KeyDirectory(lowest, range, rows);
   if (bits_pay(static_cast<double>(rows), static_cast<double>(range))) by_bits_ = BitDirectory(lowest, range);
   format_ = RecordFormat(largest);
-  records_ =
-      LargeArray<std::byte>(rows * format_.bytes() + RecordFormat::overread_bytes, RaggedEnd::small_pages);
+  records_ = LargeArray<std::byte>(rows * format_.bytes() + RecordFormat::overread_bytes, RaggedEnd::thrifty);
 
   const auto boundary = [&](Worker worker) {
     return lowest + range / directory_step * worker / workers.size() * directory_step;
