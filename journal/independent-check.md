@@ -16,6 +16,17 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
   power together, since otherwise the second copy hides a missing sync. With `fsync` replaced by a no-op through
   `LD_PRELOAD`, the first such loss broke four checks.
 
+- **Beacons for a fault's edges.** On separate machines, the first check copied each fault's times from the tool that
+  caused it, and after two alarms moved every end 0.1 s earlier. That was laxer than the promise at both ends: the last
+  0.1 s went unjudged, and the 2 s counted from when the tool had finished, some tenths of a second after the first link
+  went down. Now the machines send each other 40 datagrams a second. A cut counts from the last beacon on the first link
+  that fails, to the last one lost on the first link that returns. The beacons' lags put all histories on one clock, and a
+  pause is noted by the machine that it hits.
+- **Cases beside scenarios.** Two lost disks, a full disk or a foreign peer do not fit a run that must go on through every
+  fault, so they had been tried only by hand. Each is now a short script whose claims must also reject a wrong answer.
+- **An earlier release as the reference.** The reference shares its equations with the engine, so a changed STDP history
+  could have changed both alike. With `--earlier`, release 0.1.0 begins the run and computes the record to match.
+
 ## What it found
 
 | Finding | Outcome |
@@ -24,6 +35,11 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | After a one-way cut among 16 machines, some still lacked missing ranks in `waiting_for` at 2.0 to 2.4 s (3 of 8 cuts) | Fixed: fewer rounds of probing, for up to 64 ranks |
 | Nothing told the user at which step a recovery began | Each now prints "going on from step N" |
 | With `--checkpoint-every never`, `resume` with an earlier end cut a finished record short, and exited with 0 | Fixed: refused with 2 |
+| Under `srun --kill-on-bad-exit`, a dead rank left the state `stopped`, although nothing was saved | Fixed: `failed` |
+| A second SIGINT within 1 s of the first was ignored | Fixed |
+| A signal during a long build ended it after 2 s, not "at once" | The manual now says 2 s, and the case follows it |
+| The limit on neurons times the longest delay was not in the manual | Added |
+| With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown; 1 of 35 such pauses. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
 each machine's. And in several cuts every machine named every rank: the packet filter told callers apart by connection

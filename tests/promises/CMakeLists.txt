@@ -12,10 +12,14 @@ endfunction()
 
 set(program --program $<TARGET_FILE:spikemux>)
 add_promise_test(checker test_checker.py)
-add_promise_test(cases cases.py ${program})
-foreach(scenario one_machine direct routed uneven)
+foreach(scenario one_machine direct routed)
   add_promise_test(${scenario} scenario.py ${scenario} ${program})
 endforeach()
+# These take over a minute under a sanitizer.
+if(NOT SPIKEMUX_SANITIZE)
+  add_promise_test(cases cases.py ${program})
+  add_promise_test(uneven scenario.py uneven ${program})
+endif()
 
 if(SPIKEMUX_MPI)
   find_package(MPI QUIET COMPONENTS CXX)
