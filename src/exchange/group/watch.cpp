@@ -71,6 +71,7 @@ Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
                                             const std::vector<Rank>& unresponsive) {
   clock_ += std::min(elapsed, longest_tick);
+  if (roster_.joined() == 0) starting_at_ = clock_;
   find_stall(activities);
   measure_slack();
   choose_watched(activities, unresponsive);
@@ -163,9 +164,9 @@ void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
 }
 
 // While a large run starts, most peers can be late. Calling yet other machines would not help, and on a
-// crowded machine it would take time from those that are starting.
+// crowded machine it would take time from those that are starting. The last to start need a while to answer.
 bool Watch::is_worth_looking_behind(Rank rank) {
-  if (roster_.joined() != 0) return is_late(rank);
+  if (clock_ - starting_at_ >= late_after) return is_late(rank);
   const Machine here = machines_.of(roster_.rank());
   const Duration patience = machines_.ranks_on(here).size() > small_run ? silent_after : late_after;
   return machines_.of(rank) == here && unanswered_for(rank) >= patience + slack_;

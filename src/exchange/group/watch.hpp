@@ -121,6 +121,7 @@ class Watch {
   Accusations slow_;
   Accusations witnesses_;               // each speaks only of itself
   Duration witness_until_{};            // as a witness from afar is in touch
+  Duration starting_at_{};              // last, before the first join
   Duration nobody_silent_at_{};         // last
   Duration outnumbered_until_{};        // a while after it last missed most ranks
   Duration somebody_silent_at_{};       // last
