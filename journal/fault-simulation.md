@@ -34,10 +34,10 @@ replace a living machine. That found 5 failures in its first 50,000 seeds, when 
 Each round of mends was followed by 100,000 to 200,000 new seeds, about a million in all, and none gave a wrong spike.
 Besides the cases in that file they found that a late message from a dead process blanked `waiting_for` for a moment.
 
-One failure is not mended. In seed 6094871, damage on all disks had removed every name of the newest epoch, so the next
-start counted from an earlier one. Then one of two machines came back with a copy from before the damage. The other took
-itself for replaced and stopped with status 3, and nothing was lost. Asking that a sleeper have noticed a pause would
-avoid it, but would let in a machine that was replaced while it was only cut off, which is far likelier.
+The last failure to be mended was seed 6094871. Damage on all disks had removed every name of the newest epoch, so the
+next start counted from an earlier one. Then one of two machines came back with a copy from before the damage. The other
+took itself for replaced and stopped with status 3, and nothing was lost. [Epochs and the clock](epochs-and-the-clock.md)
+has the mend.
 
 ## What it found, all since fixed
 

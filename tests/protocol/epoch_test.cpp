@@ -125,6 +125,28 @@ TEST(Epochs, ADiskTellsASleeperThatItWasReplacedThoughNoProcessKnows) {
   run.finish();
 }
 
+/// The last of the many epochs of a job that was launched a minute ago.
+Epoch epoch_of_an_earlier_job() {
+  FaultyNetwork network(make_machines(1, 1));
+  FaultyNetwork::Port port(network, 0);
+  const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  Communicator group(port, *scheduler, {.started = std::chrono::system_clock::now() - 1min});
+  for (int recovery = 0; recovery < 20; ++recovery) group.join();
+  return group.join();
+}
+
+TEST(Epochs, ADiskThatReturnsWithAnEpochThatAllOthersHadLostDismissesNobody) {
+  const Epoch lost = epoch_of_an_earlier_job();
+  LiveRun run({2, 2});
+  ASSERT_TRUE(run.advances());
+  const Epoch first = run[1].epoch;
+  run.start(0, lost);
+  ASSERT_TRUE(eventually([&] { return run[1].group.liveness().failed || run[1].epoch > first; }));
+  ASSERT_FALSE(run[1].group.liveness().failed);
+  EXPECT_TRUE(run.advances(first));
+  run.finish();
+}
+
 TEST(Epochs, ASuccessorWhoseClockIsBehindTakesOverBeforeTheTimeout) {
   LiveRun run({4, 4}, {.timeout = 3s});
   ASSERT_TRUE(run.advances());

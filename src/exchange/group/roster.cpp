@@ -7,8 +7,8 @@
 namespace spikemux::group {
 namespace {
 
-/// An epoch is a counter above this many random bits.
-constexpr unsigned epoch_random_bits = 40;
+/// An epoch is a counter above this many random bits. Read as a time in nanoseconds, each count is 17 ms.
+constexpr unsigned epoch_random_bits = 24;
 /// A greeting, a challenge, its answer and the confirmation.
 constexpr std::uint64_t handshake_replies = 3;
 constexpr std::size_t outcasts_per_rank = 16;
@@ -55,6 +55,9 @@ void Roster::adopt(Epoch epoch) {
 }
 
 void Roster::enter(Epoch floor) {
+  // All disks may have lost an earlier job's epochs. One that a copy brings back must not seem a successor's.
+  // One clock is enough: with all, each machine that starts late would flood an epoch of its own.
+  if (rank_ == 0 && started_ > 0) floor = std::max(floor, static_cast<Epoch>(started_));
   if (epoch_ <= std::max(floor, entered_)) propose(floor);
   entered_ = epoch_;
   attempts_.push_back(epoch_);
