@@ -230,8 +230,8 @@ class Faults:
         return self._random.choice([self._site.machines[0], *self._site.machines])
 
     def _some_ranks(self, count: int) -> tuple[list[int], list[int]]:
-        pids = self._site.ranks()
-        ranks = sorted(self._random.sample(range(len(pids)), min(count, len(pids))))
+        pids = self._site.pids_by_rank()
+        ranks = sorted(self._random.sample(sorted(pids), min(count, len(pids))))
         return ranks, [pids[rank] for rank in ranks]
 
     def _kill(self, count: int) -> None:

@@ -130,6 +130,16 @@ class Site:
     def ranks(self) -> list[int]:
         return [pid for machine in self.machines for pid in machine.ranks()]
 
+    def pids_by_rank(self) -> dict[int, int]:
+        """Without the machines that are starting, whose ranks cannot be told yet."""
+        share, extra = divmod(self.layout.processes, len(self.machines))
+        found: dict[int, int] = {}
+        for i, machine in enumerate(self.machines):
+            pids, ours = machine.status()["pids"], machine.processes()
+            if len(pids) == share + (i < extra):
+                found |= {r: pid for r, pid in enumerate(pids, i * share + min(i, extra)) if pid in ours}
+        return found
+
     def saved_step(self) -> int:
         return max(machine.status().get("last_saved_step", 0) for machine in self.machines)
 

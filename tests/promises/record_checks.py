@@ -12,6 +12,7 @@ from history import Exit, Fault, Line, Read, Refusal, Sample
 COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
 # The clocks of two machines differ, and each machine hears of a save at its own time.
 NEWS_DELAY_S = 1.0
+GOING_ON = re.compile(r"going on from step (\d+)")
 
 
 def final_record(evidence: Evidence) -> Violations:
@@ -77,6 +78,14 @@ def _saved_by(evidence: Evidence) -> Callable[[float], int]:
     return lambda time: highest[bisect.bisect(claims, (time, math.inf))]
 
 
+def _is_recovering_to(evidence: Evidence, earlier: Sample, later: Sample, step: int) -> bool:
+    """A recovering machine first falls back to the save that it knows of, and then says where all go on."""
+    lines = (line.text for line in evidence.history.of(Line, later.machine) if line.begin >= earlier.begin)
+    said = next(filter(None, map(GOING_ON.search, lines)), None)
+    fell_back = later.last_saved_step == later.done_step < earlier.done_step
+    return fell_back and said is not None and int(said[1]) >= step
+
+
 def resumes_at_saved(evidence: Evidence) -> Violations:
     """No command or recovery starts before a step that any machine had reported as saved."""
     saved_by = _saved_by(evidence)
@@ -91,7 +100,7 @@ def resumes_at_saved(evidence: Evidence) -> Violations:
             # A machine that is held up shows old news; one that has moved since must be past the save.
             moved = later.state == "running" and later.done_step != earlier.done_step
             saved = saved_by(earlier.begin - NEWS_DELAY_S)
-            if moved and later.done_step < saved:
+            if moved and later.done_step < saved and not _is_recovering_to(evidence, earlier, later, saved):
                 yield later, f"running at step {later.done_step}, although {saved} was saved"
     for line in evidence.history.of(Line):
         if re.search(r"\blost\b|recomput", line.text):
@@ -105,7 +114,7 @@ def recoveries_name_a_saved_step(evidence: Evidence) -> Violations:
     """
     saved_by = _saved_by(evidence)
     for line in evidence.history.of(Line):
-        if said := re.search(r"going on from step (\d+)", line.text):
+        if said := GOING_ON.search(line.text):
             struck = max((f.begin for f in evidence.history.of(Fault) if f.begin < line.begin), default=0)
             if int(said[1]) < (saved := saved_by(max(struck, line.begin - NEWS_DELAY_S))):
                 yield line, f"{line.text}, although {saved} was saved"

@@ -131,6 +131,19 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(check, number=number):
                 self.assertIn(check, judge(doctor(honest())))
 
+    def test_a_fall_below_a_save_needs_a_recovery_that_goes_on_from_it(self) -> None:
+        lagging = [
+            replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60),
+            sample(0, 27.5, "running", 60),
+        ]
+        for words, rejected in (
+            ("going on from step 75", False),
+            ("going on from step 60", True),
+            ("", True),
+        ):
+            found = judge([*honest(), *lagging, Line(0, 27.6, 27.6, words)])
+            self.assertEqual("resumes_at_saved" in found, rejected, words)
+
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
         self.assertEqual(checks, {check for check, _ in DOCTORED})
