@@ -32,6 +32,9 @@ endif()
 
 include(cmake/Install.cmake)
 
+if((SPIKEMUX_TESTS OR SPIKEMUX_BENCHMARKS) AND NOT SPIKEMUX_SIMULATOR)
+  message(FATAL_ERROR "The tests and benchmarks need SPIKEMUX_SIMULATOR=ON")
+endif()
 if(SPIKEMUX_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

@@ -96,7 +96,9 @@ Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& recor
   Visitor visitor{*this};
   const auto deliver = [&] { exchange_.deliver(0, visitor); };
   const auto idle = [this] { return witness_.on_idle(); };
-  const Ballot tally = exchange_.exchange(interval, fired, ballot, idle, deliver);
+  const bool in_parts = model_.seed % 3 != 0;
+  const Ballot tally =
+      exchange_.exchange(interval, fired, ballot, idle, in_parts ? std::function(deliver) : nullptr);
   deliver();
   arrive_at(interval.last);
   return tally;
