@@ -22,6 +22,7 @@ SlurmdParameters=config_overrides
 ReturnToService=2
 StateSaveLocation={folder}
 SlurmdSpoolDir={folder}
+TmpFS={folder}
 SlurmctldPidFile={folder}/slurmctld.pid
 SlurmdPidFile={folder}/slurmd.pid
 NodeName={host} NodeAddr=127.0.0.1 CPUs=256
