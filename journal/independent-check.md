@@ -39,14 +39,45 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | A second SIGINT within 1 s of the first was ignored | Fixed |
 | A signal during a long build ended it after 2 s, not "at once" | The manual now says 2 s, and the case follows it |
 | The limit on neurons times the longest delay was not in the manual | Added |
-| With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown; 1 of 35 such pauses. |
+| With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 44 such pauses. |
+| For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
 each machine's. And in several cuts every machine named every rank: the packet filter told callers apart by connection
 tracking, which can keep an old caller when a port is used again, so one link probably survived. With a filter that notes
 the caller at each SYN, the same program no longer did so in 16 cuts.
 
-## On separate machines
+## The last check, on one computer
+
+Commit d4c3906 ran the 14 scenario settings below with three seeds each, on 6 cores a seed, and all 21 cases (108 claims)
+three times. No promise was broken.
+
+| Setting | Variants |
+| --- | --- |
+| `one_machine`, `sixteen` | With power losses; `sixteen` routed and direct, with cuts |
+| `crowd` | 75 processes on 9 machines with cuts, and on one |
+| `uneven`, `uneven_machines` | With power losses; each begun by release 0.1.0 (3793120); `uneven` also without `--audit` |
+| `mpi`, `slurm` | Open MPI and MPICH on `wide.toml`; `srun` without MPI and with PMIx |
+
+The 42 runs had 171 kills, 317 crashes, 175 pauses, 30 power losses, 60 cuts, 36 empty, old or damaged disks and 81 stops.
+They gave 135,515 status samples and 20,549 reads of the record. `uneven` also passed under the thread sanitizer.
+
+Five runs first raised an alarm that was the check's own:
+
+- **A wrong rank.** In a storm, a pause struck while the first machine was starting. Its three ranks were missing from the
+  list of pids, so the pause of rank 36 was noted as 33. With that number corrected both histories pass, as do new runs.
+- **A fall taken for a rollback.** `resumes_at_saved` took the moment of recovery in the table above for a start before a
+  saved step. It now excuses a fall to the machine's own last save if, before that machine advances, exits or starts again,
+  it says that it goes on, and never from below the save. A first version took any later such line, and a review rejected it
+  as weaker. All histories were judged again by the present one.
+- **Three Slurms at once.** `srun` twice failed to launch a PMIx step, and exited with 0; spikemux never started. The three
+  had the same job numbers, from which PMIx and Open MPI name files. With different numbers, all three seeds pass.
+
+Every command in the README and `docs/` that fits one computer was run, at commits from 516a493 to 9206948, and worked.
+Left out were `scripts/test` and `scripts/lint`, `scp`, `sudo apt-get`, `plot_sweep.py` and `pip` with build isolation. The
+benchmarks ran at a small size, or for their first 8 s.
+
+## On separate machines, before release 0.1.0
 
 Sixteen one-core virtual machines with local disks ran 40 processes of 2 threads, with a burst every 14 ms, a checkpoint
 every 15 ms, `--audit` and a timeout of 20 s. After the faults each run was stopped by a signal, and finished on 32
@@ -72,7 +103,7 @@ times are rounded to 0.1 s, and the clocks differ by tens of milliseconds. In on
 again. In the other, a machine named every rank, as two more did while that cut was being healed; it fits links that
 come back one by one, but that is not proven. With every fault's end moved 0.1 s earlier, no check fails.
 
-## On one computer
+## On one computer, before release 0.1.0
 
 These "machines" were folders, ports and ext4 images on one loaded 32-core computer. The runs below came after the fixes,
 with `--long --privileged`, and broke no promise. The kills and crashes include those in a recovery and in the final save.

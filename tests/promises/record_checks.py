@@ -7,7 +7,7 @@ import re
 from collections.abc import Callable
 
 from evidence import Evidence, Violations
-from history import Exit, Fault, Line, Read, Refusal, Sample
+from history import Exit, Fault, Line, Read, Refusal, Sample, Start
 
 COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
 # The clocks of two machines differ, and each machine hears of a save at its own time.
@@ -79,11 +79,18 @@ def _saved_by(evidence: Evidence) -> Callable[[float], int]:
 
 
 def _is_recovering_to(evidence: Evidence, earlier: Sample, later: Sample, step: int) -> bool:
-    """A recovering machine first falls back to the save that it knows of, and then says where all go on."""
-    lines = (line.text for line in evidence.history.of(Line, later.machine) if line.begin >= earlier.begin)
-    said = next(filter(None, map(GOING_ON.search, lines)), None)
+    """A recovering machine first falls back to the save that it knows of.
+
+    Before it advances, exits or starts again, it must say that it goes on, and never from below `step`.
+    """
+    history, machine = evidence.history, later.machine
+    advances = [sample for sample in history.of(Sample, machine) if sample.done_step > later.done_step]
+    turns = (*advances, *history.of(Exit, machine), *history.of(Start, machine))
+    deadline = min((event.end for event in turns if event.end > later.end), default=math.inf)
+    lines = [line.text for line in history.of(Line, machine) if earlier.begin <= line.begin < deadline]
+    named = [int(said[1]) for said in map(GOING_ON.search, lines) if said]
     fell_back = later.last_saved_step == later.done_step < earlier.done_step
-    return fell_back and said is not None and int(said[1]) >= step
+    return fell_back and min(named, default=-1) >= step
 
 
 def resumes_at_saved(evidence: Evidence) -> Violations:

@@ -132,17 +132,19 @@ class CheckerTest(unittest.TestCase):
                 self.assertIn(check, judge(doctor(honest())))
 
     def test_a_fall_below_a_save_needs_a_recovery_that_goes_on_from_it(self) -> None:
-        lagging = [
-            replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60),
-            sample(0, 27.5, "running", 60),
-        ]
-        for words, rejected in (
-            ("going on from step 75", False),
-            ("going on from step 60", True),
-            ("", True),
+        lagging = replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60)
+        fall = [*honest(), lagging, sample(0, 27.5, "running", 60)]  # It has advanced by 28.5.
+        for steps_by_time, rejected in (
+            ({27.6: 75}, False),
+            ({27.6: 60}, True),
+            ({}, True),
+            ({28.6: 75}, True),
+            ({41: 90}, True),
+            ({27.35: 75, 27.4: 60}, True),
+            ({27.6: 75, 27.7: 60}, True),
         ):
-            found = judge([*honest(), *lagging, Line(0, 27.6, 27.6, words)])
-            self.assertEqual("resumes_at_saved" in found, rejected, words)
+            lines = [Line(0, time, time, f"going on from step {n}") for time, n in steps_by_time.items()]
+            self.assertEqual("resumes_at_saved" in judge([*fall, *lines]), rejected, steps_by_time)
 
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
