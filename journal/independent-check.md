@@ -39,7 +39,7 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | A second SIGINT within 1 s of the first was ignored | Fixed |
 | A signal during a long build ended it after 2 s, not "at once" | The manual now says 2 s, and the case follows it |
 | The limit on neurons times the longest delay was not in the manual | Added |
-| With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 44 such pauses. |
+| With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 43 such pauses. |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
@@ -73,9 +73,28 @@ Five runs first raised an alarm that was the check's own:
 - **Three Slurms at once.** `srun` twice failed to launch a PMIx step, and exited with 0; spikemux never started. The three
   had the same job numbers, from which PMIx and Open MPI name files. With different numbers, all three seeds pass.
 
-Every command in the README and `docs/` that fits one computer was run, at commits from 516a493 to 9206948, and worked.
+Every command in the README and `docs/` that fits one computer was run, at commits from c77b819 to 257e04e, and worked.
 Left out were `scripts/test` and `scripts/lint`, `scp`, `sudo apt-get`, `plot_sweep.py` and `pip` with build isolation. The
 benchmarks ran at a small size, or for their first 8 s.
+
+## The last check, on separate machines
+
+Commit d4c3906 ran on sixteen one-core virtual machines with local disks, with a checkpoint every 15 ms, `--audit` and a
+timeout of 20 s. Halfway, all machines were frozen and lost power, and came back with the second layout. At the end each run
+was stopped by a signal, and finished on 32 processes with uneven shares. Each ran once, and no check failed.
+
+| Routing | Model | Processes | Steps | Status samples | Reads |
+| --- | --- | --- | ---: | ---: | ---: |
+| Routed | `wide.toml` | 19 uneven, with 2 workers sharing by source; then 70 | 256,380 | 15,246 | 649 |
+| Direct | `bursting.toml`, with a burst every 14 ms | 40; then the 19 | 162,720 | 18,953 | 814 |
+
+Each run also had 2 kills, 4 pauses, 4 two-way and 4 one-way cuts, 2 power losses and 2 emptied disks. In the direct run, the
+first machine was then replaced by a new one; in those 44 s the others timed out and were resumed. The run simulated again
+within 0.32 s of a kill, 0.74 s of a cut's end, and 2.1 s of a machine's return.
+
+The beacons found all 16 cuts, each 3.96 to 4.07 s long for a planned 4 s. They also showed that the clocks differed by up to
+0.13 s, more than the 0.1 s that the first check had allowed. With one rank removed from a status sample in a cut's last 0.1 s,
+the direct run's history was rejected.
 
 ## On separate machines, before release 0.1.0
 
