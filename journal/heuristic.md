@@ -62,7 +62,8 @@ the cube root of the workers beyond 8.
 The choice is made before any spike, and slots depend on it. It cannot know that hubs keep their rows in the cache, which
 moves the tie from about 25 synapses to 10 on two workers.
 
-The sweep is now within 5% at 58 of 60 points, and at worst 6% off. On 60 points that we had not fitted to, 55 to 57 are;
+One quiet sweep was then within 5% at 58 of 60 points, and at worst 6% off. That was a lucky run: three more on the idle
+machine gave 51, 55 and 55, mostly missing at other points each time. On 60 points that we had not fitted to, 55 to 57 are;
 the two that always miss, by 17 to 36%, have hubs and lie near the tie.
 
 ## Measuring

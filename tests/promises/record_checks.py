@@ -87,10 +87,11 @@ def _is_recovering_to(evidence: Evidence, earlier: Sample, later: Sample, step: 
     advances = [sample for sample in history.of(Sample, machine) if sample.done_step > later.done_step]
     turns = (*advances, *history.of(Exit, machine), *history.of(Start, machine))
     deadline = min((event.end for event in turns if event.end > later.end), default=math.inf)
-    lines = [line.text for line in history.of(Line, machine) if earlier.begin <= line.begin < deadline]
-    named = [int(said[1]) for said in map(GOING_ON.search, lines) if said]
+    lines = [line for line in history.of(Line, machine) if earlier.begin <= line.begin < deadline]
+    named = [(line.begin, int(said[1])) for line in lines if (said := GOING_ON.search(line.text))]
+    says_so_afterwards = any(time >= later.begin for time, _ in named)
     fell_back = later.last_saved_step == later.done_step < earlier.done_step
-    return fell_back and min(named, default=-1) >= step
+    return fell_back and says_so_afterwards and all(number >= step for _, number in named)
 
 
 def resumes_at_saved(evidence: Evidence) -> Violations:

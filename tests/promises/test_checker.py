@@ -140,6 +140,8 @@ class CheckerTest(unittest.TestCase):
             ({}, True),
             ({28.6: 75}, True),
             ({41: 90}, True),
+            ({27.35: 75}, True),
+            ({27.35: 60, 27.6: 75}, True),
             ({27.35: 75, 27.4: 60}, True),
             ({27.6: 75, 27.7: 60}, True),
         ):
