@@ -68,8 +68,8 @@ Five runs first raised an alarm that was the check's own:
   list of pids, so the pause of rank 36 was noted as 33. With that number corrected both histories pass, as do new runs.
 - **A fall taken for a rollback.** `resumes_at_saved` took the moment of recovery in the table above for a start before a
   saved step. It now excuses a fall to the machine's own last save if, before that machine advances, exits or starts again,
-  it says that it goes on, and never from below the save. A first version took any later such line, and a review rejected it
-  as weaker. All histories were judged again by the present one.
+  it says that it goes on, and never from below the save. Reviews rejected three versions as weaker: they took any later
+  such line, one from before the fall, or one after an exit during the sample. All histories were judged again by the present one.
 - **Three Slurms at once.** `srun` twice failed to launch a PMIx step, and exited with 0; spikemux never started. The three
   had the same job numbers, from which PMIx and Open MPI name files. With different numbers, all three seeds pass.
 

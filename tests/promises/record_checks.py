@@ -86,7 +86,7 @@ def _is_recovering_to(evidence: Evidence, earlier: Sample, later: Sample, step: 
     history, machine = evidence.history, later.machine
     advances = [sample for sample in history.of(Sample, machine) if sample.done_step > later.done_step]
     turns = (*advances, *history.of(Exit, machine), *history.of(Start, machine))
-    deadline = min((event.end for event in turns if event.end > later.end), default=math.inf)
+    deadline = min((event.end for event in turns if event.end >= later.begin), default=math.inf)
     lines = [line for line in history.of(Line, machine) if earlier.begin <= line.begin < deadline]
     named = [(line.begin, int(said[1])) for line in lines if (said := GOING_ON.search(line.text))]
     says_so_afterwards = any(time >= later.begin for time, _ in named)

@@ -148,6 +148,17 @@ class CheckerTest(unittest.TestCase):
             lines = [Line(0, time, time, f"going on from step {n}") for time, n in steps_by_time.items()]
             self.assertEqual("resumes_at_saved" in judge([*fall, *lines]), rejected, steps_by_time)
 
+    def test_a_line_of_the_next_command_excuses_no_fall(self) -> None:
+        lagging = replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60)
+        fallen = replace(sample(0, 27.5, "running", 60), end=27.8)
+        events = [*honest(), lagging, fallen, Line(0, 27.9, 27.9, "going on from step 75")]
+        self.assertNotIn("resumes_at_saved", judge(events))
+        for kind in (Exit, Start):
+            turn = next(event for event in honest() if isinstance(event, kind))
+            for time in (27.6, 27.85):  # during the sample, and after it
+                moved = replace(turn, machine=0, begin=time, end=time)
+                self.assertIn("resumes_at_saved", judge([*events, moved]), (kind, time))
+
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
         self.assertEqual(checks, {check for check, _ in DOCTORED})
