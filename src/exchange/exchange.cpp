@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 #include <optional>
 
 #include "exchange/tables/builder.hpp"
@@ -175,8 +174,7 @@ void Exchange::finish() {
                    ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
                    : make_compressed_inbox(self.tables, self.router, self.options, self.workers);
   const Worker workers = self.tables.workers;
-  const std::vector<Slot>& slots = self.tables.slot_counts;
-  if (self.tables.hands_over()) self.handover.emplace(workers, std::reduce(slots.begin(), slots.end()));
+  if (self.tables.hands_over()) self.handover.emplace(workers, self.tables.slots());
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
   self.phase = Phase::finished;

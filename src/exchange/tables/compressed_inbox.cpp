@@ -1,7 +1,6 @@
 #include "exchange/tables/compressed_inbox.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "exchange/group/buffers.hpp"
 
@@ -16,7 +15,7 @@ std::size_t spikes_per_lookup(const Tables& tables) {
 }
 
 double spikes_for(double deliveries_per_worker, const Tables& tables, const Placement& placement) {
-  const double synapses = std::accumulate(tables.slot_counts.begin(), tables.slot_counts.end(), 1.0);
+  const auto synapses = static_cast<double>(tables.slots() + 1);
   return deliveries_per_worker * tables.workers * static_cast<double>(placement.sources()) / synapses;
 }
 

@@ -1,7 +1,6 @@
 // Sharing::by_source: two ways for workers to divide the rows that an interval reaches.
 #include <algorithm>
 #include <atomic>
-#include <numeric>
 #include <utility>
 
 #include "exchange/tables/compressed_inbox.hpp"
@@ -146,7 +145,7 @@ std::vector<TypeRange> type_claims(const Tables& tables) {
     packed += section.packed;
   }
   const std::vector<Slot>& slots = tables.slot_counts;
-  const Slot all_slots = std::accumulate(slots.begin(), slots.end(), Slot{0});
+  const Slot all_slots = tables.slots();
   const std::size_t count = type_claims_for(tables.workers, tables.rows_per_source());
   // Only strips can be looked up by type.
   if (count == 0 || packed * static_cast<double>(count) >= 2 * in_strips) return {};

@@ -35,6 +35,8 @@ struct Tables {
     return grouping == Grouping::per_thread ? thread : thread % workers;
   }
 
+  Slot slots() const { return std::accumulate(slot_counts.begin(), slot_counts.end(), Slot{0}); }
+
   /// Means over the wanted sources and all tables, and never 0. Empty rows in strips count.
   double rows_per_source() const { return per_source(row_counts); }
   double synapses_per_source() const { return per_source(slot_counts); }

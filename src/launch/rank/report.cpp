@@ -63,19 +63,25 @@ Figures reduced(Communicator& communicator, Figures figures, Reduction reduction
   return figures;
 }
 
+/// Collective: each rank adds its value to one of so many bins.
+std::vector<std::uint64_t> summed_in_bins(Communicator& communicator, std::size_t bins, std::size_t own_bin,
+                                          std::uint64_t value) {
+  std::vector<std::uint64_t> values(bins);
+  values[own_bin] = value;
+  return all_reduce(communicator, Channel::main, values, Reduction::sum);
+}
+
 std::uint64_t messages_of_busiest_host(Communicator& communicator, std::uint64_t own) {
-  std::vector<std::uint64_t> by_host(communicator.machines().count());
-  by_host[communicator.machines().of(communicator.rank())] = own;
-  by_host = all_reduce(communicator, Channel::main, by_host, Reduction::sum);
+  const Machines& machines = communicator.machines();
+  const auto by_host = summed_in_bins(communicator, machines.count(), machines.of(communicator.rank()), own);
   return *std::max_element(by_host.begin(), by_host.end());
 }
 
 /// For --shares: with these, all processes would have computed for about equally long.
 std::string balanced_shares(Communicator& communicator, const Placement& placement, std::uint64_t compute_ns,
                             std::uint64_t intervals) {
-  std::vector<std::uint64_t> times(communicator.size());
-  times[communicator.rank()] = compute_ns / std::max<std::uint64_t>(1, intervals);
-  times = all_reduce(communicator, Channel::main, times, Reduction::sum);
+  const std::uint64_t per_interval = compute_ns / std::max<std::uint64_t>(1, intervals);
+  const auto times = summed_in_bins(communicator, communicator.size(), communicator.rank(), per_interval);
   std::vector<double> speeds;
   for (Rank rank = 0; rank < times.size(); ++rank) {
     speeds.push_back((placement.count_on(rank) + 1.0) / static_cast<double>(times[rank] + 1));

@@ -133,7 +133,8 @@ double bytes_per_entry(double spikes_per_step, Compression compression) {
 
 Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz) {
   const Placement placement = options.placement(model, processes);
-  const double neurons = placement.largest_count();
+  const std::uint32_t most_neurons = placement.largest_count();
+  const double neurons = most_neurons;
   // As if all processes were like the largest.
   const double parts = options.shares.empty() ? processes : static_cast<double>(model.neurons()) / neurons;
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
@@ -145,7 +146,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
-  const InputGeometry geometry(Share::largest(placement.largest_count(), options.threads, workers),
+  const InputGeometry geometry(Share::largest(most_neurons, options.threads, workers),
                                exchange.sharing == Sharing::by_source ? workers : 1, model.interval_steps,
                                delay_bound(model));
   const InputGrid grid(model);
