@@ -26,3 +26,26 @@ each interval. [Times by machine and interval](waiting.md) later bore that out, 
 With `off` at 256 machines in the study, the fit's mean error rose from 14% to 27%: that run takes three times what the
 others predict. A cost for each message in the computing, for the tunnel's use of the core, gave 22%. We kept the
 model as it was, because its prediction lies at 1.0, where any change of ours could be chosen for the answer it gives.
+
+## 1,000 machines
+
+Mean ms an interval of the stand-in at 4,000×2, in the order of the runs:
+
+| Machines | Cluster of 1,000, first series | Second series | Other clusters |
+| ---: | --- | --- | --- |
+| 256 | 60.3, 69.6, 52.5 | 36.2, 34.8, 47.6 | 18.8, 20.1 |
+| 717 | | | 14.1 (13.7–15.0) |
+| 1,000 | 41.6, 41.6, 33.5 | 24.5, 25.5, 25.9 | |
+
+The same program on as many machines took from 19 to 70 ms, so only runs that take turns on one cluster can be compared. Each run on
+1,000 took 0.54 to 0.73 times as long as the next on 256: one stage more costs less than four times the processes on a core.
+Our first series was flawed. The 744 idle machines began the next run too early, and called at the others' ports during the last seconds of
+each run on 256. The second series kept them quiet, and gave the same ratio.
+
+The run with faults took 18 ms an interval before its recovery and 35 after it. That looked like something a recovery leaves behind, but
+the first series had been as slow without one. We did not prove that it was drift.
+
+A bare exchange with 117 spikes from each machine took 11.3 ms on 717 machines, and 25.5 ms on these 1,000.
+
+The cut took 12 s to reach every machine. Meanwhile `waiting_for` named up to 21 machines, which fits both ends of each link cut so far, and
+then the two. One of the two named all others, its companion too: the [gap in large runs](epochs-and-waiting.md), seen on real machines.
