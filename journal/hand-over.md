@@ -87,7 +87,18 @@ The simulator divided and branched for each handed-over delivery, and did not pr
 11.1 to 7.6, and its real-time factor from 1.14 (1.08–1.19) to 0.98 (0.92–0.99), with the same record. `cortex_500k_fanout`
 itself is shared by target on 32 threads, and stayed at 1.85.
 
-On Zen 3 the gain is smaller, from 22.5 to 19.5 on 24 workers. Adding to the input takes 4.3 there after its prefetch, and we
+The simulator also touched its rows' ends first, on top of its own paced prefetching. That pass is gone, since it gained
+nothing once spikes came in the order of their sources. Real-time factors on Zen 3, five turns each with a new seed:
+
+| Model, threads | With the pass | Without |
+| --- | ---: | ---: |
+| That sparse model, 24 | 1.72 (1.64–1.80) | 1.74 (1.64–1.76) |
+| `cortex_500k_fanout`, 32 | 2.85 (2.74–3.01) | 2.70 (2.62–2.74) |
+| `cortex_62k`, 32 | 0.91 (0.87–0.95) | 0.82 (0.81–0.91) |
+| `cortex_62k_stdp`, 32 | 2.79 (2.59–2.94) | 2.71 (2.60–2.75) |
+| `microcircuit`, 32 | 0.50 (0.49–0.55) | 0.50 (0.48–0.54) |
+
+On Zen 3 the library's gain is smaller, from 22.5 to 19.5 on 24 workers. Adding to the input takes 4.3 there after its prefetch, and we
 do not know why: the same loop takes 0.35 in the first-level cache, and prefetching for writing changed nothing clear.
 
 ## The dispatcher

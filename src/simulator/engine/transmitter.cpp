@@ -4,7 +4,7 @@
 #include <bitset>
 
 #include "simulator/engine/paced_prefetcher.hpp"
-#include "spikemux/row_prefetch.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -64,7 +64,6 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
                            const std::function<void(const DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
   const bool learning = learns(store.type());
-  for (const Row& row : rows) SlotArray(store.record(0), store.record_bytes()).prefetch_ends(row);
   PacedPrefetcher records(rows, store.record(0), store.record_bytes(),
                           learning ? learning_batch_synapses : prefetch_lead);
   PacedPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double), 0);
