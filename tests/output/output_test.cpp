@@ -169,6 +169,13 @@ TEST_F(OutputTest, ThePlotShowsNamesAsTextAndWhereTheTimeWent) {
 #endif
 }
 
+TEST_F(OutputTest, PlotsTheReferenceWhoseReportHasNoPhases) {
+  const Path run = make_run("run", few_spikes, 1000);
+  write_file(run / "report.json", R"({"build_s": 0.5, "simulate_s": 0.125})");
+  plot_run(run, {}, path("plot.svg"));
+  EXPECT_THAT(content_of(path("plot.svg")), HasSubstr(">0.125 s</text>"));
+}
+
 TEST_F(OutputTest, ThePlotOfASilentOrADenseRunIsSmall) {
   for (const Step steps : {0, 30'000}) {
     plot_run(make_run(std::to_string(steps), dense_spikes(steps), 30'000), {}, path("plot.svg"));

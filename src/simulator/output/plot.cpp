@@ -36,6 +36,10 @@ WallTime read_wall_time(const Path& file) {
     };
     time.real_time_factor = seconds(report, "real_time_factor");
     time.phases_s.emplace_back("build", seconds(report, "build_s"));
+    if (!report.contains("phase_s")) {  // the reference's
+      time.phases_s.emplace_back("simulate", seconds(report, "simulate_s"));
+      return time;
+    }
     for (const char* phase : {"update", "exchange", "wait", "deliver", "checkpoint"}) {
       time.phases_s.emplace_back(phase, seconds(report.at("phase_s"), phase));
     }
