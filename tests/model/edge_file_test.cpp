@@ -59,6 +59,14 @@ TEST_F(EdgeFileTest, EveryWayToSaveItGivesTheSameModel) {
            "\"source\"\t\"target\"\t\"weight\"\t\"delay\"\n\"1\"\t12\t-2.5\t1.45\n# more\n3\t4\t1000\t.3\n",
            "# source target weight delay\n1.0e+00 1.2e+01 -2.5e+00 1.45e+00\n  3.0   4.0  1.0e+03 3.0e-01\n",
            "# source target weight delay\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1000,0.3\n",
+           "# source to target with weight and delay\n# "
+           "source,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
+           "# source to target, weight, delay (axonal "
+           "delay)\nsource,target,weight,delay\n1,12,-2.5,1.45\n3,4,1e3,.3",
+           "# source,target,weight,delay\n# weight and delay by source and "
+           "target\n1,12,-2.5,1.45\n3,4,1e3,.3",
+           "# source,target,weight,delay\n1,12,-2.5,1.45\n# source,target,weight,delay\n#1,1,1,1\n3,4,1e3,.3",
+           "source,target,weight,delay\n1,12,-2.5,1.45\n# target,source,weight,delay\n3,4,1e3,.3",
            "source,target,weight,delay\n1,12,-2.5,1.45\ntarget,source,weight,delay\n4,3,1000,0.3\n",
        }) {
     EXPECT_EQ(load(saved).digest, digest) << saved;
@@ -87,6 +95,9 @@ TEST_F(EdgeFileTest, RefusesEachMistakeWithItsLineAndCause) {
       {"source,target,weight,delay (s)\n1,2,3,4", "has no column delay"},
       {"source,target,weight,delay,Weight\n", "1: the header has more than one column weight"},
       {std::string("\xff\xfes\0o\0", 6), "1: this is not text in UTF-8"},
+      {header + "1,2,1,1\n#N/A,2,1,1", "3: the row begins with a spreadsheet's error, #N/A"},
+      {"# " + clean + "# target,source,weight,delay\n1,2,1,1", "4: this names the columns in another order"},
+      {"# " + clean + "# source to target: weight, delay\n1,2,1", "5: the header has 4 fields"},
       {header + "1,16,1,1", "2: the target 16 is out of range"},
       {header + "1.5,2,1,1", "2: the source 1.5 is out of range"},
       {header + "4294967297,2,1,1", "2: the source 4294967297 is out of range"},

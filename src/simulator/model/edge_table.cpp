@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "simulator/model/csv.hpp"
 #include "simulator/model/names.hpp"
@@ -17,6 +18,10 @@ constexpr auto none = std::string_view::npos;
 constexpr std::string_view separators = ",;\t| ";
 constexpr std::string_view column_names[] = {"source", "target", "weight", "delay"};
 constexpr std::uint64_t most_lines_above_header = 1000;
+constexpr std::string_view spreadsheet_errors[] = {"#N/A",   "#REF!", "#VALUE!", "#DIV/0!",
+                                                   "#NAME?", "#NUM!", "#NULL!"};
+
+bool is_comment(std::string_view line) { return trimmed(line).starts_with('#'); }
 
 /// Only the letters and digits count, so "# Source" and "delay (ms)" are known, but "delay (s)" is not.
 Column column_named(std::string_view title) {
@@ -32,7 +37,7 @@ Column column_named(std::string_view title) {
 
 /// NumPy writes its header as a comment.
 std::vector<Column> columns_in(std::string_view line, char separator) {
-  if (trimmed(line).starts_with('#')) line.remove_prefix(line.find('#') + 1);
+  if (is_comment(line)) line.remove_prefix(line.find('#') + 1);
   std::vector<std::string_view> titles;
   split_fields(line, separator, titles);
   std::vector<Column> columns(titles.size());
@@ -46,6 +51,14 @@ Names missing_from(const std::vector<Column>& columns) {
     if (std::ranges::find(columns, column) == columns.end()) missing.push_back(column_names[column]);
   }
   return missing;
+}
+
+/// Empty if no column is named twice.
+std::string_view repeated_in(const std::vector<Column>& columns) {
+  for (int column = 0; column < EdgeTable::other; ++column) {
+    if (std::ranges::count(columns, column) > 1) return column_names[column];
+  }
+  return {};
 }
 
 bool parse_number(std::string_view text, double& value) {
@@ -68,11 +81,14 @@ class HeaderDiagnosis {
  public:
   void consider(std::string_view line, std::uint64_t number) {
     for (const char separator : separators) {
-      const Names missing = missing_from(columns_in(line, separator));
+      const std::vector<Column> columns = columns_in(line, separator);
+      const Names missing = missing_from(columns);
       if (missing.size() >= fewest_missing_) continue;
       fewest_missing_ = missing.size();
       line_ = number;
-      cause_ = fmt::format("the header {} has no column {}", in_quotes(line), fmt::join(missing, ", "));
+      cause_ = missing.empty()
+                   ? fmt::format("the header has more than one column {}", repeated_in(columns))
+                   : fmt::format("the header {} has no column {}", in_quotes(line), fmt::join(missing, ", "));
     }
   }
 
@@ -107,24 +123,44 @@ EdgeTable::EdgeTable(const std::filesystem::path& file) : lines_(file) {
   diagnosis.refuse(lines_);
 }
 
-bool EdgeTable::adopt_header(std::string_view line) {
+std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) {
   for (const char separator : separators) {
     std::vector<Column> columns = columns_in(line, separator);
     if (!missing_from(columns).empty()) continue;
-    for (int column = 0; column < other; ++column) {
-      if (std::ranges::count(columns, column) == 1) continue;
-      refuse(fmt::format("the header has more than one column {}", column_names[column]));
-    }
-    separator_ = separator;
-    columns_ = std::move(columns);
-    return true;
+    if (!repeated_in(columns).empty()) break;
+    return Header{separator, std::move(columns), is_comment(line)};
   }
-  return false;
+  return std::nullopt;
+}
+
+bool EdgeTable::adopt_header(std::string_view line) {
+  std::optional<Header> header = header_in(line);
+  if (header) header_ = std::move(*header);
+  return header.has_value();
+}
+
+/// Refuses what only looks like a comment, since skipping it would silently give another network.
+void EdgeTable::read_comment(std::string_view line) {
+  line = trimmed(line);
+  for (const std::string_view error : spreadsheet_errors) {
+    if (line.starts_with(error)) refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
+  }
+  if (has_rows_ && !header_.is_comment) return;
+  std::optional<Header> header = header_in(line);
+  if (!header) return;
+  if (!has_rows_) {
+    spare_header_ = std::move(header);
+  } else if (header->columns != header_.columns &&
+             std::ranges::is_permutation(header->columns, header_.columns)) {
+    refuse("this names the columns in another order than the header; if it is a new header, remove its #");
+  }
 }
 
 bool EdgeTable::next(Row& row) {
   while (const auto line = lines_.next()) {
-    if (read_plain_row(*line, row) || read_any_row(*line, row)) return true;
+    if (!read_plain_row(*line, row) && !read_any_row(*line, row)) continue;
+    has_rows_ = true;
+    return true;
   }
   check_decimal_marks(true);
   return false;
@@ -134,19 +170,19 @@ bool EdgeTable::next(Row& row) {
 bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
   const char* at = line.data();
   const char* const end = at + line.size();
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
-    if (index > 0 && (at == end || *at++ != separator_)) return false;
+  for (std::size_t index = 0; index < header_.columns.size(); ++index) {
+    if (index > 0 && (at == end || *at++ != header_.separator)) return false;
     while (at != end && *at == ' ') ++at;
-    const Column column = columns_[index];
+    const Column column = header_.columns[index];
     if (column == other) {
-      const auto ends = [&](char c) { return c == separator_ || c == '\t' || c == '"' || c == '#'; };
+      const auto ends = [&](char c) { return c == header_.separator || c == '\t' || c == '"' || c == '#'; };
       at = std::find_if(at, end, ends);
       continue;
     }
     std::uint32_t id = 0;
     auto result = std::from_chars(at, column <= target ? end : at, id);
     row[column] = id;
-    if (result.ec != std::errc() || (result.ptr != end && *result.ptr != separator_)) {
+    if (result.ec != std::errc() || (result.ptr != end && *result.ptr != header_.separator)) {
       result = std::from_chars(at, end, row[column]);
       if (result.ec != std::errc()) return false;
       has_point_ = has_point_ || std::find(at, result.ptr, '.') != result.ptr;
@@ -158,22 +194,30 @@ bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
 
 /// False for a line that holds no row.
 bool EdgeTable::read_any_row(std::string_view line, Row& row) {
-  if (trimmed(line).starts_with('#')) return false;
+  if (is_comment(line)) {
+    read_comment(line);
+    return false;
+  }
   split_record(line);
   if (std::ranges::all_of(fields_, &std::string_view::empty)) return false;
   // Files that were joined repeat their header, and a comment may have passed for the first one.
   const bool may_be_header = record_.empty() && line.find_first_of("yY") != none;
   if (may_be_header && adopt_header(line)) return false;
 
-  while (fields_.size() > columns_.size() && fields_.back().empty()) fields_.pop_back();
-  if (fields_.size() != columns_.size()) {
-    const bool may_be_commas = separator_ == ',' && fields_.size() > columns_.size();
-    refuse(fmt::format("the header has {} fields separated by {}, but this row has {}{}", columns_.size(),
-                       in_quotes({&separator_, 1}), fields_.size(),
+  while (fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
+  if (fields_.size() != header_.columns.size()) {
+    if (spare_header_ && !has_rows_ && record_.empty()) {
+      header_ = *std::exchange(spare_header_, std::nullopt);
+      return read_any_row(line, row);
+    }
+    const bool may_be_commas = header_.separator == ',' && fields_.size() > header_.columns.size();
+    refuse(fmt::format("the header has {} fields separated by {}, but this row has {}{}",
+                       header_.columns.size(), in_quotes({&header_.separator, 1}), fields_.size(),
                        may_be_commas ? "; are there commas within its numbers?" : ""));
   }
-  for (std::size_t index = 0; index < columns_.size(); ++index) {
-    if (columns_[index] != other) row[columns_[index]] = read_number(fields_[index], columns_[index]);
+  for (std::size_t index = 0; index < header_.columns.size(); ++index) {
+    if (header_.columns[index] != other)
+      row[header_.columns[index]] = read_number(fields_[index], header_.columns[index]);
   }
   check_decimal_marks(false);
   return true;
@@ -181,12 +225,12 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
 
 void EdgeTable::split_record(std::string_view line) {
   record_.clear();
-  if (split_fields(line, separator_, fields_)) return;
+  if (split_fields(line, header_.separator, fields_)) return;
   const std::uint64_t first_line = lines_.line_number();
   record_ = line;
   while (const auto more = lines_.next()) {
     record_.append("\n").append(*more);
-    if (more->find('"') != none && split_fields(record_, separator_, fields_)) return;
+    if (more->find('"') != none && split_fields(record_, header_.separator, fields_)) return;
     if (record_.size() > LineReader::longest_line) break;
   }
   lines_.refuse_at(first_line, "a quote is never closed");

@@ -21,7 +21,15 @@ class EdgeTable {
   [[noreturn]] void refuse(std::string_view cause) const { lines_.refuse(cause); }
 
  private:
+  struct Header {
+    char separator = ',';  ///< A space stands for any run of spaces and tabs.
+    std::vector<Column> columns;
+    bool is_comment = false;
+  };
+
+  static std::optional<Header> header_in(std::string_view line);
   bool adopt_header(std::string_view line);
+  void read_comment(std::string_view line);
   bool read_plain_row(std::string_view line, Row& row);
   bool read_any_row(std::string_view line, Row& row);
   void split_record(std::string_view line);
@@ -30,8 +38,10 @@ class EdgeTable {
   void check_decimal_marks(bool at_end) const;
 
   LineReader lines_;
-  char separator_ = ',';  ///< A space stands for any run of spaces and tabs.
-  std::vector<Column> columns_;
+  Header header_;
+  /// From a later comment. It serves if the first row shows that a sentence has passed for the header.
+  std::optional<Header> spare_header_;
+  bool has_rows_ = false;
   std::string record_;  ///< A row that spans lines.
   std::vector<std::string_view> fields_;
 
