@@ -37,7 +37,6 @@ class TileValues {
   }
 
   bool empty() const { return values_.size() == 0; }
-  bool varies() const { return varies_; }
   View view() const { return {values_.data(), varies_ ? ~std::size_t{0} : 0}; }
   std::size_t bytes() const { return values_.bytes(); }
 
