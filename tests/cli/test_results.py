@@ -70,6 +70,13 @@ def test_a_network_that_never_fires(lab):
     assert lab.call("spikes", "run").stdout == ""
 
 
+def test_a_run_of_no_steps(lab):
+    lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 2, "--duration", 0)
+    assert lab.report()["synaptic_events"] == 0
+    lab.call("resume", "run", "--duration", 20)
+    lab.check()
+
+
 def test_compare_names_the_first_difference(lab):
     lab.call("run", MODEL, "--out", "run")
     lab.call("run", MODEL, "--out", "seed", "--seed", 8)

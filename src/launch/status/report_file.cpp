@@ -18,6 +18,8 @@ Path report_file(const Path& folder) { return folder / "report.json"; }
 Report common_report(const sim::Model& model, const RunResult& result, std::uint64_t synapses,
                      Duration build) {
   const double simulated_s = (result.last_step - result.first_step) * model.step_ms / 1000;
+  Totals totals = result.totals;
+  totals.resize(sim::total_count);  // A run of no steps has none.
   Report report = {
       {"format", format_version},
       {"version", SPIKEMUX_VERSION},
@@ -35,11 +37,11 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
       {"synapses", synapses},
       {"spikes", result.recorded_spikes},
       {"intervals", (result.last_step + model.interval_steps - 1) / model.interval_steps},
-      {"synaptic_events", result.totals.at(sim::total_synaptic_events)},
+      {"synaptic_events", totals.at(sim::total_synaptic_events)},
       {"record_digest", hex(result.record_digest)},
   };
-  if (result.totals.at(sim::total_unaudited_steps) == 0) {
-    report["delivery_digest"] = hex(result.totals.at(sim::total_delivery_digest));
+  if (totals.at(sim::total_unaudited_steps) == 0) {
+    report["delivery_digest"] = hex(totals.at(sim::total_delivery_digest));
   }
   report["build_s"] = to_seconds(build);
   report["start_s"] = to_seconds(result.start);
