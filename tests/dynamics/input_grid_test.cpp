@@ -51,6 +51,13 @@ TEST(InputGrid, KeepsEveryDigitAndLeavesRoom) {
   }
 }
 
+TEST(InputGrid, ResolvesWeightsThatLearnFromZero) {
+  const InputGrid grid(model_of(synapse_type("additive", "stdp_pl_synapse_hom", "mu = 0, lambda = 0.01") +
+                                population("a", 10, "iaf_psc_delta") + all_to_all("a", "a", "0") +
+                                "\nsynapse_type = 'additive'"));
+  EXPECT_EQ(grid.effective(0.007), 0.007F);
+}
+
 TEST(InputGrid, RefusesWhatNoGridHolds) {
   EXPECT_THAT(
       [] {

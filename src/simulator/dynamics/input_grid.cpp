@@ -50,11 +50,16 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   const bool listed = projection.rule == Rule::from_file;
   Needs needs = {listed ? bounds.largest_weight : large_draw(projection.weight, bounds.largest_weight),
                  bounds.largest_weight, bounds.small_weight};
+  const auto& synapse = model.synapse_types[projection.type].model;
+  if (const auto* rule = std::get_if<StdpSynapse>(&synapse);
+      rule != nullptr && rule->mu == 0 && needs.largest == 0) {
+    const double increment = std::abs(rule->lambda);  // Additive learning leaves 0 in such steps.
+    needs = {increment, increment, increment};
+  }
   if (needs.largest == 0) return {};
   if (needs.small == 0) needs.small = needs.large;
   needs.quantum = exponent_above(needs.small) - float_digits;
 
-  const auto& synapse = model.synapse_types[projection.type].model;
   if (std::holds_alternative<StaticSynapse>(synapse)) {
     if (needs.small != needs.largest) return needs;
     // A single value, such as 100, needs only the digits that it has.
