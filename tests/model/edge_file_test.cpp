@@ -42,6 +42,19 @@ TEST_F(EdgeFileTest, GivesItsRowsAndTheirExtremes) {
   EXPECT_EQ(model.interval_steps, 3U);
 }
 
+TEST_F(EdgeFileTest, ARunsOwnCopyKeepsTheRowsThatItBeganWith) {
+  const Digest digest = load(clean).digest;
+  const Path copy = file().replace_filename("m.toml");
+  write_file(copy, two_populations + "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'");
+  for (const char* comment : {"#N/A,2,1,1\n", "# target,source,weight,delay\n"}) {
+    write_file(file(), "# " + clean + comment);
+    EXPECT_THROW(load_model(copy), InputError) << comment;
+    const Model model = load_copy(copy);
+    EXPECT_EQ(model.digest, digest) << comment;
+    EXPECT_EQ(edges_of(model).size(), 2U) << comment;
+  }
+}
+
 TEST_F(EdgeFileTest, MayHaveNoRows) {
   const Model model = load(header);
   EXPECT_TRUE(edges_of(model).empty());

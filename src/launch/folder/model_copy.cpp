@@ -41,7 +41,7 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
   const Path file = model_folder(folder) / "model.toml";
   sim::Model model =
-      sim::load_model(file, {.duration_ms = settings_from(manifest.options).duration_ms}, surveyed);
+      sim::load_copy(file, {.duration_ms = settings_from(manifest.options).duration_ms}, surveyed);
   if (model.digest != manifest.model) {
     throw InputError(fmt::format("{} is not the model that this run started with", file.string()));
   }

@@ -11,7 +11,7 @@
 
 namespace spikemux::sim {
 
-/// Raised whenever the same model would give other bits.
+/// Part of the stored digest: checkpoints of another version are refused, so raising it needs a migration.
 inline constexpr std::uint32_t numerics_version = 1;
 inline constexpr std::uint32_t max_multiplicity = 1 << 24;
 

@@ -35,9 +35,8 @@ Edge edge_of(const EdgeTable::Row& row, double neurons, double step_ms, const Ed
 }
 
 /// Returns the rows' digest.
-Digest stream_edges(const Model& model, const std::filesystem::path& file,
+Digest stream_edges(const Model& model, EdgeTable table,
                     const std::function<void(std::span<const Edge>)>& take) {
-  EdgeTable table(file);
   const auto neurons = static_cast<double>(model.neurons());
   std::vector<Edge> batch;
   Digest digest = 0;
@@ -71,14 +70,14 @@ NeuronRange neurons_within(Extremes<SourceId> ids) {
 
 }  // namespace
 
-void survey_edges(const Model& model, Projection& projection) {
+void survey_edges(const Model& model, Projection& projection, bool is_new) {
   EdgeFile& file = projection.file;
   Extremes<SourceId> sources;
   Extremes<SourceId> targets;
   Extremes<Step> delays;
   Extremes<float> weights;
   file.rows = 0;
-  file.digest = stream_edges(model, file.path, [&](std::span<const Edge> edges) {
+  file.digest = stream_edges(model, {file.path, is_new}, [&](std::span<const Edge> edges) {
     file.rows += edges.size();
     for (const Edge& edge : edges) {
       sources.add(edge.source);
@@ -97,7 +96,7 @@ void survey_edges(const Model& model, Projection& projection) {
 
 void read_edges(const Model& model, const Projection& projection,
                 const std::function<void(std::span<const Edge>)>& take) {
-  if (stream_edges(model, projection.file.path, take) != projection.file.digest) {
+  if (stream_edges(model, {projection.file.path, /*is_new=*/false}, take) != projection.file.digest) {
     throw InputError(projection.file.path.string() + ": the file has changed since the model was loaded");
   }
 }

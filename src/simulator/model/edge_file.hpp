@@ -21,6 +21,7 @@ void read_edges(const Model& model, const Projection& projection,
                 const std::function<void(std::span<const Edge>)>& take);
 
 /// Checks every row of `projection.file.path`, and fills in the rest of `file`, `sources` and `targets`.
-void survey_edges(const Model& model, Projection& projection);
+/// `is_new` is false for a run's own copy, which must give the rows that the run began with.
+void survey_edges(const Model& model, Projection& projection, bool is_new = true);
 
 }  // namespace spikemux::sim

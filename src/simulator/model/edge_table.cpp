@@ -112,7 +112,7 @@ bool may_group_thousands(std::string_view number) {
 
 }  // namespace
 
-EdgeTable::EdgeTable(const std::filesystem::path& file) : lines_(file) {
+EdgeTable::EdgeTable(const std::filesystem::path& file, bool is_new) : lines_(file), is_new_(is_new) {
   HeaderDiagnosis diagnosis;
   while (const auto line = lines_.next()) {
     if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");
@@ -143,14 +143,15 @@ bool EdgeTable::adopt_header(std::string_view line) {
 void EdgeTable::read_comment(std::string_view line) {
   line = trimmed(line);
   for (const std::string_view error : spreadsheet_errors) {
-    if (line.starts_with(error)) refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
+    if (is_new_ && line.starts_with(error))
+      refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
   }
   if (has_rows_ && !header_.is_comment) return;
   std::optional<Header> header = header_in(line);
   if (!header) return;
   if (!has_rows_) {
     spare_header_ = std::move(header);
-  } else if (header->columns != header_.columns &&
+  } else if (is_new_ && header->columns != header_.columns &&
              std::ranges::is_permutation(header->columns, header_.columns)) {
     refuse("this names the columns in another order than the header; if it is a new header, remove its #");
   }

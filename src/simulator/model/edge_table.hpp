@@ -12,8 +12,8 @@ class EdgeTable {
   enum Column { source, target, weight, delay, other };
   using Row = std::array<double, other>;  ///< By Column.
 
-  /// Reads up to the header.
-  explicit EdgeTable(const std::filesystem::path& file);
+  /// Reads up to the header. If `is_new`, a comment that may be meant as a row or a header is refused.
+  EdgeTable(const std::filesystem::path& file, bool is_new);
 
   /// False at the end of the file. A value may be infinite or NaN.
   bool next(Row& row);
@@ -38,6 +38,7 @@ class EdgeTable {
   void check_decimal_marks(bool at_end) const;
 
   LineReader lines_;
+  bool is_new_;
   Header header_;
   /// From a later comment. It serves if the first row shows that a sentence has passed for the header.
   std::optional<Header> spare_header_;

@@ -59,11 +59,13 @@ void read_simulation(const Table& document, Model& model) {
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
 }
 
-Model read_model(const toml::table& root, const Path& file, std::span<const Projection> surveyed = {}) {
+Model read_model(const toml::table& root, const Path& file, bool is_new = true,
+                 std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus"});
   ModelDraft draft;
   draft.folder = file.parent_path();
+  draft.is_new = is_new;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);
@@ -98,8 +100,12 @@ std::vector<std::string> copy_edge_files(toml::table& document, const Path& from
 
 }  // namespace
 
-Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
-  return read_model(load_document(file, overrides), file, surveyed);
+Model load_model(const Path& file, const ModelOverrides& overrides) {
+  return read_model(load_document(file, overrides), file);
+}
+
+Model load_copy(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
+  return read_model(load_document(file, overrides), file, /*is_new=*/false, surveyed);
 }
 
 Model load_populations(const Path& file) {

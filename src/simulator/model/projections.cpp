@@ -153,7 +153,8 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   for (std::size_t index = 0; index < model.projections.size(); ++index) {
     Projection& projection = model.projections[index];
     if (projection.rule != Rule::from_file) continue;
-    index < surveyed.size() ? take_survey(surveyed[index], projection) : survey_edges(model, projection);
+    index < surveyed.size() ? take_survey(surveyed[index], projection)
+                            : survey_edges(model, projection, draft.is_new);
   }
   model.interval_steps = interval_of(model);
 }

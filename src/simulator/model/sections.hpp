@@ -30,6 +30,7 @@ class NameIndex {
 struct ModelDraft {
   Model model;
   std::filesystem::path folder;  ///< Edge files are relative to it.
+  bool is_new = true;            ///< Not a run's own copy.
   NameIndex synapse_types{"synapse type"};
   NameIndex populations{"population"};
 
