@@ -21,6 +21,8 @@ rows ran with virtual start times.
 | All clocks | 434 | 4,008 | 8,099 |
 | Rank 0's | 434 | 970 | 3,736 |
 
+[Sleepers](sleepers.md) later needed all clocks after all. Rank 0 now learns the latest in the join, and proposes once.
+
 To make room, the random part shrank from 40 bits to 24, and one count is 17 ms. Stored epochs are only ever compared as
 whole numbers, so old folders open as before. Two proposals with one counter now coincide once in 17 million.
 
@@ -28,8 +30,7 @@ The seed passes, but that shows little, as the new names send it down another pa
 only damaged and lost disks did not find the old failure in 20,000 seeds either. The evidence is a test in
 `tests/protocol/epoch_test.cpp`, which fails without the mend.
 
-What remains is the same resumable stop, if besides all that rank 0's clock was set back, or its launcher outlived the
-death of every process of the run.
+What remains is the same resumable stop, if besides all that the clocks were set back and the copy has lost its attendance.
 
 ## A test that had passed by luck
 

@@ -41,7 +41,7 @@ process had given way:
 A dismissed leader's followers used to linger, end epochs by calling strangers, and at last pass their timeout to a
 process that had just started. The leader now dismisses them, and a young process doubts a timeout.
 
-What remains: a sleeper takes part while its successor is down, if no process or disk knows better.
+That still let many sleepers in. [A sleeper without its successor](sleepers.md) has the rule that replaced it.
 
 ## A split ending
 

@@ -90,8 +90,11 @@ class Communicator {
 
   /// Collective. Returns once all processes are in one new epoch, later than each one's `newest_on_disk`.
   /// No other task may be in a call. `newest_begun` is the newest epoch that the disk shows all ranks to have
-  /// worked in. A process that has slept through a newcomer's was replaced, and gets a Fault.
-  Epoch join(Epoch newest_on_disk = 0, Epoch newest_begun = 0);
+  /// worked in, and `its_attendance` what attendance() gave then, if it was kept. A process whose successor
+  /// was in an epoch that any peer or disk knows gets a Fault.
+  Epoch join(Epoch newest_on_disk = 0, Epoch newest_begun = 0, ByteView its_attendance = {});
+  /// Says whose launchers took part in the epoch that was joined last. Not during a join.
+  Bytes attendance() const;
   /// Ends the epoch everywhere, as a replaced process would.
   void end_epoch();
   /// For a process that knows all results to be safe everywhere. A peer that has exited may then have left

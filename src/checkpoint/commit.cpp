@@ -78,7 +78,10 @@ CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail
 void declare_saved(const Context& context, Mark mark) {
   context.communicator.barrier(Channel::checkpoint);
   if (!context.keeps_record()) mark.held = 0;
-  if (context.leads()) put_mark(context.disk, context.folder, mark);
+  if (context.leads()) {
+    const bool is_alone = context.communicator.machines().count() == 1;
+    put_mark(context.disk, context.folder, mark, is_alone ? Bytes() : context.communicator.attendance());
+  }
   context.communicator.barrier(Channel::checkpoint);
 }
 

@@ -60,7 +60,11 @@ Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, 
   }
   if (machines.count() == 1) return machines;
 
-  if (probes) disk.create(checkpoints_in(folder) / probe.name());
+  if (probes) {
+    const auto file = disk.create(checkpoints_in(folder) / probe.name());
+    file->write(0, communicator.attendance());
+    file->sync();
+  }
   communicator.barrier(Channel::main);
   std::vector<Sighting> sightings;
   if (probes) {

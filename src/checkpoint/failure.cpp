@@ -11,6 +11,18 @@ int exit_status_of(const std::exception& error) {
   return dynamic_cast<const Fault*>(&error) != nullptr ? 3 : 1;
 }
 
+std::exception_ptr checkpoint::unless_overtaken(const Context& context, const std::exception_ptr& error) try {
+  try {
+    std::rethrow_exception(error);
+  } catch (const DiskError&) {
+    if (newest_epochs_in(context.disk, context.folder).named <= context.epoch) return error;
+  }
+  context.communicator.end_epoch();
+  return std::make_exception_ptr(EpochEnded("a later epoch has begun in the folder"));
+} catch (...) {  // another kind of error, or a disk that cannot even be listed
+  return error;
+}
+
 void checkpoint::spread_failure(Communicator& communicator, const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);

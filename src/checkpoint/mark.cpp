@@ -1,6 +1,7 @@
 #include "checkpoint/mark.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace spikemux::checkpoint {
 
@@ -10,13 +11,32 @@ std::optional<Mark> newest_mark(const std::vector<std::string>& names) {
   return *std::max_element(marks.begin(), marks.end());
 }
 
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark) {
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance) {
   const Path folder = record_in(run_folder);
-  disk.create(folder / mark.name())->sync();
+  const auto file = disk.create(folder / mark.name());
+  if (!attendance.empty()) file->write(0, attendance);
+  file->sync();
   disk.sync_folder(folder);
   for (const Mark& old : parse_all<Mark>(disk.list(folder))) {
     if (old < mark && old.saved <= mark.saved) disk.remove(folder / old.name());
   }
+}
+
+LastEpoch last_epoch_in(Disk& disk, const Path& run_folder, Epoch begun) {
+  constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
+  std::multimap<Epoch, Path, std::greater<>> files;
+  for (const Mark& mark : parse_all<Mark>(disk.list(record_in(run_folder))))
+    files.emplace(mark.epoch, record_in(run_folder) / mark.name());
+  for (const Probe& probe : parse_all<Probe>(disk.list(checkpoints_in(run_folder))))
+    files.emplace(probe.epoch, checkpoints_in(run_folder) / probe.name());
+  for (const auto& [epoch, path] : files) {
+    const auto file = epoch >= begun ? disk.open(path) : nullptr;
+    if (!file || file->size() == 0) continue;
+    Bytes bytes(std::min(file->size(), most_bytes));
+    bytes.resize(file->read(0, bytes));
+    return {epoch, std::move(bytes)};
+  }
+  return {begun};
 }
 
 void ensure_mark(Disk& disk, const Path& run_folder) {

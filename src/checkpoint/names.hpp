@@ -45,7 +45,8 @@ struct SegmentId {
   friend auto operator<=>(const SegmentId&, const SegmentId&) = default;
 };
 
-/// An empty file beside the segments, whose name says how far the run is saved. The largest one counts.
+/// A file beside the segments, whose name says how far the run is saved. The largest one counts. On several
+/// machines it holds the epoch's Communicator::attendance().
 struct Mark {
   Epoch epoch = 0;
   Step saved = 0;
@@ -67,8 +68,8 @@ struct SummaryId {
   static std::optional<SummaryId> parse(std::string_view name);
 };
 
-/// An empty file that lets machines see whether they share a folder. Until the epoch has a mark, it also
-/// keeps later starts from choosing an earlier epoch.
+/// A file that lets machines see whether they share a folder. Until the epoch has a mark, it also holds its
+/// attendance, and keeps later starts from choosing an earlier epoch.
 struct Probe {
   Epoch epoch = 0;
   Machine machine = 0;

@@ -16,10 +16,8 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// The mark that counts among all sites'.
-Mark agree_on_mark(const Context& context) {
-  Mark own{.ended = true};
-  if (context.leads()) own = newest_mark(context.disk.list(record_in(context.folder))).value_or(own);
+/// The largest of all processes' marks.
+Mark agree_on_mark(const Context& context, const Mark& own) {
   const auto parse = [](ByteView name) {
     return Mark::parse({reinterpret_cast<const char*>(name.data()), name.size()}).value();
   };
@@ -30,6 +28,29 @@ Mark agree_on_mark(const Context& context) {
                                                  if (parse(total) < parse(other))
                                                    total.assign(other.begin(), other.end());
                                                }));
+}
+
+/// This site's mark for its leader, or else one that is below all that a run writes.
+Mark stored_mark(const Context& context) {
+  const Mark none{.ended = true};
+  return context.leads() ? newest_mark(context.disk.list(record_in(context.folder))).value_or(none) : none;
+}
+
+/// Every site had the `reported` mark. Unless two still have it, a survivor may have slept through later
+/// saves of a successor that is now down. Nothing tells that from the plain loss of a disk.
+void doubt_single_witness(const Context& context, const Mark& stored, const Mark& reported,
+                          RunObserver& observer) {
+  if (reported.epoch == 0 || context.sites.count() == 1) return;
+  const bool agrees = stored >= reported;
+  const std::vector<std::uint64_t> sums = all_reduce(
+      context.communicator, Channel::main, {agrees ? 1U : 0U, agrees ? context.site() : 0}, Reduction::sum);
+  if (sums[0] > 1 || !is_first_on_machine(context.communicator)) return;
+  const std::string witness =
+      sums[0] == 0 ? "no disk" : "only the disk of " + context.sites.name(static_cast<Machine>(sums[1]));
+  observer.on_notice(
+      witness +
+      " knows how far the run was saved; if a replaced machine has woken, its successor's disk "
+      "may hold a later step");
 }
 
 std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts) {
@@ -154,13 +175,16 @@ void remove_outdated(const Context& context, const CheckpointId& newest, const R
 
 StartingPoint recover(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                       RunObserver& observer) {
-  const Mark mark = agree_on_mark(context);
+  const Mark stored = stored_mark(context);
+  const Mark mark = agree_on_mark(context, stored);
   // A run that finished without a checkpoint holds more of the record than it has saved of its state.
   if (const Step reached = std::max(mark.saved, mark.held); options.last_step < reached) {
     throw InputError(
         fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step));
   }
-  StartingPoint start = find_start(context, simulation, options, mark.saved, observer);
+  const Mark reported = agree_on_mark(context, options.reported);
+  doubt_single_witness(context, stored, reported, observer);
+  StartingPoint start = find_start(context, simulation, options, std::max(mark, reported).saved, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
   declare_saved(

@@ -6,6 +6,7 @@
 
 #include "checkpoint/failure.hpp"
 #include "checkpoint/interval_loop.hpp"
+#include "checkpoint/mark.hpp"
 
 namespace spikemux {
 
@@ -38,6 +39,7 @@ class Runner {
         called_(communicator.scheduler().now()) {
     recovery_.last_step = options.last_step;
     recovery_.needs_final_state = options.checkpoints.when != CheckpointPolicy::When::never;
+    recovery_.reported = mark_of_earlier_call();
   }
 
   RunResult run() {
@@ -51,6 +53,7 @@ class Runner {
       }
       if (damage) distrust(*damage);
       recovery_.recoveries = progress_.result.recoveries + 1;
+      recovery_.reported.saved = progress_.result.last_saved_step;
       observer_.on_rollback();
     }
   }
@@ -59,9 +62,18 @@ class Runner {
   /// A disk that spoils every file written to it must not make the run go round in circles.
   static constexpr int max_damages_without_progress = 8;
 
+  /// A host calls run() again if the epoch ends while it leaves.
+  Mark mark_of_earlier_call() const {
+    const Epoch joined = communicator_.liveness().epoch;
+    if (joined == 0 || !is_first_on_machine(communicator_)) return {};
+    const Mark mark = newest_mark(disk_.list(record_in(options_.folder))).value_or(Mark());
+    return mark.epoch == joined ? Mark{.epoch = joined, .saved = mark.saved} : Mark();
+  }
+
   RunResult run_epoch() {
     const Context context = join();
     const StartingPoint start = recover_or_refuse(context);
+    recovery_.reported.epoch = context.epoch;
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, progress_).run();
     RunResult result = progress_.result;
@@ -76,13 +88,14 @@ class Runner {
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
     if (is_refused) remove_probe(context);  // so the folder stays as it was
-    throw;
+    std::rethrow_exception(unless_overtaken(context, std::current_exception()));
   }
 
   Context join() {
     const bool lists = is_first_on_machine(communicator_);
     const StoredEpochs stored = lists ? newest_epochs_in(disk_, options_.folder) : StoredEpochs();
-    const Epoch epoch = communicator_.join(stored.named, stored.begun);
+    const LastEpoch last = lists ? last_epoch_in(disk_, options_.folder, stored.begun) : LastEpoch();
+    const Epoch epoch = communicator_.join(stored.named, last.epoch, last.attendance);
     const Digest model = simulation_.connect();
     return {communicator_,
             disk_,

@@ -90,7 +90,8 @@ Counts Saver::finish() {
   return *final_counts_;
 }
 
-std::exception_ptr Saver::fail(const std::exception_ptr& error) {
+std::exception_ptr Saver::fail(const std::exception_ptr& cause) {
+  const std::exception_ptr error = unless_overtaken(context_, cause);
   std::exception_ptr first;
   update([&] { first = error_ = error_ ? error_ : error; });
   spread_failure(context_.communicator, error);

@@ -40,7 +40,7 @@ class Saver {
   /// Waits for the job that ends the run, and returns the whole run's counts.
   Counts finish();
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
-  std::exception_ptr fail(const std::exception_ptr& error);
+  std::exception_ptr fail(const std::exception_ptr& cause);
 
  private:
   enum Waiter { simulation, packer, committer, collector, waiter_count };

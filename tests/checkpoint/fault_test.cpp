@@ -263,6 +263,19 @@ TEST_F(Faults, AFailureOfAnyDiskOperationStopsTheRunWithoutAFalseSave) {
   }
 }
 
+// As for a paused process in whose place another has recovered, in a shared folder.
+TEST_F(Faults, AFileThatALaterEpochRemovedEndsOnlyTheEpoch) {
+  std::atomic<bool> is_due = true;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "rename" || path.string().find(".state") == std::string::npos) return;
+    if (!is_due.exchange(false)) return;
+    const Epoch later = checkpoint::CheckpointId::parse(path.parent_path().filename().string())->epoch + 1;
+    std::ofstream(folder() / "checkpoints" / checkpoint::Probe{later, 0}.name()).flush();
+    for (const Path& file : files_in(path.parent_path(), ".tmp")) std::filesystem::remove(file);
+  };
+  EXPECT_EQ(finish(1, 1, 50).result.recoveries, 1U);
+}
+
 TEST_F(Faults, AnotherModelIsRefused) {
   finish(4, 2, 50);
   model.seed = 2;

@@ -187,7 +187,12 @@ void Cluster::note_change_of_disks() {
 }
 
 void Cluster::replace_machine(Machine machine, Duration downtime) {
+  timeline_.trace(Detail::events, "FAULT c{} is replaced", place(machine).computer);
   had_sleepers_ = true;
+  for (Process* process : processes()) {
+    process->notices.clear();
+    process->had_started_when_replaced = process->started_in != 0;
+  }
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
   if (!has_shared_disk_) change_disk(machine, {});
@@ -207,12 +212,50 @@ void Cluster::on_stage(Process& process, Stage stage) {
   strike_(process, stage);
 }
 
+void Cluster::check_nothing_betrays(const Process& sleeper) {
+  if (sleeper.earlier_epochs.empty()) return;  // like any process with an old disk
+  const auto was_with_successor = [&](Epoch epoch) {
+    return epoch > sleeper.earlier_epochs.back() &&
+           std::any_of(all_processes_.begin(), all_processes_.end(), [&](const Process& other) {
+             return other.rank == sleeper.rank && other.computer > sleeper.computer &&
+                    (other.epoch == epoch || std::ranges::count(other.earlier_epochs, epoch) > 0);
+           });
+  };
+  for (const Process& peer : all_processes_) {
+    if (peer.epoch != sleeper.epoch) continue;
+    if ((peer.mark && was_with_successor(peer.mark->epoch)) ||
+        (!peer.earlier_epochs.empty() && was_with_successor(peer.earlier_epochs.back()))) {
+      timeline_.fail(fmt::format("resume: {} takes part, though {} or its disk knows its successor's epoch",
+                                 sleeper.name, peer.name));
+    }
+  }
+}
+
+void Cluster::check_loss_is_said(const Process& sleeper, Step start) {
+  checkpoint::Mark newest;
+  bool has_two_marks = false;
+  for (const Process& peer : all_processes_) {
+    const auto has_said = [&](const char* words) { return peer.notices.find(words) != std::string::npos; };
+    if (peer.computer == sleeper.computer && (has_said("is lost") || has_said("knows how far"))) return;
+    if (peer.epoch != sleeper.epoch || !peer.mark) continue;
+    newest = std::max(newest, *peer.mark);
+    has_two_marks |= peer.computer != sleeper.computer;
+  }
+  // Otherwise all looks like a first start, or like a plain restart.
+  if (newest.saved <= start && (!sleeper.had_started_when_replaced || has_two_marks)) return;
+  timeline_.fail(fmt::format("resume: the run goes back to step {} without a word", start));
+}
+
 void Cluster::on_start(const Process& process) {
+  const Process* sleeper = replaced_member_of(process.epoch);
+  if (sleeper != nullptr) check_nothing_betrays(*sleeper);
   // A replaced machine that takes part again brings an old disk, and its successor's is not mended.
-  const Process* sleeper = has_shared_disk_ ? nullptr : replaced_member_of(process.epoch);
-  if (sleeper != nullptr) note_loss_of_files(machines().of(sleeper->rank));
-  if (sleeper != nullptr && unmended_.size() > 1 && process.started_after < process.resume_floor)
-    return around_.checker.forgive_all_checkpoints();
+  if (sleeper != nullptr && !has_shared_disk_) {
+    note_loss_of_files(machines().of(sleeper->rank));
+    // With the successor, the saved step must be back.
+    if (unmended_.size() > 1 && process.started_after < process.resume_floor)
+      return check_loss_is_said(*sleeper, process.started_after);
+  }
   around_.checker.check_start(process.started_after, process.resume_floor);
 
   // A process from before the change may be reporting a recovery from before it.
@@ -238,6 +281,7 @@ void Cluster::on_exit(Process& process) {
     }
     if (last_step_ == around_.model.last_step) return timeline_.finish();
     last_step_ = around_.model.last_step;
+    for (Process& old : all_processes_) old.is_superseded = true;
     plans_.push_back(plans_.back());  // a longer run is another, and refuses the shorter one's processes
   }
   start_job(chance_.spread(1ms, 300ms));

@@ -56,6 +56,9 @@ class Cluster {
   void start_job(Duration delay);
   void start(Rank rank, Duration delay);
   const Process* replaced_member_of(Epoch epoch) const;
+  /// For a replaced process that takes part in an epoch.
+  void check_nothing_betrays(const Process& sleeper);
+  void check_loss_is_said(const Process& sleeper, Step start);
   void on_stage(Process& process, Stage stage);
   void on_start(const Process& process);
   void on_exit(Process& process);

@@ -32,6 +32,7 @@ Faults::Faults(Timeline& timeline, Network& network, Checker& checker, Cluster& 
                                   &Faults::storm,
                                   &Faults::request_stop,
                                   &Faults::replace_living_machine,
+                                  &Faults::wake_sleeper_alone,
                                   &Faults::fill_disk,
                                   &Faults::fail_write,
                                   &Faults::lose_disk,
@@ -209,20 +210,6 @@ std::optional<Duration> Faults::request_stop(Process& victim) {
   timeline_.trace(Detail::events, "FAULT {} is asked to stop", victim.name);
   victim.is_asked_to_stop = true;
   return 0s;
-}
-
-std::optional<Duration> Faults::replace_living_machine(Process& victim) {
-  // Old processes that make up a whole run would be a second run in the folder, which launchers prevent.
-  if (cluster_.machines().count() == 1 || cluster_.has_replaced_processes()) return std::nullopt;
-  if (!cluster_.has_shared_disk() && !cluster_.has_recovered()) return std::nullopt;
-  std::vector<Process*> sleepers = cluster_.processes();
-  std::erase_if(sleepers, [&](const Process* process) { return process->computer != victim.computer; });
-  const Duration downtime = chance_.spread(1ms, 2s);
-  const Duration asleep = downtime + chance_.spread(1ms, 3s);
-  for (Process* process : sleepers) pause_for(*process, asleep);
-  timeline_.trace(Detail::events, "FAULT c{} is replaced", victim.computer);
-  cluster_.replace_machine(machine_of(victim), downtime);
-  return asleep;
 }
 
 }  // namespace spikemux::simulation

@@ -30,7 +30,21 @@ class Faults {
   std::optional<Duration> reset_links(Process& victim);
   std::optional<Duration> storm(Process& victim);
   std::optional<Duration> request_stop(Process& victim);
+
+  // replacements.cpp
+  struct Sleeper {
+    std::vector<Process*> processes;
+    Machine machine;
+    unsigned job;
+  };
+  bool may_replace_a_machine() const;
+  std::vector<Process*> processes_on(Machine machine) const;
   std::optional<Duration> replace_living_machine(Process& victim);
+  /// The replaced machine wakes when its successor has saved, and is down along with most who knew of it.
+  std::optional<Duration> wake_sleeper_alone(Process& victim);
+  void await_successor(const Sleeper& sleeper);
+  /// Returns for how long.
+  Duration take_down_witnesses(Machine replaced);
 
   // disk_faults.cpp
   bool may_lose_a_disk() const;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "checkpoint/mark.hpp"
+
 namespace spikemux::simulation {
 namespace {
 
@@ -68,7 +70,7 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
       in_run_ = nullptr;
       timeline_.trace(Detail::events, "has run to step {}", result->last_step);
       around_.checker.check_result(*result, last_step_);
-      if (result->finished && rank == 0 && !volume->is_spoilt)
+      if (result->finished && rank == 0 && !volume->is_spoilt && !is_superseded)
         around_.checker.check_durable_record(*volume, last_step_);
       reach(Stage::leave);
       return communicator.leave();
@@ -111,7 +113,12 @@ bool Process::on_disk_step(DiskStep step, const char* operation, const Path& pat
 }
 
 void Process::on_connect() {
+  if (epoch != 0) earlier_epochs.push_back(epoch);
   epoch = in_run_->liveness().epoch;
+  std::vector<std::string> names;
+  for (const Path& file : volume->files_in(checkpoint::record_in(run_folder)))
+    names.push_back(file.filename());
+  mark = checkpoint::newest_mark(names);
   resume_floor = around_.checker.resume_floor();
   received_ = 0;
   intervals_since_request_ = 0;
@@ -146,12 +153,14 @@ void Process::on_state(Step step, SourceId id, std::uint64_t state) {
 
 void Process::on_start(Step step) {
   timeline_.trace(Detail::events, "goes on after step {}", step);
+  started_in = epoch;
   started_after = step;
   reach(Stage::started);
 }
 
 void Process::on_saved(Step step) {
   timeline_.trace(rank == 0 ? Detail::events : Detail::disk, "saved step {}", step);
+  saved_step = step;
   has_saved_since_start = step > started_after;
   if (has_saved_since_start) around_.checker.check_all_received(epoch, step, "a process reports as saved");
   around_.checker.note_saved(step);
@@ -163,6 +172,9 @@ void Process::on_rollback() {
   reach(Stage::rollback);
 }
 
-void Process::on_notice(const std::string& text) { timeline_.trace(Detail::events, "notice: {}", text); }
+void Process::on_notice(const std::string& text) {
+  timeline_.trace(Detail::events, "notice: {}", text);
+  notices += text + "\n";
+}
 
 }  // namespace spikemux::simulation

@@ -1,6 +1,7 @@
 // One start of one rank: the production communicator, exchange and run(), on a simulated machine.
 #pragma once
 
+#include "checkpoint/names.hpp"
 #include "simulation/checker.hpp"
 #include "simulation/host.hpp"
 
@@ -68,11 +69,20 @@ class Process final : public Actor, HostWitness, RunObserver {
   // Set by faults.
   bool is_asked_to_stop = false;
   bool fails_next_write = false;
+  bool had_started_when_replaced = false;
+  bool is_superseded = false;  ///< Its run has finished without it, and a longer one may be recomputing it.
   Duration next_compute_delay{};
 
   Epoch epoch = 0;
-  Step resume_floor = 0;  ///< When it joined that epoch.
+  std::vector<Epoch> earlier_epochs;
+  // When it joined that epoch.
+  Step resume_floor = 0;
+  std::optional<checkpoint::Mark> mark;  ///< On its disk.
+
+  Epoch started_in = 0;  ///< The last epoch whose recovery it completed.
   Step started_after = 0;
+  Step saved_step = 0;  ///< The last that it reported.
+  std::string notices;
   bool has_seen_disk_error = false;
   bool has_saved_since_start = false;
   std::optional<RunResult> result;

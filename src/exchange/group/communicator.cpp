@@ -12,19 +12,6 @@ void check_peer(Rank peer, Rank size) {
   if (peer >= size) throw UsageError(fmt::format("there is no rank {} among {} processes", peer, size));
 }
 
-/// Collective. If all other machines' processes are new, only their disks can tell a survivor that it slept
-/// and was replaced. Returns the newest epoch on those then, and otherwise 0.
-Epoch gather_evidence(Communicator& communicator, Epoch newest_begun) {
-  const Machine machines = communicator.machines().count();
-  const Machine here = communicator.machines().of(communicator.rank());
-  using Values = std::vector<std::uint64_t>;
-  const Values own =
-      communicator.liveness().epoch == 0 ? Values{newest_begun, 0, 0} : Values{0, here, machines - here};
-  const Values most = all_reduce(communicator, Channel::main, own, Reduction::max);
-  const bool survivors_share_a_machine = most[1] == machines - most[2];  // their last is their first
-  return survivors_share_a_machine ? most[0] : 0;
-}
-
 }  // namespace
 
 Communicator::Communicator(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
@@ -38,15 +25,31 @@ const Machines& Communicator::machines() const { return impl_->member.machines()
 Scheduler& Communicator::scheduler() const { return impl_->member.scheduler(); }
 Liveness Communicator::liveness() const { return impl_->member.liveness(); }
 Traffic Communicator::traffic() const { return impl_->member.traffic(); }
+Bytes Communicator::attendance() const { return impl_->last_joined.seal(); }
 void Communicator::end_epoch() { impl_->member.end_epoch(); }
 void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
-Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun) {
-  while (true) {
+Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView its_attendance) {
+  group::Member& member = impl_->member;
+  const std::int64_t started = Duration(member.options().started.time_since_epoch()).count();
+  const group::Attendance known = std::max(
+      impl_->last_joined, group::Attendance::unseal(newest_begun, machines().count(), its_attendance));
+  for (Epoch floor = newest_on_disk;;) {
     try {
-      impl_->member.enter(newest_on_disk);
-      return impl_->member.confirm_joined(gather_evidence(*this, newest_begun));
+      const auto [present, newest] = group::call_roll(*this, member.enter(floor), started, known);
+      member.consent(newest.epoch, newest.launcher_of(machines().of(rank())));
+      // The disks may have lost later epochs, and one that returns must not seem a successor's. Only rank 0
+      // proposes for this, and only now, or each machine that starts late would flood an epoch of its own.
+      const auto last_start = static_cast<Epoch>(std::ranges::max(present.started));
+      if (rank() == 0 && present.epoch <= last_start) {
+        floor = last_start;
+        continue;
+      }
+      barrier(Channel::main);  // all have consented
+      member.confirm_joined();
+      impl_->last_joined = present;
+      return present.epoch;
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.
     }

@@ -9,13 +9,16 @@ namespace {
 
 /// A new process cannot tell a survivor from a sleeper. It gives the sleeper's successor this long to show.
 constexpr Duration doubt_lasts = std::chrono::seconds(5);
+/// So that a failure at the start of a job spreads at once.
+constexpr Duration starts_differ_by = std::chrono::seconds(2);
 
 }  // namespace
 
 bool Ending::believes(Rank from, const Verdict& verdict) {
   // A timeout's wait began before this process did, if it is that young.
+  const bool waited_before = verdict.cause == Verdict::Cause::timed_out && age_ < timeout_ / 2;
   const bool is_from_before =
-      verdict.cause == Verdict::Cause::timed_out && roster_.joined() == 0 && age_ < timeout_ / 2;
+      roster_.joined() == 0 && (waited_before || verdict.age > age_ + starts_differ_by);
   if (verdict_ || (verdict.joined == roster_.joined() && !is_from_before)) return true;
   if (roster_.joined() != 0) return roster_.is_neighbour(from);
   if (!doubt_) doubt_ = Doubt{from, roster_.incarnation_of(from), verdict, {}};
@@ -26,6 +29,7 @@ std::optional<Verdict> Ending::on_tick(Duration elapsed) {
   age_ += elapsed;
   if (!doubt_) return std::nullopt;
   doubt_->age += elapsed;
+  doubt_->verdict.age += elapsed;
   const bool is_replaced = roster_.incarnation_of(doubt_->from) != doubt_->incarnation;
   if (!is_replaced && roster_.joined() == 0 && doubt_->age < doubt_lasts) return std::nullopt;
   const Verdict verdict = std::exchange(doubt_, std::nullopt)->verdict;
@@ -35,6 +39,7 @@ std::optional<Verdict> Ending::on_tick(Duration elapsed) {
 
 void Ending::declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent) {
   if (verdict_) return;
+  made_ = scheduler_.now() - verdict.age;
   verdict_ = std::move(verdict);
   unconfirmed_.insert(roster_.neighbours().begin(), roster_.neighbours().end());
   repeat();
@@ -53,6 +58,7 @@ void Ending::tell(Rank to, bool wants_reply) {
   if (!verdict_) return;
   verdict_->joined = roster_.joined();
   verdict_->wants_reply = wants_reply;
+  verdict_->age = scheduler_.now() - made_;
   roster_.post(to, Kind::verdict, encode(*verdict_));
 }
 

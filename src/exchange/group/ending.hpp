@@ -10,7 +10,8 @@ namespace spikemux::group {
 
 class Ending {
  public:
-  Ending(Roster& roster, Duration timeout) : roster_(roster), timeout_(timeout) {}
+  Ending(Roster& roster, Scheduler& scheduler, Duration timeout)
+      : roster_(roster), scheduler_(scheduler), timeout_(timeout) {}
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   /// Tells `others` once, and the neighbours until they confirm it, unless they are `silent`.
@@ -35,10 +36,12 @@ class Ending {
   };
 
   Roster& roster_;
+  Scheduler& scheduler_;
   Duration timeout_;
   Duration age_{};
   std::optional<Doubt> doubt_;
   std::optional<Verdict> verdict_;
+  TimePoint made_;  // the verdict
   std::set<Rank> unconfirmed_;
 };
 

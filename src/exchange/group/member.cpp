@@ -32,7 +32,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, layout_, transport.machines(), options),
-      ending_(roster_, options.timeout),
+      ending_(roster_, scheduler, options.timeout),
       pump_(transport, scheduler, *this) {
   roster_.repeat_greetings();
   if (layout_.size() > 1) pump_.start();
@@ -40,22 +40,27 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
 
 Member::~Member() { pump_.stop(); }
 
-void Member::enter(Epoch floor) {
+Epoch Member::enter(Epoch floor) {
   const Pump::Lock lock = pump_.lock();
   if (failure_) std::rethrow_exception(failure_);
   if (ending_.verdict()) throw_verdict(*ending_.verdict());
   pump_.poll();  // a neighbour's proposal saves one of our own
   if (!is_joining()) ++waits_[index_of(Channel::main)].count;
   roster_.enter(floor);
+  return roster_.entered();
 }
 
-Epoch Member::confirm_joined(Epoch newest_brought) {
+void Member::consent(Epoch newest_known, std::optional<std::int64_t> its_launcher) {
+  const Pump::Lock lock = pump_.lock();
+  if (roster_.has_missed(newest_known, its_launcher)) return give_way("an epoch that began without this one");
+  roster_.consent();
+}
+
+void Member::confirm_joined() {
   const Pump::Lock lock = pump_.lock();
   if (roster_.epoch() != roster_.entered()) throw EpochEnded("the epoch ended as it began");
-  if (roster_.has_missed(newest_brought)) give_way("the epoch on another machine's disk");
   if (failure_) std::rethrow_exception(failure_);
   roster_.confirm_joined();
-  return roster_.entered();
 }
 
 void Member::end_epoch() {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <span>
 
+#include "exchange/group/attendance.hpp"
 #include "exchange/group/ending.hpp"
 #include "exchange/group/plan.hpp"
 #include "exchange/group/pump.hpp"
@@ -29,10 +30,12 @@ class Member final : Pump::Client, Roster::Listener {
   const Plan& plan() const { return plan_; }
 
   /// Makes all calls belong to an epoch that is later than `floor` and that this process has not joined.
-  void enter(Epoch floor);
-  /// After a collective in the entered epoch, which gave the newest epoch on the newcomers' disks. Returns
-  /// the entered one.
-  Epoch confirm_joined(Epoch newest_brought);
+  /// Returns it.
+  Epoch enter(Epoch floor);
+  /// After a collective in the entered epoch. Fails this process instead if it slept through `newest_known`.
+  void consent(Epoch newest_known, std::optional<std::int64_t> its_launcher);
+  /// After another, which showed that all have consented.
+  void confirm_joined();
   void end_epoch();
   void allow_departures();
   /// After a barrier that showed that all are leaving. Returns when the neighbours know, or seem gone.
@@ -114,6 +117,7 @@ class Communicator::Impl {
   Impl(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
       : member(transport, scheduler, options) {}
   group::Member member;
+  group::Attendance last_joined;
 };
 
 }  // namespace spikemux

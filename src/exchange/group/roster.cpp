@@ -55,23 +55,21 @@ void Roster::adopt(Epoch epoch) {
 }
 
 void Roster::enter(Epoch floor) {
-  // All disks may have lost an earlier job's epochs. One that a copy brings back must not seem a successor's.
-  // One clock is enough: with all, each machine that starts late would flood an epoch of its own.
-  if (rank_ == 0 && started_ > 0) floor = std::max(floor, static_cast<Epoch>(started_));
   if (epoch_ <= std::max(floor, entered_)) propose(floor);
   entered_ = epoch_;
-  attempts_.push_back(epoch_);
 }
 
-bool Roster::has_missed(Epoch epoch) const {
+bool Roster::has_missed(Epoch epoch, std::optional<std::int64_t> its_launcher) const {
+  if (joined_ == 0 || epoch <= joined_ || std::ranges::count(consents_, epoch) > 0) return false;
+  // An earlier launcher was a sleeper that stood in for this one.
+  if (its_launcher) return *its_launcher > started_;
   // A successor's epoch has a higher counter. One with the same was on a disk that the last join did not see.
-  const bool is_later = epoch >> epoch_random_bits > joined_ >> epoch_random_bits;
-  return joined_ != 0 && is_later && std::count(attempts_.begin(), attempts_.end(), epoch) == 0;
+  return epoch >> epoch_random_bits > joined_ >> epoch_random_bits;
 }
 
 void Roster::confirm_joined() {
   joined_ = epoch_;
-  attempts_.clear();
+  consents_.clear();
   for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
     if (peers_[rank].heard && !is_neighbour(rank)) greet(rank, peers_[rank].incarnation, handshake_replies);
   }
@@ -146,6 +144,8 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     if (!is_member(holder.joined) && (!is_older || is_member(hello.joined))) admit(from, header, hello);
     return;
   }
+  // A successor whose clock is behind has joined nothing yet.
+  if (is_older && hello.joined != 0) return cast_out(from, header.from);
   if (is_older && !has_outwaited_holder(from, header.from)) return;
   // By naming the holder, a stranger shows that it was alive after that one was admitted.
   if (hello.replaces != holder.incarnation) return;

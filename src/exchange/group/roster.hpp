@@ -45,8 +45,12 @@ class Roster {
   void propose(Epoch floor = 0);
   /// Takes part in the present epoch, or in a new one if it has before or `floor` is not earlier.
   void enter(Epoch floor);
-  /// Whether `epoch`, which all ranks entered, had another process for this rank since this one joined.
-  bool has_missed(Epoch epoch) const;
+  /// From here on others may join the entered epoch. Entering is not enough: a sleeper that wakes can still
+  /// hear of its successor's epoch.
+  void consent() { consents_.push_back(entered_); }
+  /// Whether a successor had this rank in `epoch`, to which all ranks consented. `its_launcher` is when that
+  /// epoch's launcher of this machine was started, if that is known.
+  bool has_missed(Epoch epoch, std::optional<std::int64_t> its_launcher) const;
   void confirm_joined();
 
   /// Handles greetings, and returns any other message if it is whole, and from and for the right process.
@@ -109,7 +113,7 @@ class Roster {
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;
-  std::vector<Epoch> attempts_;  // entered since the last join
+  std::vector<Epoch> consents_;  // since the last join
 };
 
 }  // namespace spikemux::group

@@ -95,6 +95,7 @@ Bytes encode(const Verdict& verdict) {
   writer.array(verdict.reason);
   writer.put(verdict.joined);
   writer.varint(verdict.wants_reply);
+  writer.put(static_cast<std::uint32_t>(verdict.age / std::chrono::milliseconds(1)));
   return bytes;
 }
 
@@ -111,6 +112,7 @@ Verdict decode_verdict(ByteView bytes, Rank size) {
   if (verdict.cause > Verdict::Cause::timed_out) throw FormatError("a verdict has an unknown cause");
   check_rank(verdict.origin, size);
   for (const Rank rank : verdict.missing) check_rank(rank, size);
+  verdict.age = std::chrono::milliseconds(reader.get<std::uint32_t>());
   return verdict;
 }
 

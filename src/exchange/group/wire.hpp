@@ -10,7 +10,7 @@
 
 namespace spikemux::group {
 
-inline constexpr std::uint8_t protocol_version = 2;
+inline constexpr std::uint8_t protocol_version = 3;
 
 /// One start of a rank's process. Random, and never 0, which stands for "unknown".
 using Incarnation = std::uint32_t;
@@ -105,6 +105,7 @@ struct Verdict {
   // Of the process that passes it on.
   Epoch joined = 0;
   bool wants_reply = false;
+  Duration age{};  ///< Since its origin made it.
 };
 
 Bytes encode(const Status& status);

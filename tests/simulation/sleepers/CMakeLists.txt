@@ -1,0 +1,1 @@
+spikemux_add_test(sleepers simulated_world)

@@ -1,0 +1,249 @@
+// A replaced machine, the sleeper, wakes while its successor is down.
+#include <gmock/gmock.h>
+
+#include "exchange/group/plan.hpp"
+#include "simulation/sleepers/scene.hpp"
+
+// Killed processes run no destructors.
+extern "C" int __lsan_is_turned_off() { return 1; }  // NOLINT(bugprone-reserved-identifier)
+
+namespace spikemux::simulation {
+namespace {
+
+using testing::HasSubstr;
+
+struct Past {
+  Box& sleeper;
+  Step saved;  ///< With the successor.
+};
+
+Past replace_and_go_on(Scene& scene, Machine machine) {
+  scene.advance();
+  Box& sleeper = scene.replace(machine);
+  scene.advance();
+  return {sleeper, scene.advance()};
+}
+
+/// The other machines that the leader of `machine` talks to.
+std::vector<Machine> neighbours_of(const Machines& machines, Machine machine) {
+  std::vector<Machine> found;
+  for (const Rank rank : group::Layout(machines).neighbours(machines.ranks_on(machine).front())) {
+    if (machines.of(rank) != machine) found.push_back(machines.of(rank));
+  }
+  return found;
+}
+
+/// No neighbour knows the sleeper afterwards, and the first one's disk is empty.
+void reboot_neighbours(Scene& scene, Machine machine) {
+  const std::vector<Machine> neighbours = neighbours_of(scene.machines(), machine);
+  for (const Machine other : neighbours) scene.switch_off(scene[other]);
+  Scene::empty_disk(scene[neighbours.front()]);
+  scene.wait(100ms);
+  for (const Machine other : neighbours) scene.launch(scene[other]);
+}
+
+void expect_turned_away(Scene& scene, const Box& sleeper) {
+  const Epoch last = sleeper.leader().epoch;
+  scene.wake(sleeper);
+  scene.wait(peer_timeout * 3 / 4);
+  for (const Process* process : sleeper.processes) {
+    EXPECT_EQ(process->epoch, last);
+    EXPECT_THAT(process->failure, HasSubstr("taken over rank"));
+  }
+}
+
+/// Without any healthy process stopping.
+void expect_successor_restores(Scene& scene, Machine machine, Step saved) {
+  scene.launch(scene[machine]);
+  EXPECT_GE(scene.await_start(scene[machine]), saved);
+  scene.advance();
+}
+
+TEST(Sleeper, IsTurnedAwayByAThirdMachinesDisk) {
+  Scene::play(3, 1, [](Scene& scene) {
+    const Past past = replace_and_go_on(scene, 1);
+    scene.switch_off(scene[1]);
+    reboot_neighbours(scene, 1);
+    expect_turned_away(scene, past.sleeper);
+    expect_successor_restores(scene, 1, past.saved);
+  });
+}
+
+TEST(Sleeper, IsTurnedAwayByAMachineThatIsNotItsNeighbour) {
+  for (const Machine machine : {0, 5}) {
+    Scene::play(8, 1, [machine](Scene& scene) {
+      const Past past = replace_and_go_on(scene, machine);
+      scene.switch_off(scene[machine]);
+      reboot_neighbours(scene, machine);
+      expect_turned_away(scene, past.sleeper);
+      expect_successor_restores(scene, machine, past.saved);
+    });
+  }
+}
+
+TEST(Sleeper, IsTurnedAwayByAProcessThatOutlivedItsLeaderAndItsDisk) {
+  Scene::play(2, 2, [](Scene& scene) {
+    const Past past = replace_and_go_on(scene, 1);
+    scene.switch_off(scene[1]);
+    scene.wait(100ms);
+    Scene::empty_disk(scene[0]);
+    scene.restart(scene[0], 0);
+    expect_turned_away(scene, past.sleeper);
+    expect_successor_restores(scene, 1, past.saved);
+  });
+}
+
+TEST(Sleeper, DoesNotOutwaitItsSuccessorAtANeighbourThatNeverKnewIt) {
+  Scene::play(2, 1, [](Scene& scene) {
+    const Past past = replace_and_go_on(scene, 1);
+    scene.reboot(scene[0]);
+    const Step saved = scene.advance();
+    scene.switch_off(scene[1]);
+    expect_turned_away(scene, past.sleeper);
+    expect_successor_restores(scene, 1, saved);
+  });
+}
+
+TEST(Sleeper, DoesNotTakePartThoughAnotherWakesWithIt) {
+  Scene::play(8, 1, [](Scene& scene) {
+    const Past first = replace_and_go_on(scene, 0);
+    const Past second = replace_and_go_on(scene, 5);
+    for (Machine machine = 0; machine < 8; ++machine) scene.switch_off(scene[machine]);
+    scene.wait(100ms);
+    for (const Machine machine : {1, 2, 3, 4, 6, 7}) scene.launch(scene[machine]);
+    const Epoch last = second.sleeper.leader().epoch;
+    scene.wake(first.sleeper);
+    scene.wake(second.sleeper);
+    scene.wait(3s);
+    EXPECT_LT(first.sleeper.leader().epoch, last);
+    EXPECT_EQ(second.sleeper.leader().epoch, last);
+    // The first to give way may leave the other waiting.
+    EXPECT_THAT(first.sleeper.leader().failure + second.sleeper.leader().failure,
+                HasSubstr("taken over rank"));
+    scene.launch(scene[0]);
+    expect_successor_restores(scene, 5, second.saved);
+  });
+}
+
+/// Of two machines, one comes back empty. Nothing shows that the other was replaced, so it takes part.
+/// Returns once the run has saved anew, but less than it had.
+void go_on_with_the_sleeper(Scene& scene, const Past& past) {
+  const Machine machine = past.sleeper.machine;
+  reboot_neighbours(scene, machine);
+  scene.wake(past.sleeper);
+  const Box& other = scene[1 - machine];
+  const Step start = scene.await_start(other);
+  while (other.leader().saved_step < start + 3) scene.wait(1ms);
+  scene.pause(past.sleeper);
+  ASSERT_LT(other.leader().saved_step, past.saved);
+  const std::string doubt = fmt::format("only the disk of m{} knows how far the run was saved", machine);
+  EXPECT_THAT(other.leader().notices, HasSubstr(doubt));
+  EXPECT_THAT(past.sleeper.leader().notices, HasSubstr(doubt));
+}
+
+TEST(Sleeper, ThatNothingBetraysMakesTheRunSayItsDoubtUntilTheSuccessorRestoresTheStep) {
+  for (const Machine machine : {0, 1}) {
+    Scene::play(2, 2, [machine](Scene& scene) {
+      const Past past = replace_and_go_on(scene, machine);
+      scene.switch_off(scene[machine]);
+      go_on_with_the_sleeper(scene, past);
+      expect_successor_restores(scene, machine, past.saved);
+    });
+  }
+}
+
+TEST(Sleeper, ThatHadReturnedFromItsRunStillMakesItSayItsDoubt) {
+  Scene::play(2, 1, [](Scene& scene) {
+    scene.advance();
+    Box& sleeper = scene[1];
+    scene.on_stage = [](Process& process, Stage stage) { process.pauses += stage == Stage::leave ? 1 : 0; };
+    scene[0].leader().is_asked_to_stop = true;
+    while (sleeper.leader().is_running() || scene[0].leader().is_running()) scene.wait(1ms);
+    scene.reboot(scene[0]);
+    scene.replace(1);
+    scene.wake(sleeper);  // from one of its two pauses
+    scene.advance();
+    const Step saved = scene.advance();
+    scene.switch_off(scene[1]);
+    go_on_with_the_sleeper(scene, {sleeper, saved});
+  });
+}
+
+TEST(Sleeper, ThatTookPartDoesNotMakeItsLivingSuccessorGiveWay) {
+  for (const Machine machine : {0, 1}) {
+    for (const bool others_forget : {false, true}) {
+      Scene::play(2, 2, [=](Scene& scene) {
+        const Past past = replace_and_go_on(scene, machine);
+        scene.pause(scene[machine]);
+        go_on_with_the_sleeper(scene, past);
+        if (others_forget) scene.reboot(scene[1 - machine]);
+        scene.wake(scene[machine]);
+        EXPECT_GE(scene.await_start(scene[machine]), past.saved);
+        scene.advance();
+      });
+    }
+  }
+}
+
+TEST(Sleeper, WhoseProcessesAreNewIsAnOldDiskAndTheRunSaysWhatIsLost) {
+  Scene::play(3, 1, [](Scene& scene) {
+    const Past past = replace_and_go_on(scene, 1);
+    scene.switch_off(scene[1]);
+    reboot_neighbours(scene, 1);
+    scene.restart(past.sleeper, 0);
+    EXPECT_LT(scene.await_start(past.sleeper), past.saved);
+    EXPECT_THAT(past.sleeper.leader().notices, HasSubstr("is lost"));
+    scene.pause(past.sleeper);
+    expect_successor_restores(scene, 1, past.saved);
+  });
+}
+
+TEST(Sleeper, DoesNotPassAnOldFailureToALaterJob) {
+  Scene::play(3, 1, [](Scene& scene) {
+    const Step saved = scene.advance();
+    for (const Machine machine : {0, 1, 2}) scene.switch_off(scene[machine]);
+    scene.wait(100ms);
+    for (const Machine machine : {0, 1}) scene.launch(scene[machine]);
+    scene[0].leader().fails_next_write = true;
+    scene.wait(300ms);
+    ASSERT_THAT(scene[1].leader().failure, HasSubstr("a simulated failure"));
+    ASSERT_TRUE(scene[1].leader().is_alive());  // to tell the third
+    Box& sleeper = scene.replace(1);
+    for (const Machine machine : {0, 1}) scene.switch_off(scene[machine]);
+    scene.wait(5s);
+    for (const Machine machine : {0, 2}) scene.launch(scene[machine]);
+    scene.wake(sleeper);
+    scene.wait(1s);
+    expect_successor_restores(scene, 1, saved);
+  });
+}
+
+TEST(Survivor, GoesOnBesideAnEmptyDiskAndDoubtsOnlyIfNoOtherDiskAgrees) {
+  for (const Machine machines : {2, 3}) {
+    Scene::play(machines, 2, [machines](Scene& scene) {
+      const Step saved = scene.advance();
+      reboot_neighbours(scene, 0);
+      EXPECT_GE(scene.await_start(scene[1]), saved);
+      EXPECT_EQ(scene[1].leader().notices.empty(), machines > 2);
+      scene.reboot(scene[1]);
+      scene.await_start(scene[1]);
+      EXPECT_EQ(scene[1].leader().notices, "");
+    });
+  }
+}
+
+TEST(Survivor, SaysWhatIsLostThoughNoDiskDoes) {
+  Scene::play(1, 2, [](Scene& scene) {
+    scene.advance();
+    scene[0].leader().kill(false);
+    scene.wait(100ms);
+    Scene::empty_disk(scene[0]);
+    scene.restart(scene[0], 0);
+    EXPECT_EQ(scene.await_start(scene[0]), 0U);
+    EXPECT_THAT(scene[0].leader().notices,
+                HasSubstr(fmt::format("step {} is lost", scene[0].processes[1]->saved_step)));
+  });
+}
+
+}  // namespace
+}  // namespace spikemux::simulation
