@@ -10,7 +10,7 @@ trap 'rm -rf "$copy"' EXIT
 (cd "$here/../.." && cp -r CMakeLists.txt cmake include src "$copy")
 mkdir "$copy/tests"
 cp -r "$here" "$copy/tests"
-cmake -S "$copy" -B "$copy/build" -DSPIKEMUX_TESTS=ON -DSPIKEMUX_SIMULATOR=OFF -DSPIKEMUX_MPI=OFF >/dev/null
+cmake -S "$copy" -B "$copy/build" -DSPIKEMUX_TESTS=ON -DSPIKEMUX_MPI=OFF >/dev/null
 
 failing_seeds() {
   cmake --build "$copy/build" --target fault_simulation --parallel 8 >/dev/null

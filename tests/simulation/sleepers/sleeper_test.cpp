@@ -201,19 +201,23 @@ TEST(Sleeper, WhoseProcessesAreNewIsAnOldDiskAndTheRunSaysWhatIsLost) {
 TEST(Sleeper, DoesNotPassAnOldFailureToALaterJob) {
   Scene::play(3, 1, [](Scene& scene) {
     const Step saved = scene.advance();
-    for (const Machine machine : {0, 1, 2}) scene.switch_off(scene[machine]);
-    scene.wait(100ms);
-    for (const Machine machine : {0, 1}) scene.launch(scene[machine]);
-    scene[0].leader().fails_next_write = true;
+    for (const Machine machine : {1, 2}) scene.switch_off(scene[machine]);
     scene.wait(300ms);
-    ASSERT_THAT(scene[1].leader().failure, HasSubstr("a simulated failure"));
-    ASSERT_TRUE(scene[1].leader().is_alive());  // to tell the third
+    scene.on_stage = [&survivor = scene[0].leader()](Process& process, Stage stage) {
+      if (&process == &survivor && stage == Stage::rollback) process.fails_next_write = true;
+    };
+    scene.launch(scene[1]);
+    scene.wait(1s);
+    ASSERT_THAT(scene[0].leader().failure, HasSubstr("a simulated failure"));
+    ASSERT_EQ(scene[1].leader().failure, "");  // it has heard, and doubts
     Box& sleeper = scene.replace(1);
     for (const Machine machine : {0, 1}) scene.switch_off(scene[machine]);
-    scene.wait(5s);
-    for (const Machine machine : {0, 2}) scene.launch(scene[machine]);
+    scene.wait(2500ms);
+    scene.launch(scene[2]);
     scene.wake(sleeper);
-    scene.wait(1s);
+    scene.wait(2s);
+    ASSERT_THAT(sleeper.leader().failure, HasSubstr("a simulated failure"));
+    scene.launch(scene[0]);
     expect_successor_restores(scene, 1, saved);
   });
 }
