@@ -41,6 +41,13 @@ Once a sleeper has taken part, a paused successor has missed an epoch too. Failu
   stood in, and it aborted. A disk error beside a later epoch now only ends the own.
 - That a verdict from a process that has never joined is fresh. A sleeper carried one job's disk error into the next.
 
+## Result
+
+With this fault among the others, the old code failed 213 of 20,000 seeds: 176 let in a sleeper that could be known, and 37
+went back without a word. The new code failed none of 100,000, and one of 160,000 in the variant. There a job began
+0.07 s after the last one's disk error, and a sleeper that had never joined stopped it with that error. Verdicts up to 2 s
+older than a process are believed at once, or every failure at a start would take 5 s for each hop. A resume mends it.
+
 ## Cost
 
 `bench_large_run`, for the busiest machine. A roll call also carries 16 bytes for each machine.
