@@ -126,8 +126,9 @@ def test_an_edited_copy_of_the_model_is_refused(lab, name, old, new):
     assert f"{name} was changed" in lab.call("resume", "run", "--duration", 300, expect=2).stderr
 
 
-def test_a_refused_resume_changes_nothing(lab):
-    lab.call("run", MODEL, "--out", "run", "--audit")
+@pytest.mark.parametrize("every", ["auto", "never"])
+def test_a_refused_resume_changes_nothing(lab, every):
+    lab.call("run", MODEL, "--out", "run", "--audit", "--checkpoint-every", every)
     assert "already saved" in lab.call("resume", "run", "--duration", 100, expect=2).stderr
     assert "another model" in lab.call("run", MODEL, "--out", "run", "--resume", "--seed", 1, expect=2).stderr
     lab.call("resume", "run", "--seed", 1, expect=2)
@@ -139,6 +140,8 @@ def test_a_refused_resume_changes_nothing(lab):
 def test_a_reference_is_not_resumed(lab):
     lab.call("reference", MODEL, "--out", "run")
     assert "reference" in lab.call("resume", "run", expect=2).stderr
+    for command in ("run", "reference"):
+        assert "resume" not in lab.call(command, MODEL, "--out", "run", expect=2).stderr
 
 
 def test_a_bad_draw(lab):

@@ -68,6 +68,8 @@ void Session::check_resumption() {
 
 void Session::refuse_if_taken(bool alone) const {
   const Path& folder = job_.folder;
+  if (readable_manifest(folder).value_or(Manifest()).reference)
+    throw InputError(folder.string() + " already holds a reference; choose another --out");
   // Another member may just have filled the folder. It cannot have started the run without this one.
   const auto awaits_members = [&] {
     return !alone && readable_manifest(folder).value_or(Manifest{.run = 1}).run == 0;
@@ -243,7 +245,10 @@ void Session::adopt(Manifest agreed) {
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
-  if (const Step saved = last_saved_step(*make_system_disk(), job_.folder); saved > job_.model.last_step) {
+  // A run without checkpoints has saved only its record, and its report says how far.
+  const Step saved = std::max(last_saved_step(*make_system_disk(), job_.folder),
+                              read_ending(job_.folder).value_or(Ending()).last_step);
+  if (saved > job_.model.last_step) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
