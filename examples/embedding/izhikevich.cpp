@@ -218,8 +218,9 @@ void simulate(Transport& transport, const Path& folder, Step steps, Compression 
   const RunResult result =
       run(host, communicator, *make_system_disk(), options, communicator.rank() == 0 ? progress : silent);
   if (communicator.rank() == 0) {
+    const Digest states = result.totals.empty() ? 0 : result.totals[0];
     std::cout << "began after step " << result.first_step << "\nrecord: " << result.recorded_spikes
-              << " spikes, digest " << result.record_digest << ", states " << result.totals[0] << std::endl;
+              << " spikes, digest " << result.record_digest << ", states " << states << std::endl;
   }
   communicator.leave();
 }

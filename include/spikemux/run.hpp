@@ -103,10 +103,10 @@ struct RunResult {
   std::uint64_t recoveries = 0;
   std::uint64_t recorded_spikes = 0;
   Digest record_digest = 0;  ///< The sum of digest_of(spike).
-  Totals totals;
-  Duration start{};       ///< Until the first interval: joining, connecting and loading.
-  Duration simulate{};    ///< From there to the end of the closing round.
-  Duration checkpoint{};  ///< The part of `simulate` that checkpoints held the simulation up.
+  Totals totals;             ///< Empty after a run of no steps.
+  Duration start{};          ///< Until the first interval: joining, connecting and loading.
+  Duration simulate{};       ///< From there to the end of the closing round.
+  Duration checkpoint{};     ///< The part of `simulate` that checkpoints held the simulation up.
   Duration final_save{};
   Duration longest_unsaved{};  ///< The most work that a crash could have cost.
 };

@@ -48,6 +48,9 @@ simulate 3 7 killed "$steps" on >resumed.log
 (($(sed -n 's/^began after step //p' resumed.log) >= saved)) || fail "It went back before step $saved"
 grep -qxF "$expected" resumed.log || fail "Resumed: $(tail -n 1 resumed.log), not $expected"
 
+simulate 2 1 empty 0 auto >empty.log || fail "A run of no steps failed"
+grep -q '^record: 0 spikes' empty.log || fail "A run of no steps: $(cat empty.log)"
+
 for layout in 1x1 2x4 3x7; do
   for compression in auto on off; do
     record=$(simulate "${layout%x*}" "${layout#*x}" "$layout-$compression" "$steps" "$compression" | grep '^record')
