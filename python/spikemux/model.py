@@ -1,5 +1,6 @@
 """Describes a model in the keys of the model file. The program checks them, and knows their defaults."""
 
+import itertools
 import os
 import tomllib
 from dataclasses import dataclass
@@ -11,7 +12,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from .errors import InputError
 from .program import PathLike
-from .toml_text import format_document
+from .toml_text import format_document, refuse_units
 
 Table = dict[str, Any]
 
@@ -52,6 +53,17 @@ def _printable(column: NDArray[Any]) -> list[Any]:
     return (column if python_prints_alike else column.astype(str)).tolist()
 
 
+def _require_plain(values: Any) -> None:
+    """NumPy would drop a unit or a mask without a word."""
+    refuse_units(values)
+    if np.ma.is_masked(values):
+        raise InputError("edges cannot be masked; select the wanted ones from all four arrays")
+    if isinstance(values, list | tuple):
+        for value in values:
+            if not isinstance(value, int | float):
+                _require_plain(value)
+
+
 class Model:
     """`document` is the model file as dicts and lists. Each `add_` method returns its table in there."""
 
@@ -87,6 +99,7 @@ class Model:
         self, source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike, **keys: Any
     ) -> Table:
         """Connections between neuron ids, which start at 1. The arrays are broadcast against each other."""
+        _require_plain([source, target, weight, delay])
         try:
             columns = [column.flatten() for column in np.broadcast_arrays(source, target, weight, delay)]
         except ValueError as error:
@@ -103,10 +116,17 @@ class Model:
         document = dict(self.document)
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
-        for number, projection in enumerate(_projections_with_files(document)):
+        projections = _projections_with_files(document)
+        files = [projection["file"] for projection in projections]
+        in_use = {Path(file).resolve() for file in files if not isinstance(file, EdgeArrays)}
+        for number, projection in enumerate(projections):
             if isinstance(edges := projection["file"], EdgeArrays):
-                projection["file"] = f"{path.stem}_edges_{number}.csv"
-                edges.write(path.parent / projection["file"])
+                # A loaded model may still need a file that an earlier save gave this number.
+                names = (path.with_name(f"{path.stem}_edges_{n}.csv") for n in itertools.count(number))
+                free = next(name for name in names if name.resolve() not in in_use)
+                in_use.add(free.resolve())
+                edges.write(free)
+                projection["file"] = free.name
             else:
                 projection["file"] = os.path.relpath(edges, path.parent.resolve())
         path.write_text(format_document(document), encoding="utf-8")

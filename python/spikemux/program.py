@@ -14,6 +14,8 @@ from io import BufferedReader
 from pathlib import Path
 from typing import IO
 
+import numpy as np
+
 from .errors import SpikemuxError, error_for
 
 PathLike = str | os.PathLike[str]
@@ -37,6 +39,8 @@ def as_options(options: Mapping[str, object]) -> list[str]:
     arguments = []
     for key, value in options.items():
         flag = "--" + key.replace("_", "-")
+        if isinstance(value, np.bool_) or type(value) is np.ndarray:  # a subclass may have a unit
+            value = value.tolist()
         if value is True:
             arguments.append(flag)
         elif isinstance(value, list | tuple):

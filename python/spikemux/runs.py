@@ -144,11 +144,19 @@ def reference(
         return _simulate(["reference", file, "--out", Run(out), *_assignments(set)], out, False, options)
 
 
-def plan(model: Model | PathLike, processes: int = 1, threads: int = 1, **options: object) -> dict[str, Any]:
+def plan(
+    model: Model | PathLike,
+    processes: int = 1,
+    threads: int = 1,
+    *,
+    set: Mapping[str, object] | str | None = None,
+    **options: object,
+) -> dict[str, Any]:
     """Checks the model, and predicts its memory and traffic."""
     with _model_file(model) as file:
         arguments = as_options({"processes": processes, "threads": threads, "json": True, **options})
-        return dict(json.loads(call("plan", file, *arguments)))
+        overrides = ["--set", set] if isinstance(set, str) else _assignments(set)
+        return dict(json.loads(call("plan", file, *overrides, *arguments)))
 
 
 def compare(first: PathLike, second: PathLike) -> Comparison:

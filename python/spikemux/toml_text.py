@@ -9,9 +9,13 @@ from typing import Any
 from .errors import InputError
 
 
-def format_value(value: Any) -> str:
+def refuse_units(value: Any) -> None:
     if hasattr(value, "dimensionality") or hasattr(value, "units"):
         raise InputError(f"give {value!r} as a plain number in ms, mV, pA, pF or Hz")
+
+
+def format_value(value: Any) -> str:
+    refuse_units(value)
     if hasattr(value, "tolist"):
         value = value.tolist()
     if isinstance(value, bool):

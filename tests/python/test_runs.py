@@ -38,6 +38,35 @@ def test_edges_may_be_arrays(tmp_path):
     assert spikes.times_ms.tolist() == [0.3, 0.7, 2.3]
 
 
+def test_edges_lose_no_unit_and_no_mask(network):
+    seconds = pytest.importorskip("quantities").s
+    for delay in (np.ones(2) * seconds, [1 * seconds, 2 * seconds]):
+        with pytest.raises(spikemux.InputError, match="plain number"):
+            network.add_edges(1, [2, 3], 1, delay)
+    with pytest.raises(spikemux.InputError, match="masked"):
+        network.add_edges(1, [2, 3], np.ma.masked_greater([1, 9], 5), 1)
+    network.add_edges(1, [2, 3], np.ma.masked_greater([1, 2], 5), 1)
+
+
+def test_saving_spares_the_edge_files_that_the_model_uses(tmp_path):
+    model = spikemux.Model(1)
+    model.add_population("all", 5, "parrot_neuron")
+    for source in (1, 2):
+        model.add_edges(source, 5, 1, 1)
+    model = spikemux.Model.load(model.save(tmp_path / "m.toml"))
+    del model.document["projection"][0]
+    for source in (3, 4):
+        model.add_edges(source, 5, 1, 1)
+    run = spikemux.run(model.save(tmp_path / "m.toml"), tmp_path / "run")
+    assert run.weights("static_synapse")["source"].tolist() == [2, 3, 4]
+
+
+def test_options_may_be_numpy_values(network, tmp_path):
+    run = spikemux.run(network, tmp_path / "run", processes=2, shares=np.array([1, 2.5]), audit=np.True_)
+    assert run.report()["options"]["shares"] == "1.0,2.5"
+    assert "delivery_digest" in run.report()
+
+
 def test_an_interrupt_stops_the_run_and_resume_completes_it(network, tmp_path):
     def interrupt(status):
         if status.done_step > 0:
@@ -91,3 +120,5 @@ def test_weights_have_learned(network, tmp_path):
 
 def test_plan_predicts_memory(network):
     assert spikemux.plan(network, processes=4, threads=2)["memory_bytes"]
+    for override in ({"population.E.size": 10}, "population.E.size=10"):
+        assert spikemux.plan(network, set=override)["neurons"] == 30
