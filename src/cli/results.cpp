@@ -10,6 +10,7 @@
 #include "launch/status/run_status.hpp"
 #include "simulator/engine/weights.hpp"
 #include "simulator/model/names.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -27,14 +28,36 @@ SynapseType synapse_type_named(const sim::Model& model, const std::string& name)
   return static_cast<SynapseType>(found - names.begin());
 }
 
-void note_if_unfinished(const Path& folder, Step last_held) {
+constexpr std::string_view unfinished = "the run has not finished";
+constexpr std::string_view held_elsewhere = "the whole record is on the machine with host index 0";
+
+/// The last step, if the run has finished.
+std::optional<Step> finished_at(const Path& folder) {
   const auto ending = launch::read_ending(folder);
-  const bool finished = ending && ending->state == launch::State::finished;
-  if (finished && last_held >= ending->last_step) return;
-  launch::say(fmt::format(
-      "{}; this is the record up to step {}",
-      finished ? "the whole record is on the machine with host index 0" : "the run has not finished",
-      last_held));
+  if (!ending || ending->state != launch::State::finished) return {};
+  return ending->last_step;
+}
+
+void note_if_unfinished(const Path& folder, Step last_held) {
+  const auto end = finished_at(folder);
+  if (end && last_held >= *end) return;
+  launch::say(
+      fmt::format("{}; this is the record up to step {}", end ? held_elsewhere : unfinished, last_held));
+}
+
+/// Equal parts of finished runs say nothing about their records.
+void require_whole_record(const Path& folder, Step last_held) {
+  if (last_held >= finished_at(folder).value_or(0)) return;
+  throw InputError(
+      fmt::format("{} holds the record only up to step {}; {}", folder.string(), last_held, held_elsewhere));
+}
+
+/// Says why a finished run has no checkpoint of its end. Empty if it should have one.
+std::string describe_unsaved_end(const Path& folder, const launch::Manifest& manifest) {
+  if (manifest.reference) return "a reference keeps no learned weights";
+  const auto ending = launch::read_ending(folder);
+  if (!ending || ending->last_saved_step == ending->last_step) return {};
+  return "the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for";
 }
 
 }  // namespace
@@ -42,6 +65,10 @@ void note_if_unfinished(const Path& folder, Step last_held) {
 int compare(const Arguments& arguments) {
   const sim::Comparison comparison =
       sim::compare_runs(run_in(arguments.request.folder), run_in(arguments.second_folder));
+  if (comparison.equal) {
+    require_whole_record(arguments.request.folder, comparison.steps);
+    require_whole_record(arguments.second_folder, comparison.steps);
+  }
   fmt::print("{}\n", comparison.summary);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
 }
@@ -61,13 +88,21 @@ int plot(const Arguments& arguments) {
 
 int weights(const Arguments& arguments) {
   const Path& folder = run_in(arguments.request.folder);
-  const sim::Model model = launch::load_model_copy(folder, launch::read_manifest(folder).value());
+  const launch::Manifest manifest = launch::read_manifest(folder).value();
+  const sim::Model model = launch::load_model_copy(folder, manifest);
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
+  const std::string unsaved = describe_unsaved_end(folder, manifest);
+  if (!unsaved.empty() && sim::needs_checkpoint(model, type) &&
+      last_saved_step(*make_system_disk(), folder) == 0) {
+    throw InputError(fmt::format("{}: {}", folder.string(), unsaved));
+  }
   Step step = 0;
   sim::export_weights(model.step_ms, arguments.output,
                       [&](const sim::WeightRow& row) { step = sim::read_weights(model, folder, type, row); });
   if (step > 0 && step < model.last_step) {
-    launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
+    const std::string_view gone = "the last checkpoint is not whole in this folder";
+    const std::string_view why = !unsaved.empty() ? unsaved : finished_at(folder) ? gone : unfinished;
+    launch::say(fmt::format("{}; these are the weights after step {}", why, step));
   }
   return launch::exit_finished;
 }

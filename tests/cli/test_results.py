@@ -6,6 +6,7 @@ import pty
 import re
 
 import pytest
+from cluster import Cluster
 from lab import ENDLESS, MODEL, ROOT, SANITIZED, until
 
 CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/model.toml"))
@@ -86,6 +87,16 @@ def test_compare_names_the_first_difference(lab):
     assert lab.report("seed")["seed"] == 8
 
 
+def test_compare_refuses_machines_that_lack_their_records(lab):
+    cluster = Cluster(lab, 3)
+    for seed in (1, 2):
+        cluster.folders = [f"seed{seed}-{machine}" for machine in cluster.all]
+        runs = [cluster.run(machine, "--seed", seed) for machine in cluster.all]
+        assert [run.end() for run in runs] == [0] * 3
+    lab.call("compare", "seed1-0", "seed2-0", expect=1)
+    assert "host index 0" in lab.call("compare", "seed1-2", "seed2-2", expect=2).stderr
+
+
 def test_report(lab):
     lab.call("run", MODEL, "--out", "run", "--processes", 3, "--threads", 4)
     lab.call("run", MODEL, "--out", "off", "--processes", 3, "--threads", 4, "--compression", "off")
@@ -144,6 +155,28 @@ def test_weights_of_one_learning_type_among_others(lab):
     for weight in (1, 2, 3):
         rows = lab.call("weights", "run", "--synapse-type", f"t{weight}").stdout.splitlines()[1:]
         assert [row.split(",", 2)[2] for row in rows] == [f"{weight},1"] * 200 * weight
+
+
+def test_weights_of_runs_without_a_last_checkpoint(lab):
+    def weights(folder, expect=0):
+        return lab.call("weights", folder, "--synapse-type", "learning", expect=expect)
+
+    lab.call("run", MODEL, "--out", "no steps", "--duration", 0)
+    lab.call("run", MODEL, "--out", "run", "--duration", 1)
+    initial = weights("run").stdout
+    assert weights("no steps").stdout == initial
+
+    lab.call("reference", MODEL, "--out", "reference")
+    assert "a reference keeps no" in weights("reference", expect=2).stderr
+    lab.call("run", MODEL, "--out", "never", "--checkpoint-every", "never")
+    assert "--checkpoint-every auto" in weights("never", expect=2).stderr
+    lab.call("resume", "run", "--duration", 200, "--checkpoint-every", "never")
+    assert re.search("ended without a checkpoint.* after step 10", weights("run").stderr)
+
+    for folder in ("run", "never"):
+        lab.call("resume", folder, "--checkpoint-every", "auto")
+    assert weights("run").stdout == weights("never").stdout != initial
+    assert weights("run").stderr == ""
 
 
 def test_plan(lab):

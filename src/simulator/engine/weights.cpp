@@ -52,6 +52,10 @@ class StoredWeights {
 
 }  // namespace
 
+bool needs_checkpoint(const Model& model, SynapseType type) {
+  return model.last_step > 0 && learns(model.synapse_types[type]);
+}
+
 Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit) {
   std::vector<bool> is_target(model.neurons());
   for (const Projection& projection : model.projections) {
@@ -59,7 +63,7 @@ Step read_weights(const Model& model, const Path& folder, SynapseType type, cons
       std::fill_n(is_target.begin() + projection.targets.first, projection.targets.size, true);
   }
   std::optional<StoredWeights> stored;
-  if (learns(model.synapse_types[type])) stored.emplace(model, folder, type, is_target);
+  if (needs_checkpoint(model, type)) stored.emplace(model, folder, type, is_target);
   const Wiring wiring(
       model, [&](SourceId target) { return is_target[target]; },
       [&](SynapseType each) { return each == type; });

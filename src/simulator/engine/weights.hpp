@@ -10,8 +10,11 @@ namespace spikemux::sim {
 
 using WeightVisitor = std::function<void(SourceId source, SourceId target, double weight, Step delay)>;
 
-/// Visits the synapses of `type` by target, then by source. Weights that learn are those of the newest
-/// checkpoint in `folder`, whose step is returned; for the others it returns 0.
+/// Whether the type's weights can have changed since the start.
+bool needs_checkpoint(const Model& model, SynapseType type);
+
+/// Visits the synapses of `type` by target, then by source. Weights that need a checkpoint are those of the
+/// newest in `folder`, whose step is returned; for the others it returns 0.
 Step read_weights(const Model& model, const Path& folder, SynapseType type, const WeightVisitor& visit);
 
 }  // namespace spikemux::sim

@@ -58,7 +58,7 @@ Comparison compare_runs(const Path& first, const Path& second) {
     equal += same;
   }
   if (a.selection.last_step() == b.selection.last_step()) {
-    return {true, fmt::format("the records are equal: {} spikes in {} steps", equal, shared)};
+    return {true, fmt::format("the records are equal: {} spikes in {} steps", equal, shared), shared};
   }
   const bool a_is_longer = a.selection.last_step() > shared;
   Side& longer = a_is_longer ? a : b;

@@ -33,6 +33,7 @@ Step export_spikes(const std::filesystem::path& run, SpikeFormat format, const S
 struct Comparison {
   bool equal = false;
   std::string summary;  ///< One line: what is equal, or the first difference.
+  Step steps = 0;       ///< That both records cover, if they are equal.
 };
 
 /// Records that cover different numbers of steps are not equal.
