@@ -80,7 +80,7 @@ class Model:
         except (OSError, ValueError) as error:
             raise InputError(f"{file}: {error}") from None
         for projection in _projections_with_files(model.document):
-            projection["file"] = Path(file).resolve().parent / str(projection["file"])
+            projection["file"] = Path(file).parent.resolve() / str(projection["file"])
         return model
 
     def add_synapse_type(self, name: str, model: str | None = None, **keys: Any) -> Table:

@@ -27,6 +27,18 @@ def test_a_loaded_model_keeps_its_edge_files(tmp_path):
     assert np.array_equal(np.column_stack([spikes.ids, spikes.steps]), expected)
 
 
+def test_a_linked_model_has_the_edge_files_that_the_program_finds(tmp_path):
+    for source in (1, 2):
+        model = spikemux.Model(1)
+        model.add_population("all", 3, "parrot_neuron")
+        model.add_edges(source, 3, 1, 1)
+        link = model.save(tmp_path / str(source) / "m.toml")
+    link.unlink()
+    link.symlink_to(tmp_path / "1" / "m.toml")
+    for name, given in {"path": link, "loaded": spikemux.Model.load(link)}.items():
+        assert spikemux.run(given, tmp_path / name).weights("static_synapse")["source"].tolist() == [2]
+
+
 def test_edges_may_be_arrays(tmp_path):
     model = spikemux.Model(5)
     model.add_population("first", 1, "parrot_neuron")
