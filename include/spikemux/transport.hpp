@@ -21,8 +21,8 @@ class Receiver {
   virtual void on_link(Rank peer) = 0;
 };
 
-/// The caller serialises send, backlog, is_vacant and poll. Any thread may call wait and wake at any time,
-/// but only one waits at once.
+/// Any thread may call wait and wake at any time, but only one waits at once. The caller serialises send,
+/// backlog, is_vacant, stop_calling and poll.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -38,6 +38,8 @@ class Transport {
   virtual std::size_t backlog(Rank to) const = 0;
   /// Whether the peer's machine has answered that no process listens for it, and none has since.
   virtual bool is_vacant(Rank /*peer*/) const { return false; }
+  /// Gives up opening the first link to `peer`, and drops what waits for it. The next message starts anew.
+  virtual void stop_calling(Rank /*peer*/) {}
   /// Does all that can be done without blocking. A message may need it in order to leave.
   virtual void poll(Receiver& receiver) = 0;
   /// Blocks until poll may have something to do, wake is called, or `limit` passes. With `spin`, it first

@@ -56,6 +56,13 @@ void Connector::want(Rank peer, Duration delay) {
   poller_.remind_at(entry->second.next);
 }
 
+void Connector::give_up(Rank peer) {
+  dialling_.erase(peer);
+  std::erase_if(attempts_, [&](const auto& entry) {
+    return entry.second.dialled == peer && entry.second.stage <= Stage::hello;
+  });
+}
+
 void Connector::handle(Token token, TimePoint now) {
   if (token.kind == Token::Kind::listener) return accept_all(token.id, now);
   const auto entry = attempts_.find(token.id);

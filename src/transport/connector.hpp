@@ -33,6 +33,8 @@ class Connector {
 
   /// Dials after `delay`, and goes on for as long as the owner needs the link.
   void want(Rank peer, Duration delay);
+  /// Stops dialling. An attempt that the peer has answered may still become a link.
+  void give_up(Rank peer);
   void handle(Token token, TimePoint now);
   void on_timer(TimePoint now);
   bool was_refused_by(Rank peer) const;

@@ -72,6 +72,12 @@ class TcpTransport final : public Transport, LinkOwner {
 
   bool is_vacant(Rank peer) const override { return connector_.was_refused_by(peer); }
 
+  void stop_calling(Rank rank) override {
+    if (peers_.at(rank).was_linked) return;
+    peers_[rank].early = {};
+    connector_.give_up(rank);
+  }
+
   void poll(Receiver& receiver) override {
     const TimePoint now = Clock::now();
     const bool look = now < busy_until_ || now >= next_look_ || waiter_.shared_links().empty();

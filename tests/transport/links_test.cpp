@@ -53,6 +53,27 @@ TEST_P(Links, KeepABoundedAmountForAPeerThatStartsLate) {
   for (int i = 0; i < 4; ++i) EXPECT_TRUE(pair.boxes[1].messages[0][i] == pattern(1 << 20, i));
 }
 
+TEST_P(Links, AreNotOpenedByACallThatWasGivenUp) {
+  pair.start(0);
+  const std::size_t idle = open_descriptors().size();
+  const Descriptor busy(pair.loopback.port(1).duplicate());
+  ASSERT_EQ(listen(busy.get(), 16), 0);
+  send(*pair.ends[0], 1, {});
+  ASSERT_EQ(open_descriptors().size(), idle + 2);
+  pair.ends[0]->stop_calling(1);
+  EXPECT_EQ(open_descriptors().size(), idle + 1);
+  EXPECT_EQ(pair.ends[0]->backlog(1), 0);
+
+  pair.start(1, [&](TcpOptions& options) { options.listener = pair.loopback.port(1).duplicate(); });
+  pair.serve_for(700ms);  // past the next dial
+  EXPECT_EQ(pair.links(0), 0);
+  ASSERT_TRUE(pair.passes(0));
+  EXPECT_EQ(pair.boxes[1].messages[0].size(), 1);
+  pair.ends[0]->stop_calling(1);
+  EXPECT_TRUE(pair.passes(0));
+  EXPECT_EQ(pair.links(0), 1);
+}
+
 TEST_P(Links, ComeBackAfterARestartWithNothingSent) {
   pair.connect();
   for (const Rank rank : {0, 1, 1, 0}) {
