@@ -85,8 +85,54 @@ next stall. And when a cut healed, the first link to come back carried the small
 healthy ranks of 128 were named. Sparing only peers that were still counted as missing left 3, as that set shrinks
 with the first link; the smaller side now holds back for a second from every peer that returns.
 
-Scattered machines on the small side of a cut did not find each other with 16 extra links, so a process that has lost
-most of its neighbours may use 64.
+### Finding the rest of a small side
+
+Scattered machines that were cut off together mostly did not find each other, though a process that had lost most of its
+neighbours could probe 64 more. No logarithmic search can: any two machines may be the pair, so for every pair one must
+call the other, and that is half of the run for each. What can be chosen is who pays, and what is left afterwards.
+
+| Option | Verdict |
+| --- | --- |
+| Meet at a few fixed machines | They are on the other side. |
+| Search when most neighbours are lost | Two racks keep half of theirs, and on a slow network all would search. Not built. |
+| Search when half of the run is missing, all at once | 1.45 s at worst for a pair among 256, but 159 links after the heal. |
+| The same in three waves, giving up the last one's calls | Chosen: 1.65 s and 87 links. Before, it was 96. |
+
+`bench_large_run --scattered` cuts in the middle of an exchange. A run fails if, at any time from 2 s after the cut until it
+heals at 4 or 5 s, a side does not name exactly the other or reports two done steps. Links are the most that a machine has
+or calls during the cut.
+
+| Machines × processes | Cut off | Failed before | With two done steps | Failed now | Slowest now | Links before, now |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 256 × 1, 20 seeds | 2 | 16 | 5 | 0 | 1.65 s | 88, 83 |
+| | 3 | 17 | 3 | 0 | 1.66 s | 89, 85 |
+| | 5 | 16 | 4 | 0 | 1.46 s | 90, 86 |
+| | 10 | 10 | 0 | 0 | 1.46 s | 90, 89 |
+| | 30 | 0 | 0 | 0 | 1.45 s | 96, 83 |
+| | 80 | 1 | 0 | 0 | 1.30 s | 106, 67 |
+| | 128 | 0 | 0 | 0 | 1.11 s | 103, 61 |
+| 1,000 × 4, 2 or 3 seeds | 2, 3, 5, 10, 30 | 15 of 15 | 6 | 0 of 12 | 1.66 s | 103, 224 |
+| | 500 | 3 of 3 | 0 | 0 of 2 | 1.46 s | 111, 89 |
+
+So the price is a sixth of the run in sockets, on a machine that is cut off. The other side does not search. If a network
+fails whole for over a second, every machine is cut off, and each can keep the links of one wave and of those that called it.
+
+What went wrong on the way:
+
+| What happened | Wrong assumption | Now |
+| --- | --- | --- |
+| Sides of 30 agreed, and then did not | One successor is enough. The likely cause is that accusations faded on the way round. | Four. |
+| Machines that had found each other said nothing for a second | A peer that returns means that the cut has healed. | One whose whole lists accuse nobody on this side is told at once. |
+| A machine knew of a witness but not of its accusations, and missed nobody | The ranks picked to look behind late peers stay the same. They shifted, which also withdrew true accusations. | They are kept. |
+| 36 machines with slow first packets had 33 links, not 21 | Only a cut makes half of the run silent. So do the first calls for a checkpoint. | A searcher must have lost a neighbour itself. |
+
+Exact halves held nothing back when their cut healed, and named up to all of their own ranks; now both do. After about
+one heal in eight of a side of up to five, one or two healthy ranks are still named for a moment, as before.
+
+### A long early delivery
+
+A process that was delivering early counted as blocked, even when all its frames had come. So nobody found it slow, and
+after 3 s each process named those that it waited for. It now says that it is blocked only while it lacks something.
 
 ### Cost by size
 
@@ -100,8 +146,7 @@ messages between machines, acknowledgements included.
 | 256 | 12, 508, 289 | 28, 78, 94 | 28, 599, 684 | 1.45 s |
 | 1,000 | 21, 921, 384 | 39, 158, 171 | 39, 818, 891 | 1.46 s |
 
-At 1,000 machines, a machine that is cut off and the rest name each other after 1.45 s, and two halves after 2.01 s. All
-these times count from the fault, up to 0.2 s before the run stands still.
+All these times count from the fault, up to 0.2 s before the run stands still.
 
 ## Who drives the transport
 

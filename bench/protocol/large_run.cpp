@@ -19,7 +19,6 @@ void print(const char* what, const Phase& phase) {
 }
 
 void play(LargeRun& run, Machine machines) {
-  fmt::print("{:28}{:>8}{:>8}{:>10}{:>8}\n", "", "seconds", "links", "messages", "rounds");
   print("setup", run.start());
   print("an interval and checkpoint", run.save());
   print("a machine replaced", run.replace(machines / 3));
@@ -34,6 +33,16 @@ void play(LargeRun& run, Machine machines) {
   print("a stop", run.stop());
 }
 
+void play_scattered_cut(LargeRun& run, Machine count, Duration lasts) {
+  print("setup", run.start());
+  print("an interval and checkpoint", run.save());
+  const std::vector<Machine> side = run.draw_machines(count);
+  run.await_done_step(run.ranks_on(side).front());
+  print("scattered machines cut off", run.cut_off(side, lasts));
+  print("after it has healed", run.save());
+  fmt::print("{} healthy ranks were named while it healed\n", run.named_after_healing());
+}
+
 }  // namespace
 }  // namespace spikemux::simulation
 
@@ -44,6 +53,8 @@ int main(int argc, char** argv) {
   std::uint64_t seed = 1;
   unsigned spread_ms = 0;
   unsigned wake_up_ms = 0;
+  Machine scattered = 0;
+  unsigned cut_ms = 5000;
   CLI::App app("Counts time, links, messages and rounds in each phase of a large simulated run");
   app.option_defaults()->always_capture_default();
   app.add_option("--processes", processes);
@@ -52,9 +63,17 @@ int main(int argc, char** argv) {
   app.add_option("--start-spread", spread_ms,
                  "Milliseconds between the first machine's start and the last's");
   app.add_option("--wake-up", wake_up_ms, "The longest delay, in milliseconds, on a path that was idle");
+  app.add_option("--scattered", scattered, "Only cut off this many random machines, together");
+  app.add_option("--cut-lasts", cut_ms, "Milliseconds until that cut heals");
   CLI11_PARSE(app, argc, argv);
+  if (scattered >= machines)
+    return app.exit(CLI::ValidationError("--scattered must be less than --machines"));
   using std::chrono::milliseconds;
+  const auto script = [&](simulation::LargeRun& large) {
+    if (scattered == 0) return simulation::play(large, machines);
+    simulation::play_scattered_cut(large, scattered, milliseconds(cut_ms));
+  };
+  fmt::print("{:28}{:>8}{:>8}{:>10}{:>8}\n", "", "seconds", "links", "messages", "rounds");
   const simulation::LargeRun run(test::make_machines(processes, machines),
-                                 {seed, milliseconds(spread_ms), milliseconds(wake_up_ms)},
-                                 [&](simulation::LargeRun& large) { simulation::play(large, machines); });
+                                 {seed, milliseconds(spread_ms), milliseconds(wake_up_ms)}, script);
 }

@@ -34,7 +34,7 @@ class LiveProcess {
         outcome_(std::async(std::launch::async, [this, newest_on_disk] { run(newest_on_disk); })) {}
 
   ~LiveProcess() {
-    computing = false;
+    computing = delivering = false;
     group.abort(1, "the test is over");
     if (outcome_.valid()) outcome_.wait();
   }
@@ -49,8 +49,9 @@ class LiveProcess {
   FaultyNetwork::Port port;
   Communicator group;
   std::atomic<Epoch> epoch = 0;
-  std::atomic<Step> received_step = 0;  ///< In this epoch.
-  std::atomic<bool> computing = false;  ///< Keeps it from its next exchange.
+  std::atomic<Step> received_step = 0;   ///< In this epoch.
+  std::atomic<bool> computing = false;   ///< Keeps it from its next exchange.
+  std::atomic<bool> delivering = false;  ///< Keeps it in its next early delivery.
   std::atomic<bool> stop = false;
 
  private:
@@ -75,12 +76,24 @@ class LiveProcess {
     for (Step k = 0, stopping = 0; stopping == 0; ++k) {
       do std::this_thread::sleep_for(1ms);
       while (computing);
-      stopping = router.exchange(work.interval(k), work.fired(group.rank(), k), {.any = stop}, received).any;
+      stopping = exchange(router, work.interval(k), work.fired(group.rank(), k), received).any;
       EXPECT_TRUE(work.is_right(group.rank(), k, received));
       received_step = work.interval(k).last;
     }
     router.close();
     group.leave();
+  }
+
+  Ballot exchange(SpikeRouter& router, Interval interval, const std::vector<Spike>& fired,
+                  std::vector<Spike>& received) {
+    if (!delivering) return router.exchange(interval, fired, {.any = stop}, received);
+    const Ballot tally = router.exchange_packed(interval, fired, {.any = stop}, {}, [this] {
+      while (delivering) std::this_thread::sleep_for(1ms);
+      return false;
+    });
+    received.clear();
+    for (std::size_t block = 0; block < router.packed_blocks(); ++block) router.unpack(block, received);
+    return tally;
   }
 
   std::future<void> outcome_;

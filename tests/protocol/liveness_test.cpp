@@ -97,6 +97,16 @@ TEST(Liveness, WaitsForASlowPeerPastTheTimeout) {
   run.finish();
 }
 
+TEST(Liveness, NamesAPeerThatIsSlowInAnEarlyDelivery) {
+  LiveRun run({9, 9});
+  ASSERT_TRUE(run.advances());
+  run[4].delivering = true;
+  EXPECT_TRUE(run.agree_on(run.all_but({4}), {4}));
+  run[4].delivering = false;
+  EXPECT_TRUE(run.advances());
+  run.finish();
+}
+
 TEST(Liveness, GivesUpOnASlowPeerAtTheProgressLimit) {
   LiveRun run({6, 3}, {.progress_timeout = 1500ms});
   ASSERT_TRUE(run.advances());

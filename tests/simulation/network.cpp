@@ -89,6 +89,8 @@ class Network::Node final : public Transport {
     return bytes;
   }
 
+  void stop_calling(Rank peer) override { peers.at(peer).early.clear(); }
+
   void poll(Receiver& receiver) override {
     for (const Arrival& arrival : std::exchange(inbox_, {})) {
       if (!arrival.message) {
@@ -239,8 +241,10 @@ Network::Node* Network::listener(const Node& caller, Rank rank) const {
 void Network::dial(Node& node, Rank peer, Duration backoff) {
   if (!node.is_attached || std::exchange(node.peers[peer].is_dialling, true)) return;
   timeline_.after(backoff + timeline_.chance().spread(5us, longest_latency_), [this, &node, peer, backoff] {
-    node.peers[peer].is_dialling = false;
-    if (node.is_attached && !node.peers[peer].out) try_link(node, peer, backoff);
+    Node::Peer& called = node.peers[peer];
+    called.is_dialling = false;
+    if (node.is_attached && !called.out && (called.was_linked || !called.early.empty()))
+      try_link(node, peer, backoff);
   });
 }
 

@@ -305,11 +305,7 @@ Activities Member::activities() const {
   return activities;
 }
 
-std::uint8_t Member::blocked_channels() const {
-  std::uint8_t bits = 0;
-  for (std::size_t i = 0; i < channel_count; ++i) bits |= waits_[i].blocked << i;
-  return bits;
-}
+std::uint8_t Member::blocked_channels() const { return group::blocked_channels(activities()); }
 
 void Member::on_failure(std::exception_ptr failure) {
   if (!failure_) failure_ = std::move(failure);

@@ -36,6 +36,7 @@ class Roster {
   Incarnation incarnation_of(Rank peer) const { return peers_[peer].incarnation; }
   bool is_neighbour(Rank peer) const { return peers_[peer].is_neighbour; }
   bool is_vacant(Rank peer) const { return transport_.is_vacant(peer); }
+  void stop_calling(Rank peer) { transport_.stop_calling(peer); }
   /// Whether the process known as `peer` is the one to share this epoch's streams with.
   bool is_partner(Rank peer) const {
     return knows(peer) && (is_neighbour(peer) || peers_[peer].joined == epoch_);

@@ -21,9 +21,8 @@ constexpr Duration deadlocked_after = 3s;
 /// Longer than a launcher takes to start a rank again.
 constexpr Duration departed_after = 2s;
 constexpr Duration links_heal_within = 1s;
-/// These bound the links that one process of a large run opens to look behind late peers.
+/// This bounds the links that one process of a large run opens to look behind late peers.
 constexpr std::size_t extra_peers = 16;
-constexpr std::size_t extra_peers_when_cut_off = 64;
 /// After the first accusation, witnesses have this long to be heard.
 constexpr Duration witnesses_heard_after = 500ms;
 /// Of the peers that a direct exchange waits for. The rest have neighbours to watch them.
@@ -57,6 +56,12 @@ void sort_unique(std::vector<Rank>& ranks) {
 
 }  // namespace
 
+std::uint8_t blocked_channels(const Activities& activities) {
+  std::uint8_t bits = 0;
+  for (std::size_t i = 0; i < channel_count; ++i) bits |= !activities[i].missing.empty() << i;
+  return bits;
+}
+
 Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
              const CommunicatorOptions& options)
     : roster_(roster),
@@ -64,6 +69,7 @@ Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
       machines_(machines),
       timeout_(options.timeout),
       progress_timeout_(options.progress_timeout),
+      search_(machines, roster.rank()),
       silent_(accusation_lifetime(layout), layout.size()),
       slow_(accusation_lifetime(layout), max_slow),
       witnesses_(accusation_lifetime(layout), layout.size()) {}
@@ -77,11 +83,10 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
   choose_watched(activities, unresponsive);
   accuse();
   bear_witness();
-  if (2 * silent().size() > layout_.size()) outnumbered_until_ = clock_ + links_heal_within;
+  if (2 * silent().size() >= layout_.size()) outnumbered_until_ = clock_ + links_heal_within;
 
-  std::uint8_t blocked_channels = 0;
-  for (std::size_t i = 0; i < channel_count; ++i) blocked_channels |= activities[i].blocked << i;
-  probe(blocked_channels);
+  probe(blocked_channels(activities));
+  search(blocked_channels(activities));
   return check_limits();
 }
 
@@ -116,6 +121,8 @@ void Watch::choose_watched(const Activities& activities, const std::vector<Rank>
     ranks = roster_.neighbours();
     if (!is_small()) look_behind_late_peers(ranks);  // strangers have their own neighbours for that
     add(unresponsive);
+    // To let go of one would lose a way around, or withdraw everybody's word that it is silent.
+    if (looks_behind(roster_.neighbours())) ranks.insert(ranks.end(), watched_.begin(), watched_.end());
   }
   for (std::size_t i = 0; i < channel_count; ++i) {
     if (clock_ - unchanged_since_[i] >= stalled_after) add(activities[i].missing);
@@ -151,7 +158,7 @@ void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
   const auto is_lost = [&](Rank rank) { return is_remote(rank) && is_late(rank); };
   const bool is_cut_off = 2 * std::count_if(ranks.begin(), ranks.end(), is_lost) >
                           std::count_if(ranks.begin(), ranks.end(), is_remote);
-  const std::size_t limit = ranks.size() + (is_cut_off ? extra_peers_when_cut_off : extra_peers);
+  const std::size_t limit = ranks.size() + extra_peers;
   for (std::size_t i = 0; i < ranks.size(); ++i) {
     if (!is_worth_looking_behind(ranks[i])) continue;
     const std::vector<Rank>& ring = ring_around(ranks[i]);
@@ -170,6 +177,11 @@ bool Watch::is_worth_looking_behind(Rank rank) {
   const Machine here = machines_.of(roster_.rank());
   const Duration patience = machines_.ranks_on(here).size() > small_run ? silent_after : late_after;
   return machines_.of(rank) == here && unanswered_for(rank) >= patience + slack_;
+}
+
+bool Watch::looks_behind(const std::vector<Rank>& ranks) {
+  return !is_small() &&
+         std::any_of(ranks.begin(), ranks.end(), [&](Rank rank) { return is_worth_looking_behind(rank); });
 }
 
 const std::vector<Rank>& Watch::ring_around(Rank rank) {
@@ -206,14 +218,47 @@ void Watch::accuse() {
 void Watch::bear_witness() {
   (silent_.is_empty() ? nobody_silent_at_ : somebody_silent_at_) = clock_;
   if (is_small()) return;
-  const bool looks_behind =
-      std::any_of(watched_.begin(), watched_.end(), [&](Rank rank) { return is_worth_looking_behind(rank); });
   const bool is_accused_relay = silent_.has(roster_.rank()) && roster_.neighbours().size() > 1;
-  const bool is_witness = looks_behind || clock_ < witness_until_ || is_accused_relay;
+  const bool is_witness = looks_behind(watched_) || clock_ < witness_until_ || is_accused_relay;
   witnesses_.renew(std::vector<Rank>(is_witness ? 1 : 0, roster_.rank()), clock_);
 }
 
+// A knock accuses nobody. Half of the run can also seem missing while it starts, or when new links are slow
+// to open, so a process searches only if it has lost a neighbour that it once had.
+void Watch::search(std::uint8_t blocked_channels) {
+  const bool leads = machines_.ranks_on(machines_.of(roster_.rank())).front() == roster_.rank();
+  const bool may_search =
+      leads && stall_ && roster_.joined() != 0 && !silent_.is_empty() && looks_behind(roster_.neighbours());
+  const std::vector<Rank> ranks = search_.choose(may_search ? out_of_reach() : std::vector<Rank>(), clock_);
+  for (const Rank rank : std::exchange(knocked_, ranks)) {
+    if (!has(ranks, rank) && !has(watched_, rank)) roster_.stop_calling(rank);
+  }
+  for (const Rank rank : ranks) {
+    std::optional<Duration>& probed = peers_[rank].probed;
+    if (has(watched_, rank) || (probed && clock_ - *probed < probe_period)) continue;
+    send_status(rank, blocked_channels, true);
+    probed = clock_;
+  }
+}
+
+// Whoever is heard during a search may be the only way to another part of this side.
+void Watch::keep_in_touch(Rank peer) {
+  if (knocked_.empty() || has(watched_, peer)) return;
+  watched_.insert(std::lower_bound(watched_.begin(), watched_.end(), peer), peer);
+}
+
 bool Watch::is_small() const { return layout_.size() <= small_run; }
+
+// One on the other side would accuse the witnesses on this one. Its word on itself shows that the lists are
+// whole.
+bool Watch::is_from_this_side(Rank from, const Status& status) const {
+  bool accuses = false;
+  for (const Accusation& word : status.silent) {
+    if (witnesses_.has(word.rank)) return false;
+    accuses |= !word.is_withdrawn;
+  }
+  return accuses && names(status.witnesses, from);
+}
 
 bool Watch::is_late(Rank rank) { return unanswered_for(rank) >= late_after + slack_; }
 
@@ -235,16 +280,16 @@ void Watch::send_status(Rank to, std::uint8_t blocked_channels, bool wants_reply
   peer.told = clock_;
   if (tells_all) peer.told_all = clock_;
 
+  const bool is_spared = clock_ < peer.spared_until;
   stamp_ = std::max<std::uint64_t>(stamp_ + 1, clock_.count());
-  const Status status{
-      .stamp = stamp_,
-      .echo = peer.stamp,
-      .done_step = done_step(),
-      .blocked_channels = blocked_channels,
-      .wants_reply = wants_reply,
-      .silent = clock_ < peer.spared_until ? std::vector<Accusation>() : silent_.to_send(clock_, since),
-      .slow = slow_.to_send(clock_, since),
-      .witnesses = witnesses_.to_send(clock_, since)};
+  const Status status{.stamp = stamp_,
+                      .echo = peer.stamp,
+                      .done_step = done_step(),
+                      .blocked_channels = blocked_channels,
+                      .wants_reply = wants_reply,
+                      .silent = is_spared ? std::vector<Accusation>() : silent_.to_send(clock_, since),
+                      .slow = slow_.to_send(clock_, since),
+                      .witnesses = is_spared ? std::vector<Accusation>() : witnesses_.to_send(clock_, since)};
   roster_.post(to, Kind::status, encode(status));
 }
 
@@ -266,6 +311,7 @@ void Watch::probe(std::uint8_t blocked_channels) {
 }
 
 void Watch::on_contact(Rank peer) {
+  keep_in_touch(peer);
   const auto found = peers_.find(peer);
   if (found == peers_.end()) return;
   found->second.probed.reset();
@@ -276,10 +322,13 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
   Peer& peer = peers_[from];
   if (status.stamp <= peer.stamp) return;  // late, or a duplicate
   peer.stamp = status.stamp;
-  // On the smaller side of a cut that heals, the others that it accuses are about to answer too.
-  if (clock_ - std::exchange(peer.heard, clock_) >= silent_after && clock_ < outnumbered_until_) {
-    peer.spared_until = clock_ + links_heal_within;
+  keep_in_touch(from);
+  if (clock_ - std::exchange(peer.heard, clock_) >= silent_after) {
+    peer.told_all = {};  // without a fresh echo, that was not believed
+    // On the smaller side of a cut that heals, the others that it accuses are about to answer too.
+    if (clock_ < outnumbered_until_) peer.spared_until = clock_ + links_heal_within;
   }
+  if (!knocked_.empty() && is_from_this_side(from, status)) peer.spared_until = {};  // a find, not a heal
   const Duration echo_age = clock_ - Duration(std::min(status.echo, stamp_));
   if (status.echo > peer.echo && status.echo <= stamp_) {
     peer.echo = status.echo;
@@ -317,12 +366,16 @@ std::optional<Watch::Expiry> Watch::check_limits() {
 }
 
 std::vector<Rank> Watch::silent() const {
-  std::vector<Rank> accused = silent_.ranks();
-  if (is_small() || accused.empty() || clock_ - nobody_silent_at_ < witnesses_heard_after) return accused;
+  const bool infers =
+      !is_small() && !silent_.is_empty() && clock_ - nobody_silent_at_ >= witnesses_heard_after;
+  return infers ? out_of_reach() : silent_.ranks();
+}
+
+std::vector<Rank> Watch::out_of_reach() const {
   if (!reach_) reach_.emplace(layout_);
   std::vector<Rank> witnesses = witnesses_.ranks();
   witnesses.push_back(roster_.rank());
-  return reach_->missing(accused, std::move(witnesses));
+  return reach_->missing(silent_.ranks(), std::move(witnesses));
 }
 
 std::vector<Rank> Watch::culprits() const {

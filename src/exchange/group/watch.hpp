@@ -3,7 +3,8 @@
 // A blocked process probes its neighbours and those it waits for. One that completes no round trip is silent,
 // and its own neighbours are then probed too: that finds the ranks behind it, and a way around it. One that
 // is waited for and answers, but is not blocked itself, is slow. Probes and replies spread these accusations,
-// and the highest done step. In a large run only a few ranks are probed, and Reach tells the rest.
+// and the highest done step. In a large run only a few ranks are probed, and Reach tells the rest. The
+// smaller side of a cut also needs a Search.
 #pragma once
 
 #include <array>
@@ -16,6 +17,7 @@
 #include "exchange/group/plan.hpp"
 #include "exchange/group/reach.hpp"
 #include "exchange/group/roster.hpp"
+#include "exchange/group/search.hpp"
 
 namespace spikemux::group {
 
@@ -27,6 +29,10 @@ struct Activity {
 };
 
 using Activities = std::array<Activity, channel_count>;
+
+/// A bit for each task that lacks something. One that has it all, but is still at the work that it began
+/// while it waited, holds the others up itself.
+std::uint8_t blocked_channels(const Activities& activities);
 
 class Watch {
  public:
@@ -91,8 +97,13 @@ class Watch {
   const std::vector<Rank>& ring_around(Rank rank);
   void accuse();
   void bear_witness();
+  void search(std::uint8_t blocked_channels);
+  void keep_in_touch(Rank peer);
+  std::vector<Rank> out_of_reach() const;
   bool is_small() const;
   bool is_worth_looking_behind(Rank rank);
+  bool is_from_this_side(Rank from, const Status& status) const;
+  bool looks_behind(const std::vector<Rank>& ranks);
   bool is_late(Rank rank);
   bool is_slow(Rank rank) const;
   void probe(std::uint8_t blocked_channels);
@@ -116,6 +127,8 @@ class Watch {
   Duration slack_{};           // added to the patience with each peer
   std::vector<Rank> missing_;  // in the stall
   std::vector<Rank> watched_;  // ascending
+  std::vector<Rank> knocked_;  // at present, ascending
+  Search search_;
   std::map<Rank, Peer> peers_;
   Accusations silent_;
   Accusations slow_;

@@ -103,7 +103,7 @@ Phase LargeRun::pause(const Ranks& ranks) {
   return phase;
 }
 
-Phase LargeRun::cut_off(const std::vector<Machine>& side) {
+Phase LargeRun::cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts) {
   std::vector<Route> routes;
   for (Machine other = 0; other < machines_.count(); ++other) {
     if (std::count(side.begin(), side.end(), other) > 0) continue;
@@ -112,7 +112,8 @@ Phase LargeRun::cut_off(const std::vector<Machine>& side) {
   network_.network().cut(routes);
   const Ranks inside = ranks_on(side);
   const Ranks outside = all_but(inside);
-  const Phase phase = measure([&] { return agree_on(inside, outside) && agree_on(outside, inside); });
+  const auto name_each_other = [&] { return agree_on(inside, outside) && agree_on(outside, inside); };
+  const Phase phase = lasts ? measure_for(*lasts, name_each_other) : measure(name_each_other);
   network_.network().heal(routes);
   const Step saved = current_[0]->saved;
   measure([&] {
@@ -157,6 +158,17 @@ LargeRun::Ranks LargeRun::ranks_on(const std::vector<Machine>& machines) const {
   return ranks;
 }
 
+void LargeRun::await_done_step(Rank rank) {
+  const auto done_step = [&] { return current_[rank]->communicator->liveness().done_step; };
+  for (const Step before = done_step(); done_step() == before;) timeline_.sleep(5us);
+}
+
+std::vector<Machine> LargeRun::draw_machines(Machine count) {
+  std::set<Machine> drawn;
+  while (drawn.size() < count) drawn.insert(timeline_.chance().below(machines_.count()));
+  return {drawn.begin(), drawn.end()};
+}
+
 LargeRun::Ranks LargeRun::all_but(const Ranks& ascending) const {
   Ranks ranks(machines_.processes());
   std::iota(ranks.begin(), ranks.end(), 0);
@@ -186,6 +198,18 @@ Phase LargeRun::measure(const std::function<bool()>& has_settled) {
   network_.take_costs();
   while (!has_settled() && timeline_.now() < deadline) timeline_.sleep(10ms);
   return {has_settled(), timeline_.now() - began, network_.take_costs()};
+}
+
+Phase LargeRun::measure_for(Duration span, const std::function<bool()>& holds) {
+  const Duration began = timeline_.now();
+  Duration took{};
+  network_.take_costs();
+  while (timeline_.now() < began + span) {
+    const bool held = holds();
+    timeline_.sleep(50ms);
+    if (!held) took = timeline_.now() - began;
+  }
+  return {holds(), took, network_.take_costs()};
 }
 
 }  // namespace spikemux::simulation

@@ -29,6 +29,10 @@ class LargeRun {
   ~LargeRun();
 
   Ranks ranks_on(const std::vector<Machine>& machines) const;
+  /// Until the moment at which `rank` learns that a further step is done. Others may not know yet.
+  void await_done_step(Rank rank);
+  /// At random, ascending.
+  std::vector<Machine> draw_machines(Machine count);
 
   /// Until all simulate, or else until all wait for the `absent`, which then never start.
   Phase start(const Ranks& absent = {});
@@ -36,8 +40,8 @@ class LargeRun {
   Phase save();
   /// Until all others name these ranks and one done step. The pause then ends.
   Phase pause(const Ranks& ranks);
-  /// Until each side names the other. The cut then heals.
-  Phase cut_off(const std::vector<Machine>& side);
+  /// Until each side names the other, or else for as long as it `lasts`. The cut then heals.
+  Phase cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts = {});
   /// How many ranks outside `side` one of them has named while a cut healed.
   std::size_t named_after_healing() const { return named_after_healing_.size(); }
   /// By one with an empty disk, until all simulate again.
@@ -53,6 +57,8 @@ class LargeRun {
   bool all(const std::function<bool(const Process&)>& holds) const;
   bool agree_on(const Ranks& observers, const Ranks& missing) const;
   Phase measure(const std::function<bool()>& has_settled);
+  /// It took until `holds` began to hold for good.
+  Phase measure_for(Duration span, const std::function<bool()>& holds);
 
   Machines machines_;
   Conditions conditions_;

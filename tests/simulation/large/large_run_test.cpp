@@ -55,6 +55,43 @@ TEST(LargeRuns, NameAllRanksOnTheOtherSideOfACut) {
   });
 }
 
+void expect_to_find_each_other(Rank processes, Machine machines, const std::vector<Machine>& side) {
+  SCOPED_TRACE(testing::PrintToString(side));
+  const LargeRun whole(make_machines(processes, machines), {}, [&](LargeRun& run) {
+    run.start();
+    run.await_done_step(run.ranks_on(side).front());
+    expect_in_time(run.cut_off(side, 4s));
+  });
+}
+
+TEST(LargeRuns, LetScatteredMachinesThatAreCutOffTogetherFindEachOther) {
+  expect_to_find_each_other(256, 256, {64, 191});  // only the last wave reaches that far
+  expect_to_find_each_other(256, 256, {27, 109, 198});
+  expect_to_find_each_other(256, 256, {1, 2, 86, 171, 252});
+}
+
+TEST(LargeRuns, LetMachinesWithSeveralProcessesFindEachOther) {
+  expect_to_find_each_other(512, 256, {21, 234});
+}
+
+TEST(LargeRuns, LetGroupsThatKeepHalfOfTheirNeighboursFindEachOther) {
+  std::vector<Machine> racks;
+  for (const Machine first : {16, 160}) {
+    for (Machine i = 0; i < 16; ++i) racks.push_back(first + i);
+  }
+  expect_to_find_each_other(256, 256, racks);
+}
+
+TEST(LargeRuns, KeepFewLinksFromASearchHoweverLongItLasts) {
+  const LargeRun whole(make_machines(256, 256), {}, [](LargeRun& run) {
+    run.start();
+    const std::size_t usual = run.save().costs.links;
+    const std::size_t most = usual + 16 + 43 + 16;  // to look behind, one wave, and those that call back
+    EXPECT_LE(run.cut_off({100}, 9s).costs.links, most);
+    EXPECT_LE(run.save().costs.links, most);
+  });
+}
+
 TEST(LargeRuns, DoNotBelieveTheSmallerSideOfACutWhenItHeals) {
   const LargeRun whole(make_machines(128, 64), {}, [](LargeRun& run) {
     run.start();

@@ -16,6 +16,11 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   void wait(Duration limit, bool spin) override { inner_.wait(limit, spin); }
   void wake() override { inner_.wake(); }
 
+  void stop_calling(Rank peer) override {
+    if (!linked_.contains(peer)) owner_.meters_[machines().of(rank())].links.erase({rank(), peer});
+    inner_.stop_calling(peer);
+  }
+
   void poll(Receiver& receiver) override {
     receiver_ = &receiver;
     inner_.poll(*this);
@@ -35,7 +40,10 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   }
 
  private:
-  void on_link(Rank peer) override { receiver_->on_link(peer); }
+  void on_link(Rank peer) override {
+    linked_.insert(peer);
+    receiver_->on_link(peer);
+  }
 
   void on_message(Rank from, ByteView message) override {
     ByteReader reader(message);
@@ -47,6 +55,7 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   MeteredNetwork& owner_;
   Transport& inner_;
   Receiver* receiver_ = nullptr;
+  std::set<Rank> linked_;
   std::uint32_t round_ = 0;
 };
 
@@ -67,6 +76,7 @@ Duration MeteredNetwork::count(Rank from, Rank to) {
   Meter& meter = meters_[machines_.of(from)];
   ++meter.messages;
   meter.links.emplace(from, to);
+  meter.most_links = std::max(meter.most_links, meter.links.size());
   Path& path = meter.paths[machines_.of(to)];
   const Duration now = timeline_.now();
   if (now - std::exchange(path.last_used, now) > 30s && longest_wake_up_ > 0s) {
@@ -78,7 +88,7 @@ Duration MeteredNetwork::count(Rank from, Rank to) {
 Costs MeteredNetwork::take_costs() {
   Costs costs{.rounds = round_ - std::exchange(round_taken_, round_)};
   for (Meter& meter : meters_) {
-    costs.links = std::max(costs.links, meter.links.size());
+    costs.links = std::max(costs.links, std::exchange(meter.most_links, meter.links.size()));
     costs.messages = std::max(costs.messages, std::exchange(meter.messages, 0));
   }
   return costs;
