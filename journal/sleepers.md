@@ -45,8 +45,12 @@ Once a sleeper has taken part, a paused successor has missed an epoch too. Failu
 
 With this fault among the others, the old code failed 213 of 20,000 seeds: 176 let in a sleeper that could be known, and 37
 went back without a word. The new code failed none of 100,000, and one of 160,000 in the variant. There a job began
-0.07 s after the last one's disk error, and a sleeper that had never joined stopped it with that error. Verdicts up to 2 s
-older than a process are believed at once, or every failure at a start would take 5 s for each hop. A resume mends it.
+0.07 s after the last one's disk error, and a sleeper that had never joined stopped it with that error.
+
+No verdict's age settles that, since a sleeper cannot tell how long one lay among its unread messages. Nor does the start
+time of its origin's launcher, which the receiver may not know to be outdated. So a process in its first 2 s now waits for
+the rest of them before it believes another machine. That delays a failure at a start by 2 s in all, where the usual doubt
+would take 5 s for each hop. A successor that comes later still can be too late, and a resume mends that.
 
 ## Cost
 

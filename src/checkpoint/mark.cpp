@@ -4,6 +4,21 @@
 #include <map>
 
 namespace spikemux::checkpoint {
+namespace {
+
+/// Empty if it cannot be read: the name is what counts, and another machine may just be removing the file.
+Bytes content_of(Disk& disk, const Path& path) try {
+  constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
+  const auto file = disk.open(path);
+  if (!file) return {};
+  Bytes bytes(std::min(file->size(), most_bytes));
+  bytes.resize(file->read(0, bytes));
+  return bytes;
+} catch (const DiskError&) {
+  return {};
+}
+
+}  // namespace
 
 std::optional<Mark> newest_mark(const std::vector<std::string>& names) {
   const std::vector<Mark> marks = parse_all<Mark>(names);
@@ -23,18 +38,14 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView att
 }
 
 LastEpoch last_epoch_in(Disk& disk, const Path& run_folder, Epoch begun) {
-  constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
   std::multimap<Epoch, Path, std::greater<>> files;
   for (const Mark& mark : parse_all<Mark>(disk.list(record_in(run_folder))))
     files.emplace(mark.epoch, record_in(run_folder) / mark.name());
   for (const Probe& probe : parse_all<Probe>(disk.list(checkpoints_in(run_folder))))
     files.emplace(probe.epoch, checkpoints_in(run_folder) / probe.name());
   for (const auto& [epoch, path] : files) {
-    const auto file = epoch >= begun ? disk.open(path) : nullptr;
-    if (!file || file->size() == 0) continue;
-    Bytes bytes(std::min(file->size(), most_bytes));
-    bytes.resize(file->read(0, bytes));
-    return {epoch, std::move(bytes)};
+    if (epoch < begun) break;
+    if (Bytes bytes = content_of(disk, path); !bytes.empty()) return {epoch, std::move(bytes)};
   }
   return {begun};
 }

@@ -53,7 +53,7 @@ class Runner {
       }
       if (damage) distrust(*damage);
       recovery_.recoveries = progress_.result.recoveries + 1;
-      recovery_.reported.saved = progress_.result.last_saved_step;
+      if (progress_.first_interval) recovery_.reported.saved = progress_.result.last_saved_step;
       observer_.on_rollback();
     }
   }

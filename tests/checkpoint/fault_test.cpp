@@ -263,6 +263,20 @@ TEST_F(Faults, AFailureOfAnyDiskOperationStopsTheRunWithoutAFalseSave) {
   }
 }
 
+// As on a bad sector, or on NFS when another machine removes the mark meanwhile.
+TEST_F(Faults, AMarkThatCannotBeReadCountsByItsName) {
+  finish(4, 2, 50);
+  for (const Machine machine : {0, 1}) {
+    const Path mark = files_in(folder(machine), ".ended").at(0);
+    std::filesystem::remove(mark);
+    if (machine == 0) std::filesystem::create_directory(mark);      // reading fails
+    if (machine == 1) std::filesystem::create_symlink(mark, mark);  // opening fails
+  }
+  const Outcome outcome = finish(4, 2, 70);
+  EXPECT_EQ(outcome.result.first_step, 50U);
+  EXPECT_EQ(outcome.result.recoveries, 0U);
+}
+
 // As for a paused process in whose place another has recovered, in a shared folder.
 TEST_F(Faults, AFileThatALaterEpochRemovedEndsOnlyTheEpoch) {
   std::atomic<bool> is_due = true;

@@ -191,7 +191,7 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
   had_sleepers_ = true;
   for (Process* process : processes()) {
     process->notices.clear();
-    process->had_started_when_replaced = process->started_in != 0;
+    process->started_in_when_replaced = process->started_in;
   }
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
@@ -199,10 +199,13 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
   for (const Rank rank : machines().ranks_on(machine)) start(rank, downtime);
 }
 
+bool Cluster::is_replaced(const Process& process) const {
+  return process.rank < current_.size() && process.computer != place(machines().of(process.rank)).computer;
+}
+
 const Process* Cluster::replaced_member_of(Epoch epoch) const {
   for (const Process& process : all_processes_) {
-    if (process.epoch != epoch || process.rank >= current_.size()) continue;
-    if (process.computer != place(machines().of(process.rank)).computer) return &process;
+    if (process.epoch == epoch && is_replaced(process)) return &process;
   }
   return nullptr;
 }
@@ -233,22 +236,28 @@ void Cluster::check_nothing_betrays(const Process& sleeper) {
 
 void Cluster::check_loss_is_said(const Process& sleeper, Step start) {
   checkpoint::Mark newest;
-  bool has_two_marks = false;
+  Epoch last_started = 0;
+  Epoch newest_elsewhere = 0;
   for (const Process& peer : all_processes_) {
     const auto has_said = [&](const char* words) { return peer.notices.find(words) != std::string::npos; };
     if (peer.computer == sleeper.computer && (has_said("is lost") || has_said("knows how far"))) return;
-    if (peer.epoch != sleeper.epoch || !peer.mark) continue;
+    if (peer.epoch != sleeper.epoch) continue;
+    if (peer.computer == sleeper.computer)
+      last_started = std::max(last_started, peer.started_in_when_replaced);
+    if (!peer.mark) continue;
     newest = std::max(newest, *peer.mark);
-    has_two_marks |= peer.computer != sleeper.computer;
+    if (peer.computer != sleeper.computer) newest_elsewhere = std::max(newest_elsewhere, peer.mark->epoch);
   }
   // Otherwise all looks like a first start, or like a plain restart.
-  if (newest.saved <= start && (!sleeper.had_started_when_replaced || has_two_marks)) return;
+  if (newest.saved <= start && newest_elsewhere >= last_started) return;
   timeline_.fail(fmt::format("resume: the run goes back to step {} without a word", start));
 }
 
 void Cluster::on_start(const Process& process) {
   const Process* sleeper = replaced_member_of(process.epoch);
-  if (sleeper != nullptr) check_nothing_betrays(*sleeper);
+  for (const Process& member : all_processes_) {
+    if (member.epoch == process.epoch && is_replaced(member)) check_nothing_betrays(member);
+  }
   // A replaced machine that takes part again brings an old disk, and its successor's is not mended.
   if (sleeper != nullptr && !has_shared_disk_) {
     note_loss_of_files(machines().of(sleeper->rank));
@@ -281,7 +290,7 @@ void Cluster::on_exit(Process& process) {
     }
     if (last_step_ == around_.model.last_step) return timeline_.finish();
     last_step_ = around_.model.last_step;
-    for (Process& old : all_processes_) old.is_superseded = true;
+    for (Process& old : all_processes_) old.is_superseded = has_shared_disk_;
     plans_.push_back(plans_.back());  // a longer run is another, and refuses the shorter one's processes
   }
   start_job(chance_.spread(1ms, 300ms));

@@ -55,6 +55,7 @@ class Cluster {
   Place new_place();
   void start_job(Duration delay);
   void start(Rank rank, Duration delay);
+  bool is_replaced(const Process& process) const;
   const Process* replaced_member_of(Epoch epoch) const;
   /// For a replaced process that takes part in an epoch.
   void check_nothing_betrays(const Process& sleeper);

@@ -70,8 +70,8 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
       in_run_ = nullptr;
       timeline_.trace(Detail::events, "has run to step {}", result->last_step);
       around_.checker.check_result(*result, last_step_);
-      if (result->finished && rank == 0 && !volume->is_spoilt && !is_superseded)
-        around_.checker.check_durable_record(*volume, last_step_);
+      if (result->finished && rank == 0 && !volume->is_spoilt)
+        around_.checker.check_durable_record(*volume, is_superseded ? 0 : last_step_);
       reach(Stage::leave);
       return communicator.leave();
     } catch (const EpochEnded&) {  // a successor starts with run(), so all must

@@ -69,8 +69,8 @@ class Process final : public Actor, HostWitness, RunObserver {
   // Set by faults.
   bool is_asked_to_stop = false;
   bool fails_next_write = false;
-  bool had_started_when_replaced = false;
-  bool is_superseded = false;  ///< Its run has finished without it, and a longer one may be recomputing it.
+  Epoch started_in_when_replaced = 0;
+  bool is_superseded = false;  ///< A longer run has taken its folder over, and may be recomputing the record.
   Duration next_compute_delay{};
 
   Epoch epoch = 0;

@@ -32,7 +32,7 @@ class Ending {
     Rank from;
     Incarnation incarnation;
     Verdict verdict;
-    Duration age;
+    Duration until;  // this process is that old
   };
 
   Roster& roster_;

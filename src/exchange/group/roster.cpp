@@ -200,11 +200,13 @@ void Roster::post(Rank to, Header header, ByteView payload) {
 
 void Roster::post(Rank to, Kind kind, ByteView payload) { post(to, header_of(kind), payload); }
 
+bool Roster::shares_machine(Rank rank) const {
+  return transport_.machines().of(rank) == transport_.machines().of(rank_);
+}
+
 void Roster::dismiss_siblings() {
-  const Machines& machines = transport_.machines();
   for (const Rank rank : neighbours_) {
-    if (machines.of(rank) == machines.of(rank_) && peers_[rank].started == started_)
-      post(rank, Kind::dismissal, {});
+    if (shares_machine(rank) && peers_[rank].started == started_) post(rank, Kind::dismissal, {});
   }
 }
 

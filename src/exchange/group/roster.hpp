@@ -34,6 +34,7 @@ class Roster {
   /// The last epoch that all processes, this one among them, were known to have entered. 0 at first.
   Epoch joined() const { return joined_; }
   Incarnation incarnation_of(Rank peer) const { return peers_[peer].incarnation; }
+  bool shares_machine(Rank rank) const;
   bool is_neighbour(Rank peer) const { return peers_[peer].is_neighbour; }
   bool is_vacant(Rank peer) const { return transport_.is_vacant(peer); }
   void stop_calling(Rank peer) { transport_.stop_calling(peer); }

@@ -199,24 +199,46 @@ TEST(Sleeper, WhoseProcessesAreNewIsAnOldDiskAndTheRunSaysWhatIsLost) {
 }
 
 TEST(Sleeper, DoesNotPassAnOldFailureToALaterJob) {
+  for (const Duration pause : {0ms, 2500ms}) {
+    Scene::play(3, 1, [pause](Scene& scene) {
+      const Step saved = scene.advance();
+      for (const Machine machine : {1, 2}) scene.switch_off(scene[machine]);
+      scene.wait(300ms);
+      scene.on_stage = [&survivor = scene[0].leader()](Process& process, Stage stage) {
+        if (&process == &survivor && stage == Stage::rollback) process.fails_next_write = true;
+      };
+      scene.launch(scene[1]);
+      scene.wait(1s);
+      ASSERT_THAT(scene[0].leader().failure, HasSubstr("a simulated failure"));
+      ASSERT_EQ(scene[1].leader().failure, "");  // it has heard, and doubts
+      Box& sleeper = scene.replace(1);
+      for (const Machine machine : {0, 1}) scene.switch_off(scene[machine]);
+      scene.wait(pause);
+      scene.launch(scene[2]);
+      scene.wait(2500ms - pause);
+      scene.wake(sleeper);
+      scene.wait(2s);
+      ASSERT_THAT(sleeper.leader().failure, HasSubstr("a simulated failure"));
+      scene.launch(scene[0]);
+      expect_successor_restores(scene, 1, saved);
+    });
+  }
+}
+
+TEST(Sleeper, DoesNotPassAFailureAtTheStartToAJobThatFollowsAtOnce) {
   Scene::play(3, 1, [](Scene& scene) {
     const Step saved = scene.advance();
-    for (const Machine machine : {1, 2}) scene.switch_off(scene[machine]);
-    scene.wait(300ms);
-    scene.on_stage = [&survivor = scene[0].leader()](Process& process, Stage stage) {
-      if (&process == &survivor && stage == Stage::rollback) process.fails_next_write = true;
-    };
-    scene.launch(scene[1]);
-    scene.wait(1s);
+    for (const Machine machine : {0, 1, 2}) scene.switch_off(scene[machine]);
+    scene.wait(100ms);
+    for (const Machine machine : {0, 1}) scene.launch(scene[machine]);
+    scene[0].leader().fails_next_write = true;
+    scene.wait(200ms);
     ASSERT_THAT(scene[0].leader().failure, HasSubstr("a simulated failure"));
-    ASSERT_EQ(scene[1].leader().failure, "");  // it has heard, and doubts
     Box& sleeper = scene.replace(1);
     for (const Machine machine : {0, 1}) scene.switch_off(scene[machine]);
-    scene.wait(2500ms);
     scene.launch(scene[2]);
     scene.wake(sleeper);
-    scene.wait(2s);
-    ASSERT_THAT(sleeper.leader().failure, HasSubstr("a simulated failure"));
+    scene.wait(1500ms);
     scene.launch(scene[0]);
     expect_successor_restores(scene, 1, saved);
   });
