@@ -271,5 +271,31 @@ TEST(Survivor, SaysWhatIsLostThoughNoDiskDoes) {
   });
 }
 
+TEST(Survivor, ThatHadReturnedFromItsRunRemembersItsSaveThroughABrokenRecovery) {
+  Scene::play(1, 2, [](Scene& scene) {
+    scene.advance();
+    Process& leader = scene[0].leader();
+    const auto hold_at = [&](Stage wanted) {
+      scene.on_stage = [wanted](Process& process, Stage stage) { process.pauses += stage == wanted ? 1 : 0; };
+      scene.wait(1s);
+      scene.on_stage = [](Process&, Stage) {};
+      scene[0].processes[1]->kill(false);
+    };
+    const auto go_on = [&] {
+      scene.wake(scene[0]);
+      scene.restart(scene[0], 1);
+    };
+    leader.is_asked_to_stop = true;
+    hold_at(Stage::leave);
+    const Step saved = leader.saved_step;
+    go_on();
+    hold_at(Stage::connect);
+    Scene::empty_disk(scene[0]);
+    go_on();
+    scene.wait(1s);
+    EXPECT_THAT(leader.notices, HasSubstr(fmt::format("step {} is lost", saved)));
+  });
+}
+
 }  // namespace
 }  // namespace spikemux::simulation
