@@ -117,6 +117,10 @@ or calls during the cut.
 So the price is a sixth of the run in sockets, on a machine that is cut off. The other side does not search. If a network
 fails whole for over a second, every machine is cut off, and each can keep the links of one wave and of those that called it.
 
+On 256 real machines under `cortex_4m`, sides of 3 and 10 were right 0.6 s after the first machine showed that it was waiting. The
+sockets of a whole machine, its tunnel's included, rose by up to about 130 in those cuts and 270 in an outage of the whole network. After the
+outage the median machine kept 40 more than at the start, and the run went on at about its earlier speed.
+
 What went wrong on the way:
 
 | What happened | Wrong assumption | Now |

@@ -27,6 +27,11 @@ With `off` at 256 machines in the study, the fit's mean error rose from 14% to 2
 others predict. A cost for each message in the computing, for the tunnel's use of the core, gave 22%. We kept the
 model as it was, because its prediction lies at 1.0, where any change of ours could be chosen for the answer it gives.
 
+## A second cluster of 256
+
+`cortex_4m` ran at a factor of 32.5 there, against 23.2 on the first. We suspected the changes in between, and let both versions take turns on it:
+0.2.0 gave 32.9, 33.4 and 34.8, and 0.2.1 gave 34.0, 33.2 and 34.1. So the machines differed. The bare exchange was slower by the same factor of 1.4.
+
 ## 1,000 machines
 
 Mean ms an interval of the stand-in at 4,000×2, in the order of the runs:
