@@ -9,9 +9,11 @@ from pathlib import Path
 import failing_cases
 import output_cases
 import resuming_cases
+import waking_cases
 from client import Claims, Client
 
-CASES = {case.__name__: case for part in (resuming_cases, output_cases, failing_cases) for case in part.CASES}
+PARTS = (resuming_cases, output_cases, failing_cases, waking_cases)
+CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [case.__name__ for case in (*resuming_cases.CASES, output_cases.entries, output_cases.exports)]
 
 

@@ -72,8 +72,8 @@ class Client(contextlib.ExitStack):
         new_secret(self.root / "secret")
         (self.root / "model.toml").write_text(MODEL.read_text())
 
-    def start(self, line: str, program: Path | None = None) -> Command:
-        command = Command([str(program or self.program), *line.split()], self.root)
+    def start(self, line: str, program: Path | None = None, wrapper: str = "") -> Command:
+        command = Command([*wrapper.split(), str(program or self.program), *line.split()], self.root)
         self.callback(command.process.wait)
         self.callback(command.process.kill)
         return command

@@ -18,6 +18,26 @@ population = [{ name = "A", size = 100000, model = "iaf_psc_exp" }]
 projection = [{ source = "A", target = "A", rule = "one_to_one", delay = 1000 }]
 """
 SLOW_MODEL += 12 * '[[stimulus]]\nmodel = "poisson_generator"\ntarget = "A"\nrate = 8000\nweight = 0.1\n'
+# Each of 9 ranks holds one neuron. Rank 8 is late for the exchange in which rank 0 gets a billion deliveries.
+EARLY_MODEL = """
+simulation = { duration_ms = 6 }
+population = [
+    { name = "slow", size = 1, model = "iaf_psc_exp" },
+    { name = "flood", size = 1, model = "parrot_neuron" },
+    { name = "shower", size = 1, model = "parrot_neuron" },
+    { name = "spark", size = 1, model = "parrot_neuron" },
+    { name = "idle", size = 4, model = "parrot_neuron" },
+    { name = "late", size = 1, model = "iaf_psc_exp" },
+]
+synapse_type = [{ name = "dear", model = "tsodyks2_synapse" }]
+stimulus = [{ model = "spike_generator", target = "spark", spike_times = [0.4] }]
+projection = [
+    { source = "spark", target = "shower", rule = "fixed_indegree", indegree = 500 },
+    { source = "spark", target = "flood", rule = "fixed_indegree", indegree = 10000, delay = 2 },
+    { source = "shower", target = "late", rule = "fixed_indegree", indegree = 100000, synapse_type = "dear" },
+    { source = "flood", target = "slow", rule = "fixed_indegree", indegree = 100000, synapse_type = "dear" },
+]
+"""
 
 
 def finish_a_little_later(client: Client, folder: str) -> Claims:
@@ -113,6 +133,33 @@ def slow_peer(client: Client) -> Claims:
     yield Claim("up to the longer limit", client.do(f"{run} --out hasty --progress-timeout 2").status, 3)
 
 
+def _named_for_a_while(client: Client, folder: str) -> str:
+    named = set()
+    for _ in range(20):
+        named |= set(client.status(folder)["waiting_for"])
+        time.sleep(0.1)
+    return str(sorted(named))
+
+
+def restart_while_a_rank_is_missing(client: Client) -> Claims:
+    client.start(f"{RUN} --out run --processes 3 {FAR_END}")
+    pids = client.wait_for("running", "run")
+    send(pids[2:], signal.SIGSTOP)
+    client.wait_for("waiting", "run")
+    send(pids[:1], signal.SIGKILL)
+    time.sleep(3)
+    yield Claim("the missing rank is named, and not the new one", _named_for_a_while(client, "run"), "[2]")
+
+
+def slow_early_delivery(client: Client) -> Claims:
+    (client.root / "early.toml").write_text(EARLY_MODEL)
+    command = client.start("run early.toml --out run --processes 9 --threads 1 --routing routed --timeout 1")
+    client.wait_for("waiting", "run")
+    time.sleep(2)
+    yield Claim("the slow rank is named, and no relay", _named_for_a_while(client, "run"), "[0]")
+    yield Claim("it is waited for, past the timeout", command.status, 0)
+
+
 def automatic_saves(client: Client) -> Claims:
     command = client.start(f"{RUN} --out run --processes 2 {FAR_END}")
     client.wait_for("running", "run")
@@ -163,6 +210,8 @@ CASES = (
     signal_while_a_rank_is_missing,
     second_interrupt,
     slow_peer,
+    restart_while_a_rank_is_missing,
+    slow_early_delivery,
     automatic_saves,
     alone_with_a_finished_run,
     peers_that_do_not_belong,

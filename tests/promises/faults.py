@@ -115,6 +115,11 @@ class Faults:
     def one_way_cut(self) -> None:
         self._partition("one_way_cut", self._hold_s)
 
+    def scattered_cut(self) -> None:
+        """So few machines are cut off together that they are seldom neighbours."""
+        count = min(self._random.choice([2, 3]), len(self._site.machines) - 1)
+        self._partition(self._random.choice(["cut", "one_way_cut"]), self._hold_s, count=count)
+
     def resetting_cut(self) -> None:
         self._partition("cut", self._hold_s, reset=True)
 
@@ -247,9 +252,9 @@ class Faults:
         with self._paused(pids, **targets):
             time.sleep(seconds)
 
-    def _partition(self, kind: str, seconds: float, reset: bool = False) -> None:
+    def _partition(self, kind: str, seconds: float, reset: bool = False, count: int | None = None) -> None:
         everyone = range(len(self._site.machines))
-        side = sorted(self._random.sample(everyone, self._random.randrange(1, len(everyone))))
+        side = sorted(self._random.sample(everyone, count or self._random.randrange(1, len(everyone))))
         links = [(a, b) for a in side for b in everyone if b not in side]
         self._cut(kind, side, links + [(b, a) for a, b in links if kind == "cut"], seconds, reset)
 

@@ -86,6 +86,19 @@ def damage_on_the_only_disk(client: Client) -> Claims:
     yield from client.is_right("run", 300)
 
 
+def damaged_marks(client: Client) -> Claims:
+    client.do_everywhere(f"{RUN} --out run{{}}", 3)
+    marks = [client.stored(f"run{index}", "*.ended")[-1] for index in range(3)]
+    yield Claim("a mark holds 8 bytes a machine, and a checksum", marks[0].stat().st_size, 32)
+    flip_a_bit(marks[0], 7)
+    marks[1].write_bytes(b"")
+    marks[2].write_bytes(b"\xff" * 1001)
+    commands = client.do_everywhere("resume run{} --duration 300", 3)
+    yield Claim("damaged content is ignored", [command.status for command in commands], [0, 0, 0])
+    yield Claim("and the marks still count", client.report("run0")["first_step"], 2000)
+    yield from client.is_right("run0", 300)
+
+
 def two_lost_disks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 4)
     for folder in ("run0", "run1"):
@@ -123,6 +136,7 @@ CASES = (
     refusals,
     later_format,
     damage_on_the_only_disk,
+    damaged_marks,
     two_lost_disks,
     other_machines,
     shared_folder,

@@ -48,7 +48,7 @@ def uneven(routing: str) -> tuple[Layout, Layout]:
 
 ALONE = (*PROCESS_FAULTS, "garbage", "second_command", "storm", "long_pause")
 JOINED = (*ALONE, "empty_disk", "old_disk", "damaged_disk", "stranger")
-OUTAGES = ("power_loss", "cut", "one_way_cut", "resetting_cut", "link_cut", "long_cut")
+OUTAGES = ("power_loss", "cut", "one_way_cut", "scattered_cut", "resetting_cut", "link_cut", "long_cut")
 UNSETTLING = ("stutter", "kill_in_a_wait", "stop_in_a_wait", "crash_and_change")
 MANAGED = ("kill", "pause", "crash", "long_pause", *UNSETTLING)
 SCENARIOS = {

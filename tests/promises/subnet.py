@@ -1,0 +1,100 @@
+"""Machines with networks of their own, so that two can have one address. Needs root, `ip` and `nft`.
+
+Each calls from an address that only it has, and is called at that of its host index. A private router
+decides which machine gets those calls.
+"""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from client import Client, Command
+from processes import private_network, processes_of, send, wait_until
+
+ROUTER = "198.51.100.254"
+
+
+def _execute(*lines: str) -> None:
+    for line in lines:
+        subprocess.run(line.split(), check=True)
+
+
+def _address(index: int) -> str:
+    return f"192.0.2.{index + 1}"
+
+
+class Box:
+    """One machine, with a disk and a network of its own."""
+
+    def __init__(self, client: Client, number: int, index: int, count: int) -> None:
+        self._client, self._index = client, index
+        self._link, self._own_address = f"box{number}", f"198.51.100.{number + 1}"
+        hosts = ",".join(map(_address, range(count)))
+        self._options = f"--hosts {hosts} --host-index {index} --secret-file secret"
+        self.folder = str(client.root.resolve() / self._link)
+        self.command: Command
+        self._connect()
+        self.take_address()
+
+    def _connect(self) -> None:
+        keeper = self._client.start("--net sleep infinity", Path("unshare")).process.pid
+        wait_until(lambda: not os.path.samefile(f"/proc/{keeper}/ns/net", "/proc/self/ns/net"), "a network")
+        self._inside = f"nsenter --target {keeper} --net"
+        _execute(
+            f"ip link add {self._link} up type veth peer name eth0 netns {keeper}",
+            f"ip address add {ROUTER} peer {self._own_address} dev {self._link}",
+            f"{self._inside} ip link set lo up",
+            f"{self._inside} ip link set eth0 up",
+            f"{self._inside} ip address add {_address(self._index)}/32 dev lo",
+            f"{self._inside} ip address add {self._own_address} peer {ROUTER} dev eth0",
+            f"{self._inside} ip route add default via {ROUTER} src {self._own_address}",
+        )
+
+    def take_address(self) -> None:
+        _execute(f"ip route replace {_address(self._index)} via {self._own_address}")
+
+    def start(self, line: str) -> None:
+        """`{}` stands for the folder."""
+        self.command = self._client.start(f"{line.format(self.folder)} {self._options}", wrapper=self._inside)
+
+    def sleep(self, silent: bool = True) -> None:
+        """Unless it is silent, its kernel goes on receiving."""
+        send(self._processes(), signal.SIGSTOP)
+        if silent:
+            _execute(f"nft add element ip router silent {{ {self._link} }}")
+
+    def wake(self) -> None:
+        _execute(*(f"nft {verb} element ip router silent {{ {self._link} }}" for verb in ("add", "delete")))
+        send(self._processes(), signal.SIGCONT)
+
+    def crash(self) -> None:
+        while pids := self._processes():
+            send(pids, signal.SIGKILL)
+        self.command.finish()
+
+    def _processes(self) -> list[int]:
+        return processes_of(Path(self.folder), self._client.program)
+
+
+class Subnet:
+    """Makes this process the router, on a network of its own."""
+
+    def __init__(self, client: Client, count: int) -> None:
+        private_network()
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        _execute(
+            "nft add table ip router",
+            "nft add set ip router silent { type ifname ; }",
+            "nft add chain ip router through { type filter hook forward priority 0 ; }",
+            *(f"nft add rule ip router through {end} @silent drop" for end in ("iifname", "oifname")),
+        )
+        self._client = client
+        self._built = count
+        self.boxes = [Box(client, index, index, count) for index in range(count)]
+
+    def replace(self, index: int) -> Box:
+        """The new machine has an empty disk, and gets the calls from now on."""
+        self.boxes[index] = Box(self._client, self._built, index, len(self.boxes))
+        self._built += 1
+        return self.boxes[index]
