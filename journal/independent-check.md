@@ -26,6 +26,8 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
   fault, so they had been tried only by hand. Each is now a short script whose claims must also reject a wrong answer.
 - **An earlier release as the reference.** The reference shares its equations with the engine, so a changed STDP history
   could have changed both alike. With `--earlier`, release 0.1.0 begins the run and computes the record to match.
+- **Two machines of one address.** A paused process keeps its port, so no successor can start beside it on loopback. In the
+  `waking` cases each machine has a network namespace, and a private router moves the host's address between them.
 
 ## What it found
 
@@ -40,6 +42,7 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | A signal during a long build ended it after 2 s, not "at once" | The manual now says 2 s, and the case follows it |
 | The limit on neurons times the longest delay was not in the manual | Added |
 | With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 43 such pauses. |
+| A rank that was restarted while another is missing is named too, by its own machine's `status`, until the other returns | Open, and as old as 0.2.0 at least. It counts as still building. `restart_while_a_rank_is_missing` shows it. |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
@@ -47,7 +50,37 @@ each machine's. And in several cuts every machine named every rank: the packet f
 tracking, which can keep an old caller when a port is used again, so one link probably survived. With a filter that notes
 the caller at each SYN, the same program no longer did so in 16 cuts.
 
-## The last check, on one computer
+## The last check
+
+It ran on commit ca43f09, version 0.2.1. Each run counted as it fell.
+
+**Sixteen one-core virtual machines** with local disks ran with a checkpoint every 15 ms, `--audit` and a timeout of 20 s.
+Each run was stopped by a signal at the end, and finished on 32 processes with uneven shares. No check failed.
+
+| | Routed, `wide.toml` | Direct, `bursting.toml`, begun by release 0.2.0 |
+| --- | --- | --- |
+| Processes | 70; then 83 uneven | 40; then 19 uneven, with 2 workers sharing by source |
+| Steps, status samples, reads | 239,450; 29,127; 1,271 | 114,020; 18,479; 820 |
+| Kills, pauses | 3, 4 | 3, 4 |
+| Two-way and one-way cuts, one of them past the timeout | 7, 4 | 3, 4 |
+| Of these, with 2 or 3 machines cut off together | 9 | 5 |
+| Power losses of one machine, and of all | 2, 1 | 1, 2 |
+| Emptied disks, replaced machines | 2, 1 (the first) | 2, 0 |
+| Simulating again after a kill, a cut, a machine's return | 0.51, 0.74, 1.9 s | 0.50, 0.70, 1.9 s |
+
+**On one computer,** 32 long scenarios ran with a seed each, on 6 cores. All but one were privileged, and release 0.2.0 began
+7. They included every scenario but `slurm`, both MPIs, runs on two machines, and 75 processes on 1, 9, 16 and 25 machines.
+They had 168 kills, 317 crashes, 129 pauses, 50 power losses, 128 cuts, 60 empty, old or damaged disks and 46 stops, and gave
+150,303 status samples and 23,951 reads. No check failed.
+
+29 cases with 170 claims ran three times. `waking_among_new_neighbours` failed in two of them, on the restarted rank in the
+table above; a thirtieth case was then written to show that alone. The scenarios cannot find it, since they judge
+`waiting_for` only while a fault is the only one.
+
+Release 0.2.0 fails `slow_early_delivery` (it names two relays too), `waking_among_new_neighbours` (the woken machine stays) and
+`waking_where_nobody_knows` (it says nothing). It passes the other four `waking` cases, so these do not test what 0.2.1 changed.
+
+## On one computer, before release 0.2.0
 
 Commit d4c3906 ran the 14 scenario settings below with three seeds each, on 6 cores a seed, and all 21 cases (108 claims)
 three times. No promise was broken.
@@ -77,7 +110,7 @@ Every command in the README and `docs/` that fits one computer was run, at commi
 Left out were `scripts/test` and `scripts/lint`, `scp`, `sudo apt-get`, `plot_sweep.py` and `pip` with build isolation. The
 benchmarks ran at a small size, or for their first 8 s.
 
-## The last check, on separate machines
+## On separate machines, before release 0.2.0
 
 Commit d4c3906 ran on sixteen one-core virtual machines with local disks, with a checkpoint every 15 ms, `--audit` and a
 timeout of 20 s. Halfway, all machines were frozen and lost power, and came back with the second layout. At the end each run
