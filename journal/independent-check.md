@@ -42,7 +42,7 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | A signal during a long build ended it after 2 s, not "at once" | The manual now says 2 s, and the case follows it |
 | The limit on neurons times the longest delay was not in the manual | Added |
 | With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 43 such pauses. |
-| A rank that was restarted while another is missing is named too, by its own machine's `status`, until the other returns | Open, and as old as 0.2.0 at least. It counts as still building. `restart_while_a_rank_is_missing` shows it. |
+| A rank that was restarted while another is missing is named too, by its own machine's `status`, until the other returns | Fixed. It had counted as still building, since 0.2.0 at least. `restart_while_a_rank_is_missing` shows it. |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to

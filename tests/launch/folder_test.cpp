@@ -72,6 +72,13 @@ TEST_F(Status, ARestartedRankIsWaitedForAtOnce) {
   EXPECT_THAT(read().waiting_for, ElementsAre(1));
 }
 
+TEST_F(Status, ARestartedRankThatWaitsForAnotherIsNotMissing) {
+  const auto survivor = process({.index = 0, .state = State::running, .epoch = 1});
+  const auto restarted = process({.index = 1, .waiting_for = {2}});
+  EXPECT_EQ(read().state, State::waiting);
+  EXPECT_THAT(read().waiting_for, ElementsAre(2));
+}
+
 TEST_F(Status, WithoutALauncherADeadRankIsMissedAndAFailedOneEndsTheRun) {
   const auto survivor = process({.index = 0, .state = State::running});
   process({.index = 1, .state = State::running});

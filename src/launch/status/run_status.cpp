@@ -60,9 +60,9 @@ bool is_over(const Statuses& current, bool reported) {
   return current.empty() || a_rank_ended || reported;
 }
 
-/// Whether `rank` has yet to join others that were running before it last wrote.
+/// Whether `rank` has yet to join others that were running before it last wrote, and waits for nobody itself.
 bool is_rebuilding(const ProcessStatus& rank, const Statuses& current) {
-  return rank.state == State::building && rank.epoch == 0 &&
+  return rank.state == State::building && rank.epoch == 0 && rank.waiting_for.empty() &&
          std::any_of(current.begin(), current.end(), [&](const ProcessStatus& other) {
            return other.role == Role::rank && other.state == State::running && other.boot == rank.boot &&
                   other.written < rank.written;
