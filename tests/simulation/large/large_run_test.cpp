@@ -127,6 +127,7 @@ TEST(LargeRuns, OpenNoFurtherLinksForLateMachinesAndSlowFirstPackets) {
       last = run.stop();
     });
     EXPECT_TRUE(last.has_settled);
+    EXPECT_EQ(last.costs.calls_given_up, 0U);
     return last.costs.links;
   };
   EXPECT_EQ(links_under({.start_spread = 30s, .longest_wake_up = 5s}), links_under({}));

@@ -17,7 +17,8 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   void wake() override { inner_.wake(); }
 
   void stop_calling(Rank peer) override {
-    if (!linked_.contains(peer)) owner_.meters_[machines().of(rank())].links.erase({rank(), peer});
+    Meter& meter = owner_.meters_[machines().of(rank())];
+    if (!linked_.contains(peer)) meter.calls_given_up += meter.links.erase({rank(), peer});
     inner_.stop_calling(peer);
   }
 
@@ -89,6 +90,7 @@ Costs MeteredNetwork::take_costs() {
   Costs costs{.rounds = round_ - std::exchange(round_taken_, round_)};
   for (Meter& meter : meters_) {
     costs.links = std::max(costs.links, std::exchange(meter.most_links, meter.links.size()));
+    costs.calls_given_up = std::max(costs.calls_given_up, meter.calls_given_up);
     costs.messages = std::max(costs.messages, std::exchange(meter.messages, 0));
   }
   return costs;
