@@ -64,9 +64,15 @@ void expect_to_find_each_other(Rank processes, Machine machines, const std::vect
   });
 }
 
-TEST(LargeRuns, LetScatteredMachinesThatAreCutOffTogetherFindEachOther) {
+TEST(LargeRuns, LetTwoMachinesThatAreCutOffTogetherFindEachOther) {
   expect_to_find_each_other(256, 256, {64, 191});  // only the last wave reaches that far
+}
+
+TEST(LargeRuns, LetThreeScatteredMachinesFindEachOther) {
   expect_to_find_each_other(256, 256, {27, 109, 198});
+}
+
+TEST(LargeRuns, LetFiveScatteredMachinesFindEachOther) {
   expect_to_find_each_other(256, 256, {1, 2, 86, 171, 252});
 }
 
