@@ -45,11 +45,12 @@ void note_if_unfinished(const Path& folder, Step last_held) {
       fmt::format("{}; this is the record up to step {}", end ? held_elsewhere : unfinished, last_held));
 }
 
-/// Equal parts of finished runs say nothing about their records.
-void require_whole_record(const Path& folder, Step last_held) {
-  if (last_held >= finished_at(folder).value_or(0)) return;
-  throw InputError(
-      fmt::format("{} holds the record only up to step {}; {}", folder.string(), last_held, held_elsewhere));
+/// Equal parts of finished runs say nothing about their records, and nor do two that have not begun.
+void require_comparable_record(const Path& folder, Step last_held) {
+  const auto end = finished_at(folder);
+  if (end ? last_held >= *end : last_held > 0) return;
+  throw InputError(fmt::format("{} holds the record only up to step {}; {}", folder.string(), last_held,
+                               end ? held_elsewhere : unfinished));
 }
 
 /// Says why a finished run has no checkpoint of its end. Empty if it should have one.
@@ -66,8 +67,8 @@ int compare(const Arguments& arguments) {
   const sim::Comparison comparison =
       sim::compare_runs(run_in(arguments.request.folder), run_in(arguments.second_folder));
   if (comparison.equal) {
-    require_whole_record(arguments.request.folder, comparison.steps);
-    require_whole_record(arguments.second_folder, comparison.steps);
+    require_comparable_record(arguments.request.folder, comparison.steps);
+    require_comparable_record(arguments.second_folder, comparison.steps);
   }
   fmt::print("{}\n", comparison.summary);
   return comparison.equal ? launch::exit_finished : launch::exit_other;

@@ -97,6 +97,12 @@ def test_compare_refuses_machines_that_lack_their_records(lab):
     assert "host index 0" in lab.call("compare", "seed1-2", "seed2-2", expect=2).stderr
 
 
+def test_compare_refuses_runs_that_have_saved_nothing(lab):
+    run = lab.start_endless(1, every="never")
+    run.crash()
+    assert "has not finished" in lab.call("compare", "run", "run", expect=2).stderr
+
+
 def test_report(lab):
     lab.call("run", MODEL, "--out", "run", "--processes", 3, "--threads", 4)
     lab.call("run", MODEL, "--out", "off", "--processes", 3, "--threads", 4, "--compression", "off")
