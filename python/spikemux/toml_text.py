@@ -6,6 +6,8 @@ import re
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+import numpy as np
+
 from .errors import InputError
 
 
@@ -16,6 +18,8 @@ def refuse_units(value: Any) -> None:
 
 def format_value(value: Any) -> str:
     refuse_units(value)
+    if isinstance(value, np.ndarray | np.generic) and value.dtype in (np.float16, np.float32):
+        value = value.astype(str).astype(float)  # by its digits, as in an edge file
     if hasattr(value, "tolist"):
         value = value.tolist()
     if isinstance(value, bool):

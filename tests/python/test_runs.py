@@ -50,6 +50,15 @@ def test_edges_may_be_arrays(tmp_path):
     assert spikes.times_ms.tolist() == [0.3, 0.7, 2.3]
 
 
+def test_a_float32_counts_as_it_prints(tmp_path):
+    model = spikemux.Model(5)
+    model.add_population("first", 1, "parrot_neuron")
+    model.add_population("second", 1, "parrot_neuron")
+    model.add_stimulus("spike_generator", "first", spike_times=np.array([0.2], np.float32))
+    model.add_projection("first", "second", "one_to_one", delay=np.float32(0.35))
+    assert spikemux.run(model, tmp_path / "run").spikes().times_ms.tolist() == [0.3, 0.7]
+
+
 def test_edges_lose_no_unit_and_no_mask(network):
     seconds = pytest.importorskip("quantities").s
     for delay in (np.ones(2) * seconds, [1 * seconds, 2 * seconds]):
