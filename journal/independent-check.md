@@ -43,6 +43,7 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | The limit on neurons times the longest delay was not in the manual | Added |
 | With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 43 such pauses. |
 | A rank that was restarted while another is missing is named too, by its own machine's `status`, until the other returns | Fixed. It had counted as still building, since 0.2.0 at least. `restart_while_a_rank_is_missing` shows it. |
+| If a rank dies while another is missing, the machines report different done steps until the missing one returns | Open, against promise 4, and as old as 0.2.0 at least. No record is affected. [Details](#the-last-check). |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
@@ -52,7 +53,66 @@ the caller at each SYN, the same program no longer did so in 16 cuts.
 
 ## The last check
 
-It ran on commit ca43f09, version 0.2.1. Each run counted as it fell.
+It ran on commit 452c03a, version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
+and no recovery began before a saved step. One promise on `status` is broken, and four runs failed for the check's own reasons.
+
+**Sixteen one-core virtual machines** with local disks ran with a checkpoint every 15 ms, `--audit` and a timeout of 20 s.
+Each run was stopped by a signal at the end, and finished on 32 processes with uneven shares.
+
+| | Routed, `bursting.toml` | Direct, `wide.toml` |
+| --- | --- | --- |
+| Processes | 72; then 85 uneven | 41; then 35 uneven, with 2 workers sharing by source |
+| Steps, status samples, reads | 902,140; 71,962; 2,657 | 184,660; 53,853; 1,986 |
+| Kills, those while another machine was paused, pauses | 14, 8, 16 | 14, 8, 16 |
+| Two-way and one-way cuts, one of them past the timeout | 5, 4 | 3, 3 |
+| Of these, with 2 or 3 machines cut off together | 6 | 4 |
+| Power losses of one machine, and of all | 2, 1 | 2, 1 |
+| Emptied disks, replaced machines | 2, 1 (the second) | 2, 0 |
+| Simulating again after a lone kill, a cut, a machine's return | 0.28, 0.44, 1.5 s | 0.51, 0.59, 0.70 s |
+| The checker's verdict | One alarm, its own | Passed |
+
+**On one computer,** 47 long scenarios were started with a seed each, on 6 cores: 44 passed, two raised an alarm, and one
+never began. Of the 46 that ran, 42 were privileged and release 0.2.0 began 12. They included every scenario, both MPIs,
+`srun` with and without PMIx, runs on two machines, and 75 processes on 1, 9, 16 and 25 machines. They had 226 kills, 401
+crashes, 195 pauses, 66 power losses, 144 cuts, 72 empty, old or damaged disks and 72 stops, and gave 188,554 status samples
+and 28,784 reads. All 30 cases, with 171 claims, passed three times.
+
+**Done steps differ while a missing rank holds up a recovery.** Pause one rank, kill another, and ask each machine. Those
+that have begun the recovery show the last save that they know of, and the paused rank's machine shows that rank's last
+done step. On 5 machines of 2 ranks, the steps differed 3 s after the kill in 12 of 12 tries with `auto` checkpoints (such
+as 59,865 against 0), and in 1 of 25 with a save in each interval; for 0.2.0, in 12 and 3. Machines can also know of different
+saves: in the routed run above, one showed 252,900 and the others 253,050 for 4.8 s. The checker does not see this, since
+it judges waits only while a fault is the only one.
+
+**The check's own failures.** The checker was left as it is, so these can recur.
+
+| Failure | Cause |
+| --- | --- |
+| `resumes_at_saved`, in the routed run above and in a direct `sixteen` | A recovering machine showed its own last save and then the common one, as the manual says. The second sample ended 4 and 19 ms before its "going on from step" was logged, and the check took it for an advance. Both runs went on from the saved step. |
+| `name_both_ends`, in `routed` on two machines | The names were right, but the done steps were one interval apart. With two machines a cut link parts them wholly, and only those that can talk must agree. |
+| `slurm` with `--privileged` never began | The scenario's private network hides Slurm from `srun`. |
+
+**The fixes since ca43f09.**
+
+- In the 16 kills during a pause above, all 12,727 samples from 2 s after a change named exactly the paused ranks. That
+  includes four restarted ranks that were then paused themselves.
+- With a rebuild of 10 to 15 s beside a paused rank on one machine, the new rank was named until its build ended, and not
+  afterwards. If the paused rank is on another machine, the new one is named in only 8 to 50% of its own machine's samples
+  while it builds, and not by the other machine. `status` from before the fix flickers too.
+- `compare` exits with 2 for two unfinished runs without a save, and still with 0 for finished ones of duration 0 or
+  without checkpoints.
+
+**Promises that `tests/promises/README.md` lists neither as checked nor as uncovered.**
+
+| Promises | Tried once here |
+| --- | --- |
+| Promise 4 while faults overlap | Broken, as above |
+| After a loss nothing newer is removed, so files can be brought back; a stop saves also with `never`; a refused `--duration` changes nothing; new options on host 0 only; groups of machines that share a folder; `--transport tcp` under `mpirun`, and moving between `mpirun` and one machine; `compare`'s status 2 | Kept |
+| The Slurm job script's requeue; a missed farewell costs about 2 s; late machines are named at the start; survivors keep their wiring; the count of `recoveries`; an overflowing sum fails at one step on every layout | No |
+
+## The check of commit ca43f09
+
+This was version 0.2.1 before its last three fixes. Each run counted as it fell.
 
 **Sixteen one-core virtual machines** with local disks ran with a checkpoint every 15 ms, `--audit` and a timeout of 20 s.
 Each run was stopped by a signal at the end, and finished on 32 processes with uneven shares. No check failed.
