@@ -54,6 +54,7 @@ struct Liveness {
   std::vector<Rank> waiting_for;  ///< Empty unless blocked: the silent or slow ranks, or a cut link's ends.
   Duration waited{};
   bool failed = false;  ///< Aborted, timed out or replaced: join() and every blocking call will throw why.
+  Step saved_step = 0;  ///< The highest that it has heard of; see share_saved_step().
 };
 
 struct CommunicatorOptions {
@@ -122,6 +123,9 @@ class Communicator {
   /// Safe from any thread.
   Liveness liveness() const;
   Traffic traffic() const;
+  /// Tells those that wait with this process, so that all have one step to show while `done_step` is 0 in a
+  /// recovery. Safe from any thread.
+  void share_saved_step(Step step);
 
   class Impl;
   /// For the library's own layers.

@@ -7,7 +7,7 @@ import time
 
 import pytest
 from cluster import Cable, Cluster
-from lab import ENDLESS, INTERVAL_STEPS, MODEL, is_gone, send
+from lab import ENDLESS, INTERVAL_STEPS, MODEL, is_gone, send, until
 
 
 def check_standstill(run, ranks):
@@ -103,6 +103,31 @@ def test_status_is_right_while_the_launcher_is_paused(lab):
     run.process.send_signal(signal.SIGCONT)
     assert run.end() == 3
     lab.finish()
+
+
+@pytest.mark.parametrize("every", [0.3, "never"])
+def test_machines_agree_while_a_pause_holds_up_a_recovery(lab, every):
+    cluster = Cluster(lab, 3)
+    layout = ("--processes", 6, "--workers", 1, "--checkpoint-every", every)
+    runs = [cluster.run(machine, *ENDLESS, *layout) for machine in cluster.all]
+    pids = [pid for run in runs for pid in run.when(lambda s: s["done_step"] > 30, "some steps")["pids"]]
+    send(pids[1:2], signal.SIGSTOP)
+    for run in runs:
+        run.when_waiting_for([1])
+    send(pids[4:5], signal.SIGKILL)
+    runs[2].when(lambda s: pids[4] not in s["pids"] and s["waiting_for"] == [1], "the new rank to wait")
+
+    def all_show_the_last_save():
+        statuses = [run.status() for run in runs]
+        return {s["done_step"] for s in statuses} == {max(s["last_saved_step"] for s in statuses)}
+
+    until(all_show_the_last_save, "one done step")
+    agreed = runs[0].status()["done_step"]
+    send(pids[1:2], signal.SIGCONT)
+    for run in runs:
+        run.when(lambda s: s["state"] == "running" and s["done_step"] > agreed, "the run to go on")
+    cluster.stop(runs)
+    cluster.finish()
 
 
 @pytest.mark.parametrize("lasts", ["short", "long"])

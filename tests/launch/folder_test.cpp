@@ -104,6 +104,14 @@ TEST_F(Status, AfterARollbackOnlyTheDoneStepGoesBack) {
   EXPECT_EQ(read().last_saved_step, 30);
 }
 
+TEST_F(Status, ADeadRanksStepCountsOnlyIfNoOtherIsLeft) {
+  process({.index = 0, .state = State::running, .epoch = 1, .done_step = 90});
+  auto recovering = process({.index = 1, .state = State::running, .epoch = 1, .done_step = 30});
+  EXPECT_EQ(read().done_step, 30);
+  recovering.reset();
+  EXPECT_EQ(read().done_step, 90);
+}
+
 TEST_F(Status, TheSavedStepSurvivesRestartsAndOtherLayouts) {
   process({.index = 7, .last_saved_step = 30});
   process({.index = 7});

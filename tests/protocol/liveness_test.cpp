@@ -54,6 +54,21 @@ TEST_P(Silence, StopsAllAtOneStepAndNamesTheMissing) {
   run.finish();
 }
 
+TEST_P(Silence, SpreadsTheHighestSavedStep) {
+  const Outage& outage = GetParam();
+  LiveRun run(outage.size, {.routing = outage.routing});
+  ASSERT_TRUE(run.advances());
+  for (const Rank rank : outage.silent) run[rank].port.set_isolated(true);
+
+  const Ranks others = run.all_but(outage.silent);
+  for (const Rank rank : others) run[rank].group.share_saved_step(rank);
+  const auto knows = [&](Rank rank) { return run[rank].group.liveness().saved_step == others.back(); };
+  EXPECT_TRUE(eventually([&] { return std::ranges::all_of(others, knows); }));
+
+  for (const Rank rank : outage.silent) run[rank].port.set_isolated(false);
+  run.finish();
+}
+
 TEST(Liveness, NamesBothEndsOfALinkThatIsCutOneWay) {
   for (const Routing routing : {Routing::direct, Routing::routed}) {
     const Rank end = routing == Routing::direct ? 7 : 3;  // only rank 3 is a neighbour of rank 0

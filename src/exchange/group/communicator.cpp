@@ -25,6 +25,7 @@ const Machines& Communicator::machines() const { return impl_->member.machines()
 Scheduler& Communicator::scheduler() const { return impl_->member.scheduler(); }
 Liveness Communicator::liveness() const { return impl_->member.liveness(); }
 Traffic Communicator::traffic() const { return impl_->member.traffic(); }
+void Communicator::share_saved_step(Step step) { impl_->member.share_saved_step(step); }
 Bytes Communicator::attendance() const { return impl_->last_joined.seal(); }
 void Communicator::end_epoch() { impl_->member.end_epoch(); }
 void Communicator::allow_departures() { impl_->member.allow_departures(); }

@@ -202,9 +202,14 @@ void Member::set_done_step(Epoch epoch, Step step) {
   if (epoch == roster_.epoch()) watch_.set_done_step(step);
 }
 
+void Member::share_saved_step(Step step) {
+  const Pump::Lock lock = pump_.lock();
+  watch_.note_saved_step(step);
+}
+
 Liveness Member::liveness() const {
   const Pump::Lock lock = pump_.lock();
-  Liveness liveness{roster_.joined(), watch_.done_step(), {}, {}, failure_ != nullptr};
+  Liveness liveness{roster_.joined(), watch_.done_step(), {}, {}, failure_ != nullptr, watch_.saved_step()};
   if (ending_.verdict() && ending_.verdict()->cause != Verdict::Cause::finished) liveness.failed = true;
   if (const auto& stall = watch_.stall()) {
     const Wait& wait = waits_[index_of(stall->channel)];

@@ -55,6 +55,7 @@ class Member final : Pump::Client, Roster::Listener {
 
   /// Has no effect once `epoch` has ended.
   void set_done_step(Epoch epoch, Step step);
+  void share_saved_step(Step step);
   Liveness liveness() const;
   Traffic traffic() const;
 

@@ -285,6 +285,7 @@ void Watch::send_status(Rank to, std::uint8_t blocked_channels, bool wants_reply
   const Status status{.stamp = stamp_,
                       .echo = peer.stamp,
                       .done_step = done_step(),
+                      .saved_step = saved_step_,
                       .blocked_channels = blocked_channels,
                       .wants_reply = wants_reply,
                       .silent = is_spared ? std::vector<Accusation>() : silent_.to_send(clock_, since),
@@ -308,6 +309,11 @@ void Watch::probe(std::uint8_t blocked_channels) {
     peer.probed = clock_;
     if (!peer.unanswered_since) peer.unanswered_since = clock_;
   }
+}
+
+void Watch::note_saved_step(Step step) {
+  has_news_ |= step > saved_step_;
+  saved_step_ = std::max(saved_step_, step);
 }
 
 void Watch::on_contact(Rank peer) {
@@ -340,6 +346,7 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     set_done_step(status.done_step);
     has_news_ = true;
   }
+  note_saved_step(status.saved_step);
   // Without a fresh echo it was long under way, or its sender hears nobody and so accuses everybody.
   if (status.echo != 0 && echo_age < fresh_for + slack_ / 2) {
     peer.blocked_channels = status.blocked_channels;

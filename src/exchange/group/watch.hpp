@@ -3,8 +3,8 @@
 // A blocked process probes its neighbours and those it waits for. One that completes no round trip is silent,
 // and its own neighbours are then probed too: that finds the ranks behind it, and a way around it. One that
 // is waited for and answers, but is not blocked itself, is slow. Probes and replies spread these accusations,
-// and the highest done step. In a large run only a few ranks are probed, and Reach tells the rest. The
-// smaller side of a cut also needs a Search.
+// and the highest done and saved steps. In a large run only a few ranks are probed, and Reach tells the rest.
+// The smaller side of a cut also needs a Search.
 #pragma once
 
 #include <array>
@@ -57,6 +57,9 @@ class Watch {
   /// These two need no lock.
   Step done_step() const { return done_step_.load(std::memory_order_relaxed); }
   void set_done_step(Step step) { done_step_.store(step, std::memory_order_relaxed); }
+  /// Unlike the done step, it outlasts an epoch.
+  Step saved_step() const { return saved_step_; }
+  void note_saved_step(Step step);
 
   /// The channel whose wait holds the run up, and which of its waits that is.
   struct Stall {
@@ -119,6 +122,7 @@ class Watch {
   bool allows_departures_ = false;
 
   std::atomic<Step> done_step_{0};
+  Step saved_step_ = 0;
 
   Duration clock_{};  // stands nearly still while this process is paused, so it blames nobody for that time
   std::array<std::uint64_t, channel_count> waits_seen_{};

@@ -63,6 +63,7 @@ Bytes encode(const Status& status) {
   writer.varint(status.stamp);
   writer.varint(status.echo);
   writer.put(status.done_step);
+  writer.put(status.saved_step);
   writer.put(status.blocked_channels);
   writer.varint(status.wants_reply);
   write_accusations(writer, status.silent);
@@ -77,6 +78,7 @@ Status decode_status(ByteView bytes, Rank size) {
   status.stamp = reader.varint();
   status.echo = reader.varint();
   status.done_step = reader.get<Step>();
+  status.saved_step = reader.get<Step>();
   status.blocked_channels = reader.get<std::uint8_t>();
   status.wants_reply = reader.varint() != 0;
   status.silent = read_accusations(reader, size);

@@ -87,6 +87,7 @@ struct Status {
   std::uint64_t stamp = 0;  ///< The sender's clock, in nanoseconds. It grows with each status.
   std::uint64_t echo = 0;   ///< The last stamp that the sender got from the receiver.
   Step done_step = 0;
+  Step saved_step = 0;
   std::uint8_t blocked_channels = 0;  ///< A bit for each.
   bool wants_reply = false;
   std::vector<Accusation> silent;

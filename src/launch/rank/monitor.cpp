@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "spikemux/record.hpp"
+
 namespace spikemux::launch {
 namespace {
 
@@ -14,11 +16,21 @@ constexpr Duration patience_while_building = 2s;
 /// Saving needs all ranks. SIGINT and SIGTERM do not wait the whole timeout for a missing one.
 constexpr Duration patience_while_waiting = 10s;
 
+/// A folder that cannot be read is for the run to report.
+Step saved_step_in(const Path& folder) {
+  try {
+    return last_saved_step(*make_system_disk(), folder);
+  } catch (const std::exception&) {
+    return 0;
+  }
+}
+
 }  // namespace
 
-Monitor::Monitor(Communicator& communicator, StatusFile& status, Binding& binding, Progress progress,
-                 EndNow end_now)
+Monitor::Monitor(Communicator& communicator, Path folder, StatusFile& status, Binding& binding,
+                 Progress progress, EndNow end_now)
     : communicator_(communicator),
+      folder_(std::move(folder)),
       status_(status),
       binding_(binding),
       progress_(progress),
@@ -75,11 +87,23 @@ Liveness Monitor::refresh_status() {
   Liveness liveness = communicator_.liveness();
   status.epoch = liveness.epoch;
   status.last_saved_step = std::max(status.last_saved_step, saved_step_.load());
-  status.done_step = liveness.done_step > 0 ? liveness.done_step : status.last_saved_step;  // 0 in a recovery
+  const bool is_held_up = liveness.done_step == 0 || !liveness.waiting_for.empty();  // 0 in a recovery
+  status.done_step = is_held_up ? step_while_held_up(liveness) : liveness.done_step;
   status.waiting_for = liveness.waiting_for;
   std::sort(status.waiting_for.begin(), status.waiting_for.end());
   status_.publish();
   return liveness;
+}
+
+/// `status` shows no step below its folder's last save, so the machines agree only if all know the highest.
+/// A folder can be ahead of its ranks, which hear of a save between two intervals.
+Step Monitor::step_while_held_up(const Liveness& liveness) {
+  Step saved = status_.status().last_saved_step;
+  if (speaks_for_machine(communicator_.rank(), communicator_.machines(), liveness.waiting_for)) {
+    saved = std::max(saved, saved_step_in(folder_));
+  }
+  communicator_.share_saved_step(saved);
+  return std::max({liveness.done_step, liveness.saved_step, saved});
 }
 
 void Monitor::give_up_if_stuck(const Liveness& liveness) {

@@ -19,7 +19,7 @@ class Monitor final : public RunObserver {
   using EndNow = std::function<void(const Outcome&)>;
 
   /// Nobody else may use `status` until finish().
-  Monitor(Communicator& communicator, StatusFile& status, Binding& binding, Progress progress,
+  Monitor(Communicator& communicator, Path folder, StatusFile& status, Binding& binding, Progress progress,
           EndNow end_now);
   ~Monitor() override;
 
@@ -42,11 +42,13 @@ class Monitor final : public RunObserver {
   void watch();
   void note_signal(int number);
   Liveness refresh_status();
+  Step step_while_held_up(const Liveness& liveness);
   void give_up_if_stuck(const Liveness& liveness);
   void give_up_if_failed(const Liveness& liveness);
   void end_with(const Outcome& outcome);
 
   Communicator& communicator_;
+  Path folder_;
   StatusFile& status_;
   Binding& binding_;
   Progress progress_;

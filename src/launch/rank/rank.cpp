@@ -24,7 +24,7 @@ class RankRun {
         communicator_(context.transport, *scheduler_,
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
                        job.settings.progress_timeout, context.started}),
-        monitor_(communicator_, context.status, binding_,
+        monitor_(communicator_, job.folder, context.status, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now) {}
 

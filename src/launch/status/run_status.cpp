@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <tuple>
 
 #include "launch/folder/manifest.hpp"
 #include "launch/status/report_file.hpp"
@@ -27,6 +28,21 @@ bool is_paused(const ProcessStatus& rank, Digest boot) {
   const Duration silence = calendar_time() - rank.written;
   if (rank.boot != boot) return silence > 15s;
   return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
+}
+
+bool is_absent(const ProcessStatus& rank, Digest boot) {
+  return !has_ended(rank.state) && (!rank.alive || is_paused(rank, boot));
+}
+
+/// An absent rank has not heard of a recovery, so its step counts only if all are absent.
+Step newest_done_step(const Statuses& statuses) {
+  const Digest boot = this_boot();
+  std::tuple<bool, Epoch, Step> newest;
+  for (const ProcessStatus& status : statuses) {
+    const bool is_present = status.role == Role::rank && !is_absent(status, boot);
+    newest = std::max(newest, {is_present, status.epoch, status.done_step});
+  }
+  return std::get<2>(newest);
 }
 
 /// The processes of the commands that are going on, launchers first and ranks in order. A launcher vouches
@@ -78,7 +94,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
     const bool is_rank = status.role == Role::rank;
     if (is_rank && status.boot == boot) run.pids.push_back(status.pid);
     if (has_ended(status.state)) continue;
-    if (is_rank && (!status.alive || is_paused(status, boot) || is_rebuilding(status, current))) {
+    if (is_rank && (is_absent(status, boot) || is_rebuilding(status, current))) {
       awaited.insert(status.index);
       continue;
     }
@@ -109,12 +125,10 @@ RunStatus read_run_status(const Path& folder) {
   RunStatus run;
   run.last_saved_step = last_saved_step(*make_system_disk(), folder);
   if (ending) run.last_saved_step = std::max(run.last_saved_step, ending->last_saved_step);
-  std::pair<Epoch, Step> newest;
   for (const ProcessStatus& status : all) {
     run.last_saved_step = std::max(run.last_saved_step, status.last_saved_step);
-    newest = std::max(newest, {status.epoch, status.done_step});
   }
-  run.done_step = std::max(newest.second, run.last_saved_step);
+  run.done_step = std::max(newest_done_step(all), run.last_saved_step);
 
   if (const Statuses current = current_of(all); !is_over(current, ending.has_value())) {
     describe_live_run(current, run);

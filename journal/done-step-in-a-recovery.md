@@ -1,0 +1,32 @@
+# One done step while a recovery is held up
+
+## The problem
+
+The independent check paused one rank and killed another. With `auto` checkpoints, five machines then showed different done
+steps in 12 of 12 tries, such as 59,865 against 0, until the paused rank returned. No record was affected, but promise 4 was.
+
+The fault simulation could not see it. It asks the library, where all have a done step of 0 in a recovery. The differences
+arose above that, in `status`, in three ways:
+
+- The paused rank's file still held its step from before the rollback, and the highest step counted.
+- The others fell back to the last save that they knew of, and a machine can be one save behind another.
+- A folder's mark can be ahead of all its ranks, which hear of a save only between two intervals.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the old done step until the recovery has chosen its start | It would need a step that crosses epochs but still goes back. A new command, with no old step, would still show each machine's own save. |
+| Spread the highest `last_saved_step` itself | A machine would report a save that is not marked on its disk, and its figure would go back after a power loss. |
+| Spread the highest saved step, and use it only for `done_step` | Chosen. It never falls, so it needs no epoch. It costs 4 bytes a probe, and one rank of each machine lists its marks while the run is held up. |
+
+An absent rank's step now counts only if all of a folder's ranks are absent. The same experiment then gave 0 of 12, both with
+`auto` and with a save in each interval.
+
+## Wrong guesses
+
+The new test twice waited for a line that is not always printed. "The wait is over" needs a wait that was long enough to be
+announced, and a restarted rank that begins at step 0 takes that for a first start and does not say "going on from step". It
+now asks each machine's `status` whether the run has passed the agreed step.
