@@ -148,6 +148,25 @@ class CheckerTest(unittest.TestCase):
             lines = [Line(0, time, time, f"going on from step {n}") for time, n in steps_by_time.items()]
             self.assertEqual("resumes_at_saved" in judge([*fall, *lines]), rejected, steps_by_time)
 
+    def test_the_common_save_may_show_just_before_its_line(self) -> None:
+        lagging = replace(sample(0, 27.1, "waiting", 75, [1]), last_saved_step=60)
+        fall = [*honest(), lagging, sample(0, 27.2, "running", 60)]
+        common, line = sample(0, 27.3, "running", 75), Line(0, 27.5, 27.5, "going on from step 75")
+        self.assertNotIn("resumes_at_saved", judge([*fall, common, line]))
+        doctored: dict[str, list[Event]] = {
+            "no line": [common],
+            "a late line": [common, replace(line, begin=28.4, end=28.4)],
+            "another machine's line": [common, replace(line, machine=1)],
+            "a start below the save": [common, replace(line, text="going on from step 60")],
+            "and a second start below it": [common, line, Line(0, 27.6, 27.6, "going on from step 60")],
+            "a step on the way to the start": [common, replace(line, text="going on from step 90")],
+            "a step past the start": [common, sample(0, 27.4, "running", 90), line],
+            "a second recovery's line": [common, Fault(-1, 27.4, 27.4, "kill", ranks=[1]), line],
+            "the next command's line": [common, Exit(0, 22, 27.4, 3, [], [], None), line],
+        }
+        for name, events in doctored.items():
+            self.assertIn("resumes_at_saved", judge([*fall, *events]), name)
+
     def test_a_line_of_the_next_command_excuses_no_fall(self) -> None:
         lagging = replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60)
         fallen = replace(sample(0, 27.5, "running", 60), end=27.8)
