@@ -178,6 +178,31 @@ class CheckerTest(unittest.TestCase):
                 moved = replace(turn, machine=0, begin=time, end=time)
                 self.assertIn("resumes_at_saved", judge([*events, moved]), (kind, time))
 
+    def test_only_machines_that_a_cut_link_parts_may_differ_by_an_interval(self) -> None:
+        def far_end(*steps: int, missing: int = 0) -> list[Event]:
+            return [sample(1, 28.6 + i / 10, "waiting", step, [missing]) for i, step in enumerate(steps)]
+
+        def third(step: int) -> list[Event]:
+            start = Start(2, 22, 22, ["spikemux", "resume", *OPTIONS])
+            return [start, sample(2, 25, "running", 60), sample(2, 28.4, "waiting", step, [0, 1])]
+
+        for number, (events, rejected) in enumerate(
+            (
+                (far_end(75), False),
+                (far_end(90, 90), False),
+                (far_end(60), False),
+                (far_end(105), True),
+                (far_end(45), True),
+                (far_end(75, 90), True),
+                ([*far_end(75, 90), sample(0, 28.9, "waiting", 90, [1])], True),
+                (far_end(90, missing=1), True),
+                ([*far_end(75), *third(75)], False),
+                ([*far_end(90), *third(75)], True),
+                ([*far_end(75), *third(60)], True),
+            )
+        ):
+            self.assertEqual("name_both_ends" in judge([*honest(), *events]), rejected, number)
+
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}
         self.assertEqual(checks, {check for check, _ in DOCTORED})

@@ -76,19 +76,26 @@ def name_the_missing(evidence: Evidence) -> Violations:
 
 
 def name_both_ends(evidence: Evidence) -> Violations:
-    """If a cut link holds up the run, all agree on the step, and the other machines name both its ends."""
+    """If a cut link holds up the run, all agree on the step, and the other machines name both its ends.
+
+    Two machines alone can no longer talk. Each must stand still, and at most one interval behind the other.
+    """
+    parted = len(evidence.history.machines()) == 2
     for fault in evidence.history.faults(["link_cut"]):
         samples = evidence.history.within(Sample, fault.begin + AGREEMENT_S, _end_of_wait(evidence, fault))
         # A routed run does not use every link.
         unused = all(len({s.done_step for s in samples if s.machine == m}) > 1 for m in fault.machines)
-        if unused or not finds_run_going(evidence, fault):
+        if (unused and not parted) or not finds_run_going(evidence, fault):
             continue
         ends = [evidence.ranks_of([machine], fault.begin) for machine in fault.machines]
+        last_steps = {sample.machine: sample.done_step for sample in samples}
         for sample in samples:
             named = set(sample.waiting_for)
             far_ends = [end for end, m in zip(ends, fault.machines, strict=True) if m != sample.machine]
             right = named <= ends[0] | ends[1] and all(named & end for end in far_ends)
-            if not right or sample.done_step != samples[-1].done_step:
+            agreed = last_steps[sample.machine] if parted else samples[-1].done_step
+            near = max(last_steps.values()) - agreed <= evidence.interval_steps
+            if not (right and near and sample.done_step == agreed):
                 yield sample, f"names {sorted(named)} at step {sample.done_step}; the cut link joins {ends}"
                 break
 
