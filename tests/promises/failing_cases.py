@@ -151,6 +151,36 @@ def restart_while_a_rank_is_missing(client: Client) -> Claims:
     yield Claim("the missing rank is named, and not the new one", _named_for_a_while(client, "run"), "[2]")
 
 
+def _pause_and_kill(client: Client, folders: list[str], paused: int, killed: int) -> Claims:
+    pids = [pid for folder in folders for pid in client.wait_for("running", folder)]
+    time.sleep(0.5)
+    send([pids[paused]], signal.SIGSTOP)
+    time.sleep(2)
+    saved = max(client.status(folder)["last_saved_step"] for folder in folders)
+    send([pids[killed]], signal.SIGKILL)
+    time.sleep(2)
+    statuses = [client.status(folder) for _ in range(10) for folder in folders]
+    send([pids[paused]], signal.SIGCONT)
+    steps = sorted({status["done_step"] for status in statuses})
+    shown = sorted({(status["state"], *status["waiting_for"]) for status in statuses})
+    last_save = max(saved, *(status["last_saved_step"] for status in statuses))
+    when = f"{folders[0]}, 2 s after rank {killed} died"
+    yield Claim(f"{when}: all wait for the paused rank", shown, [("waiting", paused)])
+    yield Claim(f"{when}: all show one done step, the last save", str(steps), str([last_save]))
+    wait_until(lambda: all(client.status(f)["done_step"] > steps[-1] for f in folders), "the run to go on")
+
+
+def kill_during_a_pause(client: Client) -> Claims:
+    """Five machines of two ranks. The two ranks are first or second ones, and once on one machine."""
+    for every in ("auto", "1.5"):
+        options = f"--processes 10 --routing routed --checkpoint-every {every} {FAR_END}"
+        commands = client.start_everywhere(f"{RUN} --out every-{every}-{{}} {options}", 5)
+        for paused, killed in ((3, 8), (0, 5), (6, 7), (9, 0)):
+            yield from _pause_and_kill(client, [f"every-{every}-{i}" for i in range(5)], paused, killed)
+        commands[0].process.terminate()
+        yield Claim("the run can then be stopped", [command.status for command in commands], [3] * 5)
+
+
 def slow_early_delivery(client: Client) -> Claims:
     (client.root / "early.toml").write_text(EARLY_MODEL)
     command = client.start("run early.toml --out run --processes 9 --threads 1 --routing routed --timeout 1")
@@ -211,6 +241,7 @@ CASES = (
     second_interrupt,
     slow_peer,
     restart_while_a_rank_is_missing,
+    kill_during_a_pause,
     slow_early_delivery,
     automatic_saves,
     alone_with_a_finished_run,
