@@ -43,7 +43,9 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | The limit on neurons times the longest delay was not in the manual | Added |
 | With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 43 such pauses. |
 | A rank that was restarted while another is missing is named too, by its own machine's `status`, until the other returns | Fixed. It had counted as still building, since 0.2.0 at least. `restart_while_a_rank_is_missing` shows it. |
-| If a rank dies while another is missing, the machines report different done steps until the missing one returns | Open, against promise 4, and as old as 0.2.0 at least. No record is affected. [Details](#the-last-check). |
+| If a rank dies while another is missing, the machines report different done steps until the missing one returns | Fixed in bb8ace4, but for the next row. It was as old as 0.2.0 at least. `kill_during_a_pause` shows it. |
+| If the paused rank is its machine's first and the dead one is on the same machine, the new rank can stay shut out: the machines then name wrong ranks, and may report different done steps | Open, against promise 4, and as old as 0.2.0 at least. `kill_during_a_pause` fails on it. No record is affected. [Details](#the-last-check). |
+| After a timeout under Open MPI, the failed run's `done_step` can fall by one interval, with no recovery | Open, and new in bb8ace4. It breaks none of the seven promises. |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
@@ -53,7 +55,61 @@ the caller at each SYN, the same program no longer did so in 16 cuts.
 
 ## The last check
 
-It ran on commit 452c03a, version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
+It ran on commit bb8ace4, version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
+and no recovery began before a saved step. The fix holds, but promise 4 still breaks for one kind of overlapping faults.
+
+**Two checks were replaced first.** `resumes_at_saved` now excuses a sample at exactly the step that the machine names within
+1 s, with no fault in between. On two machines, `name_both_ends` asks that each stands still, at most one interval behind
+the other. With these, all 48 histories of the check before pass, the three with false alarms included.
+
+**Sixteen one-core virtual machines** with local disks ran with `--audit` and a timeout of 20 s. They saved every 15 ms with
+the first layout, and by `auto` with the second. Each run was stopped by a signal, and finished on 32 processes with uneven shares.
+
+| | Routed, `bursting.toml` | Direct, `wide.toml` |
+| --- | --- | --- |
+| Processes | 72; then 85 uneven | 41; then 35 uneven, with 2 workers sharing by source |
+| Steps, status samples, reads | 497,490; 76,271; 2,901 | 108,100; 72,218; 2,797 |
+| Kills; those during a pause, during a cut | 21; 10, 5 | 21; 10, 5 |
+| Pauses | 18 | 18 |
+| Two-way and one-way cuts, one of them past the timeout | 6, 4 | 5, 5 |
+| Power losses of one machine, and of all | 2, 1 | 2, 1 |
+| Emptied disks, replaced machines | 2, 1 (the first) | 2, 1 (the second) |
+| The checker's verdict | Passed | Passed |
+| Waits with overlapping faults, and those that broke promise 4 | 19, 0 | 19, 2 |
+
+A separate script judged the last row, from 2 s after each change: every group that could talk had to show one done step, none
+past that before the kill, and to name exactly the others.
+
+**On one computer,** 46 long scenarios ran with a new seed each, on 6 cores, and all passed. 42 were privileged, and release
+0.2.0 began 12. They included every scenario, both MPIs, `srun` with and without PMIx, runs on two machines, and 75 processes
+on 1, 9, 16 and 25 machines. They had 199 kills, 397 crashes, 200 pauses, 66 power losses, 144 cuts, 72 empty, old or damaged
+disks and 72 stops, and gave 191,116 status samples and 31,578 reads. The 30 earlier cases, with 171 claims, passed three times.
+
+The new case `kill_during_a_pause` failed in all four runs, on one of its eight tries, for the reason below. With 452c03a it
+fails on all four tries with `auto`. In three of the runs it also called three right answers vacuous, since a doctored `[0]`
+is `[0]`; it now compares them as text.
+
+**A new rank is shut out while its machine's first rank is paused.** Pause rank 6 of 10 on five machines, and kill rank 7.
+The other machines then name 6 and 7, and keep the old done step. The machine of the two names nearly every rank, and shows
+its last save: 0 against 41,235, in one try. This lasts until rank 6 returns, and the run then goes on.
+
+| Paused and killed | Direct | Routed |
+| --- | --- | --- |
+| A machine's first rank and its second, on one computer | Broken in 8 of 8 | Broken in 2 of 8, the first try of each run |
+| The same on the virtual machines | Broken in 2 of 2 | 0 of 2 |
+| The other way round, or on two machines, on one computer | 0 of 8 | 0 of 8 |
+
+The names were wrong in all 12, and the done steps differed in 9. The likely cause, from reading `Roster::consider`: only a
+neighbour may replace a member of the current epoch, and the new rank's only neighbour is the paused one. So no recovery begins.
+
+**`done_step` elsewhere.** It was never below `last_saved_step`, and `done_stays_behind` raised no alarm. Of its 1,539 falls,
+three had no recovery; in the check before, none of 1,111. In each, a pause outlasted the timeout under Open MPI. The failed run
+showed one more interval for a second, and then fell back. Presumably the abort wakes the paused rank, and once that is dead,
+its step now yields to that of a rank that has ended.
+
+## The check of commit 452c03a
+
+This was version 0.2.1 before its last fix. Each run counted as it fell. Every record and delivery digest was the reference's,
 and no recovery began before a saved step. One promise on `status` is broken, and four runs failed for the check's own reasons.
 
 **Sixteen one-core virtual machines** with local disks ran with a checkpoint every 15 ms, `--audit` and a timeout of 20 s.
@@ -84,7 +140,7 @@ as 59,865 against 0), and in 1 of 25 with a save in each interval; for 0.2.0, in
 saves: in the routed run above, one showed 252,900 and the others 253,050 for 4.8 s. The checker does not see this, since
 it judges waits only while a fault is the only one.
 
-**The check's own failures.** The checker was left as it is, so these can recur.
+**The check's own failures.** The first two checks have since been replaced.
 
 | Failure | Cause |
 | --- | --- |
@@ -101,14 +157,6 @@ it judges waits only while a fault is the only one.
   while it builds, and not by the other machine. `status` from before the fix flickers too.
 - `compare` exits with 2 for two unfinished runs without a save, and still with 0 for finished ones of duration 0 or
   without checkpoints.
-
-**Promises that `tests/promises/README.md` lists neither as checked nor as uncovered.**
-
-| Promises | Tried once here |
-| --- | --- |
-| Promise 4 while faults overlap | Broken, as above |
-| After a loss nothing newer is removed, so files can be brought back; a stop saves also with `never`; a refused `--duration` changes nothing; new options on host 0 only; groups of machines that share a folder; `--transport tcp` under `mpirun`, and moving between `mpirun` and one machine; `compare`'s status 2 | Kept |
-| The Slurm job script's requeue; a missed farewell costs about 2 s; late machines are named at the start; survivors keep their wiring; the count of `recoveries`; an overflowing sum fails at one step on every layout | No |
 
 ## The check of commit ca43f09
 
