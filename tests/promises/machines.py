@@ -1,5 +1,6 @@
 """Several "machines" on this one: each is a folder, some loopback ports and a recorder."""
 
+import atexit
 import contextlib
 import json
 import os
@@ -23,12 +24,18 @@ PORTS_PER_MACHINE = 16
 
 
 def free_ports(count: int) -> int:
-    """The first of `count` free ports in a row, below those that the kernel hands out."""
+    """The first of `count` free ports in a row, below those that the kernel hands out.
+
+    Until this process ends, an abstract socket for each 8 keeps other tests off them, those in cli/ too.
+    """
     while True:
-        first = random.SystemRandom().randrange(10_000, 30_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as sockets:
+        first = random.SystemRandom().randrange(10_000, 30_000, 8)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
+            for port in range(first, first + count, 8):
+                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0spikemux-test-ports-{port}")
             for port in range(first, first + count):
-                sockets.enter_context(socket.socket()).bind(("127.0.0.1", port))
+                socket.create_server(("127.0.0.1", port)).close()
+            atexit.register(claims.pop_all().close)
             return first
 
 
