@@ -104,10 +104,12 @@ TEST_F(Status, AfterARollbackOnlyTheDoneStepGoesBack) {
   EXPECT_EQ(read().last_saved_step, 30);
 }
 
-TEST_F(Status, ADeadRanksStepCountsOnlyIfNoOtherIsLeft) {
+TEST_F(Status, ADeadRanksStepCountsUnlessALivingOneWroteLater) {
   process({.index = 0, .state = State::running, .epoch = 1, .done_step = 90});
   auto recovering = process({.index = 1, .state = State::running, .epoch = 1, .done_step = 30});
   EXPECT_EQ(read().done_step, 30);
+  process({.index = 2, .state = State::running, .epoch = 1, .done_step = 45});
+  EXPECT_EQ(read().done_step, 45);
   recovering.reset();
   EXPECT_EQ(read().done_step, 90);
 }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <set>
-#include <tuple>
 
 #include "launch/folder/manifest.hpp"
 #include "launch/status/report_file.hpp"
@@ -34,15 +33,20 @@ bool is_absent(const ProcessStatus& rank, Digest boot) {
   return !has_ended(rank.state) && (!rank.alive || is_paused(rank, boot));
 }
 
-/// An absent rank has not heard of a recovery, so its step counts only if all are absent.
+/// An absent rank may have missed a recovery, so its step no longer counts once another rank has written.
 Step newest_done_step(const Statuses& statuses) {
   const Digest boot = this_boot();
-  std::tuple<bool, Epoch, Step> newest;
+  Duration last_written{};
   for (const ProcessStatus& status : statuses) {
-    const bool is_present = status.role == Role::rank && !is_absent(status, boot);
-    newest = std::max(newest, {is_present, status.epoch, status.done_step});
+    if (status.role == Role::rank && !is_absent(status, boot))
+      last_written = std::max(last_written, status.written);
   }
-  return std::get<2>(newest);
+  std::pair<Epoch, Step> newest;
+  for (const ProcessStatus& status : statuses) {
+    if (status.written >= last_written || !is_absent(status, boot))
+      newest = std::max(newest, {status.epoch, status.done_step});
+  }
+  return newest.second;
 }
 
 /// The processes of the commands that are going on, launchers first and ranks in order. A launcher vouches
