@@ -22,10 +22,24 @@ Only the last was built.
 | Spread the highest `last_saved_step` itself | A machine would report a save that is not marked on its disk, and its figure would go back after a power loss. |
 | Spread the highest saved step, and use it only for `done_step` | Chosen. It never falls, so it needs no epoch. It costs 4 bytes a probe, and one rank of each machine lists its marks while the run is held up. |
 
-An absent rank's step now counts only if all of a folder's ranks are absent. The same experiment then gave 0 of 12, both with
-`auto` and with a save in each interval.
+An absent rank's step no longer counts once another rank of its folder has written. The same experiment then gave 0 of 12, both
+with `auto` and with a save in each interval.
+
+## A restarted rank behind a paused leader
+
+The next check paused a machine's first rank and killed its second: 8 of 8 direct tries failed. Only a neighbour could replace a
+member of the present epoch, and the new process's only neighbour was the paused one. So nobody answered it, it named everybody,
+and no recovery began. Now any peer accepts a process that has never joined, is no older than the holder, and repeats the holder's
+number. That peer proposes no epoch and dismisses nobody: the new process ends the epoch itself once it is heard, and a holder
+that still lives gets its place back as a member.
 
 ## Wrong guesses
+
+At first an absent rank's step counted only if all ranks were absent. Under Open MPI a paused rank is woken, writes a newer step
+and is then killed, so a failed run's done step rose and fell by an interval in 3 of 4 runs.
+
+One start in a survey never came to run, and its logs were gone. Starts side by side failed in the same way because
+the check drew ports without reserving them. With reserved ports, 0 of 1,200 did.
 
 The new test twice waited for a line that is not always printed. "The wait is over" needs a wait that was long enough to be
 announced, and a restarted rank that begins at step 0 takes that for a first start and does not say "going on from step". It

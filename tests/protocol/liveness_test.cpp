@@ -69,6 +69,26 @@ TEST_P(Silence, SpreadsTheHighestSavedStep) {
   run.finish();
 }
 
+TEST(Liveness, ARestartedRankIsHeardThoughItsOnlyNeighbourIsSilent) {
+  for (const Size size : {Size{10, 5}, Size{72, 24}}) {
+    LiveRun run(size, {.routing = Routing::direct});
+    ASSERT_TRUE(run.advances());
+    const Epoch epoch = run[0].epoch;
+    const Ranks others = run.all_but({6});
+    run[6].port.set_isolated(true);
+    ASSERT_TRUE(run.agree_on(others, {6}));
+    run[0].group.share_saved_step(30);
+
+    run.start(7);
+    ASSERT_TRUE(run.agree_on(others, {6}));
+    EXPECT_TRUE(eventually([&] { return run[7].group.liveness().saved_step == 30; }));
+    run[6].port.set_isolated(false);
+    ASSERT_TRUE(run.advances(epoch));
+    EXPECT_EQ(run[0].group.liveness().saved_step, 30);
+    run.finish();
+  }
+}
+
 TEST(Liveness, NamesBothEndsOfALinkThatIsCutOneWay) {
   for (const Routing routing : {Routing::direct, Routing::routed}) {
     const Rank end = routing == Routing::direct ? 7 : 3;  // only rank 3 is a neighbour of rank 0

@@ -139,16 +139,20 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
   const Peer& holder = peers_[from];
   if (!knows(from)) return admit(from, header, hello);
   const bool is_older = hello.started < holder.started;
+  // By naming the holder, a stranger shows that it was alive after that one was admitted.
+  const bool names_holder = hello.replaces == holder.incarnation;
   if (!holder.is_neighbour) {
     const auto is_member = [&](Epoch joined) { return joined != 0 && joined == epoch_; };
-    if (!is_member(holder.joined) && (!is_older || is_member(hello.joined))) admit(from, header, hello);
+    // A member's neighbours would end the epoch for its successor, but they may all be missing.
+    const bool is_successor = names_holder && !is_older && hello.joined == 0;
+    if (is_member(holder.joined) ? is_successor : !is_older || is_member(hello.joined))
+      admit(from, header, hello);
     return;
   }
   // A successor whose clock is behind has joined nothing yet.
   if (is_older && hello.joined != 0) return cast_out(from, header.from);
   if (is_older && !has_outwaited_holder(from, header.from)) return;
-  // By naming the holder, a stranger shows that it was alive after that one was admitted.
-  if (hello.replaces != holder.incarnation) return;
+  if (!names_holder) return;
   cast_out(from, holder.incarnation);
   admit(from, header, hello);
   propose(header.epoch);
