@@ -33,6 +33,27 @@ and no recovery began. Now any peer accepts a process that has never joined, is 
 number. That peer proposes no epoch and dismisses nobody: the new process ends the epoch itself once it is heard, and a holder
 that still lives gets its place back as a member.
 
+## Healthy ranks behind a paused leader
+
+A wider survey of real runs, 120 overlaps on 15 to 75 processes, had two misses, both with 14 ranks a machine. They needed no
+second fault, and 0.2.0 has them too: while a leader is paused, other machines name its healthy ranks on and off. The tests had
+stopped at the first agreement. Those ranks pass words on along a ring, and a word faded after 1.5 s, before its renewal came.
+
+In virtual time, 11 layouts of 70 to 576 processes each had four pauses of 6 s: one leader, two leaders, and a tenth and a quarter
+of all ranks. A miss is a pause in which the names were not right from 2 s on.
+
+| Option | Misses of 44 | Cost |
+| --- | ---: | --- |
+| As it was | 17 | |
+| Witnesses' words last twice as long; three times | 7; 7 | |
+| Links at doubling distances around the ring | 6 | Up to twice the links for one paused leader |
+| Both, with twice | 5 | The same |
+| Words on witnesses and on silent ranks last twice as long (chosen) | 1 | A word whose speaker vanishes lingers twice as long |
+| That with the further links; or three times as long | 1; 1 | |
+
+The remaining miss pauses both leaders of two machines, so that no rank knows a living one elsewhere. It is under Limits. Runs of up
+to 64 processes, or of one a machine, keep the shorter time.
+
 ## Wrong guesses
 
 At first an absent rank's step counted only if all ranks were absent. Under Open MPI a paused rank is woken, writes a newer step

@@ -40,6 +40,12 @@ Duration accusation_lifetime(const Layout& layout) {
   return Watch::probe_period * static_cast<int>(layout.routed(0).size() + 3);
 }
 
+/// In a large run, the ranks behind a silent one pass words on along a ring, which makes the way longer.
+Duration lifetime_around_silence(const Layout& layout, const Machines& machines) {
+  const bool has_rings = layout.size() > std::max<Rank>(small_run, machines.count());
+  return (has_rings ? 2 : 1) * accusation_lifetime(layout);
+}
+
 bool has(const std::vector<Rank>& ranks, Rank rank) {
   return std::find(ranks.begin(), ranks.end(), rank) != ranks.end();
 }
@@ -70,9 +76,9 @@ Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
       timeout_(options.timeout),
       progress_timeout_(options.progress_timeout),
       search_(machines, roster.rank()),
-      silent_(accusation_lifetime(layout), layout.size()),
+      silent_(lifetime_around_silence(layout, machines), layout.size()),
       slow_(accusation_lifetime(layout), max_slow),
-      witnesses_(accusation_lifetime(layout), layout.size()) {}
+      witnesses_(lifetime_around_silence(layout, machines), layout.size()) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
                                             const std::vector<Rank>& unresponsive) {

@@ -94,10 +94,11 @@ Phase LargeRun::save() {
   return next_save();
 }
 
-Phase LargeRun::pause(const Ranks& ranks) {
+Phase LargeRun::pause(const Ranks& ranks, std::optional<Duration> lasts) {
   for (const Rank rank : ranks) ++current_[rank]->pauses;
   const Ranks others = all_but(ranks);
-  const Phase phase = measure([&] { return agree_on(others, ranks); });
+  const auto name_them = [&] { return agree_on(others, ranks); };
+  const Phase phase = lasts ? measure_for(*lasts, name_them) : measure(name_them);
   for (const Rank rank : ranks) timeline_.after(0s, [this, rank] { timeline_.unpause(*current_[rank]); });
   save();
   return phase;

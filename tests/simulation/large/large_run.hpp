@@ -38,8 +38,9 @@ class LargeRun {
   Phase start(const Ranks& absent = {});
   /// An interval and its checkpoint.
   Phase save();
-  /// Until all others name these ranks and one done step. The pause then ends.
-  Phase pause(const Ranks& ranks);
+  /// Until all others name these ranks and one done step, or else for as long as it `lasts`. The pause then
+  /// ends.
+  Phase pause(const Ranks& ranks, std::optional<Duration> lasts = {});
   /// Until each side names the other, or else for as long as it `lasts`. The cut then heals.
   Phase cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts = {});
   /// How many ranks outside `side` one of them has named while a cut healed.

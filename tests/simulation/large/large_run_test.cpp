@@ -117,6 +117,17 @@ TEST(LargeRuns, NameExactlyThePausedRanks) {
   }
 }
 
+TEST(LargeRuns, KeepHearingOfTheRanksBehindPausedLeaders) {
+  for (const Rank each : {14, 24}) {
+    const LargeRun whole(make_machines(5 * each, 5), {}, [&](LargeRun& run) {
+      run.start();
+      expect_in_time(run.pause({0}, 6s));
+      expect_in_time(run.pause({0, 3 * each}, 6s));
+      expect_in_time(run.pause(one_in(10, 5 * each, 1), 6s));
+    });
+  }
+}
+
 TEST(LargeRuns, NameExactlyTheRanksThatNeverStart) {
   const LargeRun machine(make_machines(160, 4), {},
                          [](LargeRun& run) { expect_in_time(run.start(run.ranks_on({2}))); });
