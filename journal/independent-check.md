@@ -44,8 +44,9 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | With 75 processes on 6 cores of a loaded computer, one status sample named a healthy rank beside the paused one | Open. The recorder was not held up then, and the cause is unknown. It was 1 of 43 such pauses. |
 | A rank that was restarted while another is missing is named too, by its own machine's `status`, until the other returns | Fixed. It had counted as still building, since 0.2.0 at least. `restart_while_a_rank_is_missing` shows it. |
 | If a rank dies while another is missing, the machines report different done steps until the missing one returns | Fixed in bb8ace4, but for the next row. It was as old as 0.2.0 at least. `kill_during_a_pause` shows it. |
-| If the paused rank is its machine's first and the dead one is on the same machine, the new rank can stay shut out: the machines then name wrong ranks, and may report different done steps | Open, against promise 4, and as old as 0.2.0 at least. `kill_during_a_pause` fails on it. No record is affected. [Details](#the-last-check). |
-| After a timeout under Open MPI, the failed run's `done_step` can fall by one interval, with no recovery | Open, and new in bb8ace4. It breaks none of the seven promises. |
+| If the paused rank is its machine's first and the dead one is on the same machine, the new rank can stay shut out: the machines then name wrong ranks, and may report different done steps | Fixed in 2994e72. It was as old as 0.2.0 at least. `kill_during_a_pause` shows it. [Details](#the-check-of-commit-bb8ace4). |
+| After a timeout under Open MPI, the failed run's `done_step` can fall by one interval, with no recovery | Fixed in 016deb2. No release had it. |
+| Among more than 64 processes, if a machine is paused while the run already waits, its ranks but the first can go unnamed for 3.5 s | Open, against the 2 s of promise 4, and new in 41e855c. No record or done step is affected. [Details](#the-last-check). |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
@@ -55,7 +56,64 @@ the caller at each SYN, the same program no longer did so in 16 cuts.
 
 ## The last check
 
-It ran on commit bb8ace4, version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
+It ran on commit 41e855c, version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
+and no recovery began before a saved step. Both findings of the check before are fixed, but a second paused machine is now named late.
+
+**Sixteen one-core virtual machines** with local disks ran with `--audit` and a timeout of 20 s. They saved every 15 ms with
+the first layout, and by `auto` with the second. Each run was stopped by a signal, and finished on 32 processes with uneven shares.
+
+| | Routed, `bursting.toml` | Direct, `wide.toml` |
+| --- | --- | --- |
+| Processes | 72; then 85 uneven | 41; then 35 uneven, with 2 workers sharing by source |
+| Steps, status samples, reads | 454,480; 85,063; 3,276 | 88,440; 67,409; 2,683 |
+| Kills; those during a pause, during a cut | 21; 12, 3 | 21; 12, 3 |
+| Pauses | 28 | 20 |
+| Two-way and one-way cuts, one of them past the timeout | 6, 3 | 4, 3 |
+| Power losses of one machine, and of all | 1, 1 | 1, 1 |
+| Emptied disks, replaced machines | 2, 1 (the first) | 2, 1 (the second) |
+| The checker's verdict | Passed | Passed |
+| Waits after a kill in a pause or cut, and those that broke promise 4 | 19, 0 | 19, 0 |
+| Second pauses without a kill, and those that broke it | 4, 1 | None |
+| Longest that anybody was named after the last pause or cut ended | 0.63 s | 0.72 s |
+
+Separate scripts judged the last three rows, the first two of them from 2 s after each change. A kill starts that time anew: the
+machines show `running` for a moment, and then name the paused ranks again.
+
+**On one computer,** 34 long scenarios ran with a new seed each, on 6 or 8 cores, and all passed. 31 were privileged, and release
+0.2.0 began 8. They included every scenario, both MPIs, `srun` with and without PMIx, a run on two machines, and 75 processes
+on 1, 9, 16 and 25 machines. They had 144 kills, 285 crashes, 151 pauses, 48 power losses, 102 cuts, 52 empty, old or damaged
+disks and 53 stops, and gave 133,431 status samples and 22,289 reads. All 31 cases, with 189 claims, passed three times.
+
+**A second paused machine is named late.** Run 75 processes on five machines, routed. Pause ranks 15 to 29, and 3.5 s later 45 to 59.
+The others name the second machine's first rank in time, but its other ranks only after 3.3 s. The done steps agree throughout.
+
+| 75 processes on 5 machines and 80 on 16, on one computer | Second pauses not fully named after 2 s | Longest |
+| --- | ---: | ---: |
+| bb8ace4 | 0 of 8 | 1.7 s |
+| 41e855c | 6 of 8 | 3.5 s |
+
+The likely cause, from reading `Reach::missing`: the second machine's first rank had become a witness in the first wait. The ranks
+behind a witness count as reached until its word fades, even once it is silent, and 41e855c doubled that time.
+
+**The fixes since bb8ace4.**
+
+- With a machine's first rank paused and its second killed, all 12 tries on one computer and all 8 on the virtual machines
+  showed the right name and one done step. The six `waking` cases and the replaced machines showed no harm.
+- Each of the 1,295 falls of `done_step` had a recovery. Four runs under Open MPI had a pause past the timeout, and no fall after it.
+- On one computer, the names were gone within 1.5 s of the noted end of 155 of 156 pauses and cuts. The other took 3.1 s, on 25
+  machines. A scenario notes the end before it lists each machine's processes and wakes the ranks, which probably explains it.
+
+**Three changes to the check** were reviewed against what they replaced.
+
+| Change | Verdict |
+| --- | --- |
+| 0cfd7c6, `resumes_at_saved` | As strict on what is promised. Of 40,000 random histories, it newly accepts 1,288. None has a start below the save, a step other than the two saves, or a new fault before the line. |
+| af7ab96, `name_both_ends` | As strict on promise 4, and laxer on promise 3 with two machines. One may now show step 90 as done while the other stands at 75 and has not begun the checkpoint of 90, so cannot have acknowledged it. No other check rejects that. In 228 waits of the check before, no done step passed any machine's `written_step`, so that bound would close the gap. |
+| b305e01, reserved ports | It changes no judgement. |
+
+## The check of commit bb8ace4
+
+This was version 0.2.1 before its last three fixes. Each run counted as it fell. Every record and delivery digest was the reference's,
 and no recovery began before a saved step. The fix holds, but promise 4 still breaks for one kind of overlapping faults.
 
 **Two checks were replaced first.** `resumes_at_saved` now excuses a sample at exactly the step that the machine names within
@@ -109,7 +167,7 @@ its step now yields to that of a rank that has ended.
 
 ## The check of commit 452c03a
 
-This was version 0.2.1 before its last fix. Each run counted as it fell. Every record and delivery digest was the reference's,
+This was an earlier state of version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
 and no recovery began before a saved step. One promise on `status` is broken, and four runs failed for the check's own reasons.
 
 **Sixteen one-core virtual machines** with local disks ran with a checkpoint every 15 ms, `--audit` and a timeout of 20 s.
@@ -160,7 +218,7 @@ it judges waits only while a fault is the only one.
 
 ## The check of commit ca43f09
 
-This was version 0.2.1 before its last three fixes. Each run counted as it fell.
+This was an earlier state of version 0.2.1. Each run counted as it fell.
 
 **Sixteen one-core virtual machines** with local disks ran with a checkpoint every 15 ms, `--audit` and a timeout of 20 s.
 Each run was stopped by a signal at the end, and finished on 32 processes with uneven shares. No check failed.
