@@ -189,7 +189,7 @@ class CheckerTest(unittest.TestCase):
         for number, (events, rejected) in enumerate(
             (
                 (far_end(75), False),
-                (far_end(90, 90), False),
+                (far_end(90, 90), True),  # machine 0 has written only step 75
                 (far_end(60), False),
                 (far_end(105), True),
                 (far_end(45), True),

@@ -75,6 +75,14 @@ def name_the_missing(evidence: Evidence) -> Violations:
             yield wrong[0], f"{text}, until {wrong[-1].begin - fault.begin:.1f} s after it began"
 
 
+def _written_by_all(evidence: Evidence, fault: Fault, samples: list[Sample]) -> float:
+    """With a save in each interval, a machine has acknowledged no step that it has not begun to write."""
+    if evidence.checkpoint_steps(fault.begin) != evidence.interval_steps:
+        return math.inf
+    written = {sample.machine: sample.written_step for sample in samples}
+    return min((step for step in written.values() if step is not None), default=math.inf)
+
+
 def name_both_ends(evidence: Evidence) -> Violations:
     """If a cut link holds up the run, all agree on the step, and the other machines name both its ends.
 
@@ -89,13 +97,14 @@ def name_both_ends(evidence: Evidence) -> Violations:
             continue
         ends = [evidence.ranks_of([machine], fault.begin) for machine in fault.machines]
         last_steps = {sample.machine: sample.done_step for sample in samples}
+        acknowledged = _written_by_all(evidence, fault, samples) if parted else math.inf
         for sample in samples:
             named = set(sample.waiting_for)
             far_ends = [end for end, m in zip(ends, fault.machines, strict=True) if m != sample.machine]
             right = named <= ends[0] | ends[1] and all(named & end for end in far_ends)
             agreed = last_steps[sample.machine] if parted else samples[-1].done_step
             near = max(last_steps.values()) - agreed <= evidence.interval_steps
-            if not (right and near and sample.done_step == agreed):
+            if not (right and near and sample.done_step == agreed and agreed <= acknowledged):
                 yield sample, f"names {sorted(named)} at step {sample.done_step}; the cut link joins {ends}"
                 break
 
