@@ -46,13 +46,16 @@ of all ranks. A miss is a pause in which the names were not right from 2 s on.
 | --- | ---: | --- |
 | As it was | 17 | |
 | Witnesses' words last twice as long; three times | 7; 7 | |
-| Links at doubling distances around the ring | 6 | Up to twice the links for one paused leader |
+| Links at doubling distances around the ring (chosen) | 6 | Up to twice the links for one paused leader |
 | Both, with twice | 5 | The same |
-| Words on witnesses and on silent ranks last twice as long (chosen) | 1 | A word whose speaker vanishes lingers twice as long |
+| Words on witnesses and on silent ranks last twice as long | 1 | A word whose speaker vanishes lingers twice as long |
+| Further links, and only words on silent ranks last twice as long | 5 | Both of these |
 | That with the further links; or three times as long | 1; 1 | |
 
-The remaining miss pauses both leaders of two machines, so that no rank knows a living one elsewhere. It is under Limits. Runs of up
-to 64 processes, or of one a machine, keep the shorter time.
+The longer words were chosen first (41e855c), and their cost was taken for harmless. The next check paused a second machine during
+a wait: its leader had become a witness, so the ranks behind it were named only after 3.4 s, in 6 of 8 tries. The further links
+make nothing later than it was. Five of their misses have 48 or more ranks a machine, with a tenth or more paused. The sixth pauses
+both leaders of two machines, so that no rank knows a living one elsewhere. Both kinds are under Limits.
 
 ## Wrong guesses
 

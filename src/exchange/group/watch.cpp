@@ -40,12 +40,6 @@ Duration accusation_lifetime(const Layout& layout) {
   return Watch::probe_period * static_cast<int>(layout.routed(0).size() + 3);
 }
 
-/// In a large run, the ranks behind a silent one pass words on along a ring, which makes the way longer.
-Duration lifetime_around_silence(const Layout& layout, const Machines& machines) {
-  const bool has_rings = layout.size() > std::max<Rank>(small_run, machines.count());
-  return (has_rings ? 2 : 1) * accusation_lifetime(layout);
-}
-
 bool has(const std::vector<Rank>& ranks, Rank rank) {
   return std::find(ranks.begin(), ranks.end(), rank) != ranks.end();
 }
@@ -76,9 +70,9 @@ Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
       timeout_(options.timeout),
       progress_timeout_(options.progress_timeout),
       search_(machines, roster.rank()),
-      silent_(lifetime_around_silence(layout, machines), layout.size()),
+      silent_(accusation_lifetime(layout), layout.size()),
       slow_(accusation_lifetime(layout), max_slow),
-      witnesses_(lifetime_around_silence(layout, machines), layout.size()) {}
+      witnesses_(accusation_lifetime(layout), layout.size()) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
                                             const std::vector<Rank>& unresponsive) {
@@ -171,6 +165,11 @@ void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
     std::size_t span = is_cut_off ? ring.size() : 2;
     for (std::size_t j = 0; j < std::min(span, ring.size()) && ranks.size() < limit; ++j) {
       if (is_late(ring[j])) span += 4;
+      if (!has(ranks, ring[j])) ranks.push_back(ring[j]);
+    }
+    if (is_remote(ranks[i])) continue;
+    // Those behind a local peer may have no other link, and a word must get round the ring before it fades.
+    for (std::size_t j = 3; j < ring.size() && ranks.size() < limit; j = 2 * j + 1) {
       if (!has(ranks, ring[j])) ranks.push_back(ring[j]);
     }
   }
