@@ -180,7 +180,8 @@ class CheckerTest(unittest.TestCase):
 
     def test_only_machines_that_a_cut_link_parts_may_differ_by_an_interval(self) -> None:
         def far_end(*steps: int, missing: int = 0) -> list[Event]:
-            return [sample(1, 28.6 + i / 10, "waiting", step, [missing]) for i, step in enumerate(steps)]
+            seen = [sample(1, 28.6 + i / 10, "waiting", step, [missing]) for i, step in enumerate(steps)]
+            return [replace(one, written_step=max(one.done_step, 75)) for one in seen]  # machine 0 shows 75
 
         def third(step: int) -> list[Event]:
             start = Start(2, 22, 22, ["spikemux", "resume", *OPTIONS])
