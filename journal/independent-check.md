@@ -46,7 +46,7 @@ behaviour alone: recorders log what each machine's user sees under faults, and a
 | If a rank dies while another is missing, the machines report different done steps until the missing one returns | Fixed in bb8ace4, but for the next row. It was as old as 0.2.0 at least. `kill_during_a_pause` shows it. |
 | If the paused rank is its machine's first and the dead one is on the same machine, the new rank can stay shut out: the machines then name wrong ranks, and may report different done steps | Fixed in 2994e72. It was as old as 0.2.0 at least. `kill_during_a_pause` shows it. [Details](#the-check-of-commit-bb8ace4). |
 | After a timeout under Open MPI, the failed run's `done_step` can fall by one interval, with no recovery | Fixed in 016deb2. No release had it. |
-| Among more than 64 processes, if a machine is paused while the run already waits, its ranks but the first can go unnamed for 3.5 s | Open, against the 2 s of promise 4, and new in 41e855c. No record or done step is affected. [Details](#the-last-check). |
+| Among more than 64 processes, if a machine is paused while the run already waits, its ranks but the first can go unnamed for 3.5 s | Fixed in 35c9957. It came with 41e855c, and no release had it. [Details](#the-check-of-commit-41e855c). |
 | For about 0.2 s of a recovery, a machine shows `running` at its own last save, which may be one behind another machine's | No promise is broken: the run goes on from the higher one. |
 
 Two alarms were the check's own. A report's `first_step` belongs to the oldest of the commands that end together, not to
@@ -56,7 +56,38 @@ the caller at each SYN, the same program no longer did so in 16 cuts.
 
 ## The last check
 
-It ran on commit 41e855c, version 0.2.1. Each run counted as it fell. Every record and delivery digest was the reference's,
+It ran on commit 35c9957, version 0.2.1, whose one change to the program bears only on runs of more than 64 processes. Each run
+counted as it fell. Every record and delivery digest was the reference's, and no promise was broken.
+
+**A second paused machine is named in time again.** In the eight tries of the check before, all its ranks were named within 1.7 s.
+
+**Sixteen one-core virtual machines** with local disks ran `bursting.toml` routed, on 85 processes with uneven shares, with a save
+every 15 ms, `--audit` and a timeout of 20 s. The run was stopped by a signal, finished on 32 processes, and passed the checker.
+
+| | |
+| --- | --- |
+| Steps, status samples, reads | 152,200; 35,098; 1,379 |
+| Kills, pauses, two-way and one-way cuts, power losses, emptied disks | 7, 15, 3 and 2, 1, 1 |
+| Waits after a kill in a pause or cut, and those that broke promise 4 | 4, 0 |
+| Second pauses without a kill, and those that broke it; the last wrong answer | 5, 0; after 1.74 s |
+| Longest that anybody was named after the last pause or cut ended | 0.40 s |
+
+**On one computer,** eight long, privileged scenarios passed with a new seed each: `crowd` on 1, 5, 9 (twice), 16 and 25 machines,
+and `routed` twice on two. They gave 47,326 status samples. A ninth, `crowd` on 3 machines, never began: a scenario has ports for
+15 ranks a machine, and the program rightly refused the overlap. All 31 cases, with 189 claims, passed once. On 25 machines, a rank
+was again named for 2.6 s after a pause's noted end, probably because the scenario wakes it late.
+
+Not repeated: direct routing, MPI and Slurm in the long scenarios, replaced machines, and a power loss of all separate machines.
+The new limit in `docs/promises.md`, on 50 or more processes a machine, was not tried.
+
+**69ba7e3 closes the gap in `name_both_ends`.** Seven real histories on two machines, with a cut link each, raise no alarm. With either
+machine's done step raised to one interval past what both have written, it rejects 14 of 14; before, 7. In a two-way or one-way cut
+of a machine, as opposed to a link, that one interval still passes. The commit broke a row of `test_checker.py`, whose far
+machine had written only step 60 while the other showed 75 as done; 6d6e335 corrects the row.
+
+## The check of commit 41e855c
+
+This was version 0.2.1 before its last fix. Each run counted as it fell. Every record and delivery digest was the reference's,
 and no recovery began before a saved step. Both findings of the check before are fixed, but a second paused machine is now named late.
 
 **Sixteen one-core virtual machines** with local disks ran with `--audit` and a timeout of 20 s. They saved every 15 ms with
@@ -113,7 +144,7 @@ behind a witness count as reached until its word fades, even once it is silent, 
 
 ## The check of commit bb8ace4
 
-This was version 0.2.1 before its last three fixes. Each run counted as it fell. Every record and delivery digest was the reference's,
+This was version 0.2.1 before its last four fixes. Each run counted as it fell. Every record and delivery digest was the reference's,
 and no recovery began before a saved step. The fix holds, but promise 4 still breaks for one kind of overlapping faults.
 
 **Two checks were replaced first.** `resumes_at_saved` now excuses a sample at exactly the step that the machine names within
