@@ -1,6 +1,6 @@
 // What run() costs around a host that computes nothing: a run, a resume, and reading the record.
 // Ranks are threads of this process, and each machine has a folder of its own.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>

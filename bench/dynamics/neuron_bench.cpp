@@ -1,6 +1,7 @@
 // One worker's neuron update with its random input, without any network. "each" is per neuron and step.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/model/model_file.hpp"

@@ -5,7 +5,7 @@
 //
 // It builds the share of one of WORKERS workers, and fires random sources. Run a copy on every core to
 // include the contest for the last-level cache.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cstring>
 #include <random>

@@ -1,5 +1,5 @@
 // Benchmarks of the receiver's side of the exchange. Every run checks the neurons' input.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <map>

@@ -1,5 +1,5 @@
 // Times the exchange with no simulation around it, on one machine or several, and checks what arrives.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <atomic>
 #include <future>

@@ -1,5 +1,5 @@
 // Frames that carry their length, against fixed buffers that are resized and sent again when they overflow.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "exchange/routing/spike_router.hpp"
 #include "processes.hpp"

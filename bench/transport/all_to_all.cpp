@@ -1,5 +1,5 @@
 // Times rounds in which every process of this machine computes, then sends one message to every other.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 

@@ -1,6 +1,6 @@
 #include "spikemux/machines.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "spikemux/errors.hpp"
 

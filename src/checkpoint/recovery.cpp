@@ -1,6 +1,7 @@
 #include "checkpoint/recovery.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

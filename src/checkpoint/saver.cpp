@@ -1,6 +1,6 @@
 #include "checkpoint/saver.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <limits>
 

@@ -1,6 +1,6 @@
 #include "checkpoint/sealed_file.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
 #include <utility>

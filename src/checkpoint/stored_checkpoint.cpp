@@ -1,6 +1,6 @@
 #include "spikemux/stored_checkpoint.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,7 +1,7 @@
 // The command that predicts a run.
 #include "simulator/engine/plan.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <cmath>
 #include <nlohmann/json.hpp>

@@ -1,5 +1,6 @@
 // The commands that read a run's folder.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
 

@@ -1,6 +1,6 @@
 #include "spikemux/exchange.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>

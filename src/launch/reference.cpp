@@ -1,7 +1,7 @@
 // Runs the reference into a folder that reads like any other run's.
 #include "simulator/reference/reference.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "launch/launch.hpp"
 #include "launch/start/hosts.hpp"

@@ -1,7 +1,7 @@
 // When to dial, whom to accept, and when to give an attempt up.
 #include "transport/connector.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 

@@ -1,5 +1,5 @@
 // The stages that take one connection to a link.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "transport/connector.hpp"
 

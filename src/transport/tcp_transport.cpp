@@ -1,7 +1,7 @@
 // Keeps one link to each peer that is in use, and replaces it when it ends or gets stuck.
 #include "spikemux/tcp_transport.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "transport/connector.hpp"
 #include "transport/message.hpp"

@@ -1,5 +1,5 @@
 // Properties over generated models and layouts. RC_PARAMS="seed=N max_success=M" tries others.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 

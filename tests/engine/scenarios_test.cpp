@@ -1,5 +1,5 @@
 // Cases that other simulators got wrong, and the engine's own corners.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <numeric>

@@ -1,7 +1,7 @@
 // A folder that lasts as long as one test.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <fstream>
 

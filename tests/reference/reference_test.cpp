@@ -1,5 +1,6 @@
 #include "simulator/reference/reference.hpp"
 
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 
 #include "dynamics/models.hpp"

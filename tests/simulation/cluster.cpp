@@ -1,5 +1,7 @@
 #include "simulation/cluster.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 namespace spikemux::simulation {

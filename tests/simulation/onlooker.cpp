@@ -1,5 +1,7 @@
 #include "simulation/onlooker.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 

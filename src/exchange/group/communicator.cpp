@@ -1,6 +1,6 @@
 #include "spikemux/communicator.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "exchange/group/member.hpp"
 #include "exchange/group/parcels.hpp"

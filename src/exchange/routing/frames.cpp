@@ -1,6 +1,6 @@
 #include "exchange/routing/frames.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace spikemux::routing {
 namespace {

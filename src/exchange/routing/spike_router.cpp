@@ -1,6 +1,6 @@
 #include "exchange/routing/spike_router.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "exchange/routing/frames.hpp"
 

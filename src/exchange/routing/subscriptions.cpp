@@ -1,6 +1,6 @@
 #include "exchange/routing/subscriptions.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <utility>
 

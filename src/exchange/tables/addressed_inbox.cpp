@@ -1,5 +1,5 @@
 // Compression::off. Each receiver tells the senders its rows, and they echo one entry for each.
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>

@@ -1,6 +1,6 @@
 #include "exchange/tables/builder.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <limits>

@@ -1,7 +1,7 @@
 // Refuses an id that is out of range.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "spikemux/errors.hpp"
 

@@ -2,7 +2,7 @@
 // them one for each possible command, which its members hold together.
 #include "launch/folder/folder_lock.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <thread>
 

@@ -1,6 +1,6 @@
 #include "launch/folder/manifest.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 

@@ -1,6 +1,6 @@
 #include "launch/folder/model_copy.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace spikemux::launch {
 namespace {

@@ -1,6 +1,7 @@
 #include "launch/rank/report.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>

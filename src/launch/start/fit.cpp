@@ -1,6 +1,6 @@
 #include "launch/start/fit.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <thread>

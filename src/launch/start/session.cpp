@@ -1,6 +1,6 @@
 #include "launch/start/session.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "launch/start/fit.hpp"
 #include "launch/start/rendezvous.hpp"

@@ -1,6 +1,6 @@
 #include "launch/status/report_file.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"

@@ -1,6 +1,6 @@
 #include "launch/status/run_status.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <set>

@@ -1,6 +1,6 @@
 #include "launch/system/cores.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <hwloc.h>
 #include <sys/socket.h>
 #include <sys/un.h>

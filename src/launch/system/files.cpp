@@ -1,6 +1,6 @@
 #include "launch/system/files.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cctype>

@@ -1,6 +1,6 @@
 #include "launch/system/secret.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <fstream>

@@ -1,6 +1,6 @@
 #include "simulator/dynamics/input_grid.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>

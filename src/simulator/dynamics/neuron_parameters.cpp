@@ -1,6 +1,6 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>

@@ -1,6 +1,6 @@
 #include "simulator/engine/input_geometry.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <bit>

@@ -1,6 +1,7 @@
 #include "simulator/model/names.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cctype>

@@ -1,6 +1,7 @@
 #include "simulator/numerics/vector_targets.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <strings.h>
 
 #include <cstdlib>

@@ -1,6 +1,6 @@
 #include "transport/mpi/communicator_handle.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <array>
 
