@@ -20,13 +20,13 @@ struct TcpOptions {
   Rank rank = 0;
   Machines machines;
   std::vector<Endpoint> endpoints;  ///< By rank. If this rank's is a loopback address, it listens only there.
-  Bytes secret;                     ///< Not empty. It admits peers; what they then send is not encrypted.
+  Bytes secret;                     ///< Not empty. It authenticates peers and messages, but hides nothing.
   Digest run = 0;  ///< Of all that peers must agree on. One with another value is turned away.
   /// A socket, already bound to this rank's endpoint, to listen on; the transport owns it. Or -1.
   int listener = -1;
   bool shared_memory = true;
   bool spin = true;  ///< False where processes outnumber cores.
-  /// Told why a peer was turned away, or turned this process away; rarely, however often it happens.
+  /// Told why a peer or a message was turned away, or this process was; rarely, however often it happens.
   std::function<void(const std::string&)> on_refusal = {};
 };
 

@@ -1,4 +1,4 @@
-// Moves messages between the processes of a run, and promises little: a message arrives whole or not at
+// Moves messages between the processes of a run, and promises little: a message arrives unchanged or not at
 // all, and only from a peer that proved it belongs to the run. Communicator adds order, retries and epochs.
 #pragma once
 

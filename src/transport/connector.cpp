@@ -111,7 +111,8 @@ Connector::AttemptId Connector::begin(Descriptor socket, bool is_local, std::opt
   PolledSocket polled(poller_, std::move(socket), {Token::Kind::attempt, id});
   polled.watch_for_room(dialled.has_value());  // which is how a connection shows
   const Stage stage = dialled ? Stage::connecting : Stage::hello;
-  attempts_.emplace(id, Attempt{std::move(polled), is_local, dialled, now, stage});
+  const Role role = dialled ? Role::dialler : Role::acceptor;
+  attempts_.emplace(id, Attempt{std::move(polled), is_local, dialled, now, stage, {role}});
   if (!dialled) ++strangers_;
   poller_.remind_at(now + attempt_limit);
   return id;

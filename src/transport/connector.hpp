@@ -38,6 +38,7 @@ class Connector {
   void handle(Token token, TimePoint now);
   void on_timer(TimePoint now);
   bool was_refused_by(Rank peer) const;
+  void report_damage(Rank peer, TimePoint now);
 
  private:
   using AttemptId = std::uint32_t;  ///< Ascending in time; 0 is none.
@@ -50,13 +51,12 @@ class Connector {
     std::optional<Rank> dialled;
     TimePoint started;
     Stage stage;
-    Hello ours = {};
-    Hello theirs = {};
+    Greetings greetings;
     std::array<std::byte, sizeof(Hello)> input = {};
     std::size_t input_size = 0;
     std::vector<Descriptor> memories = {};
 
-    Role role() const { return dialled ? Role::dialler : Role::acceptor; }
+    Rank peer() const { return greetings.theirs.from; }
   };
 
   /// The first attempt is given long, in case the network is slow. Beside it a second is renewed often, in
@@ -88,7 +88,11 @@ class Connector {
   bool on_proof(Attempt& attempt, TimePoint now);
   bool on_offer(Attempt& attempt);
   bool on_commitment(Attempt& attempt);
+  bool has_proved(const Attempt& attempt, Purpose purpose) const;
+  bool say_go_ahead(const Attempt& attempt, std::span<const int> descriptors = {}) const;
+  void hand_over_tcp(Attempt& attempt);
   void hand_over_shared(Attempt& attempt, const Descriptor& rings, std::span<const int> to_send);
+  bool is_report_due(TimePoint& next_report, TimePoint now) const;
   bool refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now);
 
   static constexpr auto connected_retry = std::chrono::milliseconds(1500);
@@ -105,6 +109,7 @@ class Connector {
   std::size_t strangers_ = 0;  ///< The attempts that others dialled.
   std::map<Rank, Dialling> dialling_;
   std::map<Mismatch, TimePoint> next_report_;
+  TimePoint next_damage_report_;
 };
 
 }  // namespace spikemux

@@ -6,7 +6,6 @@
 namespace spikemux {
 namespace {
 
-constexpr std::byte go_ahead{1};  // an offer or a commitment
 constexpr auto report_period = std::chrono::seconds(60);
 
 /// A fresh socket has room for the whole handshake.
@@ -20,9 +19,7 @@ bool say(const PolledSocket& socket, const T& value, std::span<const int> descri
 bool Connector::advance(Attempt& attempt, TimePoint now) {
   if (attempt.stage == Stage::connecting) return on_connected(attempt, now);
   const bool is_proven = attempt.stage > Stage::proof;
-  const std::size_t size = is_proven                       ? sizeof go_ahead
-                           : attempt.stage == Stage::hello ? sizeof(Hello)
-                                                           : sizeof(Proof);
+  const std::size_t size = attempt.stage == Stage::hello ? sizeof(Hello) : sizeof(Proof);
   const auto missing = std::span(attempt.input).first(size).subspan(attempt.input_size);
   const Transfer read = is_proven ? receive_with(attempt.socket.get(), missing, attempt.memories)
                                   : receive_into(attempt.socket.get(), missing);
@@ -30,13 +27,23 @@ bool Connector::advance(Attempt& attempt, TimePoint now) {
   attempt.input_size += *read;
   if (attempt.input_size < size) return true;
   attempt.input_size = 0;
-  if (is_proven) return attempt.stage == Stage::offer ? on_offer(attempt) : on_commitment(attempt);
-  return attempt.stage == Stage::hello ? on_hello(attempt, now) : on_proof(attempt, now);
+  if (!is_proven) return attempt.stage == Stage::hello ? on_hello(attempt, now) : on_proof(attempt, now);
+  if (!has_proved(attempt, Purpose::go_ahead)) return false;
+  return attempt.stage == Stage::offer ? on_offer(attempt) : on_commitment(attempt);
+}
+
+bool Connector::has_proved(const Attempt& attempt, Purpose purpose) const {
+  return credentials_.verify(ByteReader(attempt.input).get<Proof>(), purpose, attempt.greetings);
+}
+
+/// An offer or a commitment.
+bool Connector::say_go_ahead(const Attempt& attempt, std::span<const int> descriptors) const {
+  return say(attempt.socket, credentials_.prove(Purpose::go_ahead, attempt.greetings), descriptors);
 }
 
 bool Connector::on_connected(Attempt& attempt, TimePoint now) {
-  attempt.ours = credentials_.greet(*attempt.dialled);
-  const Transfer sent = send_with(attempt.socket.get(), bytes_of(attempt.ours), {});
+  attempt.greetings.ours = credentials_.greet(*attempt.dialled);
+  const Transfer sent = send_with(attempt.socket.get(), bytes_of(attempt.greetings.ours), {});
   if (sent == 0) return true;  // a false alarm
   const bool was_refused = !sent && errno == ECONNREFUSED;
   const auto entry = dialling_.find(*attempt.dialled);
@@ -49,75 +56,89 @@ bool Connector::on_connected(Attempt& attempt, TimePoint now) {
 }
 
 bool Connector::on_hello(Attempt& attempt, TimePoint now) {
-  attempt.theirs = ByteReader(attempt.input).get<Hello>();
+  attempt.greetings.theirs = ByteReader(attempt.input).get<Hello>();
   attempt.stage = Stage::proof;
-  const std::optional<Mismatch> mismatch = credentials_.check(attempt.theirs, attempt.dialled);
+  const std::optional<Mismatch> mismatch = credentials_.check(attempt.greetings.theirs, attempt.dialled);
   if (!attempt.dialled && mismatch != Mismatch::protocol) {
-    attempt.ours = credentials_.greet(attempt.theirs.from);
-    if (!say(attempt.socket, attempt.ours)) return false;  // also after a mismatch, so the peer can name it
+    attempt.greetings.ours = credentials_.greet(attempt.peer());
+    if (!say(attempt.socket, attempt.greetings.ours))
+      return false;  // also after a mismatch, so the peer can name it
   }
   if (mismatch) return refuse(attempt, *mismatch, now);
   if (!attempt.dialled) return true;
   if (!owner_.needs_link(*attempt.dialled, attempt.started)) return false;
   if (!attempt.is_local && switch_to_local(*attempt.dialled, now)) return false;
-  return say(attempt.socket, credentials_.prove(Role::dialler, attempt.ours, attempt.theirs));
+  return say(attempt.socket, credentials_.prove(Purpose::membership, attempt.greetings));
 }
 
 bool Connector::on_proof(Attempt& attempt, TimePoint now) {
-  const auto proof = ByteReader(attempt.input).get<Proof>();
-  const bool is_genuine = credentials_.verify(proof, attempt.role(), attempt.ours, attempt.theirs);
+  const bool is_genuine = has_proved(attempt, Purpose::membership);
   if (!attempt.dialled) {
-    const Proof own = is_genuine ? credentials_.prove(Role::acceptor, attempt.ours, attempt.theirs) : Proof{};
+    const Proof own = is_genuine ? credentials_.prove(Purpose::membership, attempt.greetings) : Proof{};
     if (!say(attempt.socket, own)) return false;
   }
   if (!is_genuine) return refuse(attempt, Mismatch::secret, now);
-  if (options_.rank < attempt.theirs.from) {
+  if (options_.rank < attempt.peer()) {
     attempt.stage = Stage::offer;
     return true;
   }
   attempt.stage = Stage::commitment;
   const int flag = sleep_flag_.get();
-  return say(attempt.socket, go_ahead, {&flag, attempt.is_local ? 1U : 0U});
+  return say_go_ahead(attempt, {&flag, attempt.is_local ? 1U : 0U});
 }
 
 bool Connector::on_offer(Attempt& attempt) {
-  const Rank peer = attempt.theirs.from;
-  if (owner_.has_link_newer_than(peer, attempt.started)) return false;  // both dialled at once
+  if (owner_.has_link_newer_than(attempt.peer(), attempt.started)) return false;  // both dialled at once
   if (attempt.is_local) {
     const Descriptor rings = create_shared_memory(SharedLink::bytes_for(owner_.next_ring_capacity()));
     const std::array to_send{sleep_flag_.get(), rings.get()};
     if (attempt.memories.size() == 1) hand_over_shared(attempt, rings, to_send);
-  } else if (say(attempt.socket, go_ahead)) {
-    dialling_.erase(peer);
-    owner_.adopt(std::make_unique<TcpLink>(peer, std::move(attempt.socket)));
+  } else if (say_go_ahead(attempt)) {
+    hand_over_tcp(attempt);
   }
   return false;
 }
 
 bool Connector::on_commitment(Attempt& attempt) {
   if (!attempt.is_local) {
-    dialling_.erase(attempt.theirs.from);
-    owner_.adopt(std::make_unique<TcpLink>(attempt.theirs.from, std::move(attempt.socket)));
+    hand_over_tcp(attempt);
   } else if (attempt.memories.size() == 2) {
     hand_over_shared(attempt, attempt.memories[1], {});
   }
   return false;
 }
 
+void Connector::hand_over_tcp(Attempt& attempt) {
+  dialling_.erase(attempt.peer());
+  const LinkKeys keys = credentials_.keys(Purpose::stream, attempt.greetings);
+  owner_.adopt(std::make_unique<TcpLink>(attempt.peer(), std::move(attempt.socket), keys));
+}
+
 void Connector::hand_over_shared(Attempt& attempt, const Descriptor& rings, std::span<const int> to_send) {
   SleepFlag peer_asleep(attempt.memories[0]);
   Mapping mapping(rings);
   if (!peer_asleep.is_valid() || !SharedLink::can_use(mapping)) return;
-  if (!to_send.empty() && !say(attempt.socket, go_ahead, to_send)) return;
-  dialling_.erase(attempt.theirs.from);
-  owner_.adopt(std::make_unique<SharedLink>(options_.rank, attempt.theirs.from, std::move(attempt.socket),
+  if (!to_send.empty() && !say_go_ahead(attempt, to_send)) return;
+  dialling_.erase(attempt.peer());
+  owner_.adopt(std::make_unique<SharedLink>(options_.rank, attempt.peer(), std::move(attempt.socket),
                                             std::move(mapping), std::move(peer_asleep)));
 }
 
-bool Connector::refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now) {
-  TimePoint& next_report = next_report_[mismatch];
+bool Connector::is_report_due(TimePoint& next_report, TimePoint now) const {
   if (!options_.on_refusal || now < next_report) return false;
   next_report = now + report_period;
+  return true;
+}
+
+void Connector::report_damage(Rank peer, TimePoint now) {
+  if (!is_report_due(next_damage_report_, now)) return;
+  options_.on_refusal(
+      fmt::format("rank {} closed its link to rank {} and calls again: a message was changed on its way",
+                  options_.rank, peer));
+}
+
+bool Connector::refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now) {
+  if (!is_report_due(next_report_[mismatch], now)) return false;
   if (attempt.dialled) {
     const Endpoint& endpoint = options_.endpoints[*attempt.dialled];
     options_.on_refusal(fmt::format("rank {} cannot use the process at {}:{} as rank {}: {}", options_.rank,

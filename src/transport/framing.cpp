@@ -12,12 +12,6 @@ void reset(Bytes& buffer) {
   buffer.clear();
 }
 
-/// The bytes that the frame at the start of `bytes` is known to need.
-std::size_t frame_size(ByteView bytes) {
-  if (bytes.size() < sizeof(MessageLength)) return sizeof(MessageLength);
-  return sizeof(MessageLength) + ByteReader(bytes).get<MessageLength>();
-}
-
 }  // namespace
 
 void Outbox::push(std::span<const ByteView> parts, std::size_t skip) {
@@ -34,23 +28,55 @@ void Outbox::pop(std::size_t size) {
   if (bytes_.empty()) reset(bytes_);
 }
 
-bool Deframer::feed(ByteView piece, Rank from, Receiver& receiver) {
-  while (!piece.empty()) {
-    const std::size_t size = frame_size(partial_.empty() ? piece : partial_);
-    if (size > sizeof(MessageLength) + max_message_bytes) return false;
-    const ByteView taken = piece.first(std::min(size - partial_.size(), piece.size()));
-    piece = piece.subspan(taken.size());
-    if (taken.size() == size) {
-      receiver.on_message(from, taken.subspan(sizeof(MessageLength)));
-      continue;
-    }
-    partial_.reserve(size);
-    partial_.insert(partial_.end(), taken.begin(), taken.end());
-    if (partial_.size() < frame_size(partial_)) continue;
-    receiver.on_message(from, ByteView(partial_).subspan(sizeof(MessageLength)));
-    reset(partial_);
+std::span<const ByteView> Framer::frame(std::span<const ByteView> message) {
+  length_ = static_cast<MessageLength>(total_size(message));
+  parts_.assign(1, bytes_of(length_));
+  if (authenticators_) {
+    length_tag_ = authenticators_->current().length_tag(length_);
+    tag_ = authenticators_->current().tag(message);
+    authenticators_->advance();
+    parts_.push_back(bytes_of(length_tag_));
   }
-  return true;
+  parts_.insert(parts_.end(), message.begin(), message.end());
+  if (authenticators_) parts_.push_back(bytes_of(tag_));
+  return parts_;
+}
+
+bool Deframer::feed(ByteView piece, Rank from, Receiver& receiver) {
+  while (!is_damaged_) {
+    const std::size_t size = body_size_.value_or(header_size());
+    ByteView due = piece.first(std::min(size - partial_.size(), piece.size()));
+    piece = piece.subspan(due.size());
+    if (due.size() < size) {
+      if (due.empty()) return true;
+      partial_.reserve(size);
+      partial_.insert(partial_.end(), due.begin(), due.end());
+      if (partial_.size() < size) return true;
+      due = partial_;
+    }
+    body_size_ ? read_body(due, from, receiver) : read_header(due);
+    if (!partial_.empty()) reset(partial_);
+  }
+  return false;
+}
+
+void Deframer::read_header(ByteView header) {
+  ByteReader reader(header);
+  const auto length = reader.get<MessageLength>();
+  body_size_ = length + (authenticators_ ? sizeof(Tag) : 0);
+  is_damaged_ = length > max_message_bytes ||
+                (authenticators_ && reader.get<LengthTag>() != authenticators_->current().length_tag(length));
+}
+
+void Deframer::read_body(ByteView body, Rank from, Receiver& receiver) {
+  body_size_.reset();
+  ByteView message = body;
+  if (authenticators_) {
+    message = body.first(body.size() - sizeof(Tag));
+    is_damaged_ = !authenticators_->current().verify(ByteReader(body.last(sizeof(Tag))).get<Tag>(), message);
+    authenticators_->advance();
+  }
+  if (!is_damaged_) receiver.on_message(from, message);
 }
 
 }  // namespace spikemux

@@ -50,20 +50,24 @@ std::optional<Mismatch> Credentials::check(const Hello& theirs, std::optional<Ra
   return std::nullopt;
 }
 
-Proof Credentials::prove(Role own_role, const Hello& ours, const Hello& theirs) const {
+Proof Credentials::prove(Purpose purpose, const Greetings& greetings) const {
   Bytes transcript;
   ByteWriter writer(transcript);
-  writer.put(ours);
-  writer.put(theirs);
-  writer.put(own_role);
+  writer.put(greetings.ours);
+  writer.put(greetings.theirs);
+  writer.put(greetings.role);
+  writer.put(purpose);
   Proof proof;
   crypto_auth(proof.data(), chars(transcript), transcript.size(), key_.data());
   return proof;
 }
 
-bool Credentials::verify(const Proof& proof, Role own_role, const Hello& ours, const Hello& theirs) const {
-  const Role their_role = own_role == Role::dialler ? Role::acceptor : Role::dialler;
-  return crypto_verify_32(proof.data(), prove(their_role, theirs, ours).data()) == 0;
+bool Credentials::verify(const Proof& proof, Purpose purpose, const Greetings& greetings) const {
+  return crypto_verify_32(proof.data(), prove(purpose, greetings.as_seen_by_peer()).data()) == 0;
+}
+
+LinkKeys Credentials::keys(Purpose purpose, const Greetings& greetings) const {
+  return {prove(purpose, greetings), prove(purpose, greetings.as_seen_by_peer())};
 }
 
 }  // namespace spikemux

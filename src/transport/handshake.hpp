@@ -4,17 +4,19 @@
 //
 // A proof is a keyed hash of its sender's role and of both hellos, each with a fresh nonce, so it is of no
 // use on another connection or in the other direction. An acceptor proves nothing to an unproven peer.
+// The keys that authenticate the link's messages are hashes of the same kind, which are never sent.
 #pragma once
 
 #include <array>
 #include <optional>
 
 #include "spikemux/digest.hpp"
+#include "transport/authenticator.hpp"
 
 namespace spikemux {
 
 /// Raise it with any change to the handshake, the framing or the rings.
-inline constexpr std::uint32_t transport_version = 1;
+inline constexpr std::uint32_t transport_version = 2;
 
 /// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
 struct Hello {
@@ -30,7 +32,25 @@ static_assert(sizeof(Hello) == 64);
 
 using Proof = std::array<unsigned char, 32>;
 enum class Role : std::uint8_t { dialler, acceptor };
+/// What a hash of the hellos is for. One hash tells nothing about that for another purpose.
+enum class Purpose : std::uint8_t { membership, go_ahead, stream };
 enum class Mismatch { protocol, version, run, rank, secret };
+
+/// A connection's hellos, as one end sees them.
+struct Greetings {
+  Role role = Role::dialler;
+  Hello ours = {};
+  Hello theirs = {};
+
+  Greetings as_seen_by_peer() const {
+    return {role == Role::dialler ? Role::acceptor : Role::dialler, theirs, ours};
+  }
+};
+
+struct LinkKeys {
+  LinkKey sending;
+  LinkKey receiving;
+};
 
 /// Ends a sentence about the peer.
 const char* describe(Mismatch mismatch);
@@ -42,8 +62,9 @@ class Credentials {
   Hello greet(Rank peer) const;
   /// `expected` is the rank that was dialled.
   std::optional<Mismatch> check(const Hello& theirs, std::optional<Rank> expected) const;
-  Proof prove(Role own_role, const Hello& ours, const Hello& theirs) const;
-  bool verify(const Proof& proof, Role own_role, const Hello& ours, const Hello& theirs) const;
+  Proof prove(Purpose purpose, const Greetings& greetings) const;
+  bool verify(const Proof& proof, Purpose purpose, const Greetings& greetings) const;
+  LinkKeys keys(Purpose purpose, const Greetings& greetings) const;
 
  private:
   Hello own_;

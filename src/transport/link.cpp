@@ -13,14 +13,16 @@ std::span<std::byte> half(const Mapping& mapping, bool second) {
 
 }  // namespace
 
-Link::Link(Rank peer, PolledSocket socket) : peer_(peer), socket_(std::move(socket)) {
+Link::Link(Rank peer, PolledSocket socket, Framer framer, Deframer deframer)
+    : peer_(peer), socket_(std::move(socket)), framer_(std::move(framer)), deframer_(std::move(deframer)) {
   socket_.rename({Token::Kind::link, peer});
 }
 
-void Link::send(std::span<const ByteView> frames) {
-  const std::size_t written = outbox_.empty() ? write(frames) : 0;
-  if (written == total_size(frames)) return;
-  outbox_.push(frames, written);
+void Link::send(std::span<const ByteView> message) {
+  const std::span<const ByteView> frame = framer_.frame(message);
+  const std::size_t written = outbox_.empty() ? write(frame) : 0;
+  if (written == total_size(frame)) return;
+  outbox_.push(frame, written);
   on_backlog(true);
 }
 
@@ -70,7 +72,7 @@ TcpLink::Progress TcpLink::check_progress(TimePoint now) {
 }
 
 SharedLink::SharedLink(Rank own_rank, Rank peer, PolledSocket socket, Mapping rings, SleepFlag peer_asleep)
-    : Link(peer, std::move(socket)),
+    : Link(peer, std::move(socket), Framer(), Deframer()),
       rings_(std::move(rings)),
       reader_(half(rings_, own_rank < peer)),
       writer_(half(rings_, own_rank > peer)),

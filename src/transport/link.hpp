@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "transport/framing.hpp"
+#include "transport/handshake.hpp"
 #include "transport/poller.hpp"
 #include "transport/ring.hpp"
 #include "transport/shared_memory.hpp"
@@ -16,8 +17,10 @@ class Link {
 
   Rank peer() const { return peer_; }
   std::size_t backlog() const { return outbox_.size(); }
-  /// Sends the concatenated parts, which are whole frames, or keeps what cannot be sent yet.
-  void send(std::span<const ByteView> frames);
+  /// Sends the concatenated parts, or keeps what cannot be sent yet.
+  void send(std::span<const ByteView> message);
+  /// Whether the link ended because what came was not what the peer had sent.
+  bool is_damaged() const { return deframer_.is_damaged(); }
 
   /// Handles a sign of life from the socket. False once the link has ended.
   virtual bool serve_socket(Receiver& receiver, std::span<std::byte> scratch) = 0;
@@ -25,7 +28,7 @@ class Link {
   virtual bool is_flushed() const { return outbox_.empty(); }
 
  protected:
-  Link(Rank peer, PolledSocket socket);
+  Link(Rank peer, PolledSocket socket, Framer framer, Deframer deframer);
   /// As much as fits. A failure counts as nothing written, and shows on the socket.
   virtual std::size_t write(std::span<const ByteView> parts) = 0;
   virtual void on_backlog(bool /*any*/) {}
@@ -39,6 +42,7 @@ class Link {
   Rank peer_;
   PolledSocket socket_;
   Outbox outbox_;
+  Framer framer_;
   Deframer deframer_;
 };
 
@@ -51,7 +55,8 @@ class TcpLink final : public Link {
     bool has_worked = false;  ///< It has caught up with the sender, or carried the longest of messages.
   };
 
-  TcpLink(Rank peer, PolledSocket socket) : Link(peer, std::move(socket)) {}
+  TcpLink(Rank peer, PolledSocket socket, const LinkKeys& keys)
+      : Link(peer, std::move(socket), Framer(keys.sending), Deframer(keys.receiving)) {}
 
   bool serve_socket(Receiver& receiver, std::span<std::byte> scratch) override;
   bool is_flushed() const override;
@@ -86,7 +91,8 @@ class SleepFlag {
   Mapping mapping_;
 };
 
-/// Two rings. The Unix socket serves only as a doorbell, and to show that the peer has gone.
+/// Two rings. The Unix socket serves only as a doorbell, and to show that the peer has gone. Only the two
+/// processes can reach the rings, so their frames need no tags.
 class SharedLink final : public Link {
  public:
   static std::size_t bytes_for(std::size_t ring_capacity) { return 2 * RingMemory::bytes_for(ring_capacity); }

@@ -32,6 +32,12 @@ struct Deaf final : Receiver {
   void on_link(Rank) override {}
 };
 
+void keep(std::span<const ByteView> message, Bytes& kept) {
+  ByteWriter writer(kept);
+  writer.varint(total_size(message));
+  for (const ByteView part : message) writer.raw(part);
+}
+
 class TcpTransport final : public Transport, LinkOwner {
  public:
   TcpTransport(TcpOptions options, Descriptor listener)
@@ -51,15 +57,13 @@ class TcpTransport final : public Transport, LinkOwner {
   const Machines& machines() const override { return options_.machines; }
 
   void send(Rank to, std::span<const ByteView> parts) override {
-    const auto length = static_cast<MessageLength>(checked_size(*this, to, parts));
-    frame_.assign(1, bytes_of(length));
-    frame_.insert(frame_.end(), parts.begin(), parts.end());
+    const std::size_t size = checked_size(*this, to, parts);
     Peer& peer = peers_[to];
     if (peer.link) {
-      peer.link->send(frame_);
+      peer.link->send(parts);
       if (peer.tcp != nullptr) note_tcp_output();
     } else if (!peer.was_linked) {
-      if (peer.early.size() + length < max_early_bytes) peer.early.push(frame_, 0);
+      if (peer.early.size() + size < max_early_bytes) keep(parts, peer.early);
       connector_.want(to, Duration::zero());
       busy_until_ = Clock::now() + sockets_busy_for;
     }
@@ -74,7 +78,7 @@ class TcpTransport final : public Transport, LinkOwner {
 
   void stop_calling(Rank rank) override {
     if (peers_.at(rank).was_linked) return;
-    peers_[rank].early = {};
+    peers_[rank].early = Bytes();
     connector_.give_up(rank);
   }
 
@@ -106,7 +110,7 @@ class TcpTransport final : public Transport, LinkOwner {
     bool was_linked = false;
     TimePoint linked_at;
     Duration patience = least_patience;
-    Outbox early;
+    Bytes early;  ///< The messages that wait for the first link, each as an array.
   };
 
   void handle(Token token, Receiver& receiver, TimePoint now) {
@@ -125,6 +129,7 @@ class TcpTransport final : public Transport, LinkOwner {
     const bool is_alive = peer.link->serve_socket(receiver, {scratch_.get(), scratch_bytes});
     if (peer.tcp != nullptr) busy_until_ = now + sockets_busy_for;
     if (peer.shared != nullptr) waiter_.pass_on_doorbell();
+    if (peer.link->is_damaged()) connector_.report_damage(rank, now);
     if (!is_alive) redial(rank);
   }
 
@@ -225,8 +230,8 @@ class TcpTransport final : public Transport, LinkOwner {
     peer.link = std::move(link);
     peer.was_linked = true;
     peer.linked_at = Clock::now();
-    const Outbox early = std::exchange(peer.early, {});
-    if (!early.empty()) peer.link->send(std::array{early.front()});
+    const Bytes early = std::exchange(peer.early, {});
+    for (ByteReader reader(early); !reader.empty();) peer.link->send(std::array{reader.view()});
     return peer;
   }
 
@@ -256,7 +261,6 @@ class TcpTransport final : public Transport, LinkOwner {
   TimePoint next_look_;
   TimePoint next_progress_check_;
   std::atomic<bool> busy_sockets_ = true;
-  std::vector<ByteView> frame_;
   std::vector<SharedLink*> ready_rings_;
   std::unique_ptr<std::byte[]> scratch_ = std::make_unique_for_overwrite<std::byte[]>(scratch_bytes);
 };

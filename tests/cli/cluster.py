@@ -1,6 +1,7 @@
 """Several "machines" on loopback, each with its own ports and, unless told otherwise, its own folder."""
 
 import contextlib
+import functools
 import random
 import socket
 import threading
@@ -68,9 +69,13 @@ class Cluster:
 
 
 class Cable:
-    """Carries all traffic between machines 0 and 1, and can hold up what 0 sends."""
+    """Carries all traffic between machines 0 and 1, and can hold up what 0 sends.
 
-    def __init__(self, cluster):
+    `change(offset, position, data)` gives what to pass on for a connection's bytes from `position` on.
+    `offset` is 0 between the launchers.
+    """
+
+    def __init__(self, cluster, change=lambda offset, position, data: data):
         self.zero_to_one = threading.Event()
         self.zero_to_one.set()
         self.always = threading.Event()
@@ -79,13 +84,19 @@ class Cable:
             first = cluster.ports_seen_by[caller][1 - caller] = reserve_ports(cluster.lab)
             for offset in range(PORTS_PER_MACHINE):
                 server = cluster.lab.enter_context(socket.create_server(("127.0.0.1", first + offset)))
-                self._in_background(self._accept, server, cluster.ports[1 - caller] + offset, gates)
+                self._in_background(
+                    self._accept,
+                    server,
+                    cluster.ports[1 - caller] + offset,
+                    gates,
+                    functools.partial(change, offset),
+                )
 
     @staticmethod
     def _in_background(function, *arguments):
         threading.Thread(target=function, args=arguments, daemon=True).start()
 
-    def _accept(self, server, port, gates):
+    def _accept(self, server, port, gates, change):
         while server.fileno() >= 0:
             with contextlib.suppress(OSError):
                 near, _ = server.accept()
@@ -94,16 +105,18 @@ class Cable:
                 except OSError:
                     near.close()
                     continue
-                self._in_background(self._carry, near, far, gates[0])
-                self._in_background(self._carry, far, near, gates[1])
+                self._in_background(self._carry, near, far, gates[0], change)
+                self._in_background(self._carry, far, near, gates[1], change)
 
     @staticmethod
-    def _carry(source, sink, gate):
+    def _carry(source, sink, gate, change):
+        position = 0
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(1 << 16):
                 gate.wait()
-                sink.sendall(data)
+                sink.sendall(change(position, data))
+                position += len(data)
         gate.wait()
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)

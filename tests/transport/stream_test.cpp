@@ -10,14 +10,25 @@
 namespace spikemux::test {
 namespace {
 
-RC_GTEST_PROP(Deframer, FindsMessagesHoweverTheStreamIsCut, (const std::vector<std::uint8_t>& sizes)) {
+Bytes framed(Framer& framer, ByteView message) {
+  const std::size_t half = message.size() / 2;
+  Bytes frame;
+  for (const ByteView part : framer.frame(std::array{message.first(half), message.subspan(half)})) {
+    ByteWriter(frame).raw(part);
+  }
+  return frame;
+}
+
+RC_GTEST_PROP(Deframer, FindsMessagesHoweverTheStreamIsCut,
+              (const std::vector<std::uint8_t>& sizes, bool has_key)) {
+  const std::optional<LinkKey> key = has_key ? std::optional(LinkKey{1}) : std::nullopt;
+  Framer framer(key);
   Bytes stream;
   std::vector<Bytes> messages;
   for (const MessageLength size : sizes) {
-    ByteWriter(stream).put(size);
-    ByteWriter(stream).raw(messages.emplace_back(pattern(size, messages.size())));
+    ByteWriter(stream).raw(framed(framer, messages.emplace_back(pattern(size, messages.size()))));
   }
-  Deframer deframer;
+  Deframer deframer(key);
   Mailbox mailbox;
   const std::size_t longest_piece = *rc::gen::element<std::size_t>(1, 7, 600);
   for (ByteReader reader(stream); !reader.empty();) {
@@ -35,6 +46,64 @@ TEST(Deframer, RefusesAnOversizedMessage) {
     EXPECT_TRUE(split.feed(bytes_of(length).first(3), 0, mailbox));
     EXPECT_FALSE(split.feed(bytes_of(length).last(1), 0, mailbox) && split.feed(Bytes(1), 0, mailbox));
     EXPECT_TRUE(mailbox.messages.empty());
+  }
+}
+
+/// Rank 0 frames three messages of one size for rank 1.
+struct KeyedStream : testing::Test {
+  KeyedStream() {
+    Framer framer(zero.keys(Purpose::stream, call).sending);
+    for (const Bytes& message : messages) frames.push_back(framed(framer, message));
+  }
+
+  /// What is delivered of a stream that must be found damaged.
+  static std::vector<Bytes> delivered(const LinkKeys& keys, const std::vector<Bytes>& stream) {
+    Deframer deframer(keys.receiving);
+    Mailbox mailbox;
+    for (const Bytes& frame : stream) deframer.feed(frame, 0, mailbox);
+    EXPECT_TRUE(deframer.is_damaged());
+    return mailbox.messages[0];
+  }
+
+  const Credentials zero{0, 2, 9, text_bytes("secret")};
+  const Credentials one{1, 2, 9, text_bytes("secret")};
+  const Greetings call{Role::dialler, zero.greet(1), one.greet(0)};
+  const LinkKeys keys_of_one = one.keys(Purpose::stream, call.as_seen_by_peer());
+  const std::vector<Bytes> messages = {pattern(40, 1), pattern(40, 2), pattern(40, 3)};
+  const std::vector<Bytes> only_the_first = {messages[0]};
+  std::vector<Bytes> frames;
+};
+
+TEST_F(KeyedStream, EndsAtOnceAtAnyChangedBit) {
+  for (std::size_t bit = 0; bit < 8 * frames[1].size(); ++bit) {
+    Bytes changed = frames[1];
+    changed[bit / 8] ^= std::byte{1} << bit % 8;
+    EXPECT_EQ(delivered(keys_of_one, {frames[0], changed}), only_the_first) << bit;
+  }
+}
+
+TEST_F(KeyedStream, EndsAtARepeatedMovedOrMissingFrame) {
+  EXPECT_EQ(delivered(keys_of_one, {frames[0], frames[0], frames[1]}), only_the_first);
+  EXPECT_EQ(delivered(keys_of_one, {frames[0], frames[2], frames[1]}), only_the_first);
+  EXPECT_EQ(delivered(keys_of_one, {frames[0], frames[2]}), only_the_first);
+}
+
+TEST_F(KeyedStream, EndsAtAnotherFramesBody) {
+  Bytes spliced = frames[1];
+  constexpr std::size_t header = sizeof(MessageLength) + sizeof(LengthTag);
+  std::ranges::copy(ByteView(frames[0]).subspan(header), spliced.begin() + header);
+  EXPECT_EQ(delivered(keys_of_one, {frames[0], spliced}), only_the_first);
+}
+
+TEST_F(KeyedStream, IsOfNoUseBackwardsOrOnAnotherConnection) {
+  EXPECT_TRUE(delivered(zero.keys(Purpose::stream, call), frames).empty());
+  EXPECT_TRUE(
+      delivered(one.keys(Purpose::stream, {Role::acceptor, one.greet(0), call.ours}), frames).empty());
+}
+
+TEST_F(KeyedStream, HasKeysThatTheHandshakeDoesNotShow) {
+  for (const Purpose sent : {Purpose::membership, Purpose::go_ahead}) {
+    EXPECT_NE(zero.prove(sent, call), keys_of_one.receiving);
   }
 }
 
@@ -93,12 +162,15 @@ TEST(Credentials, AProofServesOneConnectionAndOneDirection) {
   const Credentials one(1, 2, 9, text_bytes("secret"));
   const Hello call = zero.greet(1);
   const Hello answer = one.greet(0);
-  const Proof proof = zero.prove(Role::dialler, call, answer);
-  EXPECT_TRUE(one.verify(proof, Role::acceptor, answer, call));
-  EXPECT_FALSE(one.verify(proof, Role::acceptor, one.greet(0), call));
-  EXPECT_FALSE(one.verify(proof, Role::dialler, answer, call));
-  EXPECT_FALSE(zero.verify(proof, Role::dialler, call, answer));
-  EXPECT_FALSE(Credentials(1, 2, 9, text_bytes("secret2")).verify(proof, Role::acceptor, answer, call));
+  constexpr Purpose purpose = Purpose::membership;
+  const Proof proof = zero.prove(purpose, {Role::dialler, call, answer});
+  EXPECT_TRUE(one.verify(proof, purpose, {Role::acceptor, answer, call}));
+  EXPECT_FALSE(one.verify(proof, Purpose::go_ahead, {Role::acceptor, answer, call}));
+  EXPECT_FALSE(one.verify(proof, purpose, {Role::acceptor, one.greet(0), call}));
+  EXPECT_FALSE(one.verify(proof, purpose, {Role::dialler, answer, call}));
+  EXPECT_FALSE(zero.verify(proof, purpose, {Role::dialler, call, answer}));
+  EXPECT_FALSE(
+      Credentials(1, 2, 9, text_bytes("secret2")).verify(proof, purpose, {Role::acceptor, answer, call}));
 }
 
 TEST(Credentials, NameWhatDiffers) {
