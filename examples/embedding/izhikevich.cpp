@@ -235,7 +235,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   int provided = 0;
-  MPI_Init_thread(&argc, &argv, MPI_THREAD_SERIALIZED, &provided);
+  MPI_Init_thread(&argc, &argv, mpi_thread_level(), &provided);
   try {
     simulate(*make_mpi_transport(MPI_COMM_WORLD), argv[1], std::stoul(argv[2]),
              compressions.at(argc == 4 ? argv[3] : "auto"));

@@ -6,6 +6,10 @@
 # Five minutes before the limit Slurm warns the ranks, which save and stop. The script then puts its own job
 # back into the queue, and the same command goes on from there. DIR must be on a shared file system.
 #
+# The ranks use MPI through PMIx, or the job fails: it never falls back to a slower network unseen. Submit with
+# SLURM_MPI_TYPE set to another plugin of `srun --mpi=list` if your MPI needs one. For TCP set it to `none`, and
+# name the fast network with --interface.
+#
 #SBATCH --job-name=spikemux
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=1
@@ -17,6 +21,8 @@
 
 model=$1 folder=$2
 shift 2
+plugin=${SLURM_MPI_TYPE:-pmix}
+if [[ $plugin != none ]]; then set -- --transport mpi "$@"; fi
 
 saved_step() {
   spikemux status "$folder" --json 2>/dev/null | grep -Po '"last_saved_step":\K\d+' || echo 0
@@ -24,7 +30,7 @@ saved_step() {
 
 saved_before=$(saved_step)
 # Some versions of srun do not inherit the cores per task. Slurm restarts no rank, so a dead one ends the step.
-srun --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" --kill-on-bad-exit \
+srun --mpi="$plugin" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" --kill-on-bad-exit \
   spikemux run "$model" --out "$folder" --resume "$@"
 status=$?
 

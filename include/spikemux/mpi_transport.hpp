@@ -10,12 +10,16 @@
 
 namespace spikemux {
 
+/// What to ask MPI_Init_thread for: MPI_THREAD_SERIALIZED, or MPI_THREAD_MULTIPLE from Open MPI before 4.1.7
+/// and 5.0.4, where the lower level is not safe with UCX.
+int mpi_thread_level();
+
 /// Collective. Ranks are those of `communicator`, which is duplicated, so the host's messages never mix
 /// with the library's. Throws Fault when an MPI call fails, here or later.
 ///
-/// The transport calls MPI from several threads, one at a time, and so throws UsageError below
-/// MPI_THREAD_SERIALIZED. A Communicator uses it in the background: a host that makes MPI calls of its own
-/// while one exists needs MPI_THREAD_MULTIPLE, or must hold `calls` for them. The transport holds it for
+/// The transport calls MPI from several threads, one at a time, and so throws UsageError at a level
+/// that is not safe for that. A Communicator uses it in the background: a host that makes MPI calls of its
+/// own while one exists needs MPI_THREAD_MULTIPLE, or must hold `calls` for them. The transport holds it for
 /// each of its own, except while it is made or destroyed. Transports that are used at once must share it.
 ///
 /// Destroy it on all ranks before MPI_Finalize. That waits a few seconds at most for the others to do the

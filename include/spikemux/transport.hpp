@@ -28,6 +28,8 @@ class Transport {
   virtual ~Transport() = default;
   virtual Rank rank() const = 0;
   virtual const Machines& machines() const = 0;
+  /// For reports: "mpi", "tcp", "shared_memory" on one machine, or "none" for a lone process.
+  virtual const char* name() const { return "custom"; }
 
   /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. The
   /// first message to a peer opens a link, which is then kept up from either end. While no link is up, a

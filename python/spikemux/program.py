@@ -8,7 +8,7 @@ import sys
 import tempfile
 import threading
 from collections import deque
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
@@ -24,10 +24,11 @@ POLL_S = 0.5
 KEPT_LINES = 20
 
 
-def program_path() -> str:
+def program_path(more_packages: Iterable[Path] = ()) -> str:
     """An installed package has its own program. In a checkout, it is the one on the PATH."""
-    own = Path(__file__).parent / "bin" / "spikemux"
-    name = os.environ.get("SPIKEMUX_PROGRAM") or (str(own) if own.exists() else "spikemux")
+    programs = (package / "bin" / "spikemux" for package in (Path(__file__).parent, *more_packages))
+    default = next((str(path) for path in programs if path.exists()), "spikemux")
+    name = os.environ.get("SPIKEMUX_PROGRAM") or default
     path = shutil.which(name)
     if path is None:
         raise SpikemuxError(f"there is no program {name}; install the package, or set SPIKEMUX_PROGRAM")
@@ -80,6 +81,28 @@ def stream(*arguments: PathLike) -> Iterator[BufferedReader]:
             raise error_for(process.returncode, messages.read())
 
 
+@contextmanager
+def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
+    """A SIGTERM that would end this process at once goes to `process`, and ends this one after the block."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    if not is_main_thread or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
+        yield
+        return
+    came = threading.Event()
+
+    def pass_on(*_: object) -> None:
+        came.set()
+        process.terminate()
+
+    signal.signal(signal.SIGTERM, pass_on)
+    try:
+        yield
+    finally:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        if came.is_set():
+            signal.raise_signal(signal.SIGTERM)
+
+
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)
@@ -91,7 +114,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
                 print(line, end="", file=sys.stderr, flush=True)
 
     # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice.
-    with subprocess.Popen(
+    process = subprocess.Popen(
         [program_path(), *arguments],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
@@ -99,7 +122,9 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
         encoding="utf-8",
         errors="replace",
         process_group=0,
-    ) as process:
+        env=os.environ | {"SPIKEMUX_PARENT": str(os.getpid())},  # it stops even if this process is killed
+    )
+    with sigterm_passed_on_to(process), process:
         reader = threading.Thread(target=relay, args=[process.stdout], daemon=True)
         reader.start()
         try:

@@ -8,6 +8,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/signals.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 
 namespace spikemux::cli {
@@ -191,6 +192,8 @@ class CommandLine {
     using enum launch::TransportChoice;
     add_choice(app, "--transport", request_.transport, {{"tcp", tcp}, {"mpi", mpi}},
                "Default: mpi where mpirun or srun offers it, else tcp");
+    add_text(app, "--interface", "NAME", "Under mpirun or srun: use TCP, over this network interface",
+             [this](const std::string& text) { request_.interface = text; });
   }
 
   void add_filter(CLI::App& app) {
@@ -212,6 +215,7 @@ class CommandLine {
 }  // namespace spikemux::cli
 
 int main(int count, char** words) try {
+  spikemux::launch::stop_with_parent();
   spikemux::sim::use_vector_target_from_environment();
   const int exit_status = spikemux::cli::CommandLine().run(count, words);
   if (std::fflush(stdout) != 0) throw spikemux::Error("cannot write to standard output");

@@ -14,6 +14,12 @@ int simulate(Request request) {
   if (request.transport == TransportChoice::mpi && !request.seat.hosts.empty()) {
     throw InputError("--hosts is for TCP; with --transport mpi, mpirun or srun places the ranks");
   }
+  if (!request.interface.empty() &&
+      (request.transport == TransportChoice::mpi || !request.seat.hosts.empty())) {
+    throw InputError(
+        "--interface is for TCP under mpirun or srun; MPI chooses its own network, and with --hosts their "
+        "addresses do");
+  }
   // A single task, or one for each machine with --hosts, is a launcher like any other.
   const bool is_rank =
       request.transport == TransportChoice::mpi || (task.size > 1 && request.seat.hosts.empty());

@@ -18,6 +18,7 @@ class SoloTransport final : public Transport {
  public:
   Rank rank() const override { return 0; }
   const Machines& machines() const override { return machines_; }
+  const char* name() const override { return "none"; }
   void send(Rank, std::span<const ByteView>) override { throw UsageError("a lone process has no peer"); }
   std::size_t backlog(Rank) const override { return 0; }
   void poll(Receiver&) override {}

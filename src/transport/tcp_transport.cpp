@@ -55,6 +55,9 @@ class TcpTransport final : public Transport, LinkOwner {
 
   Rank rank() const override { return options_.rank; }
   const Machines& machines() const override { return options_.machines; }
+  const char* name() const override {
+    return options_.shared_memory && options_.machines.count() == 1 ? "shared_memory" : "tcp";
+  }
 
   void send(Rank to, std::span<const ByteView> parts) override {
     const std::size_t size = checked_size(*this, to, parts);

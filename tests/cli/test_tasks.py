@@ -49,6 +49,8 @@ def test_under_mpirun(lab, ranks, transport):
     )
     assert run.end() == 0 and run.log.count("finished") == 1
     assert lab.report()["layout"]["processes"] == ranks
+    name, words = ("mpi", "over MPI") if transport == "mpi" else ("shared_memory", "over shared memory")
+    assert lab.report()["transport"] == name and words in run.log.splitlines()[0]
     lab.check()
     lab.finish()
 

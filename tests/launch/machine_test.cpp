@@ -133,10 +133,21 @@ TaskEnvironment task_with(const std::map<std::string, std::string>& variables) {
   });
 }
 
-TEST(TaskEnvironment, ABatchScriptOrAShellIsNoRank) {
+TEST(TaskEnvironment, ABatchScriptIsNoRank) {
   EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "8"}}).size, 1);
-  EXPECT_EQ(task_with({{"SLURM_PROCID", "0"}, {"SLURM_STEP_NUM_TASKS", "8"}, {"SLURM_PTY_PORT", "1"}}).size,
-            1);
+}
+
+TEST(TaskEnvironment, CountsTheTasksOfItsOwnNode) {
+  const std::vector<Rank> expected = {5, 2, 2, 2, 1, 10, 10};
+  for (std::size_t node = 0; node < expected.size(); ++node) {
+    EXPECT_EQ(task_with({{"SLURM_PROCID", "0"},
+                         {"SLURM_STEP_NUM_TASKS", "32"},
+                         {"SLURM_STEP_NUM_NODES", "7"},
+                         {"SLURM_STEP_TASKS_PER_NODE", "5,2(x3),1,10(x2)"},
+                         {"SLURM_NODEID", std::to_string(node)}})
+                  .size_here,
+              expected[node]);
+  }
 }
 
 TEST(TaskEnvironment, CountsTheFullestOfUnevenNodes) {

@@ -62,9 +62,10 @@ class RankRun {
     const RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result.finished) monitor_.keep_stopping();
     result_ = result_ ? with_times_of(*result_, result) : result;
-    const Report report = gather_report(communicator_, job_.model, job_.manifest.options,
-                                        {*result_, build_time_, engine_->stats(), monitor_.interval_times(),
-                                         workers_->size(), binding_.holds()});
+    Report report = gather_report(communicator_, job_.model, job_.manifest.options,
+                                  {*result_, build_time_, engine_->stats(), monitor_.interval_times(),
+                                   workers_->size(), binding_.holds()});
+    report["transport"] = context_.transport.name();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere

@@ -55,6 +55,7 @@ class Launcher {
         session_(request, group(request)) {}
 
   int run() {
+    if (!alone()) say(fmt::format("host {} of {}, over TCP", machine_, hosts_.count()));
     Outcome outcome;
     try {
       const std::optional<Ending> ending = session_.agree([this] { return connect_launchers(); });

@@ -18,55 +18,79 @@ using namespace std::chrono_literals;
 
 Path rendezvous_folder(const Path& folder) { return folder / "rendezvous"; }
 
-Path note_of(const Path& folder, Rank rank) { return rendezvous_folder(folder) / std::to_string(rank); }
+Path note_of(const Path& folder, Rank rank) {
+  return rendezvous_folder(folder) / "notes" / std::to_string(rank);
+}
 
-void leave_note(const Path& folder, const TaskEnvironment& task, std::span<const Listener> listeners) {
-  if (mkdir(rendezvous_folder(folder).c_str(), S_IRWXU) != 0 && errno != EEXIST) {
-    checked(-1, "make " + rendezvous_folder(folder).string());
+Path table_of(const Path& folder) { return rendezvous_folder(folder) / "table"; }
+
+void write_bytes(const Path& file, ByteView bytes) {
+  replace_file(file, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+void leave_note(const Path& folder, const TaskEnvironment& task, const std::string& address,
+                std::span<const Listener> listeners) {
+  const Path file = note_of(folder, task.rank);
+  for (const Path& made : {rendezvous_folder(folder), file.parent_path()}) {
+    if (mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) checked(-1, "make " + made.string());
   }
   Bytes note;
   ByteWriter writer(note);
   writer.array(task.host);
+  writer.array(address);
   for (const Listener& listener : listeners) writer.put(listener.port);
-  writer.array(task.rank == 0 ? random_secret() : Bytes());
-  replace_file(note_of(folder, task.rank), {reinterpret_cast<const char*>(note.data()), note.size()});
+  write_bytes(file, note);
 }
 
 /// It polls, since a network file system tells of no changes.
-std::string await_note(const Path& folder, Rank rank, Duration timeout) {
+std::string await_file(const Path& file, const std::string& awaited, Duration timeout) {
   SignalQueue signals;
   Reminder next_complaint(2s);
   const auto began = std::chrono::steady_clock::now();
   for (Duration pause = 1ms;; pause = std::min<Duration>(2 * pause, 100ms)) {
-    if (auto note = read_file(note_of(folder, rank))) return std::move(*note);
+    if (auto text = read_file(file)) return std::move(*text);
     const Duration waited = std::chrono::steady_clock::now() - began;
-    const std::string awaited = fmt::format("rank {} to start and to write into {}", rank, folder.string());
     if (waited > timeout)
       throw Fault(fmt::format("waited {} for {}, which all ranks must share", time_text(waited), awaited));
     if (next_complaint.due(waited)) say("waiting for " + awaited);
     if (signals.wait(pause)) throw Interrupted("before the run started");
-    make_system_disk()->list(rendezvous_folder(folder));  // makes NFS forget that the name was missing
+    make_system_disk()->list(file.parent_path());  // makes NFS forget that the name was missing
   }
+}
+
+void write_table(const Path& folder, Rank ranks, Duration timeout) {
+  Bytes table;
+  ByteWriter writer(table);
+  writer.array(random_secret());
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    const std::string awaited = fmt::format("rank {} to start and to write into {}", rank, folder.string());
+    writer.raw(text_bytes(await_file(note_of(folder, rank), awaited, timeout)));
+  }
+  write_bytes(table_of(folder), table);
 }
 
 }  // namespace
 
 void clear_rendezvous(const Path& folder) { std::filesystem::remove_all(rendezvous_folder(folder)); }
 
-Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, Duration timeout) : rank_(task.rank) {
+Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address,
+                       Duration timeout)
+    : rank_(task.rank) {
   for (Listener& listener : listeners_)
     listener = listen_on_free_port(task.one_machine ? Reach::loopback : Reach::network);
-  leave_note(folder, task, listeners_);
+  leave_note(folder, task, address, listeners_);
+  if (task.rank == 0) write_table(folder, task.size, timeout);
+  const std::string table =
+      await_file(table_of(folder), "rank 0 to find all ranks in " + folder.string(), timeout);
+  ByteReader reader(text_bytes(table));
+  secret_ = reader.array<std::byte>();
   for (Rank rank = 0; rank < task.size; ++rank) {
-    const std::string note = await_note(folder, rank, timeout);
-    ByteReader reader(text_bytes(note));
     const std::string host = reader.text();
+    const std::string its_address = reader.text();
     const auto known = std::find(host_names_.begin(), host_names_.end(), host);
     machine_of_rank_.push_back(static_cast<Machine>(known - host_names_.begin()));
     if (known == host_names_.end()) host_names_.push_back(host);
-    for (auto& endpoints : endpoints_)
-      endpoints.push_back({task.one_machine ? loopback_address : host, reader.get<std::uint16_t>()});
-    if (rank == 0) secret_ = reader.array<std::byte>();
+    for (auto& endpoints : endpoints_) endpoints.push_back({its_address, reader.get<std::uint16_t>()});
   }
 }
 

@@ -12,11 +12,12 @@ namespace spikemux::launch {
 /// Before the first rank of a command enters.
 void clear_rendezvous(const Path& folder);
 
-/// Each rank leaves its host and ports that it holds in a private folder, and rank 0 a random secret too.
+/// Each rank leaves a note with its address and ports in a private folder. Rank 0 collects them into one
+/// table, with a random secret, so that every other rank reads one file however many there are.
 class Rendezvous {
  public:
   /// Returns when all ranks have come.
-  Rendezvous(const Path& folder, const TaskEnvironment& task, Duration timeout);
+  Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address, Duration timeout);
 
   /// Each stage has its own ports, since one rank may be in the run while another still agrees on it.
   enum Stage : std::size_t { agreeing, running, stages };

@@ -18,6 +18,7 @@ struct Request {
   Options options;
   Seat seat;
   TransportChoice transport = TransportChoice::automatic;
+  std::string interface;  ///< The network interface for TCP between ranks of mpirun or srun, if one is named.
 };
 
 }  // namespace spikemux::launch

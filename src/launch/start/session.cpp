@@ -86,6 +86,7 @@ void Session::refuse_if_taken(bool alone) const {
 }
 
 void Session::enter(bool alone) {
+  if (alone && group_.members > 1) lock_probe_.emplace(job_.folder);
   if (new_run_ && !(request_.resume_if_started && has_manifest(job_.folder))) refuse_if_taken(alone);
   const std::uint64_t launcher = group_.role == Role::launcher ? random_id() : 0;
   status_.emplace(job_.folder,
@@ -169,6 +170,7 @@ std::optional<Ending> Session::meet(Transport& transport) {
     return ending;
   }
   meeting.wait_for_all();
+  lock_probe_.reset();
   if (!gossip.newest()) {
     meeting.linger();
     throw InputError(damage_ + ", and no other machine has an intact copy of the model");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/folder/folder_lock.hpp"
+#include "launch/folder/lock_probe.hpp"
 #include "launch/rank/rank.hpp"
 #include "launch/start/group.hpp"
 #include "launch/start/meeting.hpp"
@@ -58,6 +59,8 @@ class Session {
   std::optional<Manifest> stored_;  ///< As the folder has it.
   std::string damage_;              ///< Why the folder cannot give the model, if it cannot.
   std::optional<FolderLock> lock_;
+  std::optional<LockProbe>
+      lock_probe_;  ///< Until all members have come. It has a thread, so not past a fork.
   std::optional<StatusFile> status_;
 };
 

@@ -49,14 +49,39 @@ class StartedRank {
 
  private:
   void prepare() {
+    const bool prefers_mpi = task_.offers_mpi && built_with_mpi && request_.interface.empty();
     if (request_.transport == TransportChoice::mpi ||
-        (request_.transport == TransportChoice::automatic && task_.offers_mpi && built_with_mpi)) {
+        (request_.transport == TransportChoice::automatic && prefers_mpi)) {
       join_mpi();
     }
     take_processes_from_environment();
+    const std::string address = own_address();
     session_.emplace(request_, group());
-    if (!mpi_) rendezvous_.emplace(request_.folder, task_, session_->timeout());
-    session_->agree([this] { return connect(Rendezvous::agreeing, 0, false); });
+    if (task_.rank == 0)
+      say(fmt::format("{} rank{}, over {}", task_.size, task_.size == 1 ? "" : "s",
+                      describe_transport(address)));
+    if (!mpi_) rendezvous_.emplace(request_.folder, task_, address, session_->timeout());
+    session_->agree([this] {
+      auto transport = connect(Rendezvous::agreeing, 0, false);
+      const Machines& machines = transport->machines();
+      const auto& ranks = machines.ranks_on(machines.of(task_.rank));
+      ranks_here_.assign(ranks.begin(), ranks.end());
+      return transport;
+    });
+  }
+
+  /// Where the other ranks find this one over TCP.
+  std::string own_address() const {
+    const std::string address =
+        request_.interface.empty() ? task_.host : address_of_interface(request_.interface);
+    return task_.one_machine ? loopback_address : address;
+  }
+
+  std::string describe_transport(const std::string& address) const {
+    if (mpi_) return "MPI";
+    if (task_.one_machine) return "shared memory";
+    if (!request_.interface.empty()) return fmt::format("TCP on {} ({})", request_.interface, address);
+    return fmt::format("TCP by host name ({}), not MPI; --interface chooses another network", address);
   }
 
   void join_mpi() {
@@ -83,9 +108,12 @@ class StartedRank {
   }
 
   Group group() const {
-    const std::string resume =
-        fmt::format("{}{} resume {}{}", task_.starter, request_.program, shell_word(request_.folder),
-                    task_.offers_mpi && !mpi_ ? " --transport tcp" : "");
+    const std::string transport = !request_.interface.empty()
+                                      ? " --interface " + shell_word(request_.interface)
+                                  : task_.offers_mpi && !mpi_ ? " --transport tcp"
+                                                              : "";
+    const std::string resume = fmt::format("{}{} resume {}{}", task_.starter, request_.program,
+                                           shell_word(request_.folder), transport);
     return {Role::rank,
             task_.rank,
             task_.size,
@@ -103,11 +131,12 @@ class StartedRank {
   CoreSharers core_sharers() {
     const ProcessStatus& own = session_->status().status();
     CoreSharers sharers;
-    for (const ProcessStatus& other : read_process_statuses(request_.folder)) {
-      if (!other.alive || other.index == own.index || other.boot != own.boot || other.binding != own.binding)
-        continue;
+    for (const Rank rank : ranks_here_) {
+      if (rank == own.index) continue;
+      const auto other = read_process_status(request_.folder, Role::rank, rank);
+      if (!other || !other->alive || other->boot != own.boot || other->binding != own.binding) continue;
       ++sharers.total;
-      if (other.index < own.index) ++sharers.first;
+      if (rank < own.index) ++sharers.first;
     }
     return sharers;
   }
@@ -137,6 +166,7 @@ class StartedRank {
 
   Request request_;
   TaskEnvironment task_;
+  std::vector<Rank> ranks_here_;
   std::optional<Mpi> mpi_;
   std::array<std::unique_ptr<Transport>, Rendezvous::stages> mpi_transports_;
   std::optional<Session> session_;

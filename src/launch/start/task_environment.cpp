@@ -1,14 +1,44 @@
 #include "launch/start/task_environment.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <filesystem>
+#include <sstream>
 
 #include "launch/start/hosts.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+/// From a list such as "2(x3),1", in which three nodes have two tasks each and the next has one.
+std::optional<Rank> tasks_on_node(const char* counts, std::optional<std::uint32_t> node) {
+  if (counts == nullptr || !node) return {};
+  std::istringstream entries(counts);
+  for (std::string entry; std::getline(entries, entry, ',');) {
+    unsigned tasks = 0;
+    unsigned nodes = 1;
+    if (std::sscanf(entry.c_str(), "%u(x%u)", &tasks, &nodes) < 1) return {};
+    if (*node < nodes) return tasks;
+    *node -= nodes;
+  }
+  return {};
+}
+
+/// Whether this process was started from a shell that `srun --pty` or `salloc` opened, and so only inherits
+/// that task's variables. SLURM_PTY_PORT does not tell: the steps that are started from such a shell inherit
+/// it too.
+bool is_below_a_task_on_a_terminal(std::optional<std::uint32_t> task_pid) {
+  if (!task_pid || *task_pid == static_cast<std::uint32_t>(getpid())) return false;
+  std::error_code ignored;
+  const auto input = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", *task_pid), ignored);
+  return input.parent_path() == "/dev/pts";
+}
+
+}  // namespace
 
 TaskEnvironment read_task_environment(const Variables& variable) {
   const auto number = [&](const char* name) -> std::optional<std::uint32_t> {
@@ -26,7 +56,7 @@ TaskEnvironment read_task_environment(const Variables& variable) {
     return true;
   };
 
-  // mpirun inside a job inherits Slurm's variables, and so does a shell from `srun --pty`.
+  // mpirun inside a job inherits Slurm's variables.
   const bool by_open_mpi = take("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE");
   const bool by_hydra = !by_open_mpi && number("MPI_LOCALNRANKS") && take("PMI_RANK", "PMI_SIZE");
   if (by_open_mpi || by_hydra) {
@@ -34,9 +64,11 @@ TaskEnvironment read_task_environment(const Variables& variable) {
     task.one_machine = task.size_here == task.size;
     task.offers_mpi = true;
     task.starter = fmt::format("mpirun -n {} ", task.size);
-  } else if (variable("SLURM_PTY_PORT") == nullptr && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
+  } else if (!is_below_a_task_on_a_terminal(number("SLURM_TASK_PID")) &&
+             take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
     const Rank nodes = std::max(number("SLURM_STEP_NUM_NODES").value_or(task.size), 1U);
-    task.size_here = (task.size + nodes - 1) / nodes;  // on the fullest node
+    task.size_here = tasks_on_node(variable("SLURM_STEP_TASKS_PER_NODE"), number("SLURM_NODEID"))
+                         .value_or((task.size + nodes - 1) / nodes);
     task.one_machine = nodes == 1;
     task.offers_mpi = variable("PMI_RANK") != nullptr || variable("PMIX_RANK") != nullptr;
     task.starter = "srun ";

@@ -15,4 +15,7 @@ inline constexpr const char* loopback_address = "127.0.0.1";
 
 Listener listen_on_free_port(Reach reach);
 
+/// The IPv4 address of one of this machine's network interfaces. Throws InputError if it has none.
+std::string address_of_interface(const std::string& name);
+
 }  // namespace spikemux::launch

@@ -2,12 +2,14 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <cstdlib>
 
 namespace spikemux::launch {
 namespace {
@@ -26,6 +28,14 @@ void hold_signals() {
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
+}
+
+void stop_with_parent() {
+  const char* parent = std::getenv("SPIKEMUX_PARENT");
+  if (parent == nullptr) return;
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  const bool has_ended_already = kill(std::atoi(parent), 0) != 0 && errno == ESRCH;
+  if (has_ended_already) raise(SIGTERM);
 }
 
 SignalQueue::SignalQueue(Children children) {

@@ -12,6 +12,10 @@ namespace spikemux::launch {
 /// A closed pipe or a file past its size limit then fails the write instead of ending the process.
 void hold_signals();
 
+/// If SPIKEMUX_PARENT holds the pid of the process that started this one, has SIGTERM sent when that one
+/// ends.
+void stop_with_parent();
+
 class SignalQueue {
  public:
   enum class Children { ignored, reported };

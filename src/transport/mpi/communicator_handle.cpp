@@ -5,6 +5,7 @@
 #include <array>
 
 #include "spikemux/errors.hpp"
+#include "transport/mpi/thread_level.hpp"
 
 namespace spikemux {
 namespace {
@@ -46,11 +47,7 @@ bool mpi_is_running() {
 
 CommunicatorHandle::CommunicatorHandle(MPI_Comm original) {
   if (!mpi_is_running()) throw UsageError("the MPI transport needs MPI to be running; call MPI_Init_thread");
-  int level = MPI_THREAD_SINGLE;
-  check_mpi(MPI_Query_thread(&level), "MPI_Query_thread");
-  if (level < MPI_THREAD_SERIALIZED) {
-    throw UsageError("the MPI transport needs MPI_Init_thread to provide MPI_THREAD_SERIALIZED or more");
-  }
+  check_thread_level();
   int is_inter = 0;
   if (original != MPI_COMM_NULL) check_mpi(MPI_Comm_test_inter(original, &is_inter), "MPI_Comm_test_inter");
   if (original == MPI_COMM_NULL || is_inter != 0) {

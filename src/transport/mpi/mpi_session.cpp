@@ -13,7 +13,7 @@ MpiSession::MpiSession() {
   MPI_Initialized(&started);
   if (started != 0) throw UsageError("MPI can be started only once in a process");
   int level = MPI_THREAD_SINGLE;
-  check_mpi(MPI_Init_thread(nullptr, nullptr, MPI_THREAD_SERIALIZED, &level), "MPI_Init_thread");
+  check_mpi(MPI_Init_thread(nullptr, nullptr, mpi_thread_level(), &level), "MPI_Init_thread");
   int rank = 0;
   int size = 0;
   check_mpi(MPI_Comm_rank(MPI_COMM_WORLD, &rank), "MPI_Comm_rank");

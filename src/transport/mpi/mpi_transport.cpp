@@ -37,6 +37,7 @@ class MpiTransport final : public Transport {
 
   Rank rank() const override { return rank_; }
   const Machines& machines() const override { return machines_; }
+  const char* name() const override { return "mpi"; }
 
   void send(Rank to, std::span<const ByteView> parts) override {
     Bytes message(checked_size(*this, to, parts));

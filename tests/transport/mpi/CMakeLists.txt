@@ -8,11 +8,12 @@ function(add_mpi_tests name library launcher)
   spikemux_set_flags(test_${name})
   target_include_directories(test_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(test_${name} PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
-  target_link_libraries(test_${name} PRIVATE spikemux::base ${library} fmt::fmt GTest::gtest)
+  target_link_libraries(test_${name} PRIVATE spikemux::base ${library} fmt::fmt GTest::gtest ${CMAKE_DL_LIBS})
   add_test(NAME ${name}.conformance COMMAND ${launcher} -n 3 $<TARGET_FILE:test_${name}>)
   add_test(NAME ${name}.misuse COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --without-threads)
   add_test(NAME ${name}.abort COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --abort)
-  set_tests_properties(${name}.conformance ${name}.misuse ${name}.abort PROPERTIES
+  add_test(NAME ${name}.serialized COMMAND ${launcher} -n 1 $<TARGET_FILE:test_${name}> --serialized)
+  set_tests_properties(${name}.conformance ${name}.misuse ${name}.abort ${name}.serialized PROPERTIES
                        LABELS transport TIMEOUT 300 ENVIRONMENT "${open_mpi_as_root_on_few_cores}")
 endfunction()
 

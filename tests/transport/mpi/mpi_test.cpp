@@ -1,7 +1,10 @@
 // Runs on every rank of an MPI job of at least three.
+#include <dlfcn.h>
+
 #include "spikemux/mpi_session.hpp"
 #include "spikemux/mpi_transport.hpp"
 #include "transport/conformance.hpp"
+#include "transport/mpi/thread_level.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -88,6 +91,39 @@ std::atomic<bool> is_probing = false;
   session.abort(0);
 }
 
+TEST(ThreadLevel, IsRaisedForTheVersionsOfOpenMpiThatHideThreads) {
+  for (const std::string version : {"3.1.6", "4.0.7", "4.1.4", "4.1.6", "4.1.7a1", "5.0.0rc9", "5.0.3"}) {
+    EXPECT_TRUE(hides_threads_from_ucx("Open MPI v" + version + ", package: Open MPI")) << version;
+  }
+  for (const std::string version : {"4.1.7", "4.1.10", "4.1.9a1", "5.0.4", "5.1.0", "6.0.0"}) {
+    EXPECT_FALSE(hides_threads_from_ucx("Open MPI v" + version + ", package: Open MPI")) << version;
+  }
+  EXPECT_FALSE(hides_threads_from_ucx("MPICH Version:\t4.0.2"));
+  int level = MPI_THREAD_SINGLE;
+  MPI_Query_thread(&level);
+  EXPECT_GE(level, mpi_thread_level());
+}
+
+/// A host that asks for MPI_THREAD_SERIALIZED is refused just if that is unsafe.
+bool serialized_level_is_refused_only_with_ucx() {
+  int level = MPI_THREAD_SINGLE;
+  MPI_Init_thread(nullptr, nullptr, MPI_THREAD_SERIALIZED, &level);
+  const auto is_refused = [] {
+    try {
+      return !make_mpi_transport(MPI_COMM_WORLD);
+    } catch (const UsageError&) {
+      return true;
+    }
+  };
+  const auto is_right_with = [&](const void* ucx) {
+    return is_refused() == (ucx != nullptr && level < mpi_thread_level());
+  };
+  const bool is_right = is_right_with(dlopen("libucp.so.0", RTLD_LAZY | RTLD_NOLOAD)) &&
+                        is_right_with(dlopen("libucp.so.0", RTLD_LAZY));
+  MPI_Finalize();
+  return is_right;
+}
+
 }  // namespace
 }  // namespace spikemux::test
 
@@ -110,6 +146,9 @@ int MPI_Abort(MPI_Comm /*comm*/, int errorcode) {
 int main(int argc, char** argv) {
   if (argc > 1 && std::string_view(argv[1]) == "--without-threads") {
     return spikemux::test::misuse_of_mpi_is_refused() ? 0 : 1;
+  }
+  if (argc > 1 && std::string_view(argv[1]) == "--serialized") {
+    return spikemux::test::serialized_level_is_refused_only_with_ucx() ? 0 : 1;
   }
   const spikemux::MpiSession session;
   if (argc > 1 && std::string_view(argv[1]) == "--abort")

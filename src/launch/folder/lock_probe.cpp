@@ -1,0 +1,59 @@
+#include "launch/folder/lock_probe.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <set>
+
+#include "launch/system/files.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration period = 50ms;
+constexpr int looks = 20;
+
+/// Twice, since a member that is leaving may change the file once more after it has given up the lock.
+bool keeps_changing(const Path& path) {
+  std::set<std::string> seen;
+  for (int look = 0; look < looks && seen.size() < 3; ++look) {
+    const std::optional<std::string> text = read_file(path);
+    if (!text) return false;
+    seen.insert(*text);
+    std::this_thread::sleep_for(period);
+  }
+  return seen.size() == 3;
+}
+
+/// Opened anew each time, because a network file system sends its writes at a close.
+bool write_count(const Path& path, std::uint64_t count, int flags) {
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666));
+  return file && write(file.get(), &count, sizeof count) > 0;
+}
+
+}  // namespace
+
+LockProbe::LockProbe(const Path& folder) : path_(folder / "lock-probe") {
+  if (!write_count(path_, 0, O_CREAT | O_EXCL) && keeps_changing(path_)) {
+    throw InputError(fmt::format(
+        "another machine shares {}, but not its locks: the file system keeps fcntl locks on each machine, as "
+        "Lustre's localflock, NFS's nolock and local_lock, and BeeGFS without tuneUseGlobalFileLocks do; "
+        "choose "
+        "a folder on another one, or have that setting changed",
+        folder.string()));
+  }
+  thread_ = std::thread([this] {
+    for (std::uint64_t count = 1; !end_->wait(period); ++count) write_count(path_, count, O_CREAT);
+  });
+}
+
+LockProbe::~LockProbe() {
+  end_->notify();
+  thread_.join();
+  unlink(path_.c_str());
+}
+
+}  // namespace spikemux::launch

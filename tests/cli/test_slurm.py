@@ -1,0 +1,60 @@
+"""Tasks with the variables that Slurm gives them, on "nodes" that are all this machine."""
+
+import os
+import pty
+import subprocess
+
+import pytest
+from lab import MODEL, Command, Lab, until
+
+RUN = ("run", MODEL, "--out", "run", "--audit", "--threads", 1, "--duration", 50)
+
+
+def start_task(
+    lab: Lab, task: int, tasks: int, *words: object, through: tuple[str, ...] = (), **more: object
+) -> Command:
+    step = {"SLURM_PROCID": task, "SLURM_STEP_NUM_TASKS": tasks, "SLURM_STEP_NUM_NODES": 1} | more
+    return lab.start(
+        *words, through=through, env=os.environ | {key: str(value) for key, value in step.items()}
+    )
+
+
+@pytest.mark.parametrize("on_terminal", [False, True])
+def test_an_interactive_shell_is_no_rank_but_its_steps_are(lab: Lab, on_terminal: bool) -> None:
+    ends = pty.openpty() if on_terminal else os.pipe()
+    for end in ends:
+        lab.callback(os.close, end)
+    task = lab.enter_context(subprocess.Popen(["sleep", "600"], stdin=ends[on_terminal]))
+    lab.callback(task.kill)
+    started = 1 if on_terminal else 4
+    runs = [start_task(lab, i, 4, *RUN, SLURM_PTY_PORT=1, SLURM_TASK_PID=task.pid) for i in range(started)]
+    assert [run.end() for run in runs] == [0] * started
+    assert lab.report()["layout"]["processes"] == started
+    lab.check()
+
+
+def test_the_interface_is_the_users_choice(lab: Lab) -> None:
+    wrong = start_task(lab, 0, 2, *RUN, "--interface", "missing0", SLURM_STEP_NUM_NODES=2)
+    assert wrong.end() == 2 and "no interface missing0" in wrong.log and not (lab.path / "run").exists()
+    assert "--interface" in lab.call(*RUN, "--interface", "lo", "--transport", "mpi", expect=2).stderr
+    runs = [start_task(lab, i, 2, *RUN, "--interface", "lo", SLURM_STEP_NUM_NODES=2) for i in range(2)]
+    assert [run.end() for run in runs] == [0, 0]
+    assert "2 ranks, over TCP on lo (127.0.0.1)" in runs[0].log.splitlines()[0]
+    assert (lab.path / "run/rendezvous/table").read_bytes().count(b"127.0.0.1") == 2
+    lab.check()
+
+
+def test_locks_that_stay_on_their_node_are_named(lab: Lab) -> None:
+    first = start_task(lab, 0, 2, *RUN)
+    until((lab.path / "run/rendezvous/notes/0").exists)
+    (lab.path / "run/lock").unlink()
+    (lab.path / "run/lock").touch()  # the next task locks another file, and so does not see this one's locks
+    second = start_task(lab, 1, 2, *RUN)
+    assert second.end() == 2 and "but not its locks" in second.log
+
+    first.process.kill()  # which leaves its probe behind
+    first.end()
+    runs = [start_task(lab, i, 2, *RUN, "--resume") for i in range(2)]
+    assert [run.end() for run in runs] == [0, 0]
+    assert not (lab.path / "run/lock-probe").exists()
+    lab.check()
