@@ -26,7 +26,7 @@ pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
 spikemux_add_folders(src base transport exchange checkpoint)
 if(SPIKEMUX_SIMULATOR)
   find_package(hwy REQUIRED)
-  spikemux_add_folders(src/simulator numerics model wiring dynamics reference engine output)
+  spikemux_add_folders(src/simulator numerics neurons model wiring dynamics reference engine output)
   spikemux_add_folders(src launch cli)
 endif()
 

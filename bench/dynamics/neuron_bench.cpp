@@ -1,4 +1,5 @@
-// One worker's neuron update with its random input, without any network. "each" is per neuron and step.
+// One worker's neuron update with its random input, without any network. "each" is per neuron and step, and
+// "best_ns" is the same in the fastest 60 steps, which other programs on the machine disturb least.
 #include <benchmark/benchmark.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -30,7 +31,9 @@ Model model_of(const Workload& load) {
       text += fmt::format("[[stimulus]]\ntarget = 'p{}'\n{}\n", p, load.stimulus);
     }
   }
-  return parse_model(text, "bench.toml");
+  Model model = parse_model(text, "bench.toml");
+  model.interval_steps = load.interval_steps;
+  return model;
 }
 
 std::vector<SourceId> neurons_of(const Model& model) {
@@ -49,19 +52,24 @@ void update(benchmark::State& state, const Workload& load) {
   const Model model = model_of(load);
   NeuronGroup group(model, neurons_of(model));
   const Step rows = load.interval_steps;
-  const std::size_t stride = model.neurons() / 8 * 8 + 16;
+  const std::size_t stride = ((model.neurons() / 8 + 2) | 1) * 8;  // Odd lines spread over the cache's sets.
   LargeArray<double> cells(2 * stride * rows);
   const InputRows input = {cells.data(), cells.data() + stride * rows, stride, rows, 1e9};
   std::vector<Spike> fired;
   Step last = 0;
   double spikes = 0;
+  constexpr Step steps = 60;
+  Duration best = Duration::max();
   for ([[maybe_unused]] auto iteration : state) {
     fired.clear();
-    group.update({last + 1, last + load.interval_steps}, input, fired);
-    last += load.interval_steps;
+    const TimePoint start = std::chrono::steady_clock::now();
+    for (const Step end = last + steps; last < end; last += load.interval_steps)
+      group.update({last + 1, last + load.interval_steps}, input, fired);
+    best = std::min<Duration>(best, std::chrono::steady_clock::now() - start);
     spikes += static_cast<double>(fired.size());
   }
-  state.counters["each"] = time_for_each(model.neurons() * load.interval_steps);
+  state.counters["each"] = time_for_each(model.neurons() * steps);
+  state.counters["best_ns"] = 1e9 * to_seconds(best) / static_cast<double>(model.neurons() * steps);
   state.counters["hz"] = spikes * 1e4 / last / static_cast<double>(model.neurons());
 }
 
@@ -92,6 +100,7 @@ constexpr std::string_view spread = "{ distribution = 'uniform', min = 1, max = 
 BENCHMARK_CAPTURE(update, cortex_1953, {"iaf_psc_alpha", 1, 1953, cortex, poisson(3100, 105)});
 BENCHMARK_CAPTURE(update, microcircuit_2408,
                   {"iaf_psc_exp", 8, 301, short_currents, poisson(17600, 36), 1, 1});
+BENCHMARK_CAPTURE(update, hpc_1758, {"iaf_psc_alpha", 1, 1758, short_currents, poisson(20856, 13)});
 BENCHMARK_CAPTURE(update, delta, {"iaf_psc_delta", 1, 2000, "", poisson(10000, 0.125)});
 BENCHMARK_CAPTURE(update, parrot, {"parrot_neuron", 1, 2000, "", poisson(10, 1)});
 BENCHMARK_CAPTURE(update, silent, {"iaf_psc_alpha", 1, 2000, "", listed(1, 1, "1")});

@@ -54,7 +54,7 @@ class Bench {
     return bytes;
   }
 
-  static constexpr Step rows = 17;
+  static constexpr Step rows = 43;
   std::vector<SourceId> neurons;
   NeuronGroup group;
   std::vector<Spike> fired;
@@ -75,7 +75,9 @@ Model varied_model() {
                      population("d", 50, "parrot_neuron") +
                      population("e", 43, "iaf_psc_alpha", drawn + ", tau_syn_in = " + uniform(1, 10)) +
                      population("f", 41, "iaf_psc_exp", drawn) + population("g", 39, "iaf_psc_delta", drawn) +
-                     population("h", 3, "iaf_psc_delta", "refractory_input = true, I_e = [0, 400, 800]");
+                     population("h", 3, "iaf_psc_delta", "refractory_input = true, I_e = [0, 400, 800]") +
+                     population("i", 300, "iaf_psc_alpha", "I_e = " + uniform(200, 400)) +
+                     population("j", 70, "iaf_psc_exp") + population("k", 33, "parrot_neuron");
   for (int i = 0; i < 9; ++i) {
     const std::string name = fmt::format("small{}", i);
     text += population(name, 1 + i, i < 7 ? "iaf_psc_exp" : "parrot_neuron",
@@ -88,6 +90,10 @@ Model varied_model() {
       poisson("b", 23000, "weight = 12") + poisson("b", 1e6, "weight = -0.01\nstart = 11.1") +
       poisson("c", 9000, "weight = 0.5") + poisson("d", 300, spread) + poisson("e", 8000, spread) +
       poisson("f", 5e7, "weight = 0.005") + poisson("g", 20000, "weight = 0.2\nstop = 30") +
+      poisson("i", 9000, "weight = 20") + poisson("k", 200) +
+      poisson("j", 20000,
+              fmt::format("weight = {}\ndelay = {}\nstart = 3\nstop = 33", uniform(5, 30), uniform(0.1, 6))) +
+      generator("j", "7, 20.2", "weight = -300") +
       generator("a", "0.1, 3, 3, 3.1, 17, 40", spread + "\nstop = 17") +
       generator("d", "1, 2, 2, 9.9", "start = 1\ndelay = 2") + generator("h", "5, 5.2, 6", "weight = 20"));
 }
@@ -95,22 +101,22 @@ Model varied_model() {
 reference::Input network_input(const Model& model, SourceId neuron, Step step) {
   const Digest random = mix(std::uint64_t{neuron} << 32 | step);
   if (random % 8 != 0) return {};
-  if (population_of(model, neuron).model == NeuronModel::parrot_neuron)
-    return {static_cast<double>(random / 8 % 3), 0};
+  if (population_of(model, neuron).model->counts_spikes) return {static_cast<double>(random / 8 % 3), 0};
   return {static_cast<double>(random / 8 % 100) / 32, static_cast<double>(random / 800 % 100) / -32};
 }
 
-Bytes as_saved(NeuronModel model, std::span<const double> state) {
+Bytes as_saved(const NeuronModel* model, std::span<const double> state) {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(static_cast<std::uint8_t>(model));
-  for (std::size_t i = 0; i < variable::count(model); ++i)
+  out.put(model->number);
+  for (std::size_t i = 0; i < model->variables; ++i)
     i == 0 ? out.put(static_cast<Step>(state[i])) : out.put(state[i]);
   return bytes;
 }
 
 /// The group has every `pitch`-th neuron.
-void expect_as_reference(const Model& model, SourceId pitch, Step interval_steps) {
+void expect_as_reference(Model model, SourceId pitch, Step interval_steps) {
+  model.interval_steps = interval_steps;
   constexpr Step steps = 420;
   reference::Neurons reference(model, limit);
   std::vector<Spike> expected;
@@ -133,13 +139,15 @@ void expect_as_reference(const Model& model, SourceId pitch, Step interval_steps
         for (std::size_t i = 0; i < neurons.size(); ++i)
           bench.put(step, i, network_input(model, neurons[i], step));
       }
-      for (Step tries = 0; tries < first % 7 && bench.group.draw_ahead(interval);) ++tries;
+      for (Step tries = 0; tries < first % 7 * 9 && bench.group.draw_ahead(interval);) ++tries;
       ASSERT_EQ(bench.update(interval), Spike{});
     }
     EXPECT_TRUE(bench.fired == expected);
     for (std::uint32_t i = 0; i < neurons.size(); ++i) {
       ASSERT_EQ(bench.saved(i), as_saved(population_of(model, neurons[i]).model, reference.state(neurons[i])))
           << i;
+      for (const Recordable& what : population_of(model, neurons[i]).model->recordables)
+        ASSERT_EQ(bench.group.read(i, what), reference.read(neurons[i], what)) << i << what.name;
     }
   });
 }
@@ -147,6 +155,24 @@ void expect_as_reference(const Model& model, SourceId pitch, Step interval_steps
 TEST(NeuronGroup, HasTheReferencesBits) { expect_as_reference(varied_model(), 1, 15); }
 TEST(NeuronGroup, HasThemStepByStep) { expect_as_reference(varied_model(), 3, 1); }
 TEST(NeuronGroup, HasThemWithFewNeuronsOfEachPopulation) { expect_as_reference(varied_model(), 11, 7); }
+
+TEST(NeuronGroup, HasThemInLongIntervals) { expect_as_reference(varied_model(), 2, 42); }
+
+TEST(NeuronGroup, ReadsAbsolutePotentials) {
+  const Model model = model_of(population("a", 2, "iaf_psc_exp", "E_L = [-65, -60], V_m = [-58, -61]"));
+  const Bench bench(model, {0, 1});
+  const Recordable& potential = model.populations[0].model->recordables.front();
+  EXPECT_EQ(bench.group.read(0, potential), -58);
+  EXPECT_EQ(bench.group.read(1, potential), -61);
+}
+
+TEST(NeuronGroup, InfiniteThresholdsAndResetsSilenceNeurons) {
+  const Model model = model_of(
+      population("a", 3, "iaf_psc_exp", "I_e = 5000, V_th = [inf, -55, -55], V_reset = [-70, -inf, -70]"));
+  Bench bench(model, {0, 1, 2});
+  bench.run(1, 50);
+  EXPECT_THAT(bench.fired, ElementsAre(Spike{8, 1}, Spike{8, 2}, Spike{36, 2}));
+}
 
 TEST(NeuronGroup, MayBeEmpty) {
   const Model model = varied_model();

@@ -61,10 +61,15 @@ TEST_P(Poisson, VectorsGiveTheSameCounts) {
                                 counts[3 * stride + i]};
       ASSERT_EQ(drawn, poisson.draw(neurons[i], 77));
     }
+    if (!poisson.fits_bytes()) return;
+    std::vector<std::uint8_t> bytes(counts.size());
+    poisson.draw({neurons.data(), size}, 77, bytes.data(), stride);
+    EXPECT_TRUE(std::ranges::equal(bytes, counts));
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Means, Poisson, testing::Values(2e-4, 0.01, 0.31, 1, 2.3, 27.5, 800, 5000, 1e6));
+INSTANTIATE_TEST_SUITE_P(Means, Poisson,
+                         testing::Values(2e-4, 0.01, 0.31, 1, 2.3, 6, 27.5, 130, 800, 5000, 1e6));
 
 TEST(PoissonCounts, AreZeroForAMeanOfZero) {
   const PoissonCounts poisson(key, 0);

@@ -9,7 +9,7 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 
 double constant(const Population& population, NeuronParameter parameter) {
-  return std::get<Distribution>(population.parameters.at(parameter)).mean;
+  return std::get<Distribution>(population.parameters.at(parameter.key)).mean;
 }
 
 std::string projection(const std::string& more) {
@@ -24,7 +24,7 @@ TEST(ModelFile, FillsInDefaults) {
   EXPECT_EQ(model.populations[0].recorded, 10U);
   EXPECT_EQ(model.populations[0].parameters.size(), 11U);
   EXPECT_EQ(model.populations[1].parameters.size(), 1U);
-  EXPECT_EQ(constant(model.populations[0], NeuronParameter::V_th), -55);
+  EXPECT_EQ(constant(model.populations[0], CommonParameters::V_th), -55);
   EXPECT_EQ(model.projections[0].type, 0U);
   EXPECT_EQ(model.projections[0].weight.mean, 1);
   EXPECT_EQ(model.stimuli[0].delay_ms.mean, 0.1);

@@ -18,7 +18,7 @@ target = "E"
 )";
 
 Distribution parameter(const Model& model, std::size_t population, NeuronParameter which) {
-  return std::get<Distribution>(model.populations[population].parameters.at(which));
+  return std::get<Distribution>(model.populations[population].parameters.at(which.key));
 }
 
 TEST(Overrides, ReachValuesByNameOrPosition) {
@@ -31,9 +31,9 @@ TEST(Overrides, ReachValuesByNameOrPosition) {
                        "stimulus.drive.weight={distribution='uniform',min=1,max=2}"}});
   EXPECT_EQ(model.last_step, 3U);
   EXPECT_EQ(model.seed, std::uint64_t{INT64_MAX});
-  EXPECT_EQ(parameter(model, 0, NeuronParameter::I_e).mean, 10);
-  EXPECT_EQ(parameter(model, 2, NeuronParameter::V_m).std, 2.5);
-  EXPECT_EQ(model.populations[0].model, NeuronModel::iaf_psc_delta);
+  EXPECT_EQ(parameter(model, 0, CommonParameters::I_e).mean, 10);
+  EXPECT_EQ(parameter(model, 2, CommonParameters::V_m).std, 2.5);
+  EXPECT_EQ(model.populations[0].model->name, "iaf_psc_delta");
   EXPECT_EQ(model.stimuli[0].rate_hz, 8000);
   EXPECT_EQ(model.stimuli[0].targets.first, 10U);
   EXPECT_EQ(model.stimuli[0].weight.max, 2);

@@ -70,6 +70,7 @@ Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId
     : stride_(padded(neurons.size()) + max_doubles), neurons_(neurons.begin(), neurons.end()) {
   for (std::uint32_t index = 0; index < model.stimuli.size(); ++index)
     add_feed(model, tables, index, parrots);
+  single_out_background(neurons.size(), model.interval_steps);
   feeds_.shrink_to_fit();
   wakes_.resize(feeds_.size());
   neurons_.resize(neurons.size() + max_lanes);
@@ -120,6 +121,58 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
   feeds_.push_back(std::move(feed));
 }
 
+void Drive::single_out_background(std::size_t neurons, Step interval_steps) {
+  const auto excites = [](const Feed& feed) { return !feed.weights[0].empty() || !feed.by_delay.empty(); };
+  if (std::ranges::count_if(feeds_, excites) != 1) return;
+  const auto feed = std::ranges::find_if(feeds_, excites);
+  if (feed->poisson == nullptr || !feed->poisson->fits_bytes() || feed->size != neurons ||
+      !feed->weights[1].empty())
+    return;
+  background_ = std::move(*feed);
+  feeds_.erase(feed);
+  sums_[0] = {};
+  background_counts_ = CountRows(stride_, background_blocks(interval_steps));
+}
+
+Drive::Rows Drive::rows(Interval steps) {
+  const std::uint32_t block = steps.first / block_steps;
+  Step last = steps.first + std::min(steps.last - steps.first, most_steps - 1);
+  const auto end_before = [&](std::uint64_t end_block) {
+    last = std::min<std::uint64_t>(last, end_block * block_steps - 1);
+  };
+  Rows rows{.stride = stride_};
+  if (!feeds_.empty()) {
+    prepare_sums(steps.first);
+    end_before(active_ ? block + 1 : wake_);
+    const std::size_t row = steps.first % block_steps * stride_;
+    if (active_ && sums_[0].size() > 0) rows.excitatory = &sums_[0][row];
+    if (active_ && sums_[1].size() > 0) rows.inhibitory = &sums_[1][row];
+  }
+  if (background_ && next_arrival(*background_, steps.first) <= last) {
+    end_before(block + background_counts_.capacity());
+    while (draw_background(block, last / block_steps)) {
+    }
+    rows.counts = background_counts_.row(steps.first);
+    rows.weights = background_->weights[0].view();
+  }
+  rows.steps = last - steps.first + 1;
+  return rows;
+}
+
+bool Drive::draw_ahead(Step step) {
+  if (prepare_sums(step)) return true;
+  const std::uint32_t block = step / block_steps;
+  const std::uint32_t last_block = block + background_counts_.capacity() - 1;
+  return background_ && next_arrival(*background_, step) / block_steps <= last_block &&
+         draw_background(block, last_block);
+}
+
+bool Drive::draw_background(std::uint32_t first_block, std::uint32_t last_block) {
+  return background_counts_.add_missing(
+      first_block, last_block,
+      [&](std::uint32_t block, std::uint8_t* rows) { count_poisson(*background_, block, rows, stride_); });
+}
+
 /// Nothing arrives from `step` on before the step returned.
 std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
   const std::int64_t earliest_sent = step - feed.max_delay;
@@ -129,14 +182,16 @@ std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
   return next == feed.spikes.end() ? never : std::int64_t{*next} + feed.min_delay;
 }
 
-void Drive::count_poisson(const Feed& feed, std::int64_t first_step, Counts& counts) const {
-  feed.poisson->draw({&neurons_[feed.first], feed.size}, block_, counts.cells.data(), Counts::stride);
+template <class Count>
+void Drive::count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const {
+  feed.poisson->draw({&neurons_[feed.first], feed.size}, block, counts, stride);
+  const std::int64_t first_step = std::int64_t{block} * block_steps;
   const std::int64_t last_step = first_step + block_steps - 1;
   if (first_step - feed.max_delay >= feed.first_sent && last_step - feed.min_delay <= feed.last_sent) return;
   for (std::size_t i = 0; i < feed.size; ++i) {
     for (Step row = 0; row < block_steps; ++row) {
       const std::int64_t sent = first_step + row - (feed.delays.empty() ? feed.min_delay : feed.delays[i]);
-      if (sent < feed.first_sent || sent > feed.last_sent) counts.at(row, i) = 0;
+      if (sent < feed.first_sent || sent > feed.last_sent) counts[row * stride + i] = 0;
     }
   }
 }
@@ -173,7 +228,7 @@ void Drive::add_arrivals(const Feed& feed, std::int64_t first_step) {
   if (!feed.by_delay.empty()) return add_by_delay(feed, first_step);
   Counts counts;
   if (feed.poisson != nullptr) {
-    count_poisson(feed, first_step, counts);
+    count_poisson(feed, block_, counts.cells.data(), Counts::stride);
   } else {
     count_listed(feed, first_step, counts);
   }
@@ -206,12 +261,12 @@ bool Drive::fill(std::uint32_t block) {
 
 std::size_t Drive::bytes() const {
   std::size_t bytes = sums_[0].bytes() + sums_[1].bytes() + neurons_.capacity() * sizeof(SourceId);
-  for (const Feed& feed : feeds_) {
-    bytes += sizeof feed + sizeof wake_ + feed.delays.size() * sizeof(Step) +
-             feed.by_delay.size() * sizeof(Target);
-    bytes += feed.weights[0].bytes() + feed.weights[1].bytes();
-  }
-  return bytes;
+  const auto bytes_of = [](const Feed& feed) {
+    return sizeof feed + sizeof wake_ + feed.delays.size() * sizeof(Step) +
+           feed.by_delay.size() * sizeof(Target) + feed.weights[0].bytes() + feed.weights[1].bytes();
+  };
+  for (const Feed& feed : feeds_) bytes += bytes_of(feed);
+  return bytes + background_counts_.bytes() + (background_ ? bytes_of(*background_) : 0);
 }
 
 std::size_t Drive::bytes_per_stimulus() { return sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double); }

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "simulator/dynamics/count_rows.hpp"
 #include "simulator/dynamics/poisson.hpp"
 #include "simulator/dynamics/tile_values.hpp"
 #include "simulator/model/model.hpp"
@@ -15,25 +17,41 @@ namespace spikemux::sim {
 using PoissonTables = std::map<std::uint32_t, PoissonCounts>;
 
 /// Sums count * weight over the stimuli in the model's order, by sign, for one block of steps at a time.
+///
+/// Most tiles have one excitatory stimulus, a poisson_generator. That *background* needs no sum, so its
+/// counts are handed over as they are, and can be drawn for a whole interval ahead.
 class Drive {
  public:
+  static constexpr Step most_steps = 32;
+
+  /// The input of some consecutive steps. A pointer leads to the first step's row, or is null if all would be
+  /// 0. Rows are aligned and padded.
   struct Rows {
-    const double* excitatory;
-    const double* inhibitory;
+    Step steps = 0;
+    std::size_t stride = 0;
+    const std::uint8_t* counts = nullptr;  ///< The background's. With them, `excitatory` is null.
+    TileValues::View weights = {};         ///< The background's.
+    const double* excitatory = nullptr;
+    const double* inhibitory = nullptr;
+    const double* current = nullptr;  ///< In pA. It acts throughout the step.
   };
 
   /// For parrots, every weight is 1.
   Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, bool parrots);
 
-  /// Whether that took any drawing.
-  bool prepare(Step step) { return step / block_steps != block_ && fill(step / block_steps); }
-
-  /// Aligned and padded. The step's block must be prepared.
-  Rows rows(Step step) const { return {row(sums_[0], step), row(sums_[1], step)}; }
+  /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call.
+  Rows rows(Interval steps);
+  /// Draws one block of what rows() will need from `step` on. False if there is no room for more.
+  bool draw_ahead(Step step);
 
   std::size_t bytes() const;
   /// The part of bytes() that each stimulus adds if its weights and delays are constant.
   static std::size_t bytes_per_stimulus();
+  /// For each neuron, of a background and of one sign's sums.
+  static std::size_t background_bytes(Step interval_steps) {
+    return background_blocks(interval_steps) * block_steps;
+  }
+  static constexpr std::size_t sum_bytes = block_steps * sizeof(double);
 
  private:
   /// A neuron of a spike_generator whose delays differ.
@@ -60,16 +78,20 @@ class Drive {
 
   struct Counts;
 
-  const double* row(const LargeArray<double>& sums, Step step) const {
-    alignas(64) static constexpr std::array<double, max_tile_size> zeros{};
-    return active_ && sums.size() > 0 ? &sums[step % block_steps * stride_] : zeros.data();
+  /// At least two, so that there is something to draw ahead in each interval.
+  static std::uint32_t background_blocks(Step interval_steps) {
+    return CountRows::blocks_for(std::clamp<Step>(interval_steps, 2, most_steps));
   }
 
   void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index, bool parrots);
+  void single_out_background(std::size_t neurons, Step interval_steps);
+  bool draw_background(std::uint32_t first_block, std::uint32_t last_block);
+  bool prepare_sums(Step step) { return step / block_steps != block_ && fill(step / block_steps); }
   bool fill(std::uint32_t block);
   void add_arrivals(const Feed& feed, std::int64_t first_step);
   void add_by_delay(const Feed& feed, std::int64_t first_step);
-  void count_poisson(const Feed& feed, std::int64_t first_step, Counts& counts) const;
+  template <class Count>
+  void count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
   static void count_listed(const Feed& feed, std::int64_t first_step, Counts& counts);
   static std::int64_t next_arrival(const Feed& feed, std::int64_t step);
 
@@ -82,7 +104,9 @@ class Drive {
       sums_;                          ///< By sign, a row for each step. Empty if no weight has that sign.
   std::uint32_t wake_ = 0;            ///< The least of wakes_.
   std::vector<std::uint32_t> wakes_;  ///< For each feed, it is idle after block_ and before this block.
-  std::vector<Feed> feeds_;
+  std::vector<Feed> feeds_;           ///< But for the background.
+  std::optional<Feed> background_;
+  CountRows background_counts_;
   std::vector<SourceId> neurons_;  ///< Padded for vectors.
 };
 

@@ -108,7 +108,7 @@ Demand demand_of(const Model& model) {
     const Needs needs = needs_of(model, projection, bounds);
     const double indegree = indegree_of(projection, bounds);
     for (std::size_t p = first; p <= last; ++p) {
-      if (model.populations[p].model == NeuronModel::parrot_neuron || needs.largest == 0) continue;
+      if (model.populations[p].model->counts_spikes || needs.largest == 0) continue;
       sums[p] += indegree * needs.large;
       synapses[p] += indegree;
       demand.sum =
@@ -157,7 +157,7 @@ std::string overflow_message(const Model& model, Spike where) {
   const std::string place =
       fmt::format("{}: at {:.13g} ms (step {}), neuron {} of population '{}'", population.origin,
                   where.step * model.step_ms, where.step, where.source + 1, population.name);
-  if (population.model == NeuronModel::parrot_neuron) {
+  if (population.model->counts_spikes) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "simulator/dynamics/drive.hpp"
+#include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/tile.hpp"
 
 namespace spikemux::sim {
@@ -11,8 +12,6 @@ namespace {
 
 /// Populations with fewer neurons in a group share tiles, since a tile costs about so many neurons' time.
 constexpr std::size_t small_population = 32;
-/// How many of a tile's steps ahead its input is fetched.
-constexpr Step prefetch_steps = 2;
 
 /// The number of neurons at the front that are in one population.
 std::size_t run_size(const Population& population, std::span<const SourceId> neurons) {
@@ -25,7 +24,7 @@ std::size_t run_size(const Population& population, std::span<const SourceId> neu
 /// that the next one's input is aligned.
 std::vector<NeuronSetup> set_up_tile(const Model& model, std::span<const SourceId> neurons,
                                      std::size_t first) {
-  const NeuronModel neuron_model = population_of(model, neurons[first]).model;
+  const NeuronModel* neuron_model = population_of(model, neurons[first]).model;
   const std::size_t room = max_tile_size - first % max_tile_size;
   std::vector<NeuronSetup> setups;
   while (setups.size() < room && first + setups.size() < neurons.size()) {
@@ -57,24 +56,21 @@ class NeuronGroup::Impl {
   void reset() {
     parts_.clear();
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().tile.size) {
-      const NeuronModel model = population_of(model_, neurons_[first]).model;
+      const NeuronModel& model = *population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
-      parts_.push_back({first, Tile(model, setups),
-                        Drive(model_, poisson_tables_, {&neurons_[first], setups.size()},
-                              model == NeuronModel::parrot_neuron)});
+      parts_.push_back(
+          {first, Tile(model, setups),
+           Drive(model_, poisson_tables_, {&neurons_[first], setups.size()}, model.counts_spikes)});
     }
     parts_.shrink_to_fit();
   }
 
   Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired) {
-    row_offsets_.clear();
-    for (Step step = interval.first, row = step % input.rows; step <= interval.last; ++step) {
-      row_offsets_.push_back(static_cast<std::ptrdiff_t>(row * input.stride));
+    rows_.resize(interval.steps());
+    for (Step i = 0, row = interval.first % input.rows; i < rows_.size(); ++i) {
+      rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
       row = row + 1 == input.rows ? 0 : row + 1;
     }
-    // What follows a tile's last steps are the next tiles' first.
-    for (Step i = 0; i < prefetch_steps; ++i) row_offsets_.push_back(row_offsets_[i] + max_tile_size);
-
     Spike overflow;
     for (Part& part : parts_) update(part, interval, input, fired, overflow);
     drawn_ahead_ = 0;
@@ -82,8 +78,8 @@ class NeuronGroup::Impl {
   }
 
   bool draw_ahead(Interval interval) {
-    while (drawn_ahead_ < parts_.size()) {
-      if (parts_[drawn_ahead_++].drive.prepare(interval.first)) return true;
+    for (; drawn_ahead_ < parts_.size(); ++drawn_ahead_) {
+      if (parts_[drawn_ahead_].drive.draw_ahead(interval.first)) return true;
     }
     return false;
   }
@@ -91,8 +87,8 @@ class NeuronGroup::Impl {
   /// The model, the last refractory step as an integer, then the other variables.
   void save(std::uint32_t index, ByteWriter& out) const {
     const Part& part = parts_[part_of(index)];
-    out.put(static_cast<std::uint8_t>(part.tile.model));
-    for (std::size_t i = 0; i < variable::count(part.tile.model); ++i) {
+    out.put(part.tile.model->number);
+    for (std::size_t i = 0; i < part.tile.model->variables; ++i) {
       const double value = part.tile.at(index - part.first, i);
       i == variable::refractory_until ? out.put(static_cast<Step>(value)) : out.put(value);
     }
@@ -100,13 +96,19 @@ class NeuronGroup::Impl {
 
   void load(std::uint32_t index, ByteReader& in) {
     Part& part = parts_[part_of(index)];
-    if (in.get<std::uint8_t>() != static_cast<std::uint8_t>(part.tile.model)) {
+    if (in.get<std::uint8_t>() != part.tile.model->number) {
       throw FormatError("a saved neuron is of another model");
     }
-    for (std::size_t i = 0; i < variable::count(part.tile.model); ++i) {
+    for (std::size_t i = 0; i < part.tile.model->variables; ++i) {
       part.tile.at(index - part.first, i) =
           i == variable::refractory_until ? in.get<Step>() : in.get<double>();
     }
+  }
+
+  double read(std::uint32_t index, const Recordable& what) const {
+    const Part& part = parts_[part_of(index)];
+    const double value = part.tile.at(index - part.first, what.variable);
+    return what.offset ? value + part.tile.coefficient_of(index - part.first, *what.offset) : value;
   }
 
   std::size_t bytes() const {
@@ -131,25 +133,16 @@ class NeuronGroup::Impl {
 
   void update(Part& part, Interval interval, const InputRows& input, std::vector<Spike>& fired,
               Spike& overflow) {
-    const TileKernel kernel = kernel_for(part.tile);
-    const SourceId* neurons = &neurons_[part.first];
-    const std::ptrdiff_t* offset = row_offsets_.data();
-    TileOutput output;
-    for (Step step = interval.first; step <= interval.last; ++step, ++offset) {
-      part.drive.prepare(step);
-      const Drive::Rows drive = part.drive.rows(step);
-      output.overflow = TileOutput::none;
-      output.fired = 0;
-      kernel(part.tile, step,
-             {input.excitatory + *offset + part.first, input.inhibitory + *offset + part.first,
-              drive.excitatory, drive.inhibitory, offset[prefetch_steps] - *offset, input.limit},
-             output);
-      for (std::uint32_t i = 0; i < output.fired; ++i) {
-        fired.insert(fired.end(), output.counts[i], {step, neurons[output.neurons[i]]});
-      }
-      if (output.overflow != TileOutput::none && (overflow.step == 0 || step < overflow.step)) {
-        overflow = {step, neurons[output.overflow]};
-      }
+    const TileOutput output = {&neurons_[part.first], fired, overflow};
+    for (std::span<const StepRow> rest = rows_; !rest.empty();) {
+      const Step first = interval.last + 1 - rest.size();
+      const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
+      const Drive::Rows drive = part.drive.rows({first, std::min(interval.last, before_decay_stop)});
+      kernel_for(part.tile, drive)(part.tile,
+                                   {rest.first(drive.steps), input.excitatory + part.first,
+                                    input.inhibitory + part.first, input.limit, drive},
+                                   output);
+      rest = rest.subspan(drive.steps);
     }
   }
 
@@ -157,8 +150,8 @@ class NeuronGroup::Impl {
   std::vector<SourceId> neurons_;
   PoissonTables poisson_tables_;
   std::vector<Part> parts_;
-  std::vector<std::ptrdiff_t> row_offsets_;  ///< Of the interval's steps.
-  std::size_t drawn_ahead_ = 0;              ///< Parts, since the last update.
+  std::vector<StepRow> rows_;    ///< Of the interval's steps.
+  std::size_t drawn_ahead_ = 0;  ///< Parts, since the last update.
 };
 
 NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons)
@@ -172,6 +165,9 @@ Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector
 bool NeuronGroup::draw_ahead(Interval interval) { return impl_->draw_ahead(interval); }
 void NeuronGroup::save(std::uint32_t index, ByteWriter& out) const { impl_->save(index, out); }
 void NeuronGroup::load(std::uint32_t index, ByteReader& in) { impl_->load(index, in); }
+double NeuronGroup::read(std::uint32_t index, const Recordable& what) const {
+  return impl_->read(index, what);
+}
 void NeuronGroup::reset() { impl_->reset(); }
 std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
 
@@ -182,27 +178,30 @@ double NeuronGroup::predict_bytes(const Model& model, double share) {
   };
   double bytes = 0;
   for (const Population& population : model.populations) {
-    double doubles = 1 + variable::count(population.model);  // the id is kept twice
-    for (const auto& [parameter, value] : population.parameters) {
-      using enum NeuronParameter;
-      if (!varies(value) || parameter == V_m || parameter == tau_minus) continue;
-      const bool in_propagators =
-          parameter == C_m || parameter == tau_m || parameter == tau_syn_ex || parameter == tau_syn_in;
-      doubles += in_propagators ? 4 : 1;
+    double doubles = 1 + population.model->variables;  // the id is kept twice
+    for (const NeuronParameter& parameter : population.model->parameters) {
+      if (parameter.key == CommonParameters::V_m.key || parameter.key == CommonParameters::tau_minus.key)
+        continue;
+      // The positive ones are capacitances and time constants, which enter several coefficients.
+      if (varies(population.parameters.at(parameter.key)))
+        doubles += parameter.form == NeuronParameter::Form::positive ? 4 : 1;
     }
     bytes +=
         share * population.neurons.size * doubles * sizeof(double) + tiles(population.neurons) * per_tile;
   }
-  std::map<std::pair<SourceId, bool>, double> sums;  // by targets and sign
+  std::map<std::pair<SourceId, bool>, double> sums;  // bytes, by targets and sign
   for (const Stimulus& stimulus : model.stimuli) {
     const double targets = share * stimulus.targets.size;
-    sums[{stimulus.targets.first, stimulus.weight.mean * stimulus.weight.scale < 0}] = targets;
+    const bool inhibits = stimulus.weight.mean * stimulus.weight.scale < 0;
+    double& sum_bytes = sums[{stimulus.targets.first, inhibits}];
+    const bool background = sum_bytes == 0 && !inhibits && stimulus.kind == Stimulus::Kind::poisson_generator;
+    sum_bytes = targets * (background ? Drive::background_bytes(model.interval_steps) : Drive::sum_bytes);
     bytes += tiles(stimulus.targets) * Drive::bytes_per_stimulus();
     const bool by_delay = varies(stimulus.delay_ms) && stimulus.kind == Stimulus::Kind::spike_generator;
     if (varies(stimulus.weight) || by_delay) bytes += targets * sizeof(double);
     if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step) * (by_delay ? 2 : 1);
   }
-  for (const auto& entry : sums) bytes += entry.second * block_steps * sizeof(double);
+  for (const auto& entry : sums) bytes += entry.second;
   return bytes;
 }
 

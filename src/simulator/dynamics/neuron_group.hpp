@@ -37,8 +37,13 @@ class NeuronGroup {
   /// parrot would fire more often than max_multiplicity; its step is 0 if there is none.
   Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired);
 
-  /// Draws a little of the interval's random input ahead of update(). False when no more can be.
+  /// Draws a little of the interval's random input ahead of update(), in under a microsecond for each
+  /// stimulus. False when no more can be.
   bool draw_ahead(Interval interval);
+
+  /// One of the recordables of a neuron's model, after the last step made. `index` is its position in the
+  /// group.
+  double read(std::uint32_t index, const Recordable& what) const;
 
   /// A neuron's changing state, by its position in the group.
   void save(std::uint32_t index, ByteWriter& out) const;
@@ -50,7 +55,7 @@ class NeuronGroup {
   /// bytes() of a group that has this share (0 ... 1) of every population.
   static double predict_bytes(const Model& model, double share);
   /// The most that save() writes for a neuron.
-  static constexpr std::size_t saved_bytes = 45;
+  static constexpr std::size_t saved_bytes = 1 + sizeof(Step) + (most_variables - 1) * sizeof(double);
 
  private:
   class Impl;

@@ -18,36 +18,63 @@ namespace spikemux::sim::HWY_NAMESPACE {
 namespace {
 
 using Words = hn::CappedTag<std::uint32_t, max_lanes>;
-using Block = std::array<hn::Vec<Words>, block_steps>;
+using V = hn::Vec<Words>;
+using Block = std::array<V, block_steps>;
+constexpr Words d;
+constexpr std::size_t lanes = hn::MaxLanes(d);
 
-void draw_singly(const PoissonCounts& poisson, SourceId neuron, std::uint32_t block, std::uint32_t* counts,
-                 std::size_t stride) {
-  const auto drawn = poisson.draw(neuron, block);
-  for (Step row = 0; row < block_steps; ++row) counts[row * stride] = drawn[row];
+/// The random words of so many neurons are made before any is used. Apart, both loops are short enough for
+/// the processor to overlap their rounds.
+constexpr std::size_t batch_size = 256;
+/// Fewer tails are compared one by one.
+constexpr std::size_t fewest_searched_tails = 6;
+
+HWY_NOINLINE void make_words(const RandomKey key, std::span<const SourceId> neurons, std::uint32_t block,
+                             Block* HWY_RESTRICT words) {
+#pragma GCC unroll 2
+  for (std::size_t i = 0; i < neurons.size(); i += lanes, ++words) {
+    auto& [w0, w1, w2, w3] = *words;
+    random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, block), w0, w1, w2, w3);
+  }
 }
 
-/// Right for the words that the common tails settle.
-HWY_INLINE Block count_common_tails(const PoissonCounts& poisson, const Block& words) {
-  const Words d;
-  auto count = hn::Set(d, poisson.least());
-  Block counts = {count, count, count, count};
-  for (const std::uint64_t tail : poisson.tails().first(poisson.common_tails())) {
-    const auto bound = hn::Set(d, static_cast<std::uint32_t>(tail >> 32));
-    count = count + hn::Set(d, 1);
+std::uint32_t upper_half(std::uint64_t tail) { return static_cast<std::uint32_t>(tail >> 32); }
+
+// The next three count the common tails above each word.
+
+/// By comparing with each of `tails`, after the `above` that come before them.
+HWY_INLINE void compare_tails(std::span<const std::uint64_t> tails, const Block& words, Block& above) {
+  for (const std::uint64_t tail : tails) {
+    const V bound = hn::Set(d, upper_half(tail));
     for (Step row = 0; row < block_steps; ++row) {
-      counts[row] = hn::IfThenElse(hn::Lt(words[row], bound), count, counts[row]);
+#if HWY_TARGET <= HWY_AVX3
+      above[row] = hn::IfThenElse(hn::Lt(words[row], bound), above[row] + hn::Set(d, 1), above[row]);
+#else
+      above[row] = above[row] - hn::VecFromMask(d, hn::Lt(words[row], bound));
+#endif
     }
   }
-  return counts;
 }
 
-/// The same by binary search, for large means.
-HWY_INLINE Block search_common_tails(const PoissonCounts& poisson, const Block& words) {
-  const Words d;
+/// By binary search among the first `2 * half - 1`, which are in the lanes of `bounds` from the second on.
+template <std::uint32_t half>
+HWY_INLINE V search_lanes(V bounds, V word) {
+  V above = hn::Zero(d);
+#pragma GCC unroll 4
+  for (std::uint32_t jump = half; jump > 0; jump /= 2) {
+    const V next = above + hn::Set(d, jump);
+    above =
+        hn::IfThenElse(hn::Lt(word, hn::TableLookupLanes(bounds, hn::IndicesFromVec(d, next))), next, above);
+  }
+  return above;
+}
+
+/// By binary search in memory, for large means.
+HWY_INLINE Block search_tails(std::span<const std::uint64_t> tails, const Block& words) {
   const hn::RebindToSigned<Words> offsets;
-  const auto* upper_halves = reinterpret_cast<const std::uint32_t*>(poisson.tails().data()) + 1;
+  const auto* upper_halves = reinterpret_cast<const std::uint32_t*>(tails.data()) + 1;
   Block above = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
-  for (std::size_t size = poisson.common_tails() + 1; size > 1; size -= size / 2) {
+  for (std::size_t size = tails.size() + 1; size > 1; size -= size / 2) {
     for (Step row = 0; row < block_steps; ++row) {
       const auto next = above[row] + hn::Set(d, size / 2);
       const auto bound =
@@ -55,34 +82,81 @@ HWY_INLINE Block search_common_tails(const PoissonCounts& poisson, const Block& 
       above[row] = hn::IfThenElse(hn::Lt(words[row], bound), next, above[row]);
     }
   }
-  for (auto& count : above) count = count + hn::Set(d, poisson.least());
   return above;
+}
+
+HWY_INLINE void store_counts(V counts, std::uint32_t* to) { hn::StoreU(counts, d, to); }
+HWY_INLINE void store_counts(V counts, std::uint8_t* to) {
+  const hn::Rebind<std::uint8_t, Words> bytes;
+  hn::StoreU(hn::TruncateTo(bytes, counts), bytes, to);
+}
+
+HWY_INLINE V least_word(const Block& words) {
+  return hn::Min(hn::Min(words[0], words[1]), hn::Min(words[2], words[3]));
+}
+
+/// Stores the counts that the common tails give, and returns each lane's least word.
+template <std::uint32_t half, class Count>
+HWY_INLINE V count_common_tails(const PoissonCounts& poisson, std::span<const Block> batch,
+                                Count* HWY_RESTRICT counts, std::size_t stride) {
+  const std::span<const std::uint64_t> tails = poisson.tails().first(poisson.common_tails());
+  const std::size_t in_lanes = half == 0 ? 0 : std::min<std::size_t>(tails.size(), 2 * half - 1);
+  const V bounds = hn::LoadU(d, poisson.first_bounds().data());
+  const V least_count = hn::Set(d, poisson.least());
+  V least = hn::Set(d, ~0U);
+  for (const Block& words : batch) {
+    Block above;
+    if (HWY_LIKELY(tails.size() <= 6 * lanes)) {
+      for (Step row = 0; row < block_steps; ++row) above[row] = search_lanes<half>(bounds, words[row]);
+      compare_tails(tails.subspan(in_lanes), words, above);
+    } else {
+      above = search_tails(tails, words);
+    }
+    for (Step row = 0; row < block_steps; ++row)
+      store_counts(above[row] + least_count, counts + row * stride);
+    least = hn::Min(least, least_word(words));
+    counts += lanes;
+  }
+  return least;
+}
+
+template <class Count>
+HWY_INLINE void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> all_neurons,
+                            std::uint32_t block, Count* counts, std::size_t stride) {
+  for (std::size_t first = 0; first < all_neurons.size(); first += batch_size, counts += batch_size) {
+    const auto neurons = all_neurons.subspan(first, std::min(batch_size, all_neurons.size() - first));
+    std::array<Block, batch_size / lanes> batch;
+    make_words(poisson.key(), neurons, block, batch.data());
+    const std::span<const Block> words(batch.data(), (neurons.size() + lanes - 1) / lanes);
+    // Narrow vectors hold too few bounds to gain by a search.
+    constexpr std::uint32_t half = lanes < 8 ? 0 : lanes / 2;
+    const V least = poisson.common_tails() < fewest_searched_tails
+                        ? count_common_tails<0>(poisson, words, counts, stride)
+                        : count_common_tails<half>(poisson, words, counts, stride);
+
+    const V settled = hn::Set(d, upper_half(poisson.tails()[poisson.common_tails()]) + 1);
+    if (hn::AllFalse(d, hn::Lt(least, settled))) continue;
+    for (std::size_t i = 0; i < neurons.size(); i += lanes) {
+      const auto rare = hn::Lt(least_word(words[i / lanes]), settled);
+      for (auto bits = bits_of(d, rare, std::min(lanes, neurons.size() - i)); bits != 0; bits &= bits - 1) {
+        const std::size_t at = i + std::countr_zero(bits);
+        const auto drawn = poisson.draw(neurons[at], block);
+        for (Step row = 0; row < block_steps; ++row) counts[row * stride + at] = drawn[row];
+      }
+    }
+  }
 }
 
 }  // namespace
 
-void draw_counts(const PoissonCounts& poisson, std::span<const SourceId> neurons, std::uint32_t block,
-                 std::uint32_t* HWY_RESTRICT counts, std::size_t stride) {
-  const Words d;
-  const std::size_t lanes = hn::Lanes(d);
-  const bool few_tails = poisson.common_tails() <= 6 * lanes;
-  const RandomKey key = poisson.key();
-  const auto settled =
-      hn::Set(d, static_cast<std::uint32_t>(poisson.tails()[poisson.common_tails()] >> 32) + 1);
-  for (std::size_t i = 0; i < neurons.size(); i += lanes) {
-    Block words;
-    random_words(d, key, hn::LoadU(d, &neurons[i]), hn::Set(d, block), words[0], words[1], words[2],
-                 words[3]);
-    const Block common = few_tails ? count_common_tails(poisson, words) : search_common_tails(poisson, words);
-    for (Step row = 0; row < block_steps; ++row) hn::StoreU(common[row], d, counts + row * stride + i);
+void draw_words(const PoissonCounts& poisson, std::span<const SourceId> neurons, std::uint32_t block,
+                std::uint32_t* counts, std::size_t stride) {
+  draw_counts(poisson, neurons, block, counts, stride);
+}
 
-    const auto rare = hn::Lt(hn::Min(hn::Min(words[0], words[1]), hn::Min(words[2], words[3])), settled);
-    for (auto bits = bits_of(d, rare, std::min(lanes, neurons.size() - i)); HWY_UNLIKELY(bits != 0);
-         bits &= bits - 1) {
-      const std::size_t at = i + std::countr_zero(bits);
-      draw_singly(poisson, neurons[at], block, counts + at, stride);
-    }
-  }
+void draw_bytes(const PoissonCounts& poisson, std::span<const SourceId> neurons, std::uint32_t block,
+                std::uint8_t* counts, std::size_t stride) {
+  draw_counts(poisson, neurons, block, counts, stride);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -92,7 +166,8 @@ HWY_AFTER_NAMESPACE();
 namespace spikemux::sim {
 namespace {
 
-HWY_EXPORT(draw_counts);
+HWY_EXPORT(draw_words);
+HWY_EXPORT(draw_bytes);
 
 struct Frequencies {
   std::uint32_t first = 0;     ///< The count of the first.
@@ -135,6 +210,8 @@ PoissonCounts::PoissonCounts(const RandomKey& key, double mean) : key_(key) {
     }
   }
   tails_.push_back(0);
+  for (std::size_t i = 1; i < first_bounds_.size() && i <= common_tails_; ++i)
+    first_bounds_[i] = tails_[i - 1] >> 32;
 }
 
 /// A binary search without branches, since random numbers defeat their prediction.
@@ -161,7 +238,12 @@ std::array<std::uint32_t, block_steps> PoissonCounts::draw(SourceId neuron, std:
 
 void PoissonCounts::draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint32_t* counts,
                          std::size_t stride) const {
-  HWY_DYNAMIC_DISPATCH(draw_counts)(*this, neurons, block, counts, stride);
+  HWY_DYNAMIC_DISPATCH(draw_words)(*this, neurons, block, counts, stride);
+}
+
+void PoissonCounts::draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint8_t* counts,
+                         std::size_t stride) const {
+  HWY_DYNAMIC_DISPATCH(draw_bytes)(*this, neurons, block, counts, stride);
 }
 
 }  // namespace spikemux::sim

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "simulator/numerics/columns.hpp"
 #include "simulator/numerics/random.hpp"
 #include "spikemux/types.hpp"
 
@@ -27,6 +28,10 @@ class PoissonCounts {
   /// from `neurons` and written to the rows.
   void draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint32_t* counts,
             std::size_t stride) const;
+  /// Only if fits_bytes().
+  void draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint8_t* counts,
+            std::size_t stride) const;
+  bool fits_bytes() const { return least_ + tails_.size() <= 256; }
 
   std::size_t bytes() const { return tails_.capacity() * sizeof(std::uint64_t); }
 
@@ -36,6 +41,8 @@ class PoissonCounts {
   /// above the next one's upper half settles the count.
   std::span<const std::uint64_t> tails() const { return tails_; }
   std::size_t common_tails() const { return common_tails_; }
+  /// From position 1 on, the upper halves of the first common tails, and then zeros: one vector for a search.
+  const std::array<std::uint32_t, max_lanes>& first_bounds() const { return first_bounds_; }
   const RandomKey& key() const { return key_; }
 
  private:
@@ -45,6 +52,7 @@ class PoissonCounts {
   std::uint32_t least_ = 0;
   std::size_t common_tails_ = 0;
   std::vector<std::uint64_t> tails_;
+  std::array<std::uint32_t, max_lanes> first_bounds_{};
 };
 
 }  // namespace spikemux::sim

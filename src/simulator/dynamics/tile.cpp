@@ -8,7 +8,7 @@
 #include <hwy/foreach_target.h>
 
 #include "simulator/dynamics/lanes-inl.hpp"
-#include "simulator/dynamics/neuron_equations-inl.hpp"
+#include "simulator/neurons/list-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -19,38 +19,52 @@ using V = hn::Vec<D>;
 using Mask = hn::Mask<D>;
 constexpr D d;
 constexpr std::size_t lanes = hn::MaxLanes(d);
+/// So many vectors go through the steps side by side, since each step waits for the one before. With only 16
+/// registers, a second one would not fit.
+constexpr std::size_t together = HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3 ? 1 : 2;
+/// How far ahead each row of input is fetched.
+constexpr std::size_t prefetch_cells = 32;
 
 /// Coefficients that stay in registers, but for the bias.
+template <class Model>
 struct SharedCoefficients {
   HWY_INLINE explicit SharedCoefficients(const Tile& tile) : bias(tile.bias.view()) {
 #pragma GCC unroll 32
-    for (std::size_t index = 0; index < coefficient::count; ++index)
+    for (std::size_t index = 0; index < values.size(); ++index)
       values[index] = hn::Set(d, tile.shared[index]);
   }
-  HWY_INLINE V operator[](coefficient::Index index) const {
+  HWY_INLINE V at(std::size_t neuron, std::size_t index) const {
     return index == coefficient::bias ? hn::Load(d, bias.at(neuron)) : values[index];
   }
 
-  std::array<V, coefficient::count> values;
+  std::array<V, Model::coefficients> values;
   TileValues::View bias;
-  std::size_t neuron = 0;
 };
 
+template <class Model>
 struct VaryingCoefficients {
   HWY_INLINE explicit VaryingCoefficients(const Tile& tile) {
 #pragma GCC unroll 32
-    for (std::size_t index = 0; index < coefficient::count; ++index)
-      views[index] = tile.varying[index].view();
+    for (std::size_t index = 0; index < views.size(); ++index) views[index] = tile.varying[index].view();
   }
-  HWY_INLINE V operator[](coefficient::Index index) const { return hn::Load(d, views[index].at(neuron)); }
+  HWY_INLINE V at(std::size_t neuron, std::size_t index) const {
+    return hn::Load(d, views[index].at(neuron));
+  }
 
-  std::array<TileValues::View, coefficient::count> views;
-  std::size_t neuron = 0;
+  std::array<TileValues::View, Model::coefficients> views;
+};
+
+/// Those of one vector of neurons, as the equations index them.
+template <class C>
+struct VectorCoefficients {
+  HWY_INLINE V operator[](std::size_t index) const { return all.at(neuron, index); }
+
+  const C& all;
+  std::size_t neuron;
 };
 
 /// Reads and zeroes the first `used` cells of a vector. The others belong to the next tile.
-HWY_INLINE V take_cells(double* cells, std::ptrdiff_t prefetch, std::size_t used) {
-  hwy::Prefetch(cells + prefetch);
+HWY_INLINE V take_cells(double* cells, std::size_t used) {
   const V values = hn::LoadU(d, cells);
   if (used == lanes) {
     hn::StoreU(hn::Zero(d), d, cells);
@@ -60,97 +74,197 @@ HWY_INLINE V take_cells(double* cells, std::ptrdiff_t prefetch, std::size_t used
   return hn::IfThenElseZero(hn::FirstN(d, used), values);
 }
 
-HWY_INLINE void note_overflow(Mask within_limit, std::size_t first, std::size_t used, TileOutput& output) {
-  const std::uint32_t bits = bits_of(d, hn::Not(within_limit), used);
-  if (bits != 0) output.overflow = std::min<std::uint32_t>(output.overflow, first + std::countr_zero(bits));
+/// Adds the stimuli's spikes of the drive's row `row`. Unless `any_drive`, it has nothing but counts.
+template <bool any_drive>
+HWY_INLINE void add_drive(const Drive::Rows& drive, std::size_t row, std::size_t first, V& excitatory,
+                          V& inhibitory) {
+  if (!any_drive || drive.counts != nullptr) {
+    const hn::Rebind<std::uint8_t, D> bytes;
+    const hn::Rebind<std::int32_t, D> ints;
+    const auto counts = hn::PromoteTo(ints, hn::LoadU(bytes, drive.counts + row * drive.stride + first));
+    excitatory = excitatory + hn::PromoteTo(d, counts) * hn::Load(d, drive.weights.at(first));
+  }
+  if (any_drive && drive.excitatory != nullptr)
+    excitatory = excitatory + hn::Load(d, drive.excitatory + row * drive.stride + first);
+  if (any_drive && drive.inhibitory != nullptr)
+    inhibitory = inhibitory + hn::Load(d, drive.inhibitory + row * drive.stride + first);
 }
 
-template <NeuronModel model, class C>
-HWY_INLINE void step_vector(C& c, double* tile_state, V step, const TileInput& input, std::size_t first,
-                            std::size_t used, TileOutput& output) {
-  constexpr std::size_t variables = variable::count(model);
-  double* state = tile_state + Tile::state_index(variables, first, 0);
-  NeuronLanes<D> x;
-#pragma GCC unroll 8
-  for (std::size_t index = 0; index < variables; ++index) x[index] = hn::Load(d, state + index * max_doubles);
-  const V excitatory = take_cells(input.excitatory + first, input.prefetch, used);
-  const V inhibitory = take_cells(input.inhibitory + first, input.prefetch, used);
-  const Arrivals<D> arrivals = {excitatory + hn::Load(d, input.excitatory_drive + first),
-                                inhibitory + hn::Load(d, input.inhibitory_drive + first)};
-  c.neuron = first;
-  const Mask fires = advance_neuron<model>(d, c, x, arrivals, step);
-  const Mask exact =
-      hn::And(hn::Lt(excitatory, hn::Set(d, input.limit)), hn::Gt(inhibitory, hn::Set(d, -input.limit)));
-  if (HWY_UNLIKELY(!hn::AllTrue(d, hn::AndNot(fires, exact)))) {
-    note_overflow(exact, first, used, output);
-    fire(d, c, x, fires, step);
-    hn::Store(x[variable::refractory_until], d, state + variable::refractory_until * max_doubles);
-    for (std::uint32_t bits = bits_of(d, fires, used); bits != 0; bits &= bits - 1) {
-      output.counts[output.fired] = 1;
-      output.neurons[output.fired++] = first + std::countr_zero(bits);
+/// Bit i stands for the tile's neuron first + i.
+HWY_NOINLINE void note_overflow(std::uint32_t bits, std::size_t first, double step,
+                                const TileOutput& output) {
+  if (bits == 0) return;
+  const Spike where = {static_cast<Step>(step), output.neurons[first + std::countr_zero(bits)]};
+  if (output.overflow.step == 0 || where < output.overflow) output.overflow = where;
+}
+
+/// The vectors and steps in which neurons fired or overflowed. The loop over steps only lists them, since a
+/// call from there would cost it its registers.
+class Events {
+ public:
+  HWY_INLINE void add(std::size_t first, std::size_t row, std::uint32_t fires, std::uint32_t overflows) {
+    list_[size_++] = {static_cast<std::uint8_t>(first), static_cast<std::uint8_t>(row),
+                      static_cast<std::uint8_t>(fires), static_cast<std::uint8_t>(overflows)};
+  }
+
+  HWY_INLINE void report(std::span<const StepRow> rows, const TileOutput& output) const {
+    for (const Event event : std::span(list_).first(size_)) {
+      const double step = rows[event.row].step;
+      if (event.overflows != 0) note_overflow(event.overflows, event.first, step, output);
+      for (unsigned bits = event.fires; bits != 0; bits &= bits - 1)
+        output.fired.push_back(
+            {static_cast<Step>(step), output.neurons[event.first + std::countr_zero(bits)]});
     }
   }
-#pragma GCC unroll 8
-  for (std::size_t index = variable::potential; index < variables; ++index) {
-    hn::Store(x[index], d, state + index * max_doubles);
+
+ private:
+  static_assert(max_tile_size <= 256 && max_doubles <= 8);
+  struct Event {
+    std::uint8_t first, row, fires, overflows;
+  };
+
+  std::array<Event, max_tile_size / lanes * Drive::most_steps> list_;
+  std::size_t size_ = 0;
+};
+
+/// Takes some vectors of neurons through all steps, with their state in registers. Each has `used` neurons.
+template <class Model, bool any_drive, std::size_t vectors, class C>
+HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const TileInput& input,
+                                std::size_t first_neuron, std::size_t used, Events& events) {
+  double* state = tile_state + Tile::state_index(Model::variables, first_neuron, 0);
+  const auto state_of = [state](std::size_t vector, std::size_t index) {
+    return state + Tile::state_index(Model::variables, vector * lanes, index);
+  };
+  std::array<Variables<Model, D>, vectors> x;
+#pragma GCC unroll 2
+  for (std::size_t vector = 0; vector < vectors; ++vector) {
+#pragma GCC unroll 16
+    for (std::size_t index = 0; index < Model::variables; ++index)
+      x[vector][index] = hn::Load(d, state_of(vector, index));
+  }
+
+  const V limit = hn::Set(d, input.limit);
+  std::size_t row = 0;
+  do {
+    const V step = hn::Set(d, input.rows[row].step);
+    double* excitatory_cells = input.excitatory + first_neuron + input.rows[row].offset;
+    double* inhibitory_cells = input.inhibitory + first_neuron + input.rows[row].offset;
+#pragma GCC unroll 2
+    for (std::size_t vector = 0; vector < vectors; ++vector) {
+      const std::size_t first = first_neuron + vector * lanes;
+      const VectorCoefficients<C> c = {coefficients, first};
+      if (vector * lanes % max_doubles == 0) {
+        hwy::Prefetch(excitatory_cells + vector * lanes + prefetch_cells);
+        hwy::Prefetch(inhibitory_cells + vector * lanes + prefetch_cells);
+      }
+      const V network_excitatory = take_cells(excitatory_cells + vector * lanes, used);
+      const V network_inhibitory = take_cells(inhibitory_cells + vector * lanes, used);
+      V excitatory = network_excitatory, inhibitory = network_inhibitory;
+      add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
+      const V bias = any_drive && input.drive.current != nullptr
+                         ? bias_with(c, hn::Load(d, input.drive.current + row * input.drive.stride + first))
+                         : c[coefficient::bias];
+      const Mask fires = advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, bias);
+      // One comparison rules out both overflows.
+      const Mask far_from_limit = hn::Lt(network_excitatory - network_inhibitory, limit);
+      if (HWY_UNLIKELY(!hn::AllTrue(d, hn::AndNot(fires, far_from_limit)))) {
+        fire(c, x[vector], fires, step);
+        hn::Store(x[vector][variable::refractory_until], d, state_of(vector, variable::refractory_until));
+        const Mask exact =
+            hn::And(hn::Lt(network_excitatory, limit), hn::Lt(hn::Neg(network_inhibitory), limit));
+        events.add(first, row, bits_of(d, fires, used), bits_of(d, hn::Not(exact), used));
+      }
+    }
+  } while (++row < input.rows.size());
+
+#pragma GCC unroll 2
+  for (std::size_t vector = 0; vector < vectors; ++vector) {
+#pragma GCC unroll 16
+    for (std::size_t index = variable::potential; index < Model::variables; ++index)
+      hn::Store(x[vector][index], d, state_of(vector, index));
   }
 }
 
 HWY_NOINLINE void stop_decays(Tile& tile) {
   for (std::size_t first = 0; first < tile.size; first += lanes) {
-    for (std::size_t index = variable::potential; index < variable::count(tile.model); ++index) {
+    for (std::size_t index = variable::potential; index < tile.model->variables; ++index) {
       hn::Store(stop_decay(d, index, hn::Load(d, &tile.at(first, index))), d, &tile.at(first, index));
     }
   }
 }
 
-template <NeuronModel model, class C>
-void step_neurons(Tile& tile, Step step, const TileInput& shared_input, TileOutput& output) {
-  if (decay_stops_at(step)) stop_decays(tile);
+template <class Model, template <class> class C, bool any_drive>
+void advance_neurons(Tile& tile, const TileInput& shared_input, const TileOutput& output) {
+  if (static_cast<Step>(shared_input.rows[0].step) % decay_stop_steps == 0) stop_decays(tile);
   // Copies cannot alias the stores, so they stay in registers.
   const TileInput input = shared_input;
   const std::size_t size = tile.size;
   double* state = tile.state.data();
-  C c(tile);
-  const V now = hn::Set(d, step);
+  const C<Model> c(tile);
+  Events events;
   std::size_t first = 0;
-  for (; first + lanes <= size; first += lanes)
-    step_vector<model>(c, state, now, input, first, lanes, output);
-  if (first < size) step_vector<model>(c, state, now, input, first, size - first, output);
+  if (input.rows.size() == 1) {  // Knowing that, the compiler drops the loop over steps.
+    TileInput one_step = input;
+    const StepRow row = input.rows[0];
+    one_step.rows = {&row, 1};
+    for (; first + lanes <= size; first += lanes)
+      advance_vectors<Model, any_drive, 1>(c, state, one_step, first, lanes, events);
+  }
+  for (; first + together * lanes <= size; first += together * lanes)
+    advance_vectors<Model, any_drive, together>(c, state, input, first, lanes, events);
+  for (; first < size; first += lanes)
+    advance_vectors<Model, any_drive, 1>(c, state, input, first, std::min(lanes, size - first), events);
+  events.report(input.rows, output);
 }
 
-void step_parrots(Tile& tile, Step /*step*/, const TileInput& input, TileOutput& output) {
-  for (std::size_t first = 0; first < tile.size; first += lanes) {
-    const std::size_t used = std::min(lanes, tile.size - first);
-    take_cells(input.inhibitory + first, input.prefetch, used);
-    const V count = take_cells(input.excitatory + first, input.prefetch, used) +
-                    hn::Load(d, input.excitatory_drive + first);
-    if (hn::AllTrue(d, hn::Eq(count, hn::Zero(d)))) continue;
-    const Mask allowed = hn::Le(count, hn::Set(d, max_multiplicity));
-    note_overflow(allowed, first, used, output);
-    std::array<double, max_doubles> counts;
-    hn::StoreU(count, d, counts.data());
-    for (auto bits = bits_of(d, hn::And(allowed, hn::Gt(count, hn::Zero(d))), used); bits != 0;
-         bits &= bits - 1) {
-      output.counts[output.fired] = static_cast<std::uint32_t>(counts[std::countr_zero(bits)]);
-      output.neurons[output.fired++] = first + std::countr_zero(bits);
+void advance_parrots(Tile& tile, const TileInput& shared_input, const TileOutput& output) {
+  const TileInput input = shared_input;
+  const std::size_t size = tile.size;
+  for (std::size_t row = 0; row < input.rows.size(); ++row) {
+    const auto [offset, step] = input.rows[row];
+    for (std::size_t first = 0; first < size; first += lanes) {
+      const std::size_t used = std::min(lanes, size - first);
+      V count = take_cells(input.excitatory + offset + first, used);
+      V ignored = take_cells(input.inhibitory + offset + first, used);
+      add_drive<true>(input.drive, row, first, count, ignored);
+      if (HWY_LIKELY(hn::AllTrue(d, hn::Eq(count, hn::Zero(d))))) continue;
+      const Mask allowed = hn::Le(count, hn::Set(d, max_multiplicity));
+      std::array<double, max_doubles> counts;
+      hn::StoreU(count, d, counts.data());
+      auto bits = bits_of(d, hn::And(allowed, hn::Gt(count, hn::Zero(d))), used);
+      note_overflow(bits_of(d, hn::Not(allowed), used), first, step, output);
+      for (; bits != 0; bits &= bits - 1) {
+        const std::size_t lane = std::countr_zero(bits);
+        output.fired.insert(output.fired.end(), static_cast<std::size_t>(counts[lane]),
+                            {static_cast<Step>(step), output.neurons[first + lane]});
+      }
     }
   }
 }
 
-template <class C>
-TileKernel kernel_with(NeuronModel model) {
-  using enum NeuronModel;
-  if (model == iaf_psc_exp) return step_neurons<iaf_psc_exp, C>;
-  if (model == iaf_psc_alpha) return step_neurons<iaf_psc_alpha, C>;
-  return model == iaf_psc_delta ? step_neurons<iaf_psc_delta, C> : step_parrots;
-}
+struct Kernels {
+  TileKernel only_counts;  ///< For shared coefficients and a drive that has nothing else: the usual case.
+  TileKernel shared;
+  TileKernel varying;
+};
+
+template <class Model>
+constexpr Kernels kernels_of = {advance_neurons<Model, SharedCoefficients, false>,
+                                advance_neurons<Model, SharedCoefficients, true>,
+                                advance_neurons<Model, VaryingCoefficients, true>};
+template <>
+constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 
 }  // namespace
 
-TileKernel choose_kernel(const Tile& tile) {
-  return tile.varying.empty() ? kernel_with<SharedCoefficients>(tile.model)
-                              : kernel_with<VaryingCoefficients>(tile.model);
+TileKernel choose_kernel(const Tile& tile, const Drive::Rows& drive) {
+  static constexpr auto by_model =
+      for_each_neuron_model([](auto model) { return kernels_of<decltype(model)>; });
+  const Kernels& kernels = by_model[tile.model->number];
+  if (!tile.varying.empty()) return kernels.varying;
+  const bool has_sums =
+      drive.excitatory != nullptr || drive.inhibitory != nullptr || drive.current != nullptr;
+  return drive.counts != nullptr && !has_sums ? kernels.only_counts : kernels.shared;
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -170,13 +284,13 @@ TileValues values_of(std::span<const NeuronSetup> neurons, std::size_t index) {
 
 }  // namespace
 
-Tile::Tile(NeuronModel neuron_model, std::span<const NeuronSetup> neurons)
-    : model(neuron_model),
+Tile::Tile(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons)
+    : model(&neuron_model),
       size(neurons.size()),
-      state(padded(size) * variable::count(model)),
+      state(padded(size) * model->variables),
       bias(values_of(neurons, coefficient::bias)),
       shared(neurons.front().coefficients) {
-  if (model == NeuronModel::parrot_neuron) return;
+  if (model->variables == 0) return;
   for (std::size_t i = 0; i < size; ++i) at(i, variable::potential) = neurons[i].potential;
   // The padding never fires.
   for (std::size_t i = size; i < padded(size); ++i)
@@ -188,8 +302,13 @@ Tile::Tile(NeuronModel neuron_model, std::span<const NeuronSetup> neurons)
   };
   if (std::none_of(neurons.begin(), neurons.end(), differs)) return;
   bias = {};
-  for (std::size_t index = 0; index < coefficient::count; ++index)
+  for (std::size_t index = 0; index < model->coefficients; ++index)
     varying.push_back(values_of(neurons, index));
+}
+
+double Tile::coefficient_of(std::size_t neuron, std::size_t index) const {
+  if (!varying.empty()) return *varying[index].view().at(neuron);
+  return index == coefficient::bias ? *bias.view().at(neuron) : shared[index];
 }
 
 std::size_t Tile::bytes() const {
@@ -198,7 +317,9 @@ std::size_t Tile::bytes() const {
   return bytes;
 }
 
-TileKernel kernel_for(const Tile& tile) { return HWY_DYNAMIC_DISPATCH(choose_kernel)(tile); }
+TileKernel kernel_for(const Tile& tile, const Drive::Rows& drive) {
+  return HWY_DYNAMIC_DISPATCH(choose_kernel)(tile, drive);
+}
 
 }  // namespace spikemux::sim
 #endif

@@ -50,7 +50,7 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
   if (history != nullptr) stdp_.emplace(network.model().step_ms, *history);
   const Model& model = network.model();
   for (const Population& population : model.populations) {
-    if (population.model == NeuronModel::parrot_neuron) parrots_.push_back(population.neurons);
+    if (population.model->counts_spikes) parrots_.push_back(population.neurons);
   }
   for (const Projection& projection : model.projections) {
     const NeuronRange* next = first_reaching(parrots_, projection.targets.first);

@@ -10,6 +10,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
@@ -27,32 +28,13 @@ struct NeuronRange {
   bool contains(SourceId neuron) const { return neuron - first < size; }
 };
 
-enum class NeuronModel { iaf_psc_exp, iaf_psc_alpha, iaf_psc_delta, parrot_neuron };
-
-/// The values key random draws, so they never change.
-enum class NeuronParameter {
-  C_m,
-  tau_m,
-  t_ref,
-  E_L,
-  V_th,
-  V_reset,
-  V_m,
-  I_e,
-  tau_syn_ex,
-  tau_syn_in,
-  V_min,
-  refractory_input,
-  tau_minus
-};
-
 struct Population {
   std::string name;
   NeuronRange neurons;
-  NeuronModel model = NeuronModel::iaf_psc_exp;
+  const NeuronModel* model = nullptr;
   std::uint32_t recorded = 0;  ///< The first so many neurons.
-  /// Every parameter that the neuron model has, with the defaults filled in. A flag is 0 or 1.
-  std::map<NeuronParameter, NeuronValue> parameters;
+  /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
+  std::map<std::uint32_t, NeuronValue> parameters;
   std::string origin;  ///< FILE:LINE, for messages.
 };
 

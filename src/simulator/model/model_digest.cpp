@@ -3,6 +3,15 @@
 namespace spikemux::sim {
 namespace {
 
+/// A parameter that came after release 0.2.1 counts only where it is used, so adding one changes no digest.
+bool is_later_default(const NeuronModel& model, std::uint32_t key, const NeuronValue& value) {
+  const auto* given = std::get_if<Distribution>(&value);
+  return (key & NeuronParameter::named_key) != 0 && given != nullptr &&
+         given->kind == Distribution::Kind::constant &&
+         given->mean * given->scale ==
+             std::ranges::find(model.parameters, key, &NeuronParameter::key)->default_value;
+}
+
 class Digester {
  public:
   template <class... Values>
@@ -34,8 +43,10 @@ class Digester {
   void add(const StdpSynapse& s) { (*this)(s.lambda, s.alpha, s.mu, s.tau_plus, s.Kplus); }
   void add(const SynapseTypeSpec& type) { add(type.model); }
   void add(const Population& p) {
-    (*this)(p.neurons, p.model, p.recorded);
-    for (const auto& [parameter, value] : p.parameters) (*this)(parameter, value);
+    (*this)(p.neurons, p.model->number, p.recorded);
+    for (const auto& [key, value] : p.parameters) {
+      if (!is_later_default(*p.model, key, value)) (*this)(key, value);
+    }
   }
   void add(const Projection& p) {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,

@@ -9,52 +9,20 @@
 namespace spikemux::sim {
 namespace {
 
-using enum NeuronParameter;
+using Form = NeuronParameter::Form;
 
-constexpr Named<NeuronModel> models[] = {{"iaf_psc_exp", NeuronModel::iaf_psc_exp},
-                                         {"iaf_psc_alpha", NeuronModel::iaf_psc_alpha},
-                                         {"iaf_psc_delta", NeuronModel::iaf_psc_delta},
-                                         {"parrot_neuron", NeuronModel::parrot_neuron}};
-
-constexpr unsigned bit(NeuronModel model) { return 1U << static_cast<unsigned>(model); }
-constexpr unsigned in_exp = bit(NeuronModel::iaf_psc_exp);
-constexpr unsigned in_alpha = bit(NeuronModel::iaf_psc_alpha);
-constexpr unsigned in_delta = bit(NeuronModel::iaf_psc_delta);
-constexpr unsigned in_iaf = in_exp | in_alpha | in_delta;
-
-enum class Form { any, positive, duration, lower_bound, flag };
-
-struct Parameter {
-  std::string_view name;
-  NeuronParameter id;
-  double default_value;
-  unsigned models;
-  Form form = Form::any;
-};
-
-constexpr Parameter parameters[] = {
-    {"C_m", C_m, 250, in_iaf, Form::positive},
-    {"tau_m", tau_m, 10, in_iaf, Form::positive},
-    {"t_ref", t_ref, 2, in_iaf, Form::duration},
-    {"E_L", E_L, -70, in_iaf},
-    {"V_th", V_th, -55, in_iaf},
-    {"V_reset", V_reset, -70, in_iaf},
-    {"V_m", V_m, -70, in_iaf},
-    {"I_e", I_e, 0, in_iaf},
-    {"tau_syn_ex", tau_syn_ex, 2, in_exp | in_alpha, Form::positive},
-    {"tau_syn_in", tau_syn_in, 2, in_exp | in_alpha, Form::positive},
-    {"V_min", V_min, -infinity, in_alpha | in_delta, Form::lower_bound},
-    {"refractory_input", refractory_input, 0, in_delta, Form::flag},
-    {"tau_minus", tau_minus, 20, in_iaf | bit(NeuronModel::parrot_neuron), Form::positive}};
+constexpr std::uint32_t reset_key = CommonParameters::V_reset.key;
+constexpr std::uint32_t threshold_key = CommonParameters::V_th.key;
 
 /// When so many draws are expected to break a condition, no seed will do. Rarer ones show when drawn.
 constexpr double hopeless_draws = 20;
 
-double read_number(const Field& field, Form form, double step_ms) {
+double read_number(const Field& field, const NeuronParameter& parameter, double step_ms) {
+  const Form form = parameter.form;
   if (form == Form::flag) return field.flag() ? 1 : 0;
-  if (form == Form::lower_bound) return field.number_or(-infinity);
-  const double value = field.number();
+  const double value = field.number_or(parameter.allowed_infinity);
   if (form == Form::positive && value <= 0) field.must_be("above 0");
+  if (form == Form::not_negative && value < 0) field.must_be("at least 0");
   if (form == Form::duration && (value < 0 || value > max_step * step_ms)) {
     field.must_be(fmt::format("from 0 to {:.13g} ms", max_step * step_ms));
   }
@@ -63,7 +31,7 @@ double read_number(const Field& field, Form form, double step_ms) {
 
 Distribution read_drawn(const Field& field, Form form, std::uint32_t neurons) {
   const Distribution distribution = read_distribution(field);
-  if (form != Form::positive && form != Form::duration) return distribution;
+  if (form == Form::any) return distribution;
   const double share = share_below(distribution, 0);
   if (share * neurons >= std::min<double>(hopeless_draws, neurons)) {
     field.refuse(fmt::format("{} must not be negative, but {:.2g}% of its draws would be; give it a min",
@@ -72,11 +40,13 @@ Distribution read_drawn(const Field& field, Form form, std::uint32_t neurons) {
   return distribution;
 }
 
-NeuronValue read_value(const Field& field, Form form, std::uint32_t neurons, double step_ms) {
-  if (field.node().is_table() && form != Form::flag) return read_drawn(field, form, neurons);
-  if (!field.node().is_array()) return Distribution::constant(read_number(field, form, step_ms));
+NeuronValue read_value(const Field& field, const NeuronParameter& parameter, std::uint32_t neurons,
+                       double step_ms) {
+  if (field.node().is_table() && parameter.form != Form::flag)
+    return read_drawn(field, parameter.form, neurons);
+  if (!field.node().is_array()) return Distribution::constant(read_number(field, parameter, step_ms));
   std::vector<double> values;
-  for (const Field& element : field.elements()) values.push_back(read_number(element, form, step_ms));
+  for (const Field& element : field.elements()) values.push_back(read_number(element, parameter, step_ms));
   if (values.size() != neurons) {
     field.refuse(fmt::format("{} has {} values, but the population has {} neurons", field.key(),
                              values.size(), neurons));
@@ -91,8 +61,8 @@ ValueRange range_at(const NeuronValue& value, std::size_t index) {
 }
 
 void check_reset_below_threshold(const Table& params, const Population& population) {
-  const NeuronValue& reset = population.parameters.at(V_reset);
-  const NeuronValue& threshold = population.parameters.at(V_th);
+  const NeuronValue& reset = population.parameters.at(reset_key);
+  const NeuronValue& threshold = population.parameters.at(threshold_key);
   const bool listed = !std::holds_alternative<Distribution>(reset) ||  //
                       !std::holds_alternative<Distribution>(threshold);
   for (std::size_t index = 0; index < (listed ? population.neurons.size : 1); ++index) {
@@ -105,23 +75,27 @@ void check_reset_below_threshold(const Table& params, const Population& populati
   }
 }
 
+const NeuronModel* read_neuron_model(const Field& field) {
+  std::vector<Named<const NeuronModel*>> models;
+  for (const NeuronModel& model : neuron_models()) models.emplace_back(model.name, &model);
+  return field.choice("neuron model", models);
+}
+
 void read_parameters(const Table& table, Population& population, double step_ms) {
   Names names;
-  for (const Parameter& parameter : parameters) {
-    if ((parameter.models & bit(population.model)) == 0) continue;
+  for (const NeuronParameter& parameter : population.model->parameters) {
     names.push_back(parameter.name);
-    population.parameters[parameter.id] = Distribution::constant(parameter.default_value);
+    population.parameters[parameter.key] = Distribution::constant(parameter.default_value);
   }
   if (!table.find("params")) return;
   const Table params = table.get("params").table();
   params.allow_only(names, "parameter of " + table.get("model").text());
-  for (const Parameter& parameter : parameters) {
+  for (const NeuronParameter& parameter : population.model->parameters) {
     if (const auto field = params.find(parameter.name)) {
-      population.parameters[parameter.id] =
-          read_value(*field, parameter.form, population.neurons.size, step_ms);
+      population.parameters[parameter.key] = read_value(*field, parameter, population.neurons.size, step_ms);
     }
   }
-  if (population.parameters.contains(V_th)) check_reset_below_threshold(params, population);
+  if (population.parameters.contains(threshold_key)) check_reset_below_threshold(params, population);
 }
 
 std::uint32_t read_recorded(const std::optional<Field>& record, std::uint32_t neurons) {
@@ -149,7 +123,7 @@ void read_populations(const Table& document, ModelDraft& draft) {
     population.name = table.get("name").text();
     population.origin = table.origin();
     population.neurons = read_range(table.get("size"), draft.model.neurons());
-    population.model = table.get("model").choice("neuron model", models);
+    population.model = read_neuron_model(table.get("model"));
     population.recorded = read_recorded(table.find("record"), population.neurons.size);
     read_parameters(table, population, draft.model.step_ms);
     draft.model.populations.push_back(std::move(population));

@@ -10,7 +10,7 @@ namespace spikemux::sim {
 
 /// What is drawn, and what the key's index then is. The values key the draws, so they never change.
 enum class Purpose : std::uint32_t {
-  neuron_parameter,  ///< The NeuronParameter; the neuron implies its population.
+  neuron_parameter,  ///< The NeuronParameter's key; the neuron implies its population.
   stimulus_weight,   ///< The stimulus, as for the next two.
   stimulus_delay,
   stimulus_spikes,

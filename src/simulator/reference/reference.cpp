@@ -71,8 +71,7 @@ class Network {
         adjacency_(model, grid_),
         pending_(grid_, model.neurons(), adjacency_.max_delay()) {
     for (const Population& population : model.populations) {
-      is_parrot_.insert(is_parrot_.end(), population.neurons.size,
-                        population.model == NeuronModel::parrot_neuron);
+      is_parrot_.insert(is_parrot_.end(), population.neurons.size, population.model->counts_spikes);
     }
     const auto learns = [](const SynapseTypeSpec& type) {
       return std::holds_alternative<StdpSynapse>(type.model);

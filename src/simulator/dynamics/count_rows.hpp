@@ -1,0 +1,52 @@
+// Spike counts that are drawn ahead for a tile: a byte for each neuron and step, for consecutive blocks of
+// steps.
+#pragma once
+
+#include <cstring>
+
+#include "simulator/dynamics/poisson.hpp"
+#include "spikemux/large_array.hpp"
+
+namespace spikemux::sim {
+
+class CountRows {
+ public:
+  /// Enough for any `steps` consecutive steps.
+  static constexpr std::uint32_t blocks_for(Step steps) {
+    return (steps + 2 * block_steps - 2) / block_steps;
+  }
+
+  CountRows() = default;
+  CountRows(std::size_t stride, std::uint32_t blocks)
+      : stride_(stride), capacity_(blocks), cells_(blocks * block_steps * stride) {}
+
+  std::uint32_t capacity() const { return capacity_; }
+
+  /// Works towards holding the blocks `first` ... `last`, which must fit. Returns false if it holds them.
+  /// Otherwise it calls `draw(block, rows)` for the first one that it lacks.
+  template <class Draw>
+  bool add_missing(std::uint32_t first, std::uint32_t last, Draw draw) {
+    if (first < first_ || first >= end_) first_ = end_ = first;
+    if (last < end_) return false;
+    if (last >= first_ + capacity_) {
+      std::memmove(cells_.data(), row(first * block_steps), (end_ - first) * block_steps * stride_);
+      first_ = first;
+    }
+    draw(end_, row(end_ * block_steps));
+    ++end_;
+    return true;
+  }
+
+  /// The rows of later steps follow it.
+  std::uint8_t* row(Step step) { return &cells_[(step - first_ * block_steps) * stride_]; }
+  std::size_t bytes() const { return cells_.bytes(); }
+
+ private:
+  std::size_t stride_ = 0;
+  std::uint32_t capacity_ = 0;
+  std::uint32_t first_ = 0;  ///< It holds the blocks from this one ...
+  std::uint32_t end_ = 0;    ///< ... up to before this.
+  LargeArray<std::uint8_t> cells_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,81 @@
+// The parameters that several neuron models have, with NEST's names, units and defaults.
+#pragma once
+
+#include <cstdint>
+#include <stdexcept>
+#include <string_view>
+
+#include "simulator/numerics/distribution_parameters.hpp"
+
+namespace spikemux::sim {
+
+struct NeuronParameter {
+  /// The values that it may take. A flag is 0 or 1. A duration is in ms for users, and reaches the neuron
+  /// model rounded up to whole steps.
+  enum class Form { any, positive, not_negative, duration, flag };
+
+  /// Set in every key that comes from a name. The other keys are positions in release 0.2.1's list.
+  static constexpr std::uint32_t named_key = 1U << 31;
+
+  static constexpr std::uint32_t key_of(std::string_view name) {
+    std::uint32_t key = 0;
+    for (const char letter : name) key = key * 131 + letter;
+    return key | named_key;
+  }
+
+  /// For a model with another default. It takes only finite values.
+  constexpr NeuronParameter with_default(double value) const { return {name, value, form, key}; }
+
+  std::string_view name;
+  double default_value = 0;
+  Form form = Form::any;
+  /// Keys the parameter's random draws and its part of the model's digest, so it never changes.
+  std::uint32_t key = key_of(name);
+  double allowed_infinity = 0;  ///< Any other value must be finite.
+};
+
+struct CommonParameters {
+  using enum NeuronParameter::Form;
+
+  static constexpr NeuronParameter C_m = {"C_m", 250, positive, 0};
+  static constexpr NeuronParameter tau_m = {"tau_m", 10, positive, 1};
+  static constexpr NeuronParameter t_ref = {"t_ref", 2, duration, 2};
+  static constexpr NeuronParameter E_L = {"E_L", -70, any, 3};
+  static constexpr NeuronParameter V_th = {"V_th", -55, any, 4, infinity};
+  static constexpr NeuronParameter V_reset = {"V_reset", -70, any, 5, -infinity};
+  static constexpr NeuronParameter V_m = {"V_m", -70, any, 6};
+  static constexpr NeuronParameter I_e = {"I_e", 0, any, 7};
+  static constexpr NeuronParameter tau_syn_ex = {"tau_syn_ex", 2, positive, 8};
+  static constexpr NeuronParameter tau_syn_in = {"tau_syn_in", 2, positive, 9};
+  static constexpr NeuronParameter V_min = {"V_min", -infinity, any, 10, -infinity};
+  static constexpr NeuronParameter refractory_input = {"refractory_input", 0, flag, 11};
+  static constexpr NeuronParameter tau_minus = {"tau_minus", 20, positive, 12, infinity};
+};
+
+/// One neuron's values of a model's `parameters`, from which its coefficients follow. Asking for any other
+/// does not compile, nor does asking for V_m or I_e: neurons that differ only in those share coefficients.
+template <const auto& parameters>
+class ParameterValues {
+ public:
+  static consteval std::size_t position_of(const NeuronParameter& parameter) {
+    for (std::size_t position = 0; position < parameters.size(); ++position) {
+      if (parameters[position].key == parameter.key) return position;
+    }
+    throw std::logic_error("the model does not list this parameter");
+  }
+
+  struct Position {
+    consteval Position(const NeuronParameter& parameter) : value(position_of(parameter)) {
+      if (parameter.name == "V_m" || parameter.name == "I_e") throw std::logic_error("not for coefficients");
+    }
+    std::size_t value;
+  };
+
+  explicit ParameterValues(const double* values) : values_(values) {}
+  double operator[](Position position) const { return values_[position.value]; }
+
+ private:
+  const double* values_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,18 @@
+// A neuron that repeats every spike that reaches it, whatever its weight. It ignores currents.
+#pragma once
+
+#include "simulator/neurons/neuron_model.hpp"
+
+namespace spikemux::sim {
+
+/// It has no equations: those who sum its input count spikes instead of weights.
+struct ParrotNeuron : CommonParameters {
+  static constexpr std::string_view name = "parrot_neuron";
+  static constexpr WeightEffect weight_effect = WeightEffect::none;
+  static constexpr std::array parameters = {tau_minus};
+  static constexpr std::array<Recordable, 0> recordables = {};
+  static constexpr std::size_t variables = 0;
+  static constexpr std::size_t coefficients = 0;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,22 @@
+// The exact solution over one step of h ms, for a leaky membrane that currents drive.
+#pragma once
+
+namespace spikemux::sim {
+
+struct MembranePropagators {
+  MembranePropagators(double h, double tau_m, double capacitance);
+
+  double leak;          ///< The factor on the potential, from step to step.
+  double current_gain;  ///< From a constant current to the potential.
+};
+
+/// For a synaptic current that decays with `tau_syn`, and for the slope of an alpha-shaped one.
+struct SynapticPropagators {
+  SynapticPropagators(double h, double tau_m, double capacitance, double tau_syn);
+
+  double decay;
+  double current_gain;  ///< From the current to the potential ...
+  double slope_gain;    ///< ... and from its slope.
+};
+
+}  // namespace spikemux::sim
