@@ -44,7 +44,18 @@ class RecordWriter {
   std::unique_ptr<Impl> impl_;
 };
 
-/// The last step that the run in `folder` had saved, as far as this machine learned. 0 if there is none.
+/// Reads the record as RecordReader does, and returns its last step.
+Step verify_record(Disk& disk, const Path& folder);
+
+/// How far a run has come, as far as one machine's folder knows. A power loss takes neither step back; only a
+/// recovery that finds files lost does.
+struct StoredSteps {
+  Step saved = 0;     ///< The last saved step, or 0.
+  Step recorded = 0;  ///< The folder must hold the record up to here. Only the first two disks hold any.
+};
+
+StoredSteps stored_steps(Disk& disk, const Path& folder);
+/// Short for stored_steps().saved.
 Step last_saved_step(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

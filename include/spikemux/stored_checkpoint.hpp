@@ -13,8 +13,8 @@ struct StoredCheckpoint {
   std::unique_ptr<ItemReader> items;  ///< Reads any source's. Throws FormatError on damage.
 };
 
-/// The newest saved checkpoint that `folder` and its subfolders hold whole. Throws InputError if there is
-/// none.
+/// The checkpoint of the last saved step, never an older one. Throws InputError unless `folder` and its
+/// subfolders hold it whole.
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

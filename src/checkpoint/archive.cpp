@@ -28,15 +28,28 @@ Bytes read_blocks(SegmentReader& segment, StepRange range, std::size_t bytes) {
   return blocks;
 }
 
-void Archive::tidy(Step through) {
-  std::vector<SegmentId> segments = list_segments();
-  const std::vector<Piece> pieces = whole_cover(segments, through);
-  if (const std::span<const Piece> small = worth_merging(segments, pieces); !small.empty()) {
-    merge(segments, small);
-    segments = list_segments();
-  }
-  remove_needless(segments, through);
+void Archive::prune(Step through) {
+  remove_needless(list_segments(), through);
   remove_damaged(through);
+}
+
+void Archive::compact(Step through) {
+  const std::vector<SegmentId> segments = list_segments();
+  const std::vector<Piece> pieces = whole_cover(segments, through);
+  const std::span<const Piece> small = worth_merging(segments, pieces);
+  if (small.empty()) return;
+  merge(segments, small);
+  remove_needless(list_segments(), through);
+}
+
+void Archive::verify() const {
+  for (const SegmentId& id : list_segments()) {
+    try {
+      SegmentReader(context_.disk, folder_, id).verify();
+    } catch (const Damage& damage) {
+      if (context_.disk.open(damage.file)) throw;  // else it was merged meanwhile, or prune() will miss it
+    }
+  }
 }
 
 /// Without a later epoch's: this process may have been paused and replaced.

@@ -18,9 +18,13 @@ class Archive {
     return {context_.disk, folder_, {range, context_.epoch}, context_.model};
   }
 
-  /// Merges small segments and removes needless ones, among the steps up to `through`. Throws Damage if it
-  /// lacks one of those steps.
-  void tidy(Step through);
+  /// Removes needless segments among the steps up to `through`. Throws Damage if it lacks one of those steps.
+  void prune(Step through);
+  /// Merges small segments among those steps.
+  void compact(Step through);
+  /// Reads every segment, and throws Damage for one that is not intact. Another task may change them
+  /// meanwhile.
+  void verify() const;
 
  private:
   std::vector<SegmentId> list_segments() const;

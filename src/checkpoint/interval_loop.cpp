@@ -123,7 +123,7 @@ Counts IntervalLoop::end() {
     job.totals = simulation_.totals();
   }
   saver_.submit(std::move(job));
-  Counts counts = saver_.finish();
+  Counts counts = saver_.finish(advanced && result.finished);  // else a recovery reads it, or just has
   report_saved();
   const TimePoint now = scheduler_.now();
   result.final_save = now - closed;

@@ -3,10 +3,55 @@
 #include <algorithm>
 #include <map>
 
+#include "checkpoint/sealed_file.hpp"
+#include "spikemux/record.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
-/// Empty if it cannot be read: the name is what counts, and another machine may just be removing the file.
+struct MarkFile {
+  Path path;
+  Mark mark;
+  bool is_intact = false;
+  Bytes attendance = {};
+};
+
+/// The content may also be half written, or another machine may just be removing the file.
+MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
+  try {
+    const Bytes description = SealedFile(disk, path, FileKind::mark).read_description();
+    ByteReader input(description);
+    if (const auto mark = Mark::parse(input.text())) return {path, *mark, true, input.array<std::byte>()};
+  } catch (const FormatError&) {
+  } catch (const DiskError&) {
+  }
+  return {path, named};
+}
+
+std::vector<MarkFile> read_marks(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  std::vector<MarkFile> files;
+  for (const Mark& named : parse_all<Mark>(names)) {
+    files.push_back(read_mark(disk, record_in(run_folder) / named.name(), named));
+  }
+  return files;
+}
+
+/// The last step of any segment or checkpoint.
+Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  Step last = 0;
+  for (const SegmentId& id : parse_all<SegmentId>(names)) last = std::max(last, id.range.last);
+  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(run_folder)))) {
+    last = std::max(last, id.step);
+  }
+  return last;
+}
+
+bool is_credible(Disk& disk, const Path& run_folder, const std::vector<std::string>& names,
+                 const MarkFile& file) {
+  return file.is_intact || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
+}
+
+/// Empty if it cannot be read.
 Bytes content_of(Disk& disk, const Path& path) try {
   constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
   const auto file = disk.open(path);
@@ -20,38 +65,68 @@ Bytes content_of(Disk& disk, const Path& path) try {
 
 }  // namespace
 
-std::optional<Mark> newest_mark(const std::vector<std::string>& names) {
-  const std::vector<Mark> marks = parse_all<Mark>(names);
-  if (marks.empty()) return {};
-  return *std::max_element(marks.begin(), marks.end());
+std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
+  return newest_mark(disk, run_folder, disk.list(record_in(run_folder)));
+}
+
+std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  std::optional<Mark> newest;
+  for (const MarkFile& file : read_marks(disk, run_folder, names)) {
+    if (file.mark > newest && is_credible(disk, run_folder, names, file)) newest = file.mark;
+  }
+  return newest;
 }
 
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance) {
   const Path folder = record_in(run_folder);
+  const std::vector<std::string> earlier = disk.list(folder);
+  Bytes description;
+  ByteWriter(description).array(mark.name());
+  ByteWriter(description).array(attendance);
   const auto file = disk.create(folder / mark.name());
-  if (!attendance.empty()) file->write(0, attendance);
+  seal(*file, FileKind::mark, body_offset, description);
   file->sync();
   disk.sync_folder(folder);
-  for (const Mark& old : parse_all<Mark>(disk.list(folder))) {
-    if (old < mark && old.saved <= mark.saved) disk.remove(folder / old.name());
+  for (const MarkFile& old : read_marks(disk, run_folder, earlier)) {
+    if (old.mark < mark) disk.remove(old.path);
   }
 }
 
 LastEpoch last_epoch_in(Disk& disk, const Path& run_folder, Epoch begun) {
-  std::multimap<Epoch, Path, std::greater<>> files;
-  for (const Mark& mark : parse_all<Mark>(disk.list(record_in(run_folder))))
-    files.emplace(mark.epoch, record_in(run_folder) / mark.name());
-  for (const Probe& probe : parse_all<Probe>(disk.list(checkpoints_in(run_folder))))
-    files.emplace(probe.epoch, checkpoints_in(run_folder) / probe.name());
-  for (const auto& [epoch, path] : files) {
-    if (epoch < begun) break;
-    if (Bytes bytes = content_of(disk, path); !bytes.empty()) return {epoch, std::move(bytes)};
+  std::multimap<Epoch, Bytes, std::greater<>> found;
+  for (MarkFile& file : read_marks(disk, run_folder, disk.list(record_in(run_folder)))) {
+    if (file.mark.epoch >= begun && !file.attendance.empty()) {
+      found.emplace(file.mark.epoch, std::move(file.attendance));
+    }
   }
-  return {begun};
+  for (const Probe& probe : parse_all<Probe>(disk.list(checkpoints_in(run_folder)))) {
+    if (probe.epoch < begun || found.contains(probe.epoch)) continue;
+    Bytes attendance = content_of(disk, checkpoints_in(run_folder) / probe.name());
+    if (!attendance.empty()) found.emplace(probe.epoch, std::move(attendance));
+  }
+  return found.empty() ? LastEpoch{begun} : LastEpoch{found.begin()->first, found.begin()->second};
 }
 
 void ensure_mark(Disk& disk, const Path& run_folder) {
-  if (!newest_mark(disk.list(record_in(run_folder)))) put_mark(disk, run_folder, {});
+  if (!newest_mark(disk, run_folder)) put_mark(disk, run_folder, {});
 }
 
 }  // namespace spikemux::checkpoint
+
+namespace spikemux {
+
+StoredSteps stored_steps(Disk& disk, const Path& folder) {
+  using namespace checkpoint;
+  const std::vector<std::string> names = disk.list(record_in(folder));
+  const Mark mark = newest_mark(disk, folder, names).value_or(Mark());
+  try {
+    // A new mark shows before its writer has synced it, and until then a power loss could take it back.
+    if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
+  } catch (const DiskError&) {  // for the run to report
+  }
+  return {mark.saved, mark.held};
+}
+
+Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }
+
+}  // namespace spikemux

@@ -1,12 +1,17 @@
 // Reads and moves the mark that says how far a run is saved.
+//
+// A mark says so twice: in its name, which appears at once, and in its checksummed content. Either may be
+// damaged. Intact content counts; otherwise the name does, unless it claims a step that no file has.
 #pragma once
 
 #include "checkpoint/names.hpp"
 
 namespace spikemux::checkpoint {
 
-/// The mark that counts among the names in a record's folder.
-std::optional<Mark> newest_mark(const std::vector<std::string>& names);
+/// The mark that counts, if there is any.
+std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
+/// The same for a caller that has listed the record's folder, and needs a mark that fits those `names`.
+std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
 
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance = {});
@@ -20,7 +25,8 @@ struct LastEpoch {
 /// `begun` is from newest_epochs_in().
 LastEpoch last_epoch_in(Disk& disk, const Path& run_folder, Epoch begun);
 
-/// Comes before a folder's first segment, so that a reader can take segments without a mark for damage.
+/// Comes before a folder's first segment or checkpoint, so that a reader can take those without a mark for
+/// damage. It also means that a mark which stands alone is durable, or says that nothing is saved.
 void ensure_mark(Disk& disk, const Path& run_folder);
 
 }  // namespace spikemux::checkpoint

@@ -1,6 +1,7 @@
 // What the files and folders of a run are called. Every name holds the epoch that made it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -45,8 +46,8 @@ struct SegmentId {
   friend auto operator<=>(const SegmentId&, const SegmentId&) = default;
 };
 
-/// A file beside the segments, whose name says how far the run is saved. The largest one counts. On several
-/// machines it holds the epoch's Communicator::attendance().
+/// A file beside the segments that says how far the run is saved. The largest one counts. On several machines
+/// it also holds the epoch's Communicator::attendance().
 struct Mark {
   Epoch epoch = 0;
   Step saved = 0;
@@ -54,6 +55,8 @@ struct Mark {
   bool ended = false;  ///< The run finished, or stopped on request.
   std::uint64_t recoveries = 0;
 
+  /// The record is ahead of the state after an end without a checkpoint, and while lost state is recomputed.
+  Step reached() const { return std::max(saved, held); }
   std::string name() const;
   static std::optional<Mark> parse(std::string_view name);
   friend auto operator<=>(const Mark&, const Mark&) = default;

@@ -10,14 +10,14 @@
 namespace spikemux::checkpoint {
 namespace {
 
-static_assert(sizeof(PartHeader) == 48 && sizeof(ItemEntry) == 24, "stored without padding");
+static_assert(sizeof(PartHeader) == 48, "stored without padding");
 
 constexpr std::size_t batch_bytes = 256 << 10;
 constexpr std::size_t scan_bytes = 256 << 10;
 constexpr SourceId no_source = std::numeric_limits<SourceId>::max();
 
 void check_item(const SealedFile& file, const ItemEntry& entry, ByteView item) {
-  if (checksum(item, entry.id) != entry.checksum) {
+  if (item_checksum(entry.id, item) != entry.checksum) {
     throw Damage(file.path(), fmt::format("the state of source {} has a wrong checksum", entry.id));
   }
 }
@@ -41,7 +41,7 @@ void PartWriter::add(SourceId id, ByteView item) {
   }
   ItemEntry& entry = claim_entry(id);
   entry.size = static_cast<std::uint32_t>(item.size());
-  entry.checksum = checksum(item, id);
+  entry.checksum = item_checksum(id, item);
   Batch* const batch = item.size() < batch_bytes / 2 ? take_batch() : nullptr;
   if (batch == nullptr) {
     entry.offset = append(item);
@@ -99,9 +99,9 @@ void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView t
   ByteWriter output(description);
   output.put(header);
   output.array(counts.to_bytes());
-  output.array(index_);
+  write_index(std::move(index_), output);
   output.array(tail);
-  output_.seal(FileKind::part, end_, description);
+  checkpoint::seal(output_.file(), FileKind::part, end_, description);
 }
 
 PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKind::part) {
@@ -110,23 +110,9 @@ PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKin
     ByteReader input(description);
     header_ = input.get<PartHeader>();
     counts_ = Counts::from_bytes(input.view());
-    index_ = input.array<ItemEntry>();
+    index_ = read_index(input, file_, header_.sources);
     tail_ = input.array<std::byte>();
-    check_index();
   });
-}
-
-void PartReader::check_index() const {
-  std::uint64_t least_id = 0;
-  std::uint64_t bytes = body_offset;
-  for (const ItemEntry& entry : index_) {
-    const bool inside = entry.offset <= file_.body_end() && entry.size <= file_.body_end() - entry.offset;
-    if (!inside || entry.id < least_id || entry.id >= header_.sources)
-      throw FormatError("its index is wrong");
-    least_id = entry.id + std::uint64_t{1};
-    bytes += entry.size;
-  }
-  if (bytes != file_.body_end()) throw FormatError("its items do not fill it");
 }
 
 void PartReader::read(SourceId id, Bytes& item) {
@@ -143,9 +129,7 @@ void PartReader::verify() const {
 }
 
 PartReader::Scan::Scan(const PartReader& part, double start) : part_(part), entries_(part.index_) {
-  std::sort(entries_.begin(), entries_.end(), [](const ItemEntry& a, const ItemEntry& b) {
-    return std::pair(a.offset, a.id) < std::pair(b.offset, b.id);
-  });
+  sort_by_offset(entries_);
   const auto first = static_cast<std::ptrdiff_t>(start * static_cast<double>(entries_.size()));
   std::rotate(entries_.begin(), entries_.begin() + first, entries_.end());
 }

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "checkpoint/counts.hpp"
+#include "checkpoint/item_index.hpp"
 #include "checkpoint/names.hpp"
 #include "checkpoint/sealed_file.hpp"
 
@@ -18,13 +19,6 @@ struct PartHeader {
   Digest model = 0;
   Digest placement = 0;
   std::uint64_t sources = 0;  ///< In all parts.
-};
-
-struct ItemEntry {
-  SourceId id = 0;
-  std::uint32_t size = 0;
-  std::uint64_t offset = 0;
-  Digest checksum = 0;
 };
 
 /// Throws Damage.
@@ -95,8 +89,6 @@ class PartReader final : public ItemReader {
   void verify() const;
 
  private:
-  void check_index() const;
-
   SealedFile file_;
   PartHeader header_;
   Counts counts_;

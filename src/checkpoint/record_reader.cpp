@@ -16,10 +16,11 @@ class RecordReader::Impl {
   Impl(Disk& disk, const Path& folder) : disk_(disk), folder_(record_in(folder)), names_(disk.list(folder_)) {
     despite_compaction([&] {
       const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
-      const std::optional<Mark> mark = newest_mark(names_);
-      if (!mark && segments.empty()) return;
+      const bool has_checkpoints = !parse_all<CheckpointId>(disk.list(checkpoints_in(folder))).empty();
+      const std::optional<Mark> mark = newest_mark(disk, folder, names_);
+      if (!mark && segments.empty() && !has_checkpoints) return;
       if (!mark) throw Damage(folder_, "the file that says how far it is saved is missing");
-      last_step_ = covered_through(segments, {0, std::max(mark->saved, mark->held)});
+      last_step_ = covered_through(segments, {0, mark->reached()});
       if (last_step_ < mark->held) throw_gap(last_step_);
     });
   }
@@ -83,8 +84,10 @@ Step RecordReader::last_step() const { return impl_->last_step(); }
 void RecordReader::skip_to(Step step) { impl_->skip_to(step); }
 std::span<const Spike> RecordReader::next() { return impl_->next(); }
 
-Step last_saved_step(Disk& disk, const Path& folder) {
-  return newest_mark(disk.list(record_in(folder))).value_or(Mark()).saved;
+Step verify_record(Disk& disk, const Path& folder) {
+  RecordReader reader(disk, folder);
+  while (!reader.next().empty()) continue;
+  return reader.last_step();
 }
 
 }  // namespace spikemux

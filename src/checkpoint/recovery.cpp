@@ -17,24 +17,29 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// The largest of all processes' marks.
+/// The largest of all processes' marks, with the most that any of them holds of the record.
 Mark agree_on_mark(const Context& context, const Mark& own) {
   const auto parse = [](ByteView name) {
     return Mark::parse({reinterpret_cast<const char*>(name.data()), name.size()}).value();
   };
-  const std::string name = own.name();
-  const ByteView text = text_bytes(name);
-  return parse(context.communicator.all_reduce(Channel::main, {text.begin(), text.end()},
-                                               [&](Bytes& total, ByteView other) {
-                                                 if (parse(total) < parse(other))
-                                                   total.assign(other.begin(), other.end());
-                                               }));
+  const auto encode = [](const Mark& mark) {
+    Bytes name;
+    ByteWriter(name).raw(text_bytes(mark.name()));
+    return name;
+  };
+  const auto merge = [&](Bytes& total, ByteView other) {
+    Mark first = parse(total);
+    Mark second = parse(other);
+    first.held = second.held = std::max(first.held, second.held);
+    total = encode(std::max(first, second));
+  };
+  return parse(context.communicator.all_reduce(Channel::main, encode(own), merge));
 }
 
 /// This site's mark for its leader, or else one that is below all that a run writes.
 Mark stored_mark(const Context& context) {
   const Mark none{.ended = true};
-  return context.leads() ? newest_mark(context.disk.list(record_in(context.folder))).value_or(none) : none;
+  return context.leads() ? newest_mark(context.disk, context.folder).value_or(none) : none;
 }
 
 /// Every site had the `reported` mark. Unless two still have it, a survivor may have slept through later
@@ -99,7 +104,7 @@ std::string describe_loss(const Choice& choice, Step saved, bool has_finished) {
 void restore_record(const Context& context, const RecordSurvey& record, Step step,
                     std::span<const Path> parts) {
   remove_unfinished_files(context);
-  if (step > 0 && context.keeps_record()) ensure_mark(context.disk, context.folder);
+  if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
   const StepRange only_in_tails = {std::min(record.whole_through(), step), step};
   Archive archive(context);
   record.restore(archive, only_in_tails.after);
@@ -108,12 +113,15 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
     for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());
     collect_record(context, archive, only_in_tails, tails);
   }
-  if (context.keeps_record()) archive.tidy(step);
+  if (!context.keeps_record()) return;
+  archive.prune(step);
+  archive.compact(step);
 }
 
 /// Returns the chosen checkpoint as it then is: in this layout, and on two sites if there are two.
 std::optional<CheckpointId> restore_checkpoint(const Context& context, const Choice& choice) {
   if (!choice.id || choice.parts.in_place) return choice.id;
+  context.communicator.barrier(Channel::main);  // every folder now has a mark
   return rewrite_checkpoint(context, choice.step(), choice.parts.supplied);
 }
 
@@ -127,7 +135,7 @@ Counts load(const Context& context, Simulation& simulation, const Choice& choice
 }
 
 StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
-                         Step saved, RunObserver& observer) {
+                         Step saved, Step held, RunObserver& observer) {
   const RecordSurvey record(context, observer);
   const bool may_have_finished = !options.needs_final_state && record.whole_through() >= options.last_step;
   const std::optional<Counts> summary =
@@ -138,7 +146,8 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
   }
 
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
-  restore_record(context, record, start.step, choice.parts.supplied);
+  start.held = std::max(start.step, std::min(held, record.whole_through()));
+  restore_record(context, record, start.held, choice.parts.supplied);
   start.checkpoint = restore_checkpoint(context, choice);
   if (summary) {
     if (context.rank() == 0) start.counts = *summary;
@@ -178,19 +187,19 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
                       RunObserver& observer) {
   const Mark stored = stored_mark(context);
   const Mark mark = agree_on_mark(context, stored);
-  // A run that finished without a checkpoint holds more of the record than it has saved of its state.
-  if (const Step reached = std::max(mark.saved, mark.held); options.last_step < reached) {
-    throw InputError(
-        fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step));
+  if (options.last_step < mark.reached()) {
+    throw InputError(fmt::format("the run is saved up to step {}, and cannot end at step {}", mark.reached(),
+                                 options.last_step));
   }
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
-  StartingPoint start = find_start(context, simulation, options, std::max(mark, reported).saved, observer);
+  StartingPoint start =
+      find_start(context, simulation, options, std::max(mark, reported).saved, mark.held, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
   declare_saved(
       context,
-      {.epoch = context.epoch, .saved = start.saved, .held = start.step, .recoveries = start.recoveries});
+      {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries});
   remove_probe(context);
   if (start.checkpoint) remove_outdated(context, *start.checkpoint, options, observer);
   return start;

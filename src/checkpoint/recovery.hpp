@@ -19,6 +19,7 @@ struct RecoveryOptions {
 struct StartingPoint {
   Step step = 0;
   Step saved = 0;  ///< Below `step` only for a run that has finished without a checkpoint.
+  Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
   std::optional<CheckpointId> checkpoint = {};
   Counts counts = {};  ///< This process's share.
   std::uint64_t recoveries = 0;

@@ -66,7 +66,7 @@ class Runner {
   Mark mark_of_earlier_call() const {
     const Epoch joined = communicator_.liveness().epoch;
     if (joined == 0 || !is_first_on_machine(communicator_)) return {};
-    const Mark mark = newest_mark(disk_.list(record_in(options_.folder))).value_or(Mark());
+    const Mark mark = newest_mark(disk_, options_.folder).value_or(Mark());
     return mark.epoch == joined ? Mark{.epoch = joined, .saved = mark.saved} : Mark();
   }
 

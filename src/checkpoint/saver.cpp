@@ -59,6 +59,7 @@ T Saver::pop(std::deque<T>& queue) {
 Saver::Saver(const Context& context, const StartingPoint& start)
     : context_(context),
       recoveries_(start.recoveries),
+      held_at_start_(start.held),
       saved_step_(start.saved),
       packed_counts_(start.counts),
       packed_step_(start.step),
@@ -76,17 +77,26 @@ void Saver::submit(Job job) {
     }
   }
   await(simulation, [&] { return jobs_.size() < max_queued_jobs && backlog_bytes_ < max_backlog_bytes; });
-  update([&] { jobs_.push_back(std::move(job)); });
+  update([&] {
+    if (job.ends_run) last_step_ = job.step;
+    jobs_.push_back(std::move(job));
+  });
 }
 
 void Saver::await_saved(Step step) {
   await(simulation, [&] { return saved_step() >= step; });
 }
 
-Counts Saver::finish() {
+Counts Saver::finish(bool verifies_record) {
+  std::exception_ptr damage;
+  try {
+    if (verifies_record && context_.keeps_record()) Archive(context_).verify();
+  } catch (const Damage&) {
+    damage = std::current_exception();  // for after the save, so that the recovery need not simulate again
+  }
   await(simulation, [&] { return final_counts_.has_value(); });
   stop_tasks();
-  if (error_) std::rethrow_exception(error_);
+  if (error_ || damage) std::rethrow_exception(error_ ? error_ : damage);
   return *final_counts_;
 }
 
@@ -162,13 +172,16 @@ void Saver::collect_backlog() {
   while (await(collector, [&] { return !backlog_.empty(); })) {
     const Backlog backlog = copy_backlog(offer_bytes);
     const Step collected = collect_record(context_, archive, backlog.range, std::span(&backlog.blocks, 1));
+    if (context_.keeps_record()) archive.prune(collected);
+    bool is_last = false;
     update([&] {
       collected_step_ = collected;
+      is_last = collected == last_step_;
       for (; !backlog_.empty() && backlog_.front().last <= collected; backlog_.pop_front()) {
         backlog_bytes_ -= backlog_.front().blocks->size();
       }
     });
-    if (context_.keeps_record()) archive.tidy(collected);
+    if (context_.keeps_record() && !is_last) archive.compact(collected);
   }
 }
 
@@ -189,8 +202,8 @@ void Saver::commit(const Commit& commit) {
   // On one machine the wait is short, and lets a reader of the record see every saved step.
   const bool needs_record = job.ends_run || context_.communicator.machines().count() == 1;
   const auto has_record = [&] {
-    mark.held = std::min(collected_step_, job.step);
-    return !needs_record || mark.held == job.step;
+    mark.held = std::max(std::min(collected_step_, job.step), held_at_start_);
+    return !needs_record || collected_step_ >= job.step;
   };
   if (!await(committer, has_record)) return;
 

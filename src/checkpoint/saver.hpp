@@ -37,8 +37,9 @@ class Saver {
   void submit(Job job);
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
   void await_saved(Step step);
-  /// Waits for the job that ends the run, and returns the whole run's counts.
-  Counts finish();
+  /// Waits for the job that ends the run, and returns the whole run's counts. Meanwhile it can read the whole
+  /// record, so that damage from the course of the run ends the epoch, and is mended.
+  Counts finish(bool verifies_record);
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 
@@ -82,6 +83,7 @@ class Saver {
 
   const Context& context_;
   const std::uint64_t recoveries_;
+  const Step held_at_start_;
   std::atomic<Step> saved_step_;
   std::array<std::unique_ptr<Signal>, waiter_count> signals_;
 
@@ -95,6 +97,7 @@ class Saver {
   std::deque<Batch> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;
   Step collected_step_;
+  std::optional<Step> last_step_;  // of the job that ends the run
   std::optional<Counts> final_counts_;
   bool stopping_ = false;
   std::exception_ptr error_;

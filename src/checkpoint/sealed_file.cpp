@@ -48,6 +48,14 @@ void make_durable_folder(Disk& disk, const Path& folder) {
   }
 }
 
+void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description) {
+  Prefix prefix{.kind = kind};
+  prefix.check = prefix.expected_check();
+  file.write(0, bytes_of(prefix));
+  file.write(body_end, description);
+  file.write(body_end + description.size(), bytes_of(Footer{body_end, checksum(description, body_end)}));
+}
+
 NewFile::NewFile(Disk& disk, Path path) : disk_(disk), path_(std::move(path)), unfinished_(path_) {
   unfinished_ += unfinished_suffix;
   file_ = disk_.create(unfinished_);
@@ -62,14 +70,6 @@ NewFile::~NewFile() {
   }
 }
 
-void NewFile::seal(FileKind kind, std::uint64_t body_end, ByteView description) {
-  Prefix prefix{.kind = kind};
-  prefix.check = prefix.expected_check();
-  file_->write(0, bytes_of(prefix));
-  file_->write(body_end, description);
-  file_->write(body_end + description.size(), bytes_of(Footer{body_end, checksum(description, body_end)}));
-}
-
 void NewFile::publish() {
   file_->sync();
   disk_.rename(unfinished_, path_);
@@ -79,7 +79,7 @@ void NewFile::publish() {
 SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
     : path_(std::move(path)), file_(disk.open(path_)) {
   if (!file_) throw Damage(path_, "it is missing");
-  check_prefix(kind);
+  read_prefix(kind);
   const std::uint64_t size = file_->size();
   if (size < body_offset + sizeof(Footer)) throw Damage(path_, "it ends too early");
   const std::uint64_t footer_offset = size - sizeof(Footer);
@@ -116,7 +116,7 @@ void SealedFile::read_exactly(std::uint64_t offset, std::span<std::byte> into) c
   }
 }
 
-void SealedFile::check_prefix(FileKind kind) const {
+void SealedFile::read_prefix(FileKind kind) {
   Prefix prefix;
   read_exactly(0, writable_bytes_of(prefix));
   if (prefix.magic != Prefix().magic || prefix.check != prefix.expected_check()) {
@@ -127,6 +127,7 @@ void SealedFile::check_prefix(FileKind kind) const {
                                  path_.string(), prefix.version, format_version));
   }
   if (prefix.kind != kind) throw Damage(path_, "it is another kind of file");
+  version_ = prefix.version;
 }
 
 }  // namespace spikemux::checkpoint

@@ -9,11 +9,11 @@
 
 namespace spikemux::checkpoint {
 
-inline constexpr std::uint32_t format_version = 1;
+inline constexpr std::uint32_t format_version = 2;
 inline constexpr std::uint64_t body_offset = 24;
 inline constexpr std::string_view unfinished_suffix = ".tmp";
 
-enum class FileKind : std::uint32_t { part = 1, segment = 2, summary = 3 };
+enum class FileKind : std::uint32_t { part = 1, segment = 2, summary = 3, mark = 4 };
 
 /// A stored file is missing, unreadable or not what was written.
 struct Damage : FormatError {
@@ -39,6 +39,9 @@ auto naming_damage(const Path& file, const Read& read) {
 /// Makes a folder and its missing parents, so that they survive a power loss.
 void make_durable_folder(Disk& disk, const Path& folder);
 
+/// Writes the prefix, and the description after a body that ends at `body_end`.
+void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description);
+
 /// A file that gets its name only once its content is synced. Unless published, it is removed.
 class NewFile {
  public:
@@ -48,8 +51,6 @@ class NewFile {
   ~NewFile();
 
   File& file() { return *file_; }
-  /// Writes the prefix, and the description after a body that ends at `body_end`.
-  void seal(FileKind kind, std::uint64_t body_end, ByteView description);
   /// The name is durable once the caller has synced the folder.
   void publish();
 
@@ -67,6 +68,7 @@ class SealedFile {
   SealedFile(Disk& disk, Path path, FileKind kind);
 
   const Path& path() const { return path_; }
+  std::uint32_t version() const { return version_; }
   std::uint64_t body_end() const { return body_end_; }
   Bytes read_description() const;
   /// Replaces `into` by a piece of the body.
@@ -76,10 +78,11 @@ class SealedFile {
 
  private:
   void read_exactly(std::uint64_t offset, std::span<std::byte> into) const;
-  void check_prefix(FileKind kind) const;
+  void read_prefix(FileKind kind);
 
   Path path_;
   std::unique_ptr<File> file_;
+  std::uint32_t version_ = 0;
   std::uint64_t body_end_ = 0;
   std::uint64_t description_bytes_ = 0;
   Digest description_checksum_ = 0;

@@ -25,7 +25,7 @@ void SegmentWriter::append(ByteView blocks) {
 }
 
 void SegmentWriter::finish() {
-  file_.seal(FileKind::segment, end_, bytes_of(SegmentDescription{id_, model_}));
+  seal(file_.file(), FileKind::segment, end_, bytes_of(SegmentDescription{id_, model_}));
   file_.publish();
   disk_.sync_folder(folder_);
 }

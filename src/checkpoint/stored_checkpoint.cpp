@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "checkpoint/part.hpp"
 #include "spikemux/record.hpp"
@@ -28,8 +29,8 @@ class AllItems final : public ItemReader {
   }
 
   Digest model() const { return model_; }
-  std::size_t missing_parts() const {
-    return std::count_if(parts_.begin(), parts_.end(), [](const Part& part) { return part.files.empty(); });
+  bool is_whole() const {
+    return std::none_of(parts_.begin(), parts_.end(), [](const Part& part) { return part.files.empty(); });
   }
 
   void read(SourceId id, Bytes& item) override {
@@ -81,23 +82,30 @@ class AllItems final : public ItemReader {
   std::vector<Item> items_;
 };
 
+/// Only those that the folder has a share of: a subfolder may hold some other run's.
+std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Step step) {
+  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk.list(checkpoints_in(folder)));
+  std::erase_if(ids, [&](const CheckpointId& id) { return id.step != step; });
+  sort_newest_first(ids);
+  return ids;
+}
+
 }  // namespace
 
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
-  const Step saved = last_saved_step(disk, folder);
-  std::string problem;
-  for (const CheckpointId& id : checkpoints_at(disk, folder)) {
-    if (id.step > saved) continue;
-    auto items = std::make_unique<AllItems>(disk, folder, id);
-    if (items->missing_parts() == 0) return {id.step, items->model(), std::move(items)};
-    if (!problem.empty()) continue;
-    problem = fmt::format(
-        "{} of the {} parts of the checkpoint of step {} are missing or damaged in {}; if the run used "
-        "several "
-        "machines, copy their folders into this one",
-        items->missing_parts(), id.parts, id.step, folder.string());
+  // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
+  for (Step saved = last_saved_step(disk, folder);;) {
+    if (saved == 0) throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
+    for (const CheckpointId& id : candidates(disk, folder, saved)) {
+      auto items = std::make_unique<AllItems>(disk, folder, id);
+      if (items->is_whole()) return {id.step, items->model(), std::move(items)};
+    }
+    if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
+    throw InputError(
+        fmt::format("parts of the checkpoint of step {} are missing or damaged in {}; if the run used "
+                    "several machines, copy their folders into this one",
+                    saved, folder.string()));
   }
-  throw InputError(problem.empty() ? fmt::format("{} holds no saved checkpoint", folder.string()) : problem);
 }
 
 }  // namespace spikemux

@@ -31,7 +31,7 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   output.put(step);
   output.raw(counts.to_bytes());
   NewFile file(context.disk, folder / SummaryId{step, context.epoch}.name());
-  file.seal(FileKind::summary, body_offset, description);
+  seal(file.file(), FileKind::summary, body_offset, description);
   file.publish();
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
     if (id.epoch < context.epoch) context.disk.remove(folder / id.name());

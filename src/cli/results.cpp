@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
@@ -16,8 +17,13 @@
 namespace spikemux::cli {
 namespace {
 
+/// Readers take the time grid and the populations from the model file, so that must be intact.
 const Path& run_in(const Path& folder) {
   if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
+  auto files = launch::readable_manifest(folder).value_or(launch::Manifest()).files;
+  std::erase_if(files, [](const launch::StoredFile& file) { return file.name != "model.toml"; });
+  const std::string damage = launch::find_damage(launch::model_folder(folder), files);
+  if (!damage.empty()) throw InputError(damage);
   return folder;
 }
 
@@ -29,62 +35,66 @@ SynapseType synapse_type_named(const sim::Model& model, const std::string& name)
   return static_cast<SynapseType>(found - names.begin());
 }
 
-constexpr std::string_view unfinished = "the run has not finished";
-constexpr std::string_view held_elsewhere = "the whole record is on the machine with host index 0";
+/// A folder that is asked for its record.
+class Recorded {
+ public:
+  /// Refuses a folder whose record is shorter than its report says.
+  explicit Recorded(const Path& folder) : folder_(run_in(folder)), ending_(launch::read_ending(folder)) {
+    const Step held = RecordReader(*make_system_disk(), folder).last_step();
+    if (!ending_ || held >= ending_->last_step) return;
+    throw InputError(
+        fmt::format("{} holds the record only up to step {} of {}; the whole record is on the machine with "
+                    "host index 0, and resume restores it if it was lost there",
+                    folder.string(), held, ending_->last_step));
+  }
 
-/// The last step, if the run has finished.
-std::optional<Step> finished_at(const Path& folder) {
-  const auto ending = launch::read_ending(folder);
-  if (!ending || ending->state != launch::State::finished) return {};
-  return ending->last_step;
-}
+  const Path& folder() const { return folder_; }
+  bool has_finished() const { return ending_ && ending_->state == launch::State::finished; }
 
-void note_if_unfinished(const Path& folder, Step last_held) {
-  const auto end = finished_at(folder);
-  if (end && last_held >= *end) return;
-  launch::say(
-      fmt::format("{}; this is the record up to step {}", end ? held_elsewhere : unfinished, last_held));
-}
+  void note_if_unfinished(Step last_read) const {
+    if (has_finished()) return;
+    launch::say(fmt::format("the run has not finished; this is the record up to step {}", last_read));
+  }
 
-/// Equal parts of finished runs say nothing about their records, and nor do two that have not begun.
-void require_comparable_record(const Path& folder, Step last_held) {
-  const auto end = finished_at(folder);
-  if (end ? last_held >= *end : last_held > 0) return;
-  throw InputError(fmt::format("{} holds the record only up to step {}; {}", folder.string(), last_held,
-                               end ? held_elsewhere : unfinished));
-}
+ private:
+  Path folder_;
+  std::optional<launch::Ending> ending_;
+};
 
-/// Says why a finished run has no checkpoint of its end. Empty if it should have one.
-std::string describe_unsaved_end(const Path& folder, const launch::Manifest& manifest) {
-  if (manifest.reference) return "a reference keeps no learned weights";
-  const auto ending = launch::read_ending(folder);
-  if (!ending || ending->last_saved_step == ending->last_step) return {};
-  return "the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for";
+/// Learned weights are those of the last saved step, so a run that has reached its end must have saved there.
+void require_current_checkpoint(const Path& folder, const launch::Manifest& manifest, Step last_step) {
+  if (manifest.reference) throw InputError(folder.string() + ": a reference keeps no learned weights");
+  const Step ended = launch::read_ending(folder).value_or(launch::Ending()).last_step;
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  if (stored.saved >= ended && (stored.saved == last_step || stored.recorded < last_step)) return;
+  throw InputError(fmt::format(
+      "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
+      folder.string()));
 }
 
 }  // namespace
 
 int compare(const Arguments& arguments) {
-  const sim::Comparison comparison =
-      sim::compare_runs(run_in(arguments.request.folder), run_in(arguments.second_folder));
-  if (comparison.equal) {
-    require_comparable_record(arguments.request.folder, comparison.steps);
-    require_comparable_record(arguments.second_folder, comparison.steps);
+  const std::array runs{Recorded(arguments.request.folder), Recorded(arguments.second_folder)};
+  const sim::Comparison comparison = sim::compare_runs(runs[0].folder(), runs[1].folder());
+  for (const Recorded& run : runs) {
+    if (!comparison.equal || comparison.steps > 0 || run.has_finished()) continue;
+    throw InputError(run.folder().string() + " holds nothing to compare; the run has not finished");
   }
   fmt::print("{}\n", comparison.summary);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
 }
 
 int spikes(const Arguments& arguments) {
-  const Path& folder = run_in(arguments.request.folder);
-  note_if_unfinished(folder,
-                     sim::export_spikes(folder, arguments.format, arguments.filter, arguments.output));
+  const Recorded run(arguments.request.folder);
+  run.note_if_unfinished(
+      sim::export_spikes(run.folder(), arguments.format, arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
 int plot(const Arguments& arguments) {
-  const Path& folder = run_in(arguments.request.folder);
-  note_if_unfinished(folder, sim::plot_run(folder, arguments.filter, arguments.output));
+  const Recorded run(arguments.request.folder);
+  run.note_if_unfinished(sim::plot_run(run.folder(), arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
@@ -93,18 +103,12 @@ int weights(const Arguments& arguments) {
   const launch::Manifest manifest = launch::read_manifest(folder).value();
   const sim::Model model = launch::load_model_copy(folder, manifest);
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
-  const std::string unsaved = describe_unsaved_end(folder, manifest);
-  if (!unsaved.empty() && sim::needs_checkpoint(model, type) &&
-      last_saved_step(*make_system_disk(), folder) == 0) {
-    throw InputError(fmt::format("{}: {}", folder.string(), unsaved));
-  }
+  if (sim::needs_checkpoint(model, type)) require_current_checkpoint(folder, manifest, model.last_step);
   Step step = 0;
   sim::export_weights(model.step_ms, arguments.output,
                       [&](const sim::WeightRow& row) { step = sim::read_weights(model, folder, type, row); });
   if (step > 0 && step < model.last_step) {
-    const std::string_view gone = "the last checkpoint is not whole in this folder";
-    const std::string_view why = !unsaved.empty() ? unsaved : finished_at(folder) ? gone : unfinished;
-    launch::say(fmt::format("{}; these are the weights after step {}", why, step));
+    launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
   }
   return launch::exit_finished;
 }

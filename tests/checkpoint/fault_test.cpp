@@ -13,6 +13,15 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+/// Makes the first digit of the name's `nth` number a 9.
+std::string with_a_larger_number(std::string name, std::size_t nth) {
+  constexpr const char* digits = "0123456789";
+  std::size_t at = name.find_first_of(digits);
+  for (; nth > 0; --nth) at = name.find_first_of(digits, name.find_first_not_of(digits, at));
+  name.at(name.at(at) == '0' && std::isdigit(name.at(at + 1)) != 0 ? at + 1 : at) = '9';
+  return name;
+}
+
 class Faults : public ToyRun {
  protected:
   void spoil_all(Machine machine) const {
@@ -220,6 +229,64 @@ TEST_F(Faults, DamageFoundWhileCompactingIsMendedFromTheOtherKeeper) {
   EXPECT_THAT(finish(2, 2, 1000).notices, HasSubstr(".spikes is damaged"));
 }
 
+TEST_F(Faults, DamageToTheRecordDuringARunIsMendedBeforeItEnds) {
+  for (const Machine machines : {1, 2}) {
+    for (const bool removes : {false, true}) {
+      folder_of = [=](Machine machine) { return 100 * removes + 10 * machines + machine; };
+      bool is_due = false;
+      after_interval = [&](Communicator& communicator, Step step) {
+        if (communicator.rank() != 0 || step != 35 || !std::exchange(is_due, false)) return;
+        const Path segment = files_in(folder(), ".spikes").at(0);
+        removes ? void(std::filesystem::remove(segment)) : spoil(segment);
+      };
+      finish(2, machines, 25);
+      is_due = true;
+      EXPECT_THAT(finish(2, machines, 35).starts,
+                  ElementsAre(25, machines == 1 ? testing::Le(20)
+                                                : testing::Matcher<Step>(testing::Ge(removes ? 25 : 35))));
+    }
+  }
+}
+
+TEST_F(Faults, AnyDigitInAnyNameOnOneDiskMayChange) {
+  policy.period = 100;
+  int round = 0;
+  folder_of = [&](Machine machine) { return 2 * round + machine; };
+  for (const Machine victim : {0, 1}) {
+    for (const std::string_view kind : {"saved", "steps", "step0"}) {
+      for (std::size_t number = 0; number < (kind == "saved" ? 4 : 3); ++number, ++round) {
+        finish(2, 2, 10);
+        const Path parent = folder(victim) / (kind == "step0" ? "checkpoints" : "record");
+        const std::vector<std::string> names = disk.list(parent);
+        const std::string name =
+            *std::ranges::find_if(names, [&](auto& each) { return each.starts_with(kind); });
+        std::filesystem::rename(parent / name, parent / with_a_larger_number(name, number));
+        if (round % 2 == 1 && kind == "saved")
+          std::filesystem::resize_file(files_in(parent, ".ended").at(0), 0);
+        EXPECT_EQ(finish(2, 2, 20).result.first_step, 10U) << name << ", number " << number;
+        EXPECT_EQ(last_saved_step(disk, folder(victim)), 20U);
+      }
+    }
+  }
+}
+
+TEST_F(Faults, ARecordStaysReadableWhileItsStepsAreSimulatedAgain) {
+  policy.when = When::never;
+  finish(4, 2, 50);
+  const auto expect_record = [&] {
+    for (const Machine machine : {0, 1})
+      EXPECT_EQ(read_record(folder(machine)), simulate_plainly(model, 50).record);
+  };
+  std::filesystem::remove_all(folder(0));
+  crash_at(20, 4, 2);
+  expect_record();
+  wants_stop = [](Rank, Step step) { return step == 20; };
+  run_all(4, 2, 100);
+  expect_record();
+  EXPECT_THAT(finish(4, 2, 50).intervals, IsEmpty());
+  EXPECT_EQ(finish(4, 2, 100).result.first_step, 25U);
+}
+
 TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
   finish(4, 4, 100);
   std::filesystem::rename(folder(2), scratch.path() / "away2");
@@ -228,7 +295,7 @@ TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
   const Outcome outcome = run_all(4, 4, 100)[0];
   EXPECT_THAT(outcome.notices, HasSubstr("rank 2 of 4; recomputing from the start"));
   EXPECT_EQ(last_saved_step(disk, folder()), 45U);
-  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 45).record);
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 100).record);  // what is intact stays readable
 
   std::filesystem::rename(scratch.path() / "away2", folder(3) / "found");
   EXPECT_EQ(finish(4, 4, 120).result.first_step, 100U);
@@ -317,7 +384,7 @@ TEST_F(Faults, ALaterFormatIsRefused) {
   output.put(checksum(prefix));
   std::fstream(checkpoints(1).back() / "part3.state", std::ios::in | std::ios::out | std::ios::binary)
       .write(reinterpret_cast<const char*>(prefix.data()), static_cast<std::streamsize>(prefix.size()));
-  expect_refusal(100, "format version 2");
+  expect_refusal(100, "format version 3");
 }
 
 }  // namespace

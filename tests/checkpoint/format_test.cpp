@@ -56,9 +56,11 @@ TEST_F(Formats, AVersionOneRunCanBeReadAndResumed) {
 }
 
 TEST_F(Formats, EveryFlippedBitAndEveryTruncationIsNoticed) {
+  finish(2, 1, 10);
   const Path segment = files_in(version_one(), ".spikes").at(0);
   const SegmentId id = SegmentId::parse(segment.filename().string()).value();
-  for (const Path& file : {files_in(version_one(), ".state").at(0), segment}) {
+  for (const Path& file :
+       {files_in(version_one(), ".state").at(0), files_in(folder(), ".state").at(0), segment}) {
     const auto accepts = [&](ByteView bytes) {
       return (file == segment ? read_as_segment(bytes, id) : read_as_part(bytes)).has_value();
     };
@@ -81,8 +83,9 @@ TEST_F(Formats, MutatedFilesAreReadOrRefusedEvenWithRightChecksums) {
   const std::string name = Mark{7, 20, 15, true, 3}.name();
   const ByteView name_bytes = text_bytes(name);
 
+  finish(2, 1, 10);
   std::mt19937_64 random(1);
-  for (const Bytes& seed : {content_of(files_in(version_one(), ".state").at(0)), bare_block,
+  for (const Bytes& seed : {content_of(files_in(folder(), ".state").at(0)), bare_block,
                             Bytes(name_bytes.begin(), name_bytes.end())}) {
     ASSERT_GT(read_anything(seed), 0);
     int accepted = 0;

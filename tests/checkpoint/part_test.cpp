@@ -46,6 +46,15 @@ TEST_F(Part, TakesAndGivesItemsOnManyWorkersAtOnce) {
   EXPECT_THROW(reader.read(2, item), UsageError);
 }
 
+TEST_F(Part, TakesUnderEightBytesBesideASmallItem) {
+  constexpr SourceId items = 10'000;
+  const Bytes item(70);
+  PartWriter writer(*disk, path, Placement::round_robin(256 * items, 256), 0);
+  for (SourceId i = 0; i < items; ++i) writer.add(256 * i, item);
+  writer.seal({}, {}, {});
+  EXPECT_LT(writer.output().file().size(), items * (item.size() + 8));
+}
+
 TEST_F(Part, RefusesForeignRepeatedAndMissingItemsAndLeavesNoFile) {
   {
     PartWriter writer(*disk, path, Placement::round_robin(4, 2), 1);

@@ -72,7 +72,7 @@ Bytes resealed_part(ByteView input) {
   const auto body_end = std::clamp<std::uint64_t>(ByteReader(input.last(footer_bytes)).get<std::uint64_t>(),
                                                   body_offset, content.size());
   OneFileDisk disk(content);
-  NewFile(disk, "part").seal(FileKind::part, body_end, content.subspan(body_end));
+  seal(*disk.create("part"), FileKind::part, body_end, content.subspan(body_end));
   return disk.bytes;
 }
 

@@ -80,7 +80,7 @@ def test_a_machine_that_is_resumed_after_the_others_have_finished(lab):
     cluster = Cluster(lab, 2)
     assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
     assert cluster.resume(0, *lab.soon(), "--timeout", 1).end() == 3
-    late = cluster.resume(0, "--timeout", 5)
+    late = cluster.resume(0, "--duration", 200, "--timeout", 5)
     assert late.end() == 0 and "finished at" in late.log
     lab.check()
 

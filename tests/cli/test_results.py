@@ -177,7 +177,7 @@ def test_weights_of_runs_without_a_last_checkpoint(lab):
     lab.call("run", MODEL, "--out", "never", "--checkpoint-every", "never")
     assert "--checkpoint-every auto" in weights("never", expect=2).stderr
     lab.call("resume", "run", "--duration", 200, "--checkpoint-every", "never")
-    assert re.search("ended without a checkpoint.* after step 10", weights("run").stderr)
+    assert "ended without a checkpoint" in weights("run", expect=2).stderr
 
     for folder in ("run", "never"):
         lab.call("resume", folder, "--checkpoint-every", "auto")

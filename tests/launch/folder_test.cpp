@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include "checkpoint/mark.hpp"
+#include "launch/folder/checked_json.hpp"
 #include "launch/folder/folder_lock.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/secret.hpp"
@@ -39,6 +41,21 @@ TEST(Secret, IsExposedOnlyIfItsFoldersAreToo) {
   EXPECT_FALSE(is_exposed(0700, 0644));
   EXPECT_FALSE(is_exposed(0755, 0600));
   EXPECT_TRUE(is_readable_by_all("/dev/null"));
+}
+
+TEST(CheckedJson, NoFlippedBitChangesAValue) {
+  const Json object = {{"format", 2}, {"duration", "30000"}, {"seconds", 0.1}};
+  std::string text = checked_text(object);
+  ASSERT_EQ(parse_checked(text, 2), object);
+  EXPECT_THROW(parse_checked(text, 1), LaterFormat);
+  for (std::size_t bit = 0; bit < 8 * text.size(); ++bit) {
+    std::string damaged = text;
+    damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
+    try {
+      EXPECT_EQ(parse_checked(damaged, 2), object) << damaged;
+    } catch (const FormatError&) {
+    }
+  }
 }
 
 class Status : public testing::Test {
@@ -96,12 +113,11 @@ TEST_F(Status, RanksDoNotOutliveTheirLauncher) {
   EXPECT_THAT(read().pids, IsEmpty());
 }
 
-TEST_F(Status, AfterARollbackOnlyTheDoneStepGoesBack) {
+TEST_F(Status, AfterARollbackTheDoneStepGoesBack) {
   const auto behind =
       process({.index = 0, .state = State::running, .epoch = 1, .done_step = 90, .last_saved_step = 30});
   const auto ahead = process({.index = 1, .state = State::running, .epoch = 2, .done_step = 45});
   EXPECT_EQ(read().done_step, 45);
-  EXPECT_EQ(read().last_saved_step, 30);
 }
 
 TEST_F(Status, ADeadRanksStepCountsUnlessALivingOneWroteLater) {
@@ -114,9 +130,12 @@ TEST_F(Status, ADeadRanksStepCountsUnlessALivingOneWroteLater) {
   EXPECT_EQ(read().done_step, 90);
 }
 
-TEST_F(Status, TheSavedStepSurvivesRestartsAndOtherLayouts) {
-  process({.index = 7, .last_saved_step = 30});
-  process({.index = 7});
+TEST_F(Status, TheSavedStepIsTheMarksAndSurvivesRestartsAndOtherLayouts) {
+  const auto disk = make_system_disk();
+  disk->make_folder(checkpoint::record_in(folder_.path()));
+  checkpoint::put_mark(*disk, folder_.path(), {.epoch = 1, .saved = 30});
+  process({.index = 7, .last_saved_step = 60});
+  EXPECT_EQ(read().last_saved_step, 30);
   launcher()->supersede_others();
   EXPECT_EQ(read_process_statuses(folder_.path()).size(), 1);
   EXPECT_EQ(read().last_saved_step, 30);

@@ -63,11 +63,11 @@ def refusals(client: Client) -> Claims:
 
 
 def later_format(client: Client) -> Claims:
-    """The newest checkpoint gets the header of format 2, with the checksum that belongs to it."""
+    """The newest checkpoint gets the header of format 3, with the checksum that belongs to it."""
     client.do(f"{RUN} --out run")
     checksum = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
     checksum.restype, checksum.argtypes = ctypes.c_uint64, [ctypes.c_char_p, ctypes.c_size_t]
-    header = struct.pack("<8sII", b"spikemux", 2, 1)
+    header = struct.pack("<8sII", b"spikemux", 3, 1)
     files = client.stored("run")
     with client.stored("run", "*.state")[-1].open("r+b") as part:
         part.write(header + struct.pack("<Q", checksum(header, len(header))))
@@ -89,7 +89,6 @@ def damage_on_the_only_disk(client: Client) -> Claims:
 def damaged_marks(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}}", 3)
     marks = [client.stored(f"run{index}", "*.ended")[-1] for index in range(3)]
-    yield Claim("a mark holds 8 bytes a machine, and a checksum", marks[0].stat().st_size, 32)
     flip_a_bit(marks[0], 7)
     marks[1].write_bytes(b"")
     marks[2].write_bytes(b"\xff" * 1001)

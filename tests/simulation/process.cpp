@@ -118,7 +118,8 @@ void Process::on_connect() {
   std::vector<std::string> names;
   for (const Path& file : volume->files_in(checkpoint::record_in(run_folder)))
     names.push_back(file.filename());
-  mark = checkpoint::newest_mark(names);
+  const auto marks = checkpoint::parse_all<checkpoint::Mark>(names);
+  mark = marks.empty() ? std::nullopt : std::optional(std::ranges::max(marks));
   resume_floor = around_.checker.resume_floor();
   received_ = 0;
   intervals_since_request_ = 0;

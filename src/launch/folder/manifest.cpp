@@ -2,15 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
+#include "launch/folder/checked_json.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-using Json = nlohmann::ordered_json;
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 
 Path manifest_file(const Path& folder) { return folder / "run.json"; }
 
@@ -33,14 +31,11 @@ std::string to_text(const Manifest& manifest) {
                      {"revision", manifest.revision},  {"model_digest", hex(manifest.model)},
                      {"options", manifest.options},    {"model_files", files},
                      {"reference", manifest.reference}};
-  return json.dump(2) + "\n";
+  return checked_text(json);
 }
 
 Manifest manifest_from(std::string_view text) try {
-  const Json json = Json::parse(text);
-  if (json.at("format") != format_version) {
-    throw FormatError(fmt::format("it has format {}, not {}", json.at("format").dump(), format_version));
-  }
+  const Json json = parse_checked(text, format_version);
   Manifest manifest{from_hex(json.at("run")),
                     json.at("revision"),
                     from_hex(json.at("model_digest")),
@@ -49,8 +44,8 @@ Manifest manifest_from(std::string_view text) try {
                     json.at("reference")};
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   return manifest;
-} catch (const Json::parse_error& error) {
-  throw FormatError(fmt::format("it stops being JSON at byte {}", error.byte));
+} catch (const LaterFormat&) {
+  throw;
 } catch (const std::exception& error) {
   throw FormatError(error.what());
 }
@@ -64,8 +59,16 @@ std::optional<Manifest> read_manifest(const Path& folder) try {
   const auto text = read_file(manifest_file(folder));
   if (!text) return {};
   return manifest_from(*text);
+} catch (const LaterFormat& error) {
+  throw LaterFormat(fmt::format("{} cannot be read: {}", manifest_file(folder).string(), error.what()));
 } catch (const FormatError& error) {
   throw FormatError(fmt::format("{} cannot be read: {}", manifest_file(folder).string(), error.what()));
+}
+
+std::optional<Manifest> readable_manifest(const Path& folder) try {
+  return read_manifest(folder);
+} catch (const FormatError&) {
+  return {};
 }
 
 void write_manifest(const Path& folder, const Manifest& manifest) {

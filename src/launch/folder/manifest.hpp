@@ -32,8 +32,10 @@ std::string to_text(const Manifest& manifest);
 Manifest manifest_from(std::string_view text);
 
 bool has_manifest(const Path& folder);
-/// Empty if there is none. Throws FormatError if it is damaged.
+/// Empty if there is none. Throws FormatError if it is damaged, and InputError for a later format.
 std::optional<Manifest> read_manifest(const Path& folder);
+/// Also empty if it is damaged.
+std::optional<Manifest> readable_manifest(const Path& folder);
 void write_manifest(const Path& folder, const Manifest& manifest);
 void remove_manifest(const Path& folder);
 

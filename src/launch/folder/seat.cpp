@@ -2,24 +2,21 @@
 
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
+#include "launch/folder/checked_json.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-using Json = nlohmann::ordered_json;
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 
 Path seat_file(const Path& folder, Machine index) { return folder / fmt::format("machine-{}.json", index); }
 
 std::optional<Seat> read_seat(const Path& file) try {
-  const Json json = Json::parse(read_file(file).value_or(""));
-  if (json.at("format") != format_version) return {};
+  const Json json = parse_checked(read_file(file).value_or(""), format_version);
   return Seat{json.at("hosts"), json.at("host_index").get<Machine>(),
               json.at("secret_file").get<std::string>()};
-} catch (const Json::exception&) {
+} catch (const std::exception&) {
   return {};
 }
 
@@ -51,6 +48,11 @@ bool holds_another_machine(const Path& folder, const Seat& own) {
 Seat recall_seat(const Path& folder, Seat given) {
   const std::vector<Path> files = seat_files(folder);
   const auto earlier = files.empty() ? std::nullopt : read_seat(files.front());
+  if (!earlier && !files.empty() &&
+      given.hosts.empty()) {  // going on alone would recompute the others' state
+    throw InputError(fmt::format("{} cannot be read; give --hosts, --host-index and --secret-file",
+                                 files.front().string()));
+  }
   if (!earlier) return given;
   const bool same_hosts = given.hosts.empty() || given.hosts == earlier->hosts;
   if (!given.index && same_hosts) {
@@ -76,7 +78,7 @@ void remember_seat(const Path& folder, const Seat& seat) {
                      {"hosts", seat.hosts},
                      {"host_index", seat.index.value()},
                      {"secret_file", std::filesystem::absolute(seat.secret_file).string()}};
-  const std::string text = json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+  const std::string text = checked_text(json);
   const Path file = seat_file(folder, *seat.index);
   if (read_file(file) != text) replace_file(file, text);
 }

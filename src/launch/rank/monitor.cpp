@@ -62,7 +62,7 @@ void Monitor::on_interval(Interval /*interval*/) {
   interval_times_.add(now - std::exchange(interval_began_, now));
 }
 
-void Monitor::on_saved(Step step) { saved_step_ = std::max(saved_step_.load(), step); }
+void Monitor::on_saved(Step step) { saved_step_ = step; }
 
 void Monitor::on_notice(const std::string& text) { say(text); }
 
@@ -86,7 +86,7 @@ Liveness Monitor::refresh_status() {
   status.state = started_ ? State::running : State::building;
   Liveness liveness = communicator_.liveness();
   status.epoch = liveness.epoch;
-  status.last_saved_step = std::max(status.last_saved_step, saved_step_.load());
+  status.last_saved_step = saved_step_;
   const bool is_held_up = liveness.done_step == 0 || !liveness.waiting_for.empty();  // 0 in a recovery
   status.done_step = is_held_up ? step_while_held_up(liveness) : liveness.done_step;
   status.waiting_for = liveness.waiting_for;

@@ -1,5 +1,6 @@
 #include "launch/rank/rank.hpp"
 
+#include "launch/folder/finish.hpp"
 #include "launch/rank/report.hpp"
 
 namespace spikemux::launch {
@@ -62,6 +63,7 @@ class RankRun {
     const RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result.finished) monitor_.keep_stopping();
     result_ = result_ ? with_times_of(*result_, result) : result;
+    if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
     Report report = gather_report(communicator_, job_.model, job_.manifest.options,
                                   {*result_, build_time_, engine_->stats(), monitor_.interval_times(),
                                    workers_->size(), binding_.holds()});

@@ -9,7 +9,6 @@
 
 #include "launch/folder/model_copy.hpp"
 #include "launch/status/console.hpp"
-#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -144,16 +143,7 @@ void Gossip::tell(Rank peer) {
   writer.varint(view_.stop ? 1 : 0);
   put_manifest(writer, view_.held);
   writer.array(view_.objection);
-  writer.put(own_saved_step());
   send(peer, view_message, message);
-}
-
-/// It spares a machine with an empty folder from showing an older step until it has caught up.
-Step Gossip::own_saved_step() const try {
-  const bool of_this_run = view_.settled && view_.held && view_.held->run == view_.newest->run;
-  return of_this_run ? last_saved_step(*make_system_disk(), folder_) : 0;
-} catch (const Error&) {
-  return 0;
 }
 
 bool Gossip::is_time_to_tell(Rank heard) const {
@@ -177,11 +167,9 @@ void Gossip::hear(Rank from, ByteReader message) {
   View theirs{
       message.array<std::uint8_t>(), get_manifest(message), message.get<Rank>(), message.varint() != 0,
       message.varint() != 0,         get_manifest(message), message.text()};
-  const auto saved_step = message.get<Step>();
   if (theirs.heard.size() != view_.heard.size() || theirs.origin >= transport_.machines().processes()) return;
   if (theirs.objection.empty()) {
     merge(theirs);
-    if (theirs.settled && theirs.newest == view_.newest) saved_step_ = std::max(saved_step_, saved_step);
   } else if (theirs.objection != their_views_[from].objection) {
     const Machines& machines = transport_.machines();
     say(fmt::format("{} will not take part, and says: {}", machines.name(machines.of(from)),

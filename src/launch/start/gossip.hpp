@@ -32,8 +32,6 @@ class Gossip final : private Receiver {
   Rank origin() const { return view_.origin; }
   bool settled() const { return view_.settled; }
   bool stop_requested() const { return view_.stop; }
-  /// The latest that a neighbour has told.
-  Step saved_step() const { return saved_step_; }
   /// The neighbours that are not yet settled with a copy of the model.
   std::vector<Rank> unready_neighbours() const;
 
@@ -63,7 +61,6 @@ class Gossip final : private Receiver {
   void on_message(Rank from, ByteView message) override;
   void on_link(Rank peer) override { tell(peer); }
   void tell(Rank peer);
-  Step own_saved_step() const;
   bool is_time_to_tell(Rank heard) const;
   void tell_neighbours_if_changed();
   void hear(Rank from, ByteReader message);
@@ -82,7 +79,6 @@ class Gossip final : private Receiver {
   TimePoint told_at_;
   Rank heard_when_told_ = 0;
   std::map<Rank, View> their_views_;
-  Step saved_step_ = 0;
   Bytes question_;
   std::optional<Bytes> piece_;
 };

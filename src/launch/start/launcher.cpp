@@ -120,9 +120,7 @@ class Launcher {
     const Rank rank = machines_->ranks_on(machine_)[position];
     const ProcessStatus& launcher = session_.status().status();
     session_.status().close();
-    StatusFile status(
-        job.folder,
-        {.index = rank, .launcher = launcher.launcher, .last_saved_step = launcher.last_saved_step});
+    StatusFile status(job.folder, {.index = rank, .launcher = launcher.launcher});
     const auto transport = connect_rank(rank);
     return run_rank(job, {*transport, status, *cores_, position, position == 0, end_now, started_});
   }

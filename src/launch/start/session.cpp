@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/finish.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/status/run_status.hpp"
@@ -16,13 +17,6 @@ namespace {
 bool is_there(const Path& path) {
   std::error_code ignored;
   return std::filesystem::exists(path, ignored);
-}
-
-/// Empty if there is none or it is damaged.
-std::optional<Manifest> readable_manifest(const Path& folder) try {
-  return read_manifest(folder);
-} catch (const FormatError&) {
-  return {};
 }
 
 }  // namespace
@@ -152,12 +146,23 @@ void Session::take_back_new_run() {
   });
 }
 
-/// If this launcher's folder says that all it is asked for is done.
+/// If this launcher's folder holds all that the command asks for. Without --duration it cannot know that: the
+/// disk may be an old one, and the others may have extended the run.
 std::optional<Ending> Session::own_finish() const {
   if (group_.role != Role::launcher || !damage_.empty()) return {};
   if (!disagreement(request_.options, stored_->options).empty()) return {};
-  const std::optional<Ending> ending = read_ending(job_.folder);
-  return ending && ending->state == State::finished ? ending : std::nullopt;
+  std::optional<Ending> ending = read_ending(job_.folder);
+  if (!ending || ending->state != State::finished) return {};
+  std::string doubt = find_damage_in_record(job_.folder, group_.member == 0 ? ending->last_step : 0);
+  if (doubt.empty() && !request_.options.contains("duration")) {
+    doubt = fmt::format(
+        "this folder has finished, but the others may have gone further; "
+        "--duration {} accepts its end without them",
+        stored_->options.at("duration"));
+  }
+  if (doubt.empty()) return ending;
+  say(doubt);
+  return {};
 }
 
 std::optional<Ending> Session::meet(Transport& transport) {
@@ -165,7 +170,7 @@ std::optional<Ending> Session::meet(Transport& transport) {
                   [this](const auto& members, const auto& manifest) { return ranks_of(members, manifest); });
   Gossip& gossip = meeting.gossip();
   // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
-  if (auto ending = own_finish(); ending && !meeting.finds_company(timeout() / 5)) {
+  if (auto ending = meeting.finds_company(timeout() / 5) ? std::nullopt : own_finish()) {
     say("no other machine answers, and the run in this folder needs none");
     return ending;
   }
@@ -178,8 +183,6 @@ std::optional<Ending> Session::meet(Transport& transport) {
   try {
     check_agreement(*gossip.newest(), meeting.name_of(gossip.origin()), gossip.settled());
     if (!gossip.settled()) gossip.settle(decide(*gossip.newest()));
-    Step& saved_step = status_->status().last_saved_step;
-    saved_step = std::max(saved_step, gossip.saved_step());
     gossip.turn({});  // the others need not wait while this one loads the model
     if (!damage_.empty()) fetch_model(meeting, *gossip.newest());
     adopt(*gossip.newest());
@@ -247,9 +250,8 @@ void Session::adopt(Manifest agreed) {
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
-  // A run without checkpoints has saved only its record, and its report says how far.
-  const Step saved = std::max(last_saved_step(*make_system_disk(), job_.folder),
-                              read_ending(job_.folder).value_or(Ending()).last_step);
+  const StoredSteps stored = stored_steps(*make_system_disk(), job_.folder);
+  const Step saved = std::max(stored.saved, stored.recorded);
   if (saved > job_.model.last_step) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/checked_json.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/numerics/vector_targets.hpp"
@@ -53,7 +54,7 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
 }
 
 void write_report(const Path& folder, const Report& report) {
-  replace_file(report_file(folder), report.dump(2) + "\n");
+  replace_file(report_file(folder), checked_text(report));
 }
 
 void remove_report(const Path& folder) {
@@ -76,8 +77,8 @@ Ending ending_of(const Report& report) {
 std::optional<Ending> read_ending(const Path& folder) try {
   const auto text = read_file(report_file(folder));
   if (!text) return {};
-  return ending_of(Report::parse(*text));
-} catch (const Report::exception&) {
+  return ending_of(parse_checked(*text, format_version));
+} catch (const std::exception&) {
   return {};
 }
 

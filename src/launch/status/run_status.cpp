@@ -129,9 +129,6 @@ RunStatus read_run_status(const Path& folder) {
   RunStatus run;
   run.last_saved_step = last_saved_step(*make_system_disk(), folder);
   if (ending) run.last_saved_step = std::max(run.last_saved_step, ending->last_saved_step);
-  for (const ProcessStatus& status : all) {
-    run.last_saved_step = std::max(run.last_saved_step, status.last_saved_step);
-  }
   run.done_step = std::max(newest_done_step(all), run.last_saved_step);
 
   if (const Statuses current = current_of(all); !is_over(current, ending.has_value())) {

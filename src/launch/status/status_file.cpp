@@ -86,9 +86,6 @@ const char* name_of(State state) {
 StatusFile::StatusFile(const Path& folder, ProcessStatus status)
     : folder_(folder), status_(std::move(status)) {
   const Path path = path_of(folder, status_.role, status_.index);
-  if (const auto earlier = read_status_file(path)) {
-    status_.last_saved_step = std::max(status_.last_saved_step, earlier->last_saved_step);
-  }
   status_.pid = getpid();
   status_.boot = this_boot();
   const std::vector<unsigned> cores = allowed_cores();
@@ -114,10 +111,6 @@ void StatusFile::publish(State state) {
 }
 
 void StatusFile::supersede_others() {
-  for (const ProcessStatus& other : read_process_statuses(folder_)) {
-    status_.last_saved_step = std::max(status_.last_saved_step, other.last_saved_step);
-  }
-  publish();
   const auto disk = make_system_disk();
   for (const std::string& name : disk->list(status_folder(folder_))) {
     const Path path = status_folder(folder_) / name;

@@ -25,7 +25,7 @@ struct ProcessStatus {
   State state = State::building;  ///< A launcher is `running` once it has started its ranks.
   Epoch epoch = 0;
   Step done_step = 0;
-  Step last_saved_step = 0;
+  Step last_saved_step = 0;  ///< As this process knows it. What `status` shows comes from the folder's mark.
   std::vector<Rank> waiting_for = {};
 
   // Filled in by StatusFile.
@@ -38,7 +38,7 @@ struct ProcessStatus {
 
 class StatusFile {
  public:
-  /// Takes over from the last process in this role, and keeps its saved step.
+  /// Takes over from the last process in this role.
   StatusFile(const Path& folder, ProcessStatus status);
 
   ProcessStatus& status() { return status_; }
@@ -48,7 +48,7 @@ class StatusFile {
   /// For a forked child, which must not keep its parent's file locked.
   void close() { file_ = {}; }
 
-  /// Removes all other files, and keeps their latest saved step. No other process may be alive.
+  /// Removes all other files. No other process may be alive.
   void supersede_others();
 
  private:

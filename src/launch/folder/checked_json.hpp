@@ -1,0 +1,24 @@
+// The JSON files of a run's folder carry a checksum, so that damage never passes for another value.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "spikemux/errors.hpp"
+
+namespace spikemux::launch {
+
+using Json = nlohmann::ordered_json;
+
+/// The file is intact, and from a later release.
+struct LaterFormat : InputError {
+  using InputError::InputError;
+};
+
+/// `object` has a "format". The text also has "checksum", which covers all other keys and values.
+std::string checked_text(Json object);
+
+/// Throws FormatError or LaterFormat. Only format 1 may lack the checksum.
+Json parse_checked(std::string_view text, int newest_format);
+
+}  // namespace spikemux::launch
