@@ -27,7 +27,7 @@ or more runs, or the typical figure where marked.
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
 | ns per synapse | 6.4 | 5.5 | 11 | 7.5 | 17 | 101 |
 
-Two losing designs are kept in `bench/dynamics/stdp_alternatives.cpp`, rewritten with today's polynomials and checked bit for bit
+Two losing designs are in `bench/dynamics/stdp_alternatives.cpp` of commit `75f5a52`, rewritten with today's polynomials and checked bit for bit
 against the winner. On a loaded machine the winner took 5.7 ns, the scalar look-up and queue 31, and a kernel without any vectors 40.
 Only for a lone synapse is the last one the fastest: 54 ns against 98.
 

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <random>
 
-#include "dynamics/stdp_alternatives.hpp"
+#include "simulator/dynamics/stdp_rule.hpp"
 #include "simulator/model/model_file.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 
@@ -24,10 +24,20 @@ void fill(SpikeHistory& history, std::mt19937& random) {
   }
 }
 
-using Kernel = void (*)(const StdpSetting&, std::span<const StdpRow>);
+/// In pieces of about 256 synapses, as the engine does. The rows are equally long.
+void learn(StdpRule& rule, const StdpSynapse& parameters, std::span<const StdpRow> rows,
+           const std::uint32_t* positions, const Step* delays) {
+  const std::size_t row_size = rows.front().weights.size();
+  const std::size_t piece = (256 + row_size - 1) / row_size;
+  rule.start(parameters, rows);
+  for (std::size_t row = 0; row < rows.size(); row += piece)
+    rule.look_up(std::min(piece, rows.size() - row), positions + row * row_size, delays + row * row_size);
+  rule.potentiate();
+  for (std::size_t row = 0; row < rows.size(); row += piece) rule.depress(std::min(piece, rows.size() - row));
+}
 
-/// Arguments: the synapses in a row, and the rows in a call. Without an `alternative`, it times StdpRule.
-void transmit(benchmark::State& state, Kernel alternative) {
+/// Arguments: the synapses in a row, and the rows in a batch.
+void transmit(benchmark::State& state) {
   use_vector_target_from_environment();
   const Model model = load_model(SPIKEMUX_SOURCE_DIR "/models/cortex_62k_stdp.toml");
   std::mt19937 random(1);
@@ -39,8 +49,8 @@ void transmit(benchmark::State& state, Kernel alternative) {
   const std::size_t row_size = state.range(0);
   const std::size_t call_size = state.range(1);
   const std::size_t synapses = 150000 / (row_size * call_size) * row_size * call_size;
-  positions.resize(synapses);
-  std::vector<Step> delays(synapses);
+  positions.resize(synapses + StdpRule::slack);
+  std::vector<Step> delays(positions.size());
   std::vector<double> weights(synapses);
   for (std::size_t i = 0; i < synapses; ++i) {
     positions[i] = random() % targets;
@@ -50,42 +60,37 @@ void transmit(benchmark::State& state, Kernel alternative) {
   for (std::size_t first = 0; first < synapses; first += row_size) {
     const bool busy = random() % 100 < 15;  // their share of the spikes
     const Step gap = 20 + std::geometric_distribution<Step>(spikes_per_step(busy ? 0 : 1))(random);
-    rows.push_back({{1.1, 0, now - std::min(gap, now - 1)},
-                    now,
-                    {&positions[first], row_size},
-                    {&delays[first], row_size},
-                    {&weights[first], row_size}});
+    rows.push_back({{1.1, 0, now - std::min(gap, now - 1)}, now, {&weights[first], row_size}});
+    std::sort(&positions[first], &positions[first + row_size]);
   }
 
   const auto& parameters = std::get<StdpSynapse>(model.synapse_types.back().model);
   StdpRule rule(model.step_ms, history);
   std::fill(weights.begin(), weights.end(), 15);
-  rule.transmit(parameters, rows);
+  learn(rule, parameters, rows, positions.data(), delays.data());
   const std::vector<double> expected = weights;
   for ([[maybe_unused]] auto iteration : state) {
     std::fill(weights.begin(), weights.end(), 15);
     for (std::size_t first = 0; first < rows.size(); first += call_size) {
-      const std::span call(&rows[first], call_size);
-      alternative == nullptr ? rule.transmit(parameters, call)
-                             : alternative({model.step_ms, history, parameters}, call);
+      learn(rule, parameters, {&rows[first], call_size}, &positions[first * row_size],
+            &delays[first * row_size]);
     }
   }
-  if (weights != expected) throw Error("the weights differ from those of one call of StdpRule");
+  if (weights != expected) throw Error("the weights differ from those of one batch");
   state.counters["each"] = {static_cast<double>(synapses),
                             benchmark::Counter::kIsIterationInvariantRate | benchmark::Counter::kInvert};
 }
 
-BENCHMARK_CAPTURE(transmit, chosen, nullptr)
+BENCHMARK(transmit)
     ->Args({275, 1})
-    ->Args({275, 4})
+    ->Args({275, 8})
     ->Args({275, 16})
+    ->Args({275, 30})
     ->Args({40, 1})
     ->Args({40, 200})
     ->Args({4, 1000})
     ->Args({1, 1})
     ->Args({1, 1000});
-BENCHMARK_CAPTURE(transmit, scalar_queue, learn_with_scalar_queue)->Args({275, 16})->Args({1, 1});
-BENCHMARK_CAPTURE(transmit, one_by_one, learn_one_by_one)->Args({275, 16})->Args({1, 1});
 
 }  // namespace
 }  // namespace spikemux::sim

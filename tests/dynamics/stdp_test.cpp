@@ -7,6 +7,7 @@
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/needed_steps.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/dynamics/stdp_rule.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -35,9 +36,29 @@ struct Source {
   std::vector<std::uint32_t> targets;
   std::vector<Step> delays;
   std::vector<double> weights;
-
-  StdpRow row(Step step) { return {trace, step, targets, delays, weights}; }
 };
+
+/// Passes a spike of each source in one batch, three rows at a time.
+void transmit(StdpRule& rule, const StdpSynapse& parameters, Step step, const std::vector<Source*>& sources) {
+  constexpr std::size_t piece = 3;
+  std::vector<StdpRow> rows;
+  for (Source* source : sources) rows.push_back({source->trace, step, source->weights});
+  rule.start(parameters, rows);
+  for (std::size_t first = 0; first < rows.size(); first += piece) {
+    const auto some = std::span(sources).subspan(first, std::min(piece, rows.size() - first));
+    Source all;
+    for (const Source* source : some) {
+      std::ranges::copy(source->targets, std::back_inserter(all.targets));
+      std::ranges::copy(source->delays, std::back_inserter(all.delays));
+    }
+    all.targets.resize(all.targets.size() + StdpRule::slack);
+    all.delays.resize(all.targets.size());
+    rule.look_up(some.size(), all.targets.data(), all.delays.data());
+  }
+  rule.potentiate();
+  for (const StdpRow& row : rows)
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(rule.depress(1)), std::as_bytes(row.weights)));
+}
 
 std::vector<Source> make_sources(const SynapseTypeSpec& type) {
   std::mt19937 random(1);
@@ -101,13 +122,12 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
       }
     }
     for (int copy = 1; copy <= 2; ++copy) {
-      std::vector<StdpRow> rows;
+      std::vector<Source*> firing;
       for (std::uint32_t s = 0; s < sources.size(); ++s) {
-        if ((step == last_step ? 1 : spikes_of(targets + s, step)) < copy) continue;
-        rows.push_back(sources[s].row(step));
-        advance_trace(type, model.step_ms, step, sources[s].trace);
+        if ((step == last_step ? 1 : spikes_of(targets + s, step)) >= copy) firing.push_back(&sources[s]);
       }
-      rule.transmit(parameters, rows);
+      transmit(rule, parameters, step, firing);
+      for (Source* source : firing) advance_trace(type, model.step_ms, step, source->trace);
     }
     if (tidy_up && step % (20 * interval_steps) == 0)
       tidy(step, stdp_horizon(parameters, model.step_ms), sources, history);
@@ -143,11 +163,10 @@ double weight_after(const StdpSynapse& parameters, double weight, SourceTrace tr
   const Model model = target_model();
   SpikeHistory history(model, std::array<SourceId, 1>{targets - 1});
   for (const Step spike : target_spikes) history.add(0, spike);
-  StdpRule(model.step_ms, history)
-      .transmit(parameters,
-                std::array{StdpRow{
-                    trace, step, std::array<std::uint32_t, 1>{0}, std::array<Step, 1>{10}, {&weight, 1}}});
-  return weight;
+  StdpRule rule(model.step_ms, history);
+  Source source{trace, {0}, {10}, {weight}};
+  transmit(rule, parameters, step, {&source});
+  return source.weights[0];
 }
 
 TEST(Stdp, FollowsTheWrittenRule) {
@@ -188,7 +207,7 @@ TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
 
 TEST(SpikeHistory, KeepsOldSpikesInFourBytes) {
   SpikeHistory history(target_model(), std::array<SourceId, 1>{0});
-  for (Step spike = 1; spike <= 4096; ++spike) history.add(0, 100 * spike);
+  for (Step spike = 1; spike < 4096; ++spike) history.add(0, 100 * spike);
   EXPECT_LT(history.bytes(), 4 * 4096 + 200U);
 }
 

@@ -13,6 +13,9 @@
 #include <bit>
 #include <cstdint>
 
+/// After a lambda's parameters: a loop's body that must not become a call, however long it is.
+#define SPIKEMUX_INLINE_LAMBDA HWY_ATTR __attribute__((always_inline))
+
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
@@ -50,34 +53,6 @@ HWY_INLINE void store_first(hn::Vec<D> lanes, D d, T* values, std::size_t used) 
   std::copy_n(copy.begin(), used, values);
 #endif
 }
-
-/// Moves the lanes whose bits are set to the front, for any number of vectors of up to eight doubles. It
-/// stands in for Highway 1.0's Compress, whose table GCC copies to the stack at every call.
-template <class D>
-class Compaction {
- public:
-  HWY_INLINE explicit Compaction(std::uint32_t bits) {
-    const hn::RebindToUnsigned<D> du;
-    const auto nibbles = hn::Set(du, table[bits]) >> hn::ShiftLeft<2>(hn::Iota(du, 0));
-    indices_ = hn::IndicesFromVec(D(), hn::And(nibbles, hn::Set(du, 15)));
-  }
-
-  template <class V>
-  HWY_INLINE V operator()(V values) const {
-    return hn::BitCast(hn::DFromV<V>(), hn::TableLookupLanes(hn::BitCast(D(), values), indices_));
-  }
-
- private:
-  /// The positions of the set bits, a nibble each.
-  static constexpr std::array<std::uint32_t, 256> table = [] {
-    std::array<std::uint32_t, 256> positions{};
-    for (unsigned bits = 1; bits < 256; ++bits)
-      positions[bits] = positions[bits & (bits - 1)] << 4 | std::countr_zero(bits);
-    return positions;
-  }();
-
-  decltype(hn::IndicesFromVec(D(), hn::Zero(hn::RebindToUnsigned<D>()))) indices_;
-};
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

@@ -35,6 +35,7 @@ void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double t
   last.traces = {last.traces[1], trace};
 
   PastSpikes& all = past[index];
+  if (all.steps.empty()) all.steps.push_back(0);
   all.steps.push_back(step);
   all.traces.push_back(trace);
   const auto in_reach = std::lower_bound(all.steps.end() - all.traces.size(), all.steps.end(), step - reach);
@@ -62,27 +63,33 @@ void SpikeHistory::add(std::uint32_t index, Step step) {
 
 void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
   PastSpikes& past = impl_->past[index];
+  if (past.steps.empty()) return;
   const auto traced = past.steps.end() - past.traces.size();
-  auto kept = past.steps.begin();
+  auto kept = past.steps.begin() + 1;
   auto range = ranges.begin();
   for (auto spike = kept; spike != traced; ++spike) {
     const auto step = static_cast<Step>(*spike);
     while (range->last < step) ++range;
     if (step >= range->first) *kept++ = *spike;
   }
+  if (kept == traced) return;
   past.steps.erase(kept, traced);
+  auto& recent = impl_->recent[index].steps;
+  recent.fill(0);
+  std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), recent.size()), recent.rbegin());
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
 /// The later traces follow from those.
 void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
   const PastSpikes& past = impl_->past[index];
-  out.varint(past.steps.size());
-  if (past.steps.empty()) return;
+  if (past.steps.empty()) return out.varint(0);
+  const auto steps = std::span(past.steps).subspan(1);
+  out.varint(steps.size());
   out.varint(past.traces.size());
   out.put(past.traces.front());
   std::int32_t previous = 0;
-  for (const std::int32_t step : past.steps) out.varint(step - std::exchange(previous, step));
+  for (const std::int32_t step : steps) out.varint(step - std::exchange(previous, step));
 }
 
 void SpikeHistory::load(std::uint32_t index, ByteReader& in) {

@@ -19,8 +19,9 @@ struct alignas(64) RecentSpikes {
 static_assert(sizeof(RecentSpikes) == 64 && RecentSpikes::size == 10,
               "the second half holds the last two spikes");
 
-/// All that are not forgotten, the recent ones too.
+/// All that are not forgotten, of which the recent ones are the last.
 struct PastSpikes {
+  /// Ascending. Unless there are none, a 0 comes first, which ends a walk back in time.
   std::vector<std::int32_t> steps;
   std::vector<double> traces;  ///< Only of the last few: those within reach of the newest, and one more.
 };

@@ -1,21 +1,31 @@
-// Three passes. The first looks up each synapse's target and queues the synapses that need potentiation.
-// The second takes the queue through one target spike each, round by round, so that the vectors stay full
-// however unevenly the targets fired. The last depresses.
+// Targets fire unevenly, so a row's synapses have very different numbers of spikes to go through. To keep
+// the vectors full, the rule walks back in time and packs the synapses that have a further spike into ever
+// shorter rounds. It then potentiates from the last round to the first, which is forwards in time, and
+// unpacks each round's weights into the next. So it needs neither a search nor scattered writes.
 //
-// Scattered reads and writes are plain loops of their own: they let many cache misses overlap, and are no
-// slower than gather instructions.
+// Steps are the target's here: the source's less the delay.
+
+// GCC interleaves independent chains of operations only with its scheduling pass. Before version 12, the
+// pragma forgets the command line's options, so it repeats the one on which the bits depend.
+#if defined(__GNUC__) && !defined(__clang__) && !defined(HWY_TARGET)
+#pragma GCC optimize("schedule-insns", "sched-pressure", "fp-contract=off")
+#endif
+
+#include "simulator/dynamics/stdp_rule.hpp"
+
 #include <algorithm>
-#include <cstring>
+#include <cstddef>
 #include <utility>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stdp_work.hpp"
+#include "simulator/dynamics/tile_values.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/stdp_rule.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/lanes-inl.hpp"
+#include "simulator/dynamics/packing-inl.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -26,238 +36,309 @@ using Doubles = hn::CappedTag<double, max_doubles>;
 constexpr Doubles d;
 constexpr hn::RebindToUnsigned<Doubles> d64;
 constexpr hn::Rebind<std::int32_t, Doubles> d32;
+constexpr hn::Rebind<std::uint32_t, Doubles> du32;
 using V = hn::Vec<Doubles>;
 using Addresses = hn::Vec<decltype(d64)>;
 constexpr std::size_t lanes = hn::MaxLanes(d);
 constexpr std::uint64_t step_bytes = sizeof(std::int32_t);
+/// A power is a long chain of operations. So many vectors side by side keep the processor busy.
+constexpr std::size_t side_by_side = 4;
 
 std::uint64_t address_of(const void* pointer) { return reinterpret_cast<std::uintptr_t>(pointer); }
 
-/// For numbers below 2^52.
-HWY_INLINE V to_doubles(hn::Vec<decltype(d64)> numbers) {
-  return hn::Or(hn::BitCast(d, numbers), hn::Set(d, 0x1p52)) - hn::Set(d, 0x1p52);
-}
+constexpr std::size_t whole_vectors(std::size_t size) { return (size + lanes - 1) / lanes * lanes; }
 
-/// A vector of the queue's entries.
-struct Queued {
-  Addresses homes, next, ends;
-  V weights, gains, origins;
+/// Two neighbouring steps in each lane.
+struct StepPairs {
+  V bits;
+
+  HWY_INLINE V older() const { return to_doubles(hn::And(hn::BitCast(d64, bits), hn::Set(d64, 0xffffffff))); }
+  HWY_INLINE V newer() const { return to_doubles(hn::ShiftRight<32>(hn::BitCast(d64, bits))); }
+
+  static HWY_INLINE V to_doubles(hn::Vec<decltype(d64)> numbers) {
+    return hn::Or(hn::BitCast(d, numbers), hn::Set(d, 0x1p52)) - hn::Set(d, 0x1p52);
+  }
 };
 
-/// Writes the entries whose bits are set from `at` on, and returns where they end.
-HWY_INLINE std::size_t enqueue(const Queued& entries, std::uint32_t chosen, StdpQueue& queue,
-                               std::size_t at) {
-  const Compaction<Doubles> compact(chosen);
-  hn::StoreU(compact(entries.homes), d64, &queue.homes[at]);
-  hn::StoreU(compact(entries.next), d64, &queue.next[at]);
-  hn::StoreU(compact(entries.ends), d64, &queue.ends[at]);
-  hn::StoreU(compact(entries.weights), d, &queue.weights[at]);
-  hn::StoreU(compact(entries.gains), d, &queue.gains[at]);
-  hn::StoreU(compact(entries.origins), d, &queue.origins[at]);
-  return at + hwy::PopCount(chosen);
-}
-
-/// Adds `size` of a row's synapses, from `first` on.
-HWY_INLINE void add_questions(StdpWork& work, const StdpRow& row, std::size_t first, std::size_t size) {
-  static_assert(sizeof(RecentSpikes) == 1 << 6);
-  StdpQuestions& questions = work.questions;
-  const auto now = hn::Set(d32, static_cast<std::int32_t>(row.step));
-  // Without a trace, nothing potentiates.
-  const auto origin =
-      hn::Set(d32, static_cast<std::int32_t>(row.trace.first == 0 ? row.step : row.trace.last_step));
-  const V gain = hn::Set(d, work.parameters.lambda * row.trace.first);
-  const Addresses recent = hn::Set(d64, address_of(work.history.recent.data()));
-  const std::uint32_t* targets = &row.targets[first];
-  const auto* delays = reinterpret_cast<const std::int32_t*>(&row.delays[first]);
-  const double* weights = &row.weights[first];
-  Addresses homes = hn::Set(d64, address_of(weights)) + hn::ShiftLeft<3>(hn::Iota(d64, 0));
-  for (std::size_t i = 0, at = questions.size; i < size; i += lanes, at += lanes) {
-    const std::size_t used = std::min(lanes, size - i);
-    const auto target =
-        hn::PromoteTo(d64, load_first(hn::RebindToUnsigned<decltype(d32)>(), targets + i, used));
-    const auto delay = load_first(d32, delays + i, used);
-    hn::StoreU(load_first(d, weights + i, used), d, &questions.weights[at]);
-    hn::StoreU(homes, d64, &questions.homes[at]);
-    hn::StoreU(recent + hn::ShiftLeft<6>(target), d64, &questions.targets[at]);
-    hn::StoreU(gain, d, &questions.gains[at]);
-    hn::StoreU(origin - delay, d32, &questions.origins[at]);
-    hn::StoreU(now - delay, d32, &questions.nows[at]);
-    homes = homes + hn::Set(d64, lanes * sizeof(double));
-  }
-  questions.size += size;
-}
-
-/// A bit for each recent spike after the step. The bits past RecentSpikes::size mean nothing.
-HWY_INLINE std::uint16_t spikes_after(const RecentSpikes& recent, std::int32_t step) {
-  const hn::CappedTag<std::int32_t, 16> words;
-  std::uint32_t bits = 0;
-  for (std::size_t i = 0; i < RecentSpikes::size; i += hn::Lanes(words)) {
-    const auto later = hn::Gt(hn::Load(words, recent.steps.data() + i), hn::Set(words, step));
-    bits |= bits_of(words, later, hn::Lanes(words)) << i;
-  }
-  return bits;
-}
-
-/// The position of the first spike whose bit is set. All later ones are, so their complement is a power of
-/// two.
-HWY_INLINE hn::Vec<decltype(d64)> first_positions(const std::uint16_t* bits) {
-  constexpr std::int32_t past_all = 1 << RecentSpikes::size;
-  const auto set = hn::PromoteTo(d32, hn::Load(hn::Rebind<std::uint16_t, Doubles>(), bits));
-  const V power = hn::PromoteTo(d, hn::Set(d32, past_all) - hn::And(set, hn::Set(d32, past_all - 1)));
-  return hn::ShiftRight<52>(hn::BitCast(d64, power)) - hn::Set(d64, 1023);
-}
-
-HWY_INLINE void fetch_targets(StdpQuestions& questions) {
-  const std::size_t size = questions.size;
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < size; ++i) {
-    const auto* target = reinterpret_cast<const RecentSpikes*>(questions.targets[i]);
-    questions.newer[i] = spikes_after(*target, questions.origins[i]);
-    std::memcpy(&questions.latest[i], reinterpret_cast<const char*>(target) + sizeof *target / 2,
-                sizeof questions.latest[i]);
-  }
-}
-
-/// Answers a question for which the target's recent spikes do not reach back far enough.
-HWY_NOINLINE void search_past(StdpWork& work, std::size_t i) {
-  const StdpQuestions& questions = work.questions;
-  const auto* recent = reinterpret_cast<const RecentSpikes*>(questions.targets[i]);
-  const PastSpikes& past = work.history.past[recent - work.history.recent.data()];
-  const std::int32_t* end = past.steps.data() + past.steps.size();
-  const std::int32_t* traced = end - past.traces.size();
-  const std::int64_t now = questions.nows[i];
-  const std::int64_t origin = questions.origins[i];
-
-  const std::ptrdiff_t before = std::lower_bound(traced, end, now) - traced - 1;
-  work.traces[work.looked_up + i] = before < 0 ? 0 : past.traces[before];
-  work.trace_exponents[work.looked_up + i] =
-      before < 0 ? 0 : static_cast<double>(now - traced[before]) * recent->trace_exponent;
-
-  const std::int32_t* first = std::upper_bound(past.steps.data(), end, origin);
-  const std::int32_t* last = std::upper_bound(first, end, std::min(now, origin + work.horizon));
-  const Queued entry = {hn::Set(d64, questions.homes[i]), hn::Set(d64, address_of(first)),
-                        hn::Set(d64, address_of(last)),   hn::Set(d, questions.weights[i]),
-                        hn::Set(d, questions.gains[i]),   hn::Set(d, questions.origins[i])};
-  work.queue.size = enqueue(entry, first == last ? 0 : 1, work.queue, work.queue.size);
-}
-
-/// The first pass. A vector's lanes that are left to search_past() write their traces in vain.
-HWY_NOINLINE void answer_questions(StdpWork& work) {
-  StdpQuestions& questions = work.questions;
-  fetch_targets(questions);
-  double* traces = &work.traces[work.looked_up];
-  double* trace_exponents = &work.trace_exponents[work.looked_up];
-  std::size_t queued = work.queue.size;
-  std::uint64_t open = 0;
-  for (std::size_t i = 0, size = questions.size; i < size; i += lanes) {
-    V steps, older_trace, newest_trace, trace_exponent;
-    hn::LoadInterleaved4(d, questions.latest[i].data(), steps, older_trace, newest_trace, trace_exponent);
-    const V older = to_doubles(hn::And(hn::BitCast(d64, steps), hn::Set(d64, 0xffffffff)));
-    const V newest = to_doubles(hn::ShiftRight<32>(hn::BitCast(d64, steps)));
-    const V now = hn::PromoteTo(d, hn::Load(d32, &questions.nows[i]));
-    const auto too_new = hn::Ge(newest, now);
-    hn::StoreU(hn::IfThenElse(too_new, older_trace, newest_trace), d, traces + i);
-    hn::StoreU((now - hn::IfThenElse(too_new, older, newest)) * trace_exponent, d, trace_exponents + i);
-
-    const auto first = first_positions(&questions.newer[i]);
-    const Addresses begin = hn::Load(d64, &questions.targets[i]);
-    const auto unseen =
-        hn::IfThenElseZero(hn::RebindMask(d64, hn::Gt(newest, now)), hn::Set(d64, step_bytes));
-    const Queued entries = {hn::Load(d64, &questions.homes[i]),
-                            begin + hn::ShiftLeft<2>(first),
-                            begin + hn::Set(d64, RecentSpikes::size * step_bytes) - unseen,
-                            hn::Load(d, &questions.weights[i]),
-                            hn::Load(d, &questions.gains[i]),
-                            hn::PromoteTo(d, hn::Load(d32, &questions.origins[i]))};
-    const std::size_t used = std::min(lanes, size - i);
-    const auto all_newer = hn::RebindMask(d, hn::Eq(first, hn::Zero(d64)));
-    const std::uint32_t unanswered = bits_of(d, hn::Or(hn::Ge(older, now), all_newer), used);
-    queued = enqueue(entries, bits_of(d64, hn::Not(hn::Eq(entries.next, entries.ends)), used) & ~unanswered,
-                     work.queue, queued);
-    open |= std::uint64_t{unanswered} << i;
-  }
-  work.queue.size = queued;
-  for (; open != 0; open &= open - 1) search_past(work, std::countr_zero(open));
-  work.looked_up += std::exchange(questions.size, 0);
-}
-
-/// Keeps the synapses that have a further spike.
-HWY_INLINE void advance_queue(StdpQueue& queue) {
-  std::size_t kept = 0;
-  for (std::size_t i = 0, size = queue.size; i < size; i += lanes) {
-    const Queued entries = {
-        hn::Load(d64, &queue.homes[i]), hn::Load(d64, &queue.next[i]) + hn::Set(d64, step_bytes),
-        hn::Load(d64, &queue.ends[i]),  hn::Load(d, &queue.weights[i]),
-        hn::Load(d, &queue.gains[i]),   hn::Load(d, &queue.origins[i])};
-    const auto more = hn::Not(hn::Eq(entries.next, entries.ends));
-    kept = enqueue(entries, bits_of(d64, more, std::min(size - i, lanes)), queue, kept);
-  }
-  queue.size = kept;
-}
-
-/// A round of the second pass. In short loops, the processor overlaps more of the long chains of operations.
-HWY_NOINLINE void potentiate_once(StdpWork& work) {
-  StdpQueue& queue = work.queue;
-  const std::size_t size = queue.size;
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < size; ++i)
-    queue.steps[i] = *reinterpret_cast<const std::int32_t*>(queue.next[i]);
-  const V mu = hn::Set(d, work.parameters.mu);
+/// Appends the chosen lanes of `size` pairings to `to`, and returns their number. It is a loop of its own:
+/// the processor overlaps far more of it when it need not wait for the choice.
+HWY_NOINLINE std::size_t pack(const PairingsAt& from_at, std::size_t size, const std::uint8_t* chosen,
+                              const PairingsAt& to_at) {
+  const PairingsAt from = from_at, to = to_at;
+  std::size_t count = 0;
   for (std::size_t i = 0; i < size; i += lanes) {
-    hn::Store(log_power(d, hn::Load(d, &queue.weights[i]), mu), d, &queue.log_powers[i]);
+    const std::uint8_t bits = *chosen++;
+    const V weights = packed(d, hn::Load(d, from.weights + i), bits);
+    const V gains = packed(d, hn::Load(d, from.gains + i), bits);
+    const V ages = packed(d, hn::Load(d, from.ages + i), bits);
+    const Addresses spikes = packed(d64, hn::Load(d64, from.spikes + i), bits);
+    hn::StoreU(weights, d, to.weights + count);
+    hn::StoreU(gains, d, to.gains + count);
+    hn::StoreU(ages, d, to.ages + count);
+    hn::StoreU(spikes, d64, to.spikes + count);
+    count += hwy::PopCount(bits);
   }
+  return count;
+}
+
+/// Fills a round's last vector with pairings that lead nowhere. Returns its size with those.
+HWY_INLINE std::size_t finish_round(PairingsAt round, std::size_t size) {
+  static constexpr std::array<std::int32_t, 2> no_spikes{};
+  hn::StoreU(hn::Zero(d), d, round.weights + size);
+  hn::StoreU(hn::Set(d64, address_of(&no_spikes[1])), d64, round.spikes + size);
+  return whole_vectors(size);
+}
+
+/// What a vector of synapses sees of its targets.
+struct Seen {
+  V trace;           ///< Just after the last spike before the source's ...
+  V trace_step;      ///< ... and that spike's step.
+  V step;            ///< The last spike that is not after the source's, or 0 ...
+  Addresses spikes;  ///< ... and where it is.
+};
+
+/// For the lanes whose targets have fired twice or more since `now`.
+HWY_NOINLINE void search_past(const SpikeHistory::Impl& history, const std::uint32_t* targets, V now,
+                              std::uint32_t chosen, Seen& seen) {
+  for (; chosen != 0; chosen &= chosen - 1) {
+    const std::size_t lane = std::countr_zero(chosen);
+    const auto step = static_cast<std::int32_t>(hn::ExtractLane(now, lane));
+    const PastSpikes& past = history.past[targets[lane]];
+    const std::int32_t* end = past.steps.data() + past.steps.size();
+    const std::int32_t* traced = end - past.traces.size();
+    const std::int32_t* first_not_before = std::lower_bound(traced, end, step);
+    const std::int32_t* first_after = std::upper_bound(first_not_before, end, step);
+    const bool has_trace = first_not_before != traced;
+    const bool has_spike = first_after != traced;
+    seen = {
+        hn::InsertLane(seen.trace, lane, has_trace ? past.traces[first_not_before - traced - 1] : 0.0),
+        hn::InsertLane(seen.trace_step, lane, static_cast<double>(has_trace ? first_not_before[-1] : step)),
+        hn::InsertLane(seen.step, lane, static_cast<double>(has_spike ? first_after[-1] : 0)),
+        hn::InsertLane(seen.spikes, lane, address_of(first_after) - step_bytes)};
+  }
+}
+
+/// Sets the vector at each position from `begin` to `end` to value(position). The values come before their
+/// stores, so that the compiler is free to interleave them.
+template <class Value>
+HWY_INLINE void fill_vectors(double* out, std::size_t begin, std::size_t end, Value value) {
+  for (; begin + side_by_side * lanes <= end; begin += side_by_side * lanes) {
+    V values[side_by_side];
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < side_by_side; ++i) values[i] = value(begin + i * lanes);
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < side_by_side; ++i) hn::Store(values[i], d, out + begin + i * lanes);
+  }
+  for (; begin < end; begin += lanes) hn::Store(value(begin), d, out + begin);
+}
+
+HWY_NOINLINE void decay_traces(double* traces, const double* exponents, std::size_t size) {
+  fill_vectors(traces, 0, size, [=](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+    return decayed(d, hn::Load(d, traces + at), hn::Load(d, exponents + at));
+  });
+}
+
+/// Makes the next round, and returns its size.
+HWY_INLINE std::size_t walk_back(PairingsAt round, std::size_t size, std::uint8_t* have_more,
+                                 PairingsAt next) {
+  constexpr std::size_t most_at_once = 256;
+  alignas(64) std::array<double, most_at_once> ages;
+  alignas(64) std::array<std::uint64_t, most_at_once> spikes;
+  std::size_t count = 0;
+  for (std::size_t first = 0; first < size; first += most_at_once) {
+    const PairingsAt from = round + first;
+    const std::size_t at_once = std::min(most_at_once, size - first);
+    for (std::size_t i = 0; i < at_once; i += lanes) {
+      const StepPairs steps = {load_scattered(d, [&](std::size_t lane) {
+        return reinterpret_cast<const void*>(from.spikes[i + lane] - step_bytes);
+      })};
+      const V age = hn::Load(d, from.ages + i) - (steps.newer() - steps.older());
+      hn::Store(age, d, &ages[i]);
+      hn::Store(hn::Load(d64, from.spikes + i) - hn::Set(d64, step_bytes), d64, &spikes[i]);
+      have_more[i / lanes] = bits_of(d, hn::Gt(hn::Min(age, steps.older()), hn::Zero(d)), lanes);
+    }
+    count += pack({from.weights, from.gains, ages.data(), spikes.data()}, at_once, have_more, next + count);
+    have_more += at_once / lanes;
+  }
+  return finish_round(next, count);
+}
+
+/// Moves a round's walks from their targets' recent spikes, which are nearly used up, to the full lists.
+/// There they skip to the horizon, so that a long-silent source costs no more than any other.
+HWY_NOINLINE void leave_recent_spikes(StdpWork& work, std::span<std::uint64_t> spikes, double* ages) {
+  const SpikeHistory::Impl& history = work.history;
+  for (std::size_t i = 0; i < spikes.size(); ++i) {
+    const std::uint64_t offset = spikes[i] - address_of(history.recent.data());
+    if (offset / sizeof(RecentSpikes) >= history.recent.size()) continue;
+    const std::vector<std::int32_t>& steps = history.past[offset / sizeof(RecentSpikes)].steps;
+    const std::int32_t* spike =
+        steps.data() + steps.size() - RecentSpikes::size + offset % sizeof(RecentSpikes) / step_bytes;
+    if (ages[i] > work.horizon) {
+      const double origin = *spike - ages[i];
+      spike = std::upper_bound(steps.data() + 1, spike, origin + work.horizon);
+      ages[i] = *spike - origin;
+    }
+    spikes[i] = address_of(spike);
+  }
+}
+
+/// `further` has the weights of the next round, which are done.
+HWY_NOINLINE void potentiate_round(StdpWork& work, std::size_t begin, std::size_t end,
+                                   const double* further) {
+  double* weights = work.pairings.weights.data();
+  const double* gains = work.pairings.gains.data();
+  const double* ages = work.pairings.ages.data();
+  const std::uint8_t* have_more = work.pairings.have_more.data();
+  const V mu = hn::Set(d, work.parameters.mu);
   const V source_exponent = hn::Set(d, work.source_exponent);
   const V horizon = hn::Set(d, work.horizon);
-  for (std::size_t i = 0; i < size; i += lanes) {
-    const V age = hn::PromoteTo(d, hn::Load(d32, &queue.steps[i])) - hn::Load(d, &queue.origins[i]);
-    const V weight = hn::Load(d, &queue.weights[i]);
-    const V raised = potentiated(d, weight, hn::Load(d, &queue.gains[i]), hn::Load(d, &queue.log_powers[i]),
-                                 age * source_exponent);
-    hn::Store(hn::IfThenElse(hn::Gt(age, horizon), weight, raised), d, &queue.weights[i]);
-  }
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < size; ++i) *reinterpret_cast<double*>(queue.homes[i]) = queue.weights[i];
-  advance_queue(queue);
+  LinePrefetcher::Cursor ahead = work.prefetcher.cursor;
+  fill_vectors(weights, begin, end, [&](std::size_t at) SPIKEMUX_INLINE_LAMBDA {
+    const std::uint8_t more = have_more[at / lanes];
+    const V weight = unpacked(d, further, more, hn::Load(d, weights + at));
+    further += hwy::PopCount(more);
+    const V age = hn::Load(d, ages + at);
+    const V raised =
+        potentiated(d, weight, hn::Load(d, gains + at), log_power(d, weight, mu), age * source_exponent);
+    return hn::IfThenElse(hn::Gt(age, horizon), weight, raised);
+  });
+  work.prefetcher.cursor = ahead;
 }
 
-HWY_NOINLINE void depress_rows(StdpWork& work, std::span<const StdpRow> rows) {
-  double* traces = work.traces.data();
-  const double* exponents = work.trace_exponents.data();
-  for (std::size_t i = 0, size = work.looked_up; i < size; i += lanes) {
-    hn::Store(decayed(d, hn::Load(d, traces + i), hn::Load(d, exponents + i)), d, traces + i);
+/// Takes a part of round 1 through all its spikes, with the later rounds from `free` on. Returns false, and
+/// changes no weight, if those do not fit.
+bool potentiate_part(StdpWork& work, std::size_t begin, std::size_t end, std::size_t free) {
+  Pairings& pairings = work.pairings;
+  std::vector<std::size_t>& starts = work.round_starts;
+  starts.assign(1, free);
+  for (std::size_t from = begin, size = end - begin; size > 0;) {
+    const std::size_t next = starts.back();
+    if (next + size + lanes > pairings.capacity()) return false;
+    // A walk starts at one of the last two recent spikes, and reads one spike ahead.
+    if (starts.size() == RecentSpikes::size - 1)
+      leave_recent_spikes(work, {&pairings.spikes[free], size}, &pairings.ages[from]);
+    size = walk_back(pairings.at(from, std::min(from, free)), size, &pairings.have_more[from / lanes],
+                     pairings.at(next, free));
+    from = next;
+    starts.push_back(next + size);
   }
-  const double rate = work.parameters.lambda * work.parameters.alpha;
-  for (const StdpRow& row : rows) {
-    double* weights = row.weights.data();
-    const std::size_t size = row.weights.size();
-    std::size_t i = 0;
-    for (; i + lanes <= size; i += lanes) {
-      const V weight = depressed(d, hn::LoadU(d, weights + i), hn::Set(d, rate), hn::LoadU(d, traces + i));
-      hn::StoreU(weight, d, weights + i);
-    }
-    for (; i < size; ++i) weights[i] = depressed(weights[i], rate, traces[i]);
-    traces += size;
-  }
+  for (std::size_t round = starts.size() - 2; round > 0; --round)
+    potentiate_round(work, starts[round - 1], starts[round], &pairings.weights[starts[round]]);
+  potentiate_round(work, begin, end, &pairings.weights[free]);
+  return true;
 }
 
 }  // namespace
 
-/// `work` has room for the traces of all rows.
-void learn(StdpWork& work, std::span<const StdpRow> rows) {
-  work.looked_up = 0;
-  for (const StdpRow& row : rows) {
-    for (std::size_t first = 0; first < row.weights.size();) {
-      const std::size_t size =
-          std::min(StdpQuestions::capacity - work.questions.size, row.weights.size() - first);
-      add_questions(work, row, first, size);
-      first += size;
-      if (work.questions.size == StdpQuestions::capacity) answer_questions(work);
-      while (work.queue.size >= StdpQueue::round_size) potentiate_once(work);
+void look_up_rows(StdpWork& work, std::size_t rows, const std::uint32_t* targets, const Step* delays) {
+  static_assert(sizeof(RecentSpikes) == 1 << 6);
+  const RecentSpikes* recent = work.history.recent.data();
+  const Addresses newest_of_first = hn::Set(d64, address_of(&recent->steps.back()));
+  StdpWork::Progress& progress = work.looked_up;
+  double* traces = &work.traces[progress.lane];
+  double* exponents = work.piece.data();
+  std::uint8_t* paired = &work.paired[progress.lane / lanes];
+  const PairingsAt candidates = work.candidates.at(0, 0);
+  LinePrefetcher::Cursor ahead = work.prefetcher.cursor;
+  std::size_t at = 0;
+
+  for (const StdpRow& row : std::span(progress.row, rows)) {
+    const V row_step = hn::Set(d, row.step);
+    // Without a trace, nothing potentiates.
+    const V last_step = hn::Set(d, row.trace.first == 0 ? row.step : row.trace.last_step);
+    const V gain = hn::Set(d, work.parameters.lambda * row.trace.first);
+    const double* weights = row.weights.data();
+    const auto look_up = [&](std::size_t i, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
+      ahead.step();
+      const auto field = [&](std::size_t offset) {
+        return [=](std::size_t lane) {
+          return reinterpret_cast<const double*>(reinterpret_cast<const char*>(recent + targets[i + lane]) +
+                                                 offset);
+        };
+      };
+      StepPairs steps;
+      V older_trace, newest_trace, trace_exponent;
+      load_scattered_pairs(d, field(32), steps.bits, older_trace);
+      load_scattered_pairs(d, field(48), newest_trace, trace_exponent);
+      const V delay = hn::PromoteTo(d, hn::BitCast(d32, hn::LoadU(du32, delays + i)));
+      const V now = row_step - delay;
+      const auto no_trace_yet = hn::Ge(steps.newer(), now);
+      const auto unseen = hn::Gt(steps.newer(), now);
+      Seen seen = {hn::IfThenElse(no_trace_yet, older_trace, newest_trace),
+                   hn::IfThenElse(no_trace_yet, steps.older(), steps.newer()),
+                   hn::IfThenElse(unseen, steps.older(), steps.newer()),
+                   newest_of_first + hn::ShiftLeft<6>(hn::PromoteTo(d64, hn::LoadU(du32, targets + i))) -
+                       hn::IfThenElseZero(hn::RebindMask(d64, unseen), hn::Set(d64, step_bytes))};
+      if (const std::uint32_t further_back = bits_of(d, hn::Ge(steps.older(), now), used); further_back != 0)
+          [[unlikely]] {
+        Seen copy = seen;  // so that `seen` itself stays in registers
+        search_past(work.history, targets + i, now, further_back, copy);
+        seen = copy;
+      }
+      hn::Store(seen.trace, d, traces + at);
+      hn::Store((now - seen.trace_step) * trace_exponent, d, exponents + at);
+      const V age = seen.step - (last_step - delay);
+      hn::Store(load_first(d, weights + i, used), d, candidates.weights + at);
+      hn::Store(gain, d, candidates.gains + at);
+      hn::Store(age, d, candidates.ages + at);
+      hn::Store(seen.spikes, d64, candidates.spikes + at);
+      paired[at / lanes] = bits_of(d, hn::Gt(hn::Min(age, seen.step), hn::Zero(d)), used);
+      at += lanes;
+    };
+    const std::size_t size = row.weights.size();
+    for (std::size_t i = 0; i + lanes <= size; i += lanes) look_up(i, lanes);
+    if (size % lanes != 0) look_up(size - size % lanes, size % lanes);
+    targets += size;
+    delays += size;
+  }
+  work.prefetcher.cursor = ahead;
+  decay_traces(traces, exponents, at);
+  progress = {
+      progress.row + rows, progress.lane + at,
+      progress.pairing + pack(candidates, at, paired, work.pairings.at(progress.pairing, progress.pairing))};
+}
+
+void potentiate_all(StdpWork& work) {
+  const std::size_t size = work.looked_up.pairing;
+  const std::size_t end = finish_round(work.pairings.at(0, 0), size);
+  for (std::size_t begin = 0, part = end; begin < end;) {
+    if (potentiate_part(work, begin, std::min(begin + part, end), end)) {
+      begin += part;
+    } else if (part > lanes) {
+      part = whole_vectors(part / 4);
+    } else {
+      work.pairings.reserve(2 * work.pairings.capacity());
     }
   }
-  answer_questions(work);
-  while (work.queue.size > 0) potentiate_once(work);
-  depress_rows(work, rows);
+}
+
+std::size_t depress_rows(StdpWork& work, std::size_t rows) {
+  StdpWork::Progress& progress = work.depressed;
+  const double* traces = &work.traces[progress.lane];
+  const std::uint8_t* paired = &work.paired[progress.lane / lanes];
+  const double* potentiated = &work.pairings.weights[progress.pairing];
+  double* copy = work.piece.data();
+  const V rate = hn::Set(d, work.parameters.lambda * work.parameters.alpha);
+  for (const StdpRow& row : std::span(progress.row, rows)) {
+    double* weights = row.weights.data();
+    const auto depress = [&](std::size_t i, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
+      const std::uint8_t chosen = *paired++;
+      const V weight = depressed(d, unpacked(d, potentiated, chosen, load_first(d, weights + i, used)), rate,
+                                 hn::Load(d, traces));
+      potentiated += hwy::PopCount(chosen);
+      traces += lanes;
+      hn::StoreU(weight, d, copy + i);
+      return weight;
+    };
+    const std::size_t size = row.weights.size();
+    std::size_t i = 0;
+    for (; i + lanes <= size; i += lanes) hn::StoreU(depress(i, lanes), d, weights + i);
+    if (i < size) store_first(depress(i, size - i), d, weights + i, size - i);
+    copy += size;
+  }
+  progress = {progress.row + rows, static_cast<std::size_t>(traces - work.traces.data()),
+              static_cast<std::size_t>(potentiated - work.pairings.weights.data())};
+  return copy - work.piece.data();
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -265,30 +346,62 @@ HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace spikemux::sim {
+namespace {
 
-HWY_EXPORT(learn);
+/// Room for the rounds after the first. If they need more, a batch is taken in parts.
+constexpr std::size_t later_pairings = 32768;
+
+/// Keeps the contents.
+template <class T>
+void grow(LargeArray<T>& array, std::size_t size) {
+  if (size <= array.size()) return;
+  LargeArray<T> larger(size + size / 4, RaggedEnd::small_pages);
+  std::ranges::copy(array, larger.begin());
+  array = std::move(larger);
+}
+
+}  // namespace
+
+HWY_EXPORT(look_up_rows);
+HWY_EXPORT(potentiate_all);
+HWY_EXPORT(depress_rows);
+
+void Pairings::reserve(std::size_t size) {
+  for (LargeArray<double>* array : {&weights, &gains, &ages}) grow(*array, size);
+  grow(spikes, size);
+  grow(have_more, size);
+}
 
 StdpRule::StdpRule(double step_ms, const SpikeHistory& history)
     : step_ms_(step_ms), work_(new StdpWork{history.impl()}) {}
 StdpRule::~StdpRule() = default;
 
-void StdpRule::transmit(const StdpSynapse& parameters, std::span<const StdpRow> rows) {
-  work_->parameters = parameters;
-  work_->source_exponent = trace_exponent(step_ms_, parameters.tau_plus);
-  work_->horizon = stdp_horizon(parameters, step_ms_);
-  constexpr std::size_t part_size = 8192;  // so that the scratch space stays in the cache
-  while (!rows.empty()) {
-    std::size_t taken = 0;
-    std::size_t synapses = 0;
-    while (taken < rows.size() && synapses < part_size) synapses += rows[taken++].weights.size();
-    if (synapses + max_doubles > work_->traces.size()) {
-      work_->traces = LargeArray<double>(std::bit_ceil(synapses + max_doubles));
-      work_->trace_exponents = LargeArray<double>(work_->traces.size());
-    }
-    HWY_DYNAMIC_DISPATCH(learn)(*work_, rows.first(taken));
-    rows = rows.subspan(taken);
-  }
+void StdpRule::start(const StdpSynapse& parameters, std::span<const StdpRow> rows) {
+  StdpWork& work = *work_;
+  work.parameters = parameters;
+  work.source_exponent = trace_exponent(step_ms_, parameters.tau_plus);
+  work.horizon = stdp_horizon(parameters, step_ms_);
+  work.looked_up = work.depressed = {.row = rows.data()};
+  std::size_t lanes = max_doubles;
+  for (const StdpRow& row : rows) lanes += padded(row.weights.size());
+  grow(work.traces, lanes);
+  grow(work.paired, lanes);
+  grow(work.piece, lanes);
+  work.candidates.reserve(lanes);
+  work.pairings.reserve(lanes + later_pairings);
 }
+
+void StdpRule::look_up(std::size_t rows, const std::uint32_t* targets, const Step* delays) {
+  HWY_DYNAMIC_DISPATCH(look_up_rows)(*work_, rows, targets, delays);
+}
+
+void StdpRule::potentiate() { HWY_DYNAMIC_DISPATCH(potentiate_all)(*work_); }
+
+std::span<const double> StdpRule::depress(std::size_t rows) {
+  return {work_->piece.data(), HWY_DYNAMIC_DISPATCH(depress_rows)(*work_, rows)};
+}
+
+LinePrefetcher& StdpRule::prefetcher() { return work_->prefetcher; }
 
 }  // namespace spikemux::sim
 #endif

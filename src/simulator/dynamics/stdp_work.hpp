@@ -1,62 +1,61 @@
-// What StdpRule hands to its vector code. Addresses are numbers here, so that vectors can hold them.
+// What StdpRule hands to its vector code.
 #pragma once
 
 #include "simulator/dynamics/spike_history.hpp"
-#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/dynamics/stdp_rule.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::sim {
 
-/// With room for a whole vector at any position.
-template <class T, std::size_t size>
-struct alignas(64) Scratch : std::array<T, size + max_doubles> {};
+struct PairingsAt {
+  double* weights;
+  double* gains;
+  double* ages;
+  std::uint64_t* spikes;
 
-/// Synapses of any rows whose targets are to be looked up. Steps are the target's: the source's less the
-/// delay.
-struct StdpQuestions {
-  static constexpr std::size_t capacity = 64;
-
-  std::size_t size = 0;
-  Scratch<std::uint64_t, capacity> homes;    ///< The weight's address.
-  Scratch<std::uint64_t, capacity> targets;  ///< That of the RecentSpikes.
-  Scratch<double, capacity> weights;
-  Scratch<double, capacity> gains;          ///< lambda * K
-  Scratch<std::int32_t, capacity> origins;  ///< The source's previous spike ...
-  Scratch<std::int32_t, capacity> nows;     ///< ... and its present one.
-
-  Scratch<std::uint16_t, capacity> newer;           ///< Which recent spikes are after the origin.
-  Scratch<std::array<double, 4>, capacity> latest;  ///< The second half of the RecentSpikes.
+  PairingsAt operator+(std::size_t i) const { return {weights + i, gains + i, ages + i, spikes + i}; }
 };
 
-/// Synapses with target spikes still to go through.
-struct StdpQueue {
-  static constexpr std::size_t round_size = 128;  ///< A round starts when so many are queued.
-  static constexpr std::size_t capacity = round_size + StdpQuestions::capacity;
+/// Pairs of a synapse and a spike of its target that came after the source's previous spike. They lie round
+/// by round: round 1 has each synapse's newest such spike, round 2 the one before for those that have one,
+/// and so on. Every round starts at a whole vector.
+struct Pairings {
+  LargeArray<double> weights;
+  LargeArray<double> gains;  ///< lambda * K
+  LargeArray<double> ages;   ///< In steps, of the source's previous spike when the synapse saw this one.
+  LargeArray<std::uint64_t>
+      spikes;  ///< The address of the spike's step. Those of later rounds share one place.
+  LargeArray<std::uint8_t> have_more;  ///< For each vector: the lanes that are also in the next round.
 
-  std::size_t size = 0;
-  Scratch<std::uint64_t, capacity> homes;
-  Scratch<std::uint64_t, capacity> next;  ///< The address of the next spike's step ...
-  Scratch<std::uint64_t, capacity> ends;  ///< ... and where they end.
-  Scratch<double, capacity> weights;
-  Scratch<double, capacity> gains;
-  Scratch<double, capacity> origins;
-
-  Scratch<std::int32_t, capacity> steps;  ///< Within a round.
-  Scratch<double, capacity> log_powers;
+  PairingsAt at(std::size_t i, std::size_t j) { return {&weights[i], &gains[i], &ages[i], &spikes[j]}; }
+  /// Keeps the contents.
+  void reserve(std::size_t size);
+  std::size_t capacity() const { return weights.size(); }
 };
 
 struct StdpWork {
   const SpikeHistory::Impl& history;
   StdpSynapse parameters = {};
   double source_exponent = 0;  ///< trace_exponent() of tau_plus.
-  Step horizon = 0;
+  double horizon = 0;
 
-  /// For each synapse that was looked up, its target's trace, which is still to decay by the exponent.
-  std::size_t looked_up = 0;
-  LargeArray<double> traces = {};
-  LargeArray<double> trace_exponents = {};
+  /// How far a pass over the batch has come.
+  struct Progress {
+    const StdpRow* row = nullptr;
+    std::size_t lane = 0;     ///< Every row starts at a whole vector.
+    std::size_t pairing = 0;  ///< In round 1.
+  };
+  Progress looked_up = {};
+  Progress depressed = {};
 
-  StdpQuestions questions = {};
-  StdpQueue queue = {};
+  LargeArray<double> traces = {};        ///< By lane: the target's, as the synapse sees it.
+  LargeArray<std::uint8_t> paired = {};  ///< For each vector: the lanes that are in round 1.
+  LargeArray<double> piece = {};  ///< For the rows of one call: the traces' exponents, or the new weights.
+
+  Pairings candidates = {};
+  Pairings pairings = {};
+  std::vector<std::size_t> round_starts = {};
+  LinePrefetcher prefetcher = {};
 };
 
 }  // namespace spikemux::sim

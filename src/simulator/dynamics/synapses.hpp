@@ -78,31 +78,4 @@ class SpikeHistory {
 /// So after a source's spike at p, only target spikes q with p < q + delay <= p + horizon potentiate.
 Step stdp_horizon(const StdpSynapse& parameters, double step_ms);
 
-/// Synapses of one source, for its spike at `step`.
-struct StdpRow {
-  SourceTrace trace;  ///< From before that spike.
-  Step step = 0;
-  std::span<const std::uint32_t> targets;  ///< Positions in the history.
-  std::span<const Step> delays;
-  std::span<double> weights;
-};
-
-struct StdpWork;
-
-/// stdp_pl_synapse_hom, with vector instructions. One for each worker: it has scratch space.
-class StdpRule {
- public:
-  StdpRule(double step_ms, const SpikeHistory& history);
-  ~StdpRule();
-
-  /// Potentiates and depresses. The history holds all spikes before step - delay + 1, and may hold later ones
-  /// up to two intervals after the step. No synapse may be in two of the rows. A synapse's potentiations are
-  /// a serial chain, so only many of them fill the vectors: pass a few thousand synapses at once.
-  void transmit(const StdpSynapse& parameters, std::span<const StdpRow> rows);
-
- private:
-  double step_ms_;
-  std::unique_ptr<StdpWork> work_;
-};
-
 }  // namespace spikemux::sim

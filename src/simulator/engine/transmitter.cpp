@@ -1,7 +1,6 @@
 #include "simulator/engine/transmitter.hpp"
 
 #include <algorithm>
-#include <bitset>
 
 #include "simulator/engine/paced_prefetcher.hpp"
 #include "spikemux/prefetch.hpp"
@@ -9,26 +8,14 @@
 namespace spikemux::sim {
 namespace {
 
-/// Enough to fill the vectors of the STDP rule, and few enough to stay in the cache.
-constexpr std::size_t learning_batch_synapses = 4096;
 constexpr std::size_t batch_synapses = 256;
 /// In synapses.
 constexpr std::size_t prefetch_lead = 512;
 
-std::size_t rows_for_batch(std::span<const RowSpike> rows, bool learning) {
+std::size_t rows_for_batch(std::span<const RowSpike> rows) {
   std::size_t taken = 0;
-  std::size_t synapses = 0;
-  if (!learning) {
-    while (taken < rows.size() && synapses < batch_synapses) synapses += rows[taken++].count;
-    return taken;
-  }
-  // A learning synapse may be in a batch only once. One bit for each remainder of the ids may end a batch
-  // too early, but never too late.
-  std::bitset<4 * learning_batch_synapses> seen;
-  while (taken < rows.size() && synapses < learning_batch_synapses && !seen[rows[taken].id % seen.size()]) {
-    seen.set(rows[taken].id % seen.size());
-    synapses += rows[taken++].count;
-  }
+  for (std::size_t synapses = 0; taken < rows.size() && synapses < batch_synapses; ++taken)
+    synapses += rows[taken].count;
   return taken;
 }
 
@@ -47,7 +34,7 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
       audit_(audit),
       reaches_parrots_(network.stores().size()),
       traces_(network.model().step_ms) {
-  if (history != nullptr) stdp_.emplace(network.model().step_ms, *history);
+  if (history != nullptr) learner_.emplace(network, worker, *history);
   const Model& model = network.model();
   for (const Population& population : model.populations) {
     if (population.model->counts_spikes) parrots_.push_back(population.neurons);
@@ -63,31 +50,26 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
 void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
                            const std::function<void(const DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
-  const bool learning = learns(store.type());
-  PacedPrefetcher records(rows, store.record(0), store.record_bytes(),
-                          learning ? learning_batch_synapses : prefetch_lead);
-  PacedPrefetcher learned(rows.first(learning ? rows.size() : 0), store.learned(0), sizeof(double), 0);
+  const auto finish = [&](std::span<const RowSpike> piece, DeliveryBatch& batch) {
+    if (audit_ || reaches_parrots_[type] != 0) network_.find_targets(worker_, batch, positions_, delays_);
+    if (audit_) audit(type, piece, batch);
+    if (reaches_parrots_[type] != 0) count_for_parrots(batch);
+    batch.locate(network_.geometry());
+    deliver(batch);
+  };
+  if (learns(store.type())) return learner_->transmit(store, rows, std::ref(finish));
+
+  PacedPrefetcher records(rows, store.record(0), store.record_bytes(), prefetch_lead);
   if (has_trace(store.type())) {
     for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
   }
   while (!rows.empty()) {
-    const std::span<const RowSpike> batch = rows.first(rows_for_batch(rows, learning));
-    rows = rows.subspan(batch.size());
-    batch_.unpack(store, batch, network_.geometry());
+    const std::span<const RowSpike> piece = rows.first(rows_for_batch(rows));
+    rows = rows.subspan(piece.size());
+    batch_.unpack(store, piece, network_.geometry());
     records.advance(batch_.size);
-    learned.advance(batch_.size);
-
-    if (learning || audit_ || reaches_parrots_[type] != 0)
-      network_.find_targets(worker_, batch_, positions_, delays_);
-    if (learning) {
-      apply_stdp(type, batch);
-    } else if (has_trace(store.type())) {
-      apply_release(store, batch);
-    }
-    if (audit_) audit(type, batch);
-    if (reaches_parrots_[type] != 0) count_for_parrots();
-    batch_.locate(network_.geometry());
-    deliver(batch_);
+    if (has_trace(store.type())) apply_release(store, piece);
+    finish(piece, batch_);
   }
 }
 
@@ -101,51 +83,27 @@ void Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> b
   }
 }
 
-void Transmitter::apply_stdp(SynapseType type, std::span<const RowSpike> batch) {
-  SynapseStore& store = network_.stores()[type];
-  stdp_rows_.clear();
-  std::size_t at = 0;
-  for (const RowSpike& row : batch) {
-    SourceTrace& trace = store.traces()[row.id];
-    stdp_rows_.push_back({.trace = trace,
-                          .step = row.step,
-                          .targets = {positions_.data() + at, row.count},
-                          .delays = {delays_.data() + at, row.count},
-                          .weights = {store.learned(row.first), row.count}});
-    traces_.add(store.type(), row.step, trace);
-    at += row.count;
-  }
-  traces_.advance_all();
-  stdp_->transmit(std::get<StdpSynapse>(store.type().model), stdp_rows_);
-
-  float* effective = batch_.weights.data();
-  for (const StdpRow& row : stdp_rows_) {
-    network_.grid().round(row.weights, effective);
-    effective += row.weights.size();
-  }
-}
-
-void Transmitter::audit(SynapseType type, std::span<const RowSpike> batch) {
+void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
   const std::span<const std::uint16_t> model_types = network_.stores()[type].model_types();
   Digest sum = 0;
   std::size_t i = 0;
-  for (const RowSpike& row : batch) {
+  for (const RowSpike& row : rows) {
     for (Slot slot = row.first; slot < row.first + row.count; ++slot, ++i) {
       sum +=
           delivery_digest(row.source, neurons[positions_[i]], model_types.empty() ? type : model_types[slot],
-                          row.step + delays_[i], batch_.weights[i]);
+                          row.step + delays_[i], batch.weights[i]);
     }
   }
   digest_ += sum;
 }
 
-void Transmitter::count_for_parrots() {
+void Transmitter::count_for_parrots(DeliveryBatch& batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
-  for (std::size_t i = 0; i < batch_.size; ++i) {
+  for (std::size_t i = 0; i < batch.size; ++i) {
     const SourceId target = neurons[positions_[i]];
     const NeuronRange* range = first_reaching(parrots_, target);
-    if (range != nullptr && range->contains(target)) batch_.weights[i] = 1;
+    if (range != nullptr && range->contains(target)) batch.weights[i] = 1;
   }
 }
 

@@ -4,7 +4,7 @@
 #include <optional>
 #include <vector>
 
-#include "simulator/engine/network.hpp"
+#include "simulator/engine/learner.hpp"
 
 namespace spikemux::sim {
 
@@ -25,9 +25,8 @@ class Transmitter {
 
  private:
   void apply_release(SynapseStore& store, std::span<const RowSpike> batch);
-  void apply_stdp(SynapseType type, std::span<const RowSpike> batch);
-  void audit(SynapseType type, std::span<const RowSpike> batch);
-  void count_for_parrots();
+  void audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch);
+  void count_for_parrots(DeliveryBatch& batch);
 
   Network& network_;
   Worker worker_;
@@ -35,13 +34,12 @@ class Transmitter {
   Digest digest_ = 0;
   std::vector<std::uint8_t> reaches_parrots_;  // by type
   std::vector<NeuronRange> parrots_;           // ascending
-  std::optional<StdpRule> stdp_;
+  std::optional<Learner> learner_;
   TraceBatch traces_;
 
   DeliveryBatch batch_;
   std::vector<std::uint32_t> positions_;
   std::vector<Step> delays_;
-  std::vector<StdpRow> stdp_rows_;
 };
 
 }  // namespace spikemux::sim
