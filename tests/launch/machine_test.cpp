@@ -1,5 +1,7 @@
 // Cores, memory, hosts and the environment.
 #include <gmock/gmock.h>
+#include <linux/mempolicy.h>
+#include <sys/syscall.h>
 
 #include <barrier>
 #include <future>
@@ -67,8 +69,61 @@ TEST(Binding, LetsGoOfACoreWhileAnotherThreadWantsIt) {
   EXPECT_TRUE(binding.holds());
 }
 
-TEST(Cores, SmallAndCrowdedRunsStayUnbound) {
-  EXPECT_TRUE(Cores({}, std::max(1U, usable_core_count() / 2), 0).of(0).empty());
+TEST(Binding, KeepsMemoryOnTheWorkersNodeUnlessTheUserChose) {
+  const auto policy_after_enrolling = [](int policy) {
+    const std::vector<unsigned> core = {allowed_cores().front()};
+    Binding binding(core);
+    return std::async(std::launch::async,
+                      [&] {
+                        const unsigned long nodes = policy == MPOL_DEFAULT ? 0 : ~0UL;
+                        if (syscall(SYS_set_mempolicy, policy, &nodes, 64) != 0) return -1;
+                        binding.enrol(0);
+                        syscall(SYS_get_mempolicy, &policy, nullptr, 0, nullptr, 0);
+                        return policy;
+                      })
+        .get();
+  };
+  const int usual = policy_after_enrolling(MPOL_DEFAULT);
+  if (usual < 0) GTEST_SKIP() << "this kernel or container has no memory policies";
+  EXPECT_THAT(usual, testing::AnyOf(MPOL_LOCAL, MPOL_PREFERRED));  // Linux before 5.14 reports the latter.
+  EXPECT_EQ(policy_after_enrolling(MPOL_INTERLEAVE), MPOL_INTERLEAVE);
+}
+
+/// Two sockets with 24 physical cores each. Hardware threads 2 n and 2 n + 1 share core n.
+class TwoSockets : public testing::Test {
+ protected:
+  TwoSockets() { setenv("HWLOC_SYNTHETIC", "package:2 numa:1 l3:3 core:8 pu:2", 1); }
+  ~TwoSockets() override { unsetenv("HWLOC_SYNTHETIC"); }
+
+  static std::vector<unsigned> range(unsigned first, unsigned end, unsigned step = 1) {
+    std::vector<unsigned> numbers;
+    for (unsigned number = first; number < end; number += step) numbers.push_back(number);
+    return numbers;
+  }
+};
+
+TEST_F(TwoSockets, EachWorkerGetsAPhysicalCoreWhileThereAreEnough) {
+  EXPECT_EQ(cores_to_bind(range(0, 96), 48), range(0, 96, 2));
+  EXPECT_EQ(cores_to_bind(range(48, 96), 24), range(48, 96, 2));
+  EXPECT_EQ(cores_to_bind(range(0, 96), 96), range(0, 96));
+  EXPECT_THAT(cores_to_bind({0, 1, 2, 3, 5, 7}, 4), testing::ElementsAre(0, 2, 5, 7));
+}
+
+TEST_F(TwoSockets, WorkersAreSplitEvenlyAndInOrder) {
+  for (const unsigned workers : {26, 36, 50, 72}) {
+    const std::vector<unsigned> cores = cores_to_bind(range(0, 96), workers);
+    ASSERT_EQ(cores.size(), workers);
+    EXPECT_EQ(std::ranges::adjacent_find(cores, std::greater_equal()), cores.end());
+    EXPECT_EQ(std::ranges::count_if(cores, [](unsigned core) { return core < 48; }), workers / 2);
+  }
+}
+
+TEST_F(TwoSockets, SmallRunsStayUnbound) {
+  EXPECT_THAT(cores_to_bind(range(0, 96), 24), testing::IsEmpty());
+  EXPECT_THAT(cores_to_bind({0, 1}, 1), testing::IsEmpty());
+}
+
+TEST(Cores, CrowdedRunsStayUnbound) {
   const Rank many = usable_core_count() + 1;
   const Cores crowded({0, many, many}, 48, 0);
   EXPECT_EQ(crowded.workers(), 1);

@@ -1,7 +1,9 @@
 #include "launch/system/binding.hpp"
 
 #include <fcntl.h>
+#include <linux/mempolicy.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
@@ -29,6 +31,15 @@ Duration time_queued(const Descriptor& statistics) {
   return Duration(queued_ns);
 }
 
+/// Pages that the calling thread writes first lie on its NUMA node, and stay there. Under the default policy
+/// the kernel would keep unmapping them to see who uses them, and move those that all workers read back and
+/// forth. A policy that the user has set stays.
+void keep_memory_local() {
+  int policy = -1;
+  syscall(SYS_get_mempolicy, &policy, nullptr, 0, nullptr, 0);
+  if (policy == MPOL_DEFAULT) syscall(SYS_set_mempolicy, MPOL_LOCAL, nullptr, 0);
+}
+
 }  // namespace
 
 Binding::Binding(std::span<const unsigned> cores)
@@ -36,6 +47,7 @@ Binding::Binding(std::span<const unsigned> cores)
 
 void Binding::enrol(Worker worker) {
   if (cores_.empty()) return;
+  keep_memory_local();
   Member member{gettid(), cores_[worker],
                 Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC))};
   member.queued = time_queued(member.statistics);

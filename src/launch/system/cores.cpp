@@ -16,6 +16,12 @@ namespace {
 using Bitmap = std::unique_ptr<hwloc_bitmap_s, decltype(&hwloc_bitmap_free)>;
 using Topology = std::unique_ptr<hwloc_topology, decltype(&hwloc_topology_destroy)>;
 
+bool restrict_to(const Topology& topology, const std::vector<unsigned>& cores) {
+  const Bitmap allowed(hwloc_bitmap_alloc(), hwloc_bitmap_free);
+  for (const unsigned core : cores) hwloc_bitmap_set(allowed.get(), core);
+  return hwloc_topology_restrict(topology.get(), allowed.get(), 0) == 0;
+}
+
 /// Null if it cannot be read.
 Topology topology_of(const std::vector<unsigned>& cores) {
   hwloc_topology_t handle = nullptr;
@@ -25,18 +31,22 @@ Topology topology_of(const std::vector<unsigned>& cores) {
   for (const char* component : {"x86", "pci", "opencl", "gl"}) {
     hwloc_topology_set_components(handle, HWLOC_TOPOLOGY_COMPONENTS_FLAG_BLACKLIST, component);
   }
-  const Bitmap allowed(hwloc_bitmap_alloc(), hwloc_bitmap_free);
-  for (const unsigned core : cores) hwloc_bitmap_set(allowed.get(), core);
-  if (hwloc_topology_load(handle) != 0 || hwloc_topology_restrict(handle, allowed.get(), 0) != 0) {
-    topology.reset();
-  }
+  if (hwloc_topology_load(handle) != 0 || !restrict_to(topology, cores)) topology.reset();
   return topology;
 }
 
-/// `count` of the `allowed` cores, spread over caches and memory controllers, with neighbours side by side.
-std::vector<unsigned> spread_over(const std::vector<unsigned>& allowed, unsigned count) {
-  const Topology topology = topology_of(allowed);
-  if (!topology) return {};
+/// The first hardware thread of each physical core. A topology without cores counts each thread as one.
+std::vector<unsigned> first_threads(const Topology& topology) {
+  const int depth = hwloc_get_type_or_below_depth(topology.get(), HWLOC_OBJ_CORE);
+  std::vector<unsigned> threads;
+  for (hwloc_obj_t core = hwloc_get_obj_by_depth(topology.get(), depth, 0); core != nullptr;
+       core = core->next_cousin) {
+    if (hwloc_bitmap_iszero(core->cpuset) == 0) threads.push_back(hwloc_bitmap_first(core->cpuset));
+  }
+  return threads;
+}
+
+std::vector<unsigned> spread_over(const Topology& topology, unsigned count) {
   std::vector<hwloc_cpuset_t> sets(count);
   hwloc_obj_t root = hwloc_get_root_obj(topology.get());
   if (hwloc_distrib(topology.get(), &root, 1, sets.data(), count, INT_MAX, 0) != 0) return {};
@@ -67,14 +77,23 @@ Worker workers_for(Thread threads, unsigned cores, Worker forced) {
   return (threads + turns - 1) / turns;
 }
 
+std::vector<unsigned> cores_to_bind(const std::vector<unsigned>& allowed, unsigned workers) {
+  if (workers == 1) return {};
+  const Topology topology = topology_of(allowed);
+  if (!topology) return {};
+  const std::vector<unsigned> physical = first_threads(topology);
+  if (2 * workers <= physical.size()) return {};
+  if (workers <= physical.size() && !restrict_to(topology, physical)) return {};
+  return spread_over(topology, workers);
+}
+
 Cores::Cores(CoreSharers sharers, Thread threads, Worker forced_workers) {
-  const std::vector<unsigned> allowed = allowed_cores();
   const unsigned usable = usable_core_count();
   workers_ = workers_for(threads, std::max(1U, usable / sharers.total), forced_workers);
   const unsigned needed = sharers.total * workers_;
   plentiful_ = needed <= usable;
-  if (!plentiful_ || needed == 1 || 2 * needed <= allowed.size()) return;
-  const std::vector<unsigned> spread = spread_over(allowed, needed);
+  if (!plentiful_) return;
+  const std::vector<unsigned> spread = cores_to_bind(allowed_cores(), needed);
   if (spread.empty()) return;
   for (const unsigned core : std::span(spread).subspan(sharers.first * workers_, sharers.count * workers_)) {
     cores_.push_back(core);

@@ -20,10 +20,15 @@ struct CoreSharers {
 /// `forced` is the user's choice, or 0.
 Worker workers_for(Thread threads, unsigned cores, Worker forced);
 
+/// One of the `allowed` cores, which are hardware threads, for each of at most as many workers. They are
+/// spread over NUMA nodes and caches with neighbours side by side, and share a physical core only if they
+/// must. Empty if the workers need at most half of the physical cores: the system keeps such small runs
+/// apart.
+std::vector<unsigned> cores_to_bind(const std::vector<unsigned>& allowed, unsigned workers);
+
 class Cores {
  public:
-  /// Reserves a core for each worker if the run needs most of the allowed ones and no other run has reserved
-  /// them. Otherwise the workers stay unbound, and the system keeps small runs apart.
+  /// Reserves the cores_to_bind(). If another run has reserved one of them, the workers stay unbound.
   Cores(CoreSharers sharers, Thread threads, Worker forced_workers);
 
   Worker workers() const { return workers_; }
