@@ -102,6 +102,7 @@ BENCHMARK_CAPTURE(update, microcircuit_2408,
                   {"iaf_psc_exp", 8, 301, short_currents, poisson(17600, 36), 1, 1});
 BENCHMARK_CAPTURE(update, hpc_1758, {"iaf_psc_alpha", 1, 1758, short_currents, poisson(20856, 13)});
 BENCHMARK_CAPTURE(update, delta, {"iaf_psc_delta", 1, 2000, "", poisson(10000, 0.125)});
+BENCHMARK_CAPTURE(update, conductances, {"iaf_cond_exp", 1, 2000, "", poisson(10000, 2)});
 BENCHMARK_CAPTURE(update, parrot, {"parrot_neuron", 1, 2000, "", poisson(10, 1)});
 BENCHMARK_CAPTURE(update, silent, {"iaf_psc_alpha", 1, 2000, "", listed(1, 1, "1")});
 BENCHMARK_CAPTURE(update, drawn_tau_m, {"iaf_psc_alpha", 1, 2000, drawn, poisson(3100, 16)});

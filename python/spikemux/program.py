@@ -1,5 +1,6 @@
 """Finds the spikemux program and calls it."""
 
+import json
 import os
 import shutil
 import signal
@@ -12,7 +13,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from io import BufferedReader
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 import numpy as np
 
@@ -64,6 +65,11 @@ def call(*arguments: PathLike) -> str:
     if result.returncode != 0:
         raise error_for(result.returncode, result.stderr)
     return result.stdout
+
+
+def known_models() -> dict[str, dict[str, Any]]:
+    """What the program can simulate, by kind and name."""
+    return dict(json.loads(call("models")))
 
 
 @contextmanager

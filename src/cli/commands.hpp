@@ -26,5 +26,6 @@ int weights(const Arguments& arguments);
 int plot(const Arguments& arguments);
 int status(const Arguments& arguments);
 int plan(const Arguments& arguments);
+int models(const Arguments& arguments);
 
 }  // namespace spikemux::cli

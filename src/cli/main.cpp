@@ -52,6 +52,7 @@ class CommandLine {
     add_simulating_commands();
     add_reading_commands();
     add_plan();
+    add_command("models", "List the models with their parameters and defaults, as JSON", models);
   }
 
   int run(int count, char** words) {

@@ -77,7 +77,10 @@ Model varied_model() {
                      population("f", 41, "iaf_psc_exp", drawn) + population("g", 39, "iaf_psc_delta", drawn) +
                      population("h", 3, "iaf_psc_delta", "refractory_input = true, I_e = [0, 400, 800]") +
                      population("i", 300, "iaf_psc_alpha", "I_e = " + uniform(200, 400)) +
-                     population("j", 70, "iaf_psc_exp") + population("k", 33, "parrot_neuron");
+                     population("j", 70, "iaf_psc_exp") + population("k", 33, "parrot_neuron") +
+                     population("l", 51, "iaf_cond_exp", "V_m = " + uniform(-70, -50)) +
+                     population("m", 37, "iaf_cond_exp",
+                                fmt::format("g_L = {}, E_in = {}", uniform(0, 30), uniform(-90, -70)));
   for (int i = 0; i < 9; ++i) {
     const std::string name = fmt::format("small{}", i);
     text += population(name, 1 + i, i < 7 ? "iaf_psc_exp" : "parrot_neuron",
@@ -90,7 +93,8 @@ Model varied_model() {
       poisson("b", 23000, "weight = 12") + poisson("b", 1e6, "weight = -0.01\nstart = 11.1") +
       poisson("c", 9000, "weight = 0.5") + poisson("d", 300, spread) + poisson("e", 8000, spread) +
       poisson("f", 5e7, "weight = 0.005") + poisson("g", 20000, "weight = 0.2\nstop = 30") +
-      poisson("i", 9000, "weight = 20") + poisson("k", 200) +
+      poisson("i", 9000, "weight = 20") + poisson("k", 200) + poisson("l", 9000, "weight = 5") +
+      poisson("m", 2000, "weight = " + uniform(-400, 400)) +
       poisson("j", 20000,
               fmt::format("weight = {}\ndelay = {}\nstart = 3\nstop = 33", uniform(5, 30), uniform(0.1, 6))) +
       generator("j", "7, 20.2", "weight = -300") +

@@ -63,12 +63,13 @@ class Generator {
     std::string model;
     bool parrot() const { return model == "parrot_neuron"; }
     /// A weight that moves the potential noticeably.
-    double unit() const { return model == "iaf_psc_delta" ? 1.0 : 80.0; }
+    double unit() const { return model == "iaf_psc_delta" ? 1.0 : model == "iaf_cond_exp" ? 10.0 : 80.0; }
   };
 
   std::string population() {
-    const Group group{one_of({1, 2, 17, 17, 64, 130}),
-                      one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "parrot_neuron"})};
+    const Group group{
+        one_of({1, 2, 17, 17, 64, 130}),
+        one_of({"iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp", "parrot_neuron"})};
     const std::size_t name = groups_.size();
     groups_.push_back(group);
     std::string text =

@@ -123,3 +123,24 @@ def test_no_copy_of_another_synapse_model_passes_for_a_supported_one():
             continue
         accepted.add(name.removesuffix("_hpc").removesuffix("_lbl"))
     assert accepted == {"static_synapse", "static_synapse_hom_w", "tsodyks2_synapse", "stdp_pl_synapse_hom"}
+
+
+def test_every_neuron_model_has_the_defaults_of_nest():
+    for name, model in spikemux.program.known_models()["neurons"].items():
+        in_nest = nest.GetDefaults(name)
+        assert set(model["recordables"]) == set(in_nest.get("recordables", []))
+        for key, default in model["parameters"].items():
+            assert default == in_nest[key] or (default is None and in_nest[key] < -1e308), (name, key)
+
+
+def test_conductances_and_infinite_thresholds_give_the_spikes_that_nest_gives(tmp_path):
+    neurons = nest.Create("iaf_cond_exp", 20, {"I_e": nest.random.uniform(300, 500), "E_in": -80.0})
+    neurons[0].V_th = np.inf
+    for weight in (4.0, -2.0):
+        nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 5}, {"weight": weight})
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(neurons, recorder)
+    model = spikemux.from_nest(duration_ms=100)
+    expected = nest_spikes(recorder, 100)
+    assert len(expected) > 100
+    assert own_spikes(model, tmp_path / "run") == expected

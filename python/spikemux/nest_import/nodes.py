@@ -9,15 +9,9 @@ from typing import Any
 import numpy as np
 
 from ..model import Table
+from ..program import known_models
 from .refusals import Refusals
 
-_MEMBRANE = ["C_m", "tau_m", "t_ref", "E_L", "V_th", "V_reset", "V_m", "I_e", "tau_minus"]
-NEURON_PARAMETERS = {
-    "iaf_psc_exp": [*_MEMBRANE, "tau_syn_ex", "tau_syn_in"],
-    "iaf_psc_alpha": [*_MEMBRANE, "tau_syn_ex", "tau_syn_in", "V_min"],
-    "iaf_psc_delta": [*_MEMBRANE, "V_min", "refractory_input"],
-    "parrot_neuron": ["tau_minus"],
-}
 GENERATORS = ["poisson_generator", "spike_generator"]
 # Each changes what a node does unless it is zero, false or empty.
 SWITCHES = ["frozen", "delta", "ignore_and_spike", "synaptic_elements", "precise_times", "spike_weights"]
@@ -42,12 +36,14 @@ class Nodes:
 
 def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
     nodes = Nodes()
+    neuron_models = known_models()["neurons"]
     original_of = cache(lambda name: str(nest.GetDefaults(name)["type_id"]))
     for node in range(1, nest.network_size + 1):
         status = nest.NodeCollection([node]).get()
         model = original_of(status["model"])
-        if model in NEURON_PARAMETERS:
-            nodes.neurons[node] = Neuron(status["model"], model, _neuron_parameters(model, status))
+        if model in neuron_models:
+            params = {key: _with_infinity(status[key]) for key in neuron_models[model]["parameters"]}
+            nodes.neurons[node] = Neuron(status["model"], model, params)
         elif model in GENERATORS:
             nodes.generators[node] = _stimulus(model, status)
         elif model == "spike_recorder":
@@ -70,8 +66,8 @@ def _is_set(value: Any) -> bool:
     return len(value) > 0 if hasattr(value, "__len__") else bool(value)
 
 
-def _neuron_parameters(model: str, status: Table) -> Table:
-    return {key: -math.inf if status[key] <= -UNLIMITED else status[key] for key in NEURON_PARAMETERS[model]}
+def _with_infinity(value: float) -> float:
+    return math.copysign(math.inf, value) if abs(value) >= UNLIMITED else value
 
 
 def _stimulus(model: str, status: Table) -> Table:

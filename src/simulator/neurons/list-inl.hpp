@@ -16,6 +16,7 @@
 
 #include <tuple>
 
+#include "simulator/neurons/iaf_cond_exp-inl.hpp"
 #include "simulator/neurons/iaf_psc_alpha-inl.hpp"
 #include "simulator/neurons/iaf_psc_delta-inl.hpp"
 #include "simulator/neurons/iaf_psc_exp-inl.hpp"
@@ -25,7 +26,7 @@ HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
 /// Digests and checkpoints hold a model's position, so a new one goes to the end.
-using NeuronModelList = std::tuple<IafPscExp, IafPscAlpha, IafPscDelta, ParrotNeuron>;
+using NeuronModelList = std::tuple<IafPscExp, IafPscAlpha, IafPscDelta, ParrotNeuron, IafCondExp>;
 
 /// An array with `make(Model())` for each model, to be indexed by NeuronModel::number.
 template <class Make>

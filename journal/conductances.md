@@ -1,0 +1,41 @@
+# Integrating `iaf_cond_exp`
+
+## The problem
+
+With conductances the potential has no exact solution. NEST uses Runge-Kutta-Fehlberg with an adaptive step and a
+tolerance of 0.001 mV. Lanes of a vector cannot each choose their own number of steps cheaply, and the solver's step
+size would be one more variable to save. So the method must be of fixed cost, and must not blow up when a user gives
+large weights.
+
+## Options
+
+The largest error in mV over 60 ms of the neurons in `tests/data/conductances`, at a step of 0.1 ms. The yardstick is
+classical Runge-Kutta with 200 substeps. The two losers were scalar prototypes in Python, and were not timed.
+
+| Neuron | NEST 3.10 | One Runge-Kutta step | One exact stage, mean conductances | Two exact stages (chosen) |
+| --- | ---: | ---: | ---: | ---: |
+| `usual` | 3e-6 | 2e-5 | 3e-4 | 1e-8 |
+| `busy` | 2e-5 | 3e-4 | 8e-3 | 2e-7 |
+| `slow` | 5e-8 | 2e-7 | 6e-4 | 7e-9 |
+| `current` | 5e-6 | 1e-5 | 2e-4 | 9e-9 |
+| `strong`: weights of 1,000 nS | 3e-4 | 7e-2 | 0.45 | 2e-3 |
+| `brief`: `tau_syn_ex` of 0.02 ms | 2e-6 | 0.58 | 1e-2 | 2e-3 |
+
+The two stages are the fourth-order commutator-free Magnus method, with the conductances' moments integrated exactly.
+So for ordinary parameters, nearly all of the distance from NEST is NEST's own error. Runge-Kutta is also unstable once
+the conductance exceeds 2.8 `C_m` / h, which is 7,000 nS by default.
+
+## Details that mattered
+
+- The method's second weight turns negative where `tau_syn` is below about a quarter of a step, and a large conductance
+  would then push the potential away from its equilibrium. The weight stops at 0, which costs the order (`brief`) and keeps
+  the potential between the reversal potentials.
+- Each stage needs (1 - e^-x) / x. Below x = 1/8, which is 625 nS by default, eight terms of its series serve. The choice
+  goes by the lane, since a choice by the vector would make a neuron's bits depend on its neighbours, and so on the layout.
+- NEST's equation uses min(V, `V_th`). That is kept for a neuron that starts a step above the threshold, but not for one
+  that crosses it and falls back within a step.
+
+## Was it one file?
+
+`src/simulator/neurons/iaf_cond_exp-inl.hpp`, and two lines in `list-inl.hpp`. The parser, the vector kernel, the
+reference, checkpoints and `from_nest()` needed no change.

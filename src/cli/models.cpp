@@ -1,0 +1,36 @@
+// The command that lists the models. The Python package learns them from it.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.hpp"
+#include "launch/status/outcome.hpp"
+#include "simulator/neurons/neuron_model.hpp"
+
+namespace spikemux::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+Json describe(const sim::NeuronModel& model) {
+  Json parameters = Json::object(), recordables = Json::array();
+  for (const sim::NeuronParameter& parameter : model.parameters) {
+    const bool is_flag = parameter.form == sim::NeuronParameter::Form::flag;
+    parameters[std::string(parameter.name)] =
+        is_flag ? Json(parameter.default_value != 0) : Json(parameter.default_value);
+  }
+  for (const sim::Recordable& recordable : model.recordables) recordables.push_back(recordable.name);
+  return {{"parameters", parameters}, {"recordables", recordables}};
+}
+
+}  // namespace
+
+int models(const Arguments& /*arguments*/) {
+  Json all;
+  for (const sim::NeuronModel& model : sim::neuron_models())
+    all["neurons"][std::string(model.name)] = describe(model);
+  fmt::print("{}\n", all.dump(2));
+  return launch::exit_finished;
+}
+
+}  // namespace spikemux::cli
