@@ -7,6 +7,10 @@
 //   4. for each interval: exchange(), then deliver()
 //   5. close()
 // count, place and deliver are called from inside the host's parallel region; the rest from outside it.
+//
+// In place of 4, the exchange can run beside the host's work. Each worker then calls contribute(), deliver()
+// and end_exchange() in every interval, with no barrier of the host's and without leaving its parallel
+// region.
 #pragma once
 
 #include <functional>
@@ -43,7 +47,7 @@ struct ExchangeOptions {
   Sharing sharing = Sharing::automatic;  ///< Compression::off always shares by target.
   /// Roughly how many connections end in this process, if known. Only speed and memory depend on it.
   std::uint64_t expected_connections = 0;
-  /// An early part that would bring each worker fewer deliveries is not worth a meeting of the workers.
+  /// Spikes are delivered ahead of the rest only once they bring each worker about so many deliveries.
   std::uint32_t fewest_early_deliveries = 4096;
   /// Scales the time that Sharing::automatic assumes for a hand-over. 4 suits Dispatcher::deliver.
   double handover_cost = 1;
@@ -121,34 +125,60 @@ class Exchange {
   /// Collective: agrees with the senders on what they send.
   void connect();
 
-  /// Collective: sends this process's spikes of `interval`, and returns with all that it must deliver.
-  /// `idle` is called while frames are under way, until it returns false.
-  ///
-  /// With `early`, a process uses its wait for the last frames: each call must have all workers deliver(),
-  /// which then brings a part of the interval's spikes ahead of the rest. A source's spikes stay together.
+  /// Collective: sends this process's spikes of `interval`, and returns the tally once it has all that it
+  /// must deliver. It is begin_exchange() and end_exchange(), and calls `idle` between them until that
+  /// returns false. If frames are then still under way and overlap_pays(), it calls `early`, which must have
+  /// all workers deliver(). That brings all spikes, and the deliver() after exchange() none.
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot = {},
                   const std::function<bool()>& idle = {}, const std::function<void()>& early = {});
-  /// That of the last exchange().
-  Interval interval() const;
-  /// Whether that was given `early`, so that its deliveries may come in parts.
-  bool in_parts() const;
 
-  /// Called by all workers at the same time, once after each exchange() and in each `early`. The visitor has
+  /// Collective: sends this process's spikes of `interval`, and returns at once. Other processes' frames pass
+  /// through this one, and go on only during progress(), deliver() and end_exchange(). Until the exchange has
+  /// ended, Channel::main serves nothing else.
+  void begin_exchange(Interval interval, std::span<const Spike> fired, Ballot ballot = {});
+  /// The same from inside a parallel region. Every worker gives a share of the spikes and a ballot, and goes
+  /// on without waiting. The last to call begins the exchange.
+  void contribute(Worker worker, Interval interval, std::span<const Spike> fired, Ballot ballot = {});
+  /// For a worker that cannot contribute. The others then throw `reason` instead of waiting for it, and so
+  /// does every exchange until the next connect().
+  void cancel_exchange(std::exception_ptr reason);
+  /// Relays the frames that have come. Call it about every 100 microseconds of other work: it never waits for
+  /// a frame, and takes under a microsecond if there is none. Returns whether end_exchange() would return at
+  /// once.
+  bool progress(Worker worker = 0);
+  /// Waits until all spikes have come, and returns the tally. Any number of workers may call it.
+  Ballot end_exchange(Worker worker = 0);
+  /// Whether, judging by the last interval, delivering during the exchange repays the workers' extra meeting.
+  bool overlap_pays() const;
+  /// That of the exchange begun last.
+  Interval interval() const;
+
+  /// Called by all workers at the same time, once for each exchange, during or after it. It reads spikes as
+  /// they come and relays frames in between, and returns the time that it spent relaying and waiting. The
+  /// visitor has
   ///
   ///   using Item = ...;  // a delivery: trivially copyable, and best 8 bytes
   ///   template <class Out> void read(SynapseType, std::span<const RowSpike>, Out& out);
   ///   void apply(const Item&);
   ///   void prefetch(const Item&);  // optional: called some dozen items ahead; apply then always comes later
   ///   void apply_all(std::span<const Item>);  // optional: takes the place of apply for handed-over items
+  ///   template <class Out> bool catch_up(Out& out);    // optional: see below
+  ///   template <class Out> bool work_ahead(Out& out);  // optional
   ///
   /// read goes through the rows' slots and calls out.send(owner, item) for each, where `owner` is the worker
   /// that serves the target. The owner's visitor then gets apply(item). `Out::hands_over` is a constant:
   /// if it is false, `owner` is ignored and apply is called at once. A row's spikes come to one worker, in
   /// step order. When deliver returns on a worker, its targets have all their input, and no worker is still
   /// reading synapses that lead to them. send may call apply for other items. An exception from a visitor
-  /// leaves deliver on its worker alone, and the interval's input is then incomplete.
+  /// leaves deliver on its worker alone, and the interval's input is then incomplete. A failed exchange
+  /// throws on all workers.
+  ///
+  /// catch_up and work_ahead fill the wait. Each does up to 100 microseconds of other work, may send to
+  /// `out`, and returns whether it did any. catch_up is for work that is due now: it is called until it
+  /// returns false, before any spike is read. work_ahead is called only while there is no spike to read.
+  /// Unless `Out::hands_over`, both may run before the other workers have contributed.
   template <class Visitor>
-  void deliver(Worker worker, Visitor& visitor);
+  Duration deliver(Worker worker, Visitor& visitor);
 
   /// Collective: the closing round.
   void close();
@@ -156,27 +186,43 @@ class Exchange {
   ExchangeStats stats() const;
 
  private:
-  /// Null if this worker owns the targets of all that it reads.
-  detail::Handover* begin_delivery(Worker worker);
-  /// Without rows at the end.
+  /// Null if this worker owns the targets of all that it reads, or if it will neither read nor `send_anyway`.
+  detail::Handover* begin_delivery(Worker worker, bool send_anyway);
+  /// Without rows if there are none at present.
   detail::RowBatch next_batch(Worker worker);
+  bool has_read_all(Worker worker) const;
+  void await_spikes(Worker worker);
+  Duration end_delivery(Worker worker) const;
 
   class Impl;
   std::unique_ptr<Impl> impl_;
 };
 
 template <class Visitor>
-void Exchange::deliver(Worker worker, Visitor& visitor) {
+Duration Exchange::deliver(Worker worker, Visitor& visitor) {
+  constexpr bool catches_up = requires(detail::LaneOut<Visitor> & out) { visitor.catch_up(out); };
+  constexpr bool works_ahead = requires(detail::LaneOut<Visitor> & out) { visitor.work_ahead(out); };
   const auto read_all = [&](auto& out) {
-    for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker)) {
-      visitor.read(batch.type, batch.rows, out);
+    if constexpr (catches_up) {
+      while (visitor.catch_up(out)) progress(worker);
+    }
+    for (;;) {
+      for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker)) {
+        visitor.read(batch.type, batch.rows, out);
+      }
+      if (has_read_all(worker)) return;
+      if constexpr (works_ahead) {
+        if (visitor.work_ahead(out)) continue;
+      }
+      await_spikes(worker);
     }
   };
-  detail::Handover* const handover = begin_delivery(worker);
+  detail::Handover* const handover = begin_delivery(worker, catches_up);
   if (handover == nullptr) {
     detail::DirectOut<Visitor> out(visitor);
     read_all(out);
-    return out.flush();
+    out.flush();
+    return end_delivery(worker);
   }
 
   detail::LaneOut<Visitor> out(*handover, worker, visitor);
@@ -187,6 +233,7 @@ void Exchange::deliver(Worker worker, Visitor& visitor) {
     error = std::current_exception();
   }
   handover->finish(worker, error);
+  return end_delivery(worker);
 }
 
 }  // namespace spikemux

@@ -12,16 +12,22 @@ class Dispatcher::Collector {
   using Item = Pass;
 
   Collector(const Exchange& exchange, std::vector<Pass>& passes)
-      : first_step_(exchange.interval().first),
-        sources_(exchange.options().placement.sources()),
-        keys_per_worker_(exchange.interval().steps() * sources_ / exchange.workers().size() + 1),
-        passes_(passes) {}
+      : exchange_(exchange), sources_(exchange.options().placement.sources()), passes_(passes) {}
+
+  /// Not sooner, since a worker that has yet to contribute may be walking the last interval's shared passes.
+  template <class Out>
+  bool catch_up(Out& /*out*/) {
+    passes_.clear();
+    return false;
+  }
 
   template <class Out>
   void read(SynapseType type, std::span<const RowSpike> rows, Out& out) {
+    const Interval interval = exchange_.interval();
+    const std::uint64_t keys_per_worker = interval.steps() * sources_ / exchange_.workers().size() + 1;
     for (const RowSpike& row : rows) {
-      const std::uint64_t key = (row.step - first_step_) * sources_ + row.source;
-      out.send(Out::hands_over ? static_cast<Worker>(key / keys_per_worker_) : 0, {row, type, 1});
+      const std::uint64_t key = (row.step - interval.first) * sources_ + row.source;
+      out.send(Out::hands_over ? static_cast<Worker>(key / keys_per_worker) : 0, {row, type, 1});
     }
   }
 
@@ -44,9 +50,8 @@ class Dispatcher::Collector {
   }
 
  private:
-  Step first_step_;
+  const Exchange& exchange_;
   std::uint64_t sources_;
-  std::uint64_t keys_per_worker_;
   std::vector<Pass>& passes_;
 };
 
@@ -90,10 +95,6 @@ void Dispatcher::check_all_placed() const {
 
 void Dispatcher::collect(Worker worker) {
   tables::check_id("worker", worker, passes_.size());
-  if (exchange_.in_parts()) {
-    throw UsageError("the canonical order needs a whole interval at once: give exchange() no `early`");
-  }
-  passes_[worker].list.clear();
   Collector collector(exchange_, passes_[worker].list);
   try {
     exchange_.deliver(worker, collector);

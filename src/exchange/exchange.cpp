@@ -6,12 +6,17 @@
 #include <array>
 #include <optional>
 
+#include "exchange/driver.hpp"
+#include "exchange/group/buffers.hpp"
 #include "exchange/tables/builder.hpp"
 #include "exchange/tables/check_id.hpp"
 #include "exchange/tables/inbox.hpp"
 
 namespace spikemux {
 namespace {
+
+/// While frames are under way, a worker relays after about so many deliveries.
+constexpr std::uint64_t deliveries_between_polls = 16384;
 
 enum class Phase { counting, placing, finished, connected };
 
@@ -53,12 +58,30 @@ void compare_options(const ExchangeOptions& options, Communicator& communicator)
   }
 }
 
+/// One worker's share of the exchange. Exchanges are numbered as in the driver.
 struct alignas(64) Reader {
   explicit Reader(const tables::Tables& tables)
       : batcher(static_cast<SynapseType>(tables.slot_counts.size())) {}
 
+  /// The first rows of `batch`, up to the next poll.
+  detail::RowBatch take_until_poll() {
+    std::size_t rows = 0;
+    while (rows < batch.rows.size() && unpolled_deliveries < deliveries_between_polls) {
+      unpolled_deliveries += batch.rows[rows++].count;
+    }
+    return {batch.type, std::exchange(batch.rows, batch.rows.subspan(rows)).first(rows)};
+  }
+
   tables::Batcher batcher;
-  std::uint64_t last_exchange = 0;  ///< The one that it delivered last.
+  detail::RowBatch batch;  ///< What is left of the batcher's last.
+  std::uint64_t unpolled_deliveries = 0;
+  bool has_read_all = false;
+  Duration time_before{};         ///< The driver's for this worker, when its delivery began.
+  std::uint64_t contributed = 0;  ///< The exchange to which it did last.
+  std::uint64_t delivered = 0;
+  std::vector<Spike> fired;  ///< Its contribution.
+  Interval interval;
+  Ballot ballot;
 };
 
 }  // namespace
@@ -98,14 +121,44 @@ class Exchange::Impl {
     }
   }
 
-  bool all_delivered() const {
-    return std::all_of(readers.begin(), readers.end(),
-                       [&](const Reader& reader) { return reader.last_exchange == exchanges; });
+  void check_may_begin() const {
+    require(phase == Phase::connected, "exchange() must come between connect() and close()");
+    driver->throw_if_failed();
   }
 
-  void open_delivery() {
+  bool all_delivered() const {
+    const std::uint64_t last = driver->begun();
+    return std::ranges::all_of(readers, [&](const Reader& reader) { return reader.delivered == last; });
+  }
+
+  /// The one that the worker is in, which the others may not have begun yet.
+  std::uint64_t exchange_of(Worker worker) const {
+    require(phase >= Phase::finished, "deliver() must come after exchange()");
+    check_worker(worker);
+    return std::max(readers[worker].contributed, driver->begun());
+  }
+
+  void begin(Interval its_interval, std::span<const Spike> fired, Ballot ballot) {
+    require(driver->is_over(driver->begun()), "an exchange must end before the next begins");
+    interval = its_interval;
+    is_known_empty = false;
     if (handover) handover->prepare();
-    ++exchanges;
+    driver->begin(interval, fired, ballot);
+  }
+
+  void begin_with_contributions() {
+    contributors.store(0, std::memory_order_relaxed);
+    all_fired.clear();
+    Ballot ballot;
+    // Each list is in another core's cache. Asking for all first lets the waits overlap.
+    for (const Reader& reader : readers) prefetch(reader.fired.data());
+    for (const Reader& reader : readers) {
+      require(reader.interval == readers[0].interval, "all workers must contribute() to the same interval");
+      all_fired.insert(all_fired.end(), reader.fired.begin(), reader.fired.end());
+      ballot.merge(reader.ballot);
+    }
+    group::shrink_after_burst(all_fired);
+    begin(readers[0].interval, all_fired, ballot);
   }
 
   Communicator& communicator;
@@ -118,10 +171,13 @@ class Exchange::Impl {
   std::unique_ptr<tables::Inbox> inbox;
   std::optional<detail::Handover> handover;
   std::vector<Reader> readers;  // by worker
-  std::uint64_t exchanges = 0;
-  Interval interval;
-  bool in_parts = false;
+  std::optional<Driver> driver;
   ExchangeStats stats;
+
+  alignas(64) Interval interval;
+  bool is_known_empty = false;  // to all workers alike, before they deliver
+  std::vector<Spike> all_fired;
+  alignas(64) std::atomic<Worker> contributors = 0;
 };
 
 Exchange::Exchange(Communicator& communicator, Workers& workers, const ExchangeOptions& options)
@@ -177,6 +233,7 @@ void Exchange::finish() {
   if (self.tables.hands_over()) self.handover.emplace(workers, self.tables.slots());
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
+  self.driver.emplace(self.router, *self.inbox, workers);
   self.phase = Phase::finished;
 }
 
@@ -193,69 +250,157 @@ void Exchange::connect() {
   self.phase = Phase::finished;
   compare_options(self.options, self.communicator);
   self.inbox->connect();
-  for (Reader& reader : self.readers) reader.last_exchange = self.exchanges;
+  self.driver->reset();
+  self.contributors = 0;
+  for (Reader& reader : self.readers) reader.contributed = reader.delivered = self.driver->begun();
   self.phase = Phase::connected;
 }
 
 Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
                           const std::function<bool()>& idle, const std::function<void()>& early) {
   Impl& self = *impl_;
-  self.require(self.phase == Phase::connected, "exchange() must come between connect() and close()");
+  begin_exchange(interval, fired, ballot);
+  while (idle && !progress() && idle()) continue;
+  if (early && overlap_pays() && !progress()) {
+    early();
+    self.require(self.all_delivered(), "every worker must deliver() in `early`");
+    end_exchange();
+    self.driver->begin_empty();
+  }
+  self.driver->await_end_alone();
+  self.driver->throw_if_failed();
+  self.is_known_empty = self.inbox->parts() == 0;
+  return self.driver->tally();
+}
+
+void Exchange::begin_exchange(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+  Impl& self = *impl_;
+  self.check_may_begin();
   self.require(self.all_delivered(), "every worker must deliver() before the next exchange()");
   self.check_spikes(interval, fired);
-  self.interval = interval;
-  self.in_parts = static_cast<bool>(early);
-  const std::function<void()> deliver_part = [&self, &early] {
-    self.open_delivery();
-    early();
-    self.require(self.all_delivered(), "every worker must deliver() in each call of `early`");
-  };
-  const Ballot tally = self.inbox->exchange(interval, fired, ballot, idle, early ? deliver_part : nullptr);
-  self.open_delivery();
-  return tally;
+  self.begin(interval, fired, ballot);
+}
+
+void Exchange::contribute(Worker worker, Interval interval, std::span<const Spike> fired, Ballot ballot) {
+  Impl& self = *impl_;
+  self.check_may_begin();
+  try {
+    const std::uint64_t last = self.exchange_of(worker);
+    Reader& reader = self.readers[worker];
+    self.require(reader.delivered == last, "a worker must deliver() before it contributes again");
+    self.check_spikes(interval, fired);
+    reader.fired.assign(fired.begin(), fired.end());
+    group::shrink_after_burst(reader.fired);
+    reader.interval = interval;
+    reader.ballot = ballot;
+    reader.contributed = last + 1;
+    if (++self.contributors == self.readers.size()) self.begin_with_contributions();
+  } catch (...) {
+    self.driver->fail(std::current_exception());
+    throw;
+  }
+}
+
+void Exchange::cancel_exchange(std::exception_ptr reason) {
+  impl_->require(impl_->phase == Phase::connected && reason,
+                 "cancel_exchange() needs a reason, and connect()");
+  impl_->driver->fail(std::move(reason));
+}
+
+bool Exchange::progress(Worker worker) {
+  const std::uint64_t exchange = impl_->exchange_of(worker);
+  impl_->driver->poll(worker, exchange, false);
+  return impl_->driver->is_over(exchange);
+}
+
+Ballot Exchange::end_exchange(Worker worker) {
+  const std::uint64_t exchange = impl_->exchange_of(worker);
+  impl_->driver->await_end(worker, exchange);
+  impl_->driver->throw_if_failed();
+  return impl_->driver->tally();
+}
+
+bool Exchange::overlap_pays() const {
+  return impl_->inbox && impl_->communicator.size() > 1 && impl_->inbox->comes_in_parts();
 }
 
 Interval Exchange::interval() const { return impl_->interval; }
 
-bool Exchange::in_parts() const { return impl_->in_parts; }
-
-detail::Handover* Exchange::begin_delivery(Worker worker) {
+detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
   Impl& self = *impl_;
-  self.require(self.phase >= Phase::finished, "deliver() must come after exchange()");
-  self.check_worker(worker);
+  const std::uint64_t exchange = self.exchange_of(worker);
   Reader& reader = self.readers[worker];
-  self.require(reader.last_exchange != self.exchanges,
-               "a worker must deliver() only once after each exchange()");
-  reader.last_exchange = self.exchanges;
-  self.inbox->rewind(worker);
+  self.require(reader.delivered != exchange, "a worker must deliver() only once after each exchange()");
+  reader.delivered = exchange;
+  reader.time_before = self.driver->time_of(worker);
   reader.batcher.restart();
-  return self.handover && !self.inbox->empty() ? &*self.handover : nullptr;
+  reader.batch = {};
+  reader.has_read_all = false;
+  self.inbox->rewind(worker);
+  if (!self.handover) return nullptr;
+  // Until all have contributed, a worker may still be taking the last interval's items from the lanes.
+  self.driver->await_begin(worker, exchange);
+  return send_anyway || !self.is_known_empty ? &*self.handover : nullptr;
 }
 
 detail::RowBatch Exchange::next_batch(Worker worker) {
-  Reader& reader = impl_->readers[worker];
-  for (;;) {
-    const detail::RowBatch batch = reader.batcher.next();
-    if (!batch.rows.empty() || !impl_->inbox->gather(worker, reader.batcher)) return batch;
-    reader.batcher.sort_by_type();
+  Impl& self = *impl_;
+  Driver& driver = *self.driver;
+  Reader& reader = self.readers[worker];
+  const std::uint64_t exchange = reader.delivered;
+  for (bool has_asked = false; reader.batch.rows.empty();) {
+    const bool was_over = driver.is_over(exchange);
+    if (was_over) driver.throw_if_failed();
+    if (driver.begun() < exchange) return {};
+    reader.batch = reader.batcher.next();
+    if (!reader.batch.rows.empty()) break;
+    if (self.inbox->gather(worker, reader.batcher)) {
+      reader.batcher.sort_by_type();
+    } else if (was_over || std::exchange(has_asked, true)) {
+      reader.has_read_all = was_over;
+      return {};
+    } else {
+      driver.poll(worker, exchange, true);
+    }
   }
+  if (driver.is_over(exchange)) return std::exchange(reader.batch, {});
+  if (reader.unpolled_deliveries >= deliveries_between_polls) {
+    reader.unpolled_deliveries = 0;
+    driver.poll(worker, exchange, false);
+  }
+  return reader.take_until_poll();
+}
+
+bool Exchange::has_read_all(Worker worker) const { return impl_->readers[worker].has_read_all; }
+
+void Exchange::await_spikes(Worker worker) {
+  Impl& self = *impl_;
+  self.driver->await_spikes(worker, self.readers[worker].delivered,
+                            self.handover ? &*self.handover : nullptr);
+}
+
+Duration Exchange::end_delivery(Worker worker) const {
+  return impl_->driver->time_of(worker) - impl_->readers[worker].time_before;
 }
 
 void Exchange::close() {
   impl_->require(impl_->phase == Phase::connected, "close() must come once, after connect()");
+  impl_->driver->await_end_alone();
+  impl_->driver->throw_if_failed();
   impl_->phase = Phase::finished;
+  const TimePoint start = impl_->router.now();
   impl_->router.close();
+  impl_->stats.waiting += impl_->router.now() - start;
 }
 
 ExchangeStats Exchange::stats() const {
   const Impl& self = *impl_;
   ExchangeStats stats = self.stats;
-  const RouterTimes times = self.router.times();
-  stats.busy = times.busy;
-  stats.waiting = times.waiting;
+  stats.busy = self.router.times().busy;
   stats.table_bytes = self.tables.bytes() + self.router.table_bytes();
   stats.buffer_bytes = self.router.buffer_bytes() + (self.handover ? self.handover->bytes() : 0);
   if (self.inbox) {
+    stats.waiting += self.driver->waiting();
     stats.entries = self.inbox->entries();
     stats.busy += self.inbox->busy();
     stats.table_bytes += self.inbox->table_bytes();
@@ -263,7 +408,7 @@ ExchangeStats Exchange::stats() const {
   }
   for (const Reader& reader : self.readers) {
     stats.deliveries += reader.batcher.deliveries();
-    stats.buffer_bytes += reader.batcher.bytes();
+    stats.buffer_bytes += reader.batcher.bytes() + reader.fired.capacity() * sizeof(Spike);
   }
   return stats;
 }

@@ -64,18 +64,22 @@ class Process {
     exchange_.connect();
     Step last_step = 1;
     for (const Spike spike : network_.spikes) last_step = std::max(last_step, spike.step);
-    for (Step first = 1; first <= last_step; first += network_.interval_steps) {
-      const Interval interval{first, first + network_.interval_steps - 1};
-      std::vector<Spike> fired;
-      std::copy_if(network_.spikes.begin(), network_.spikes.end(), std::back_inserter(fired),
-                   [&](Spike spike) {
-                     return spike.step >= first && spike.step <= interval.last &&
-                            placement_.rank_of(spike.source) == rank_;
-                   });
-      const auto deliver_part = [&] { workers_->run([&](Worker worker) { deliver(worker); }); };
-      const bool in_parts = layout_.order == Order::any && first / network_.interval_steps % 2 == 0;
-      exchange_.exchange(interval, fired, {}, {}, in_parts ? std::function(deliver_part) : nullptr);
-      deliver_part();
+    const Step intervals = (last_step - 1) / network_.interval_steps + 1;
+    const auto deliver_all = [&] { workers_->run([&](Worker worker) { deliver(worker); }); };
+    for (Step k = 0, way = layout_.threads + rank_; k < intervals; ++k, ++way) {  // all ways go together
+      if (way % 4 == 0) {
+        const Step end = std::min(k + 3, intervals);
+        workers_->run([&](Worker worker) { exchange_in_one_region(worker, k, end); });
+        k = end - 1;
+      } else if (way % 4 == 1) {
+        exchange_.begin_exchange(interval(k), fired(k));
+        deliver_all();
+        check(exchange_.progress(), "a delivery ends its exchange");
+      } else {
+        exchange_.exchange(interval(k), fired(k), {}, {},
+                           way % 4 == 2 ? std::function(deliver_all) : nullptr);
+        deliver_all();
+      }
     }
     exchange_.close();
   }
@@ -138,6 +142,28 @@ class Process {
     Process& process;
     Worker worker;
   };
+
+  Interval interval(Step k) const {
+    return {k * network_.interval_steps + 1, (k + 1) * network_.interval_steps};
+  }
+
+  std::vector<Spike> fired(Step k) const {
+    std::vector<Spike> spikes;
+    std::ranges::copy_if(network_.spikes, std::back_inserter(spikes), [&](Spike spike) {
+      return (spike.step - 1) / network_.interval_steps == k && placement_.rank_of(spike.source) == rank_;
+    });
+    return spikes;
+  }
+
+  void exchange_in_one_region(Worker worker, Step first, Step end) {
+    for (Step k = first; k < end; ++k) {
+      std::vector<Spike> own = fired(k);
+      std::erase_if(own, [&](Spike spike) { return spike.source % layout_.workers != worker; });
+      exchange_.contribute(worker, interval(k), own);
+      deliver(worker);
+      exchange_.end_exchange(worker);
+    }
+  }
 
   Thread target_thread(std::uint32_t connection) const {
     return thread_of(placement_, layout_, network_.connections[connection].target);

@@ -143,21 +143,6 @@ TEST(Misuse, PlacingPastTheDispatcher) {
   });
 }
 
-TEST(Misuse, TheCanonicalOrderInEarlyParts) {
-  with_exchanges(2, [](Exchange& exchange) {
-    exchange.assign_slots();
-    Dispatcher dispatcher(exchange, Order::canonical);
-    exchange.finish();
-    exchange.connect();
-    const auto deliver = [&] {
-      exchange.workers().run(
-          [&](Worker worker) { dispatcher.deliver(worker, [](SynapseType, Slot, Step) {}); });
-    };
-    // Whether or not a part happens to come early.
-    EXPECT_REFUSED((exchange.exchange({1, 15}, {}, {}, {}, deliver), deliver()), "no `early`");
-  });
-}
-
 TEST(Misuse, SpikesFromElsewhereOrOutsideTheInterval) {
   with_communicators(2, [](Communicator& communicator) {
     const std::unique_ptr<Workers> pool = make_thread_pool(1);

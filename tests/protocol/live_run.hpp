@@ -87,10 +87,10 @@ class LiveProcess {
   Ballot exchange(SpikeRouter& router, Interval interval, const std::vector<Spike>& fired,
                   std::vector<Spike>& received) {
     if (!delivering) return router.exchange(interval, fired, {.any = stop}, received);
-    const Ballot tally = router.exchange_packed(interval, fired, {.any = stop}, {}, [this] {
-      while (delivering) std::this_thread::sleep_for(1ms);
-      return false;
-    });
+    router.begin(interval, fired, {.any = stop});
+    router.relay(false);
+    while (delivering) std::this_thread::sleep_for(1ms);
+    const Ballot tally = router.complete();
     received.clear();
     for (std::size_t block = 0; block < router.packed_blocks(); ++block) router.unpack(block, received);
     return tally;

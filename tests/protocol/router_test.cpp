@@ -65,7 +65,8 @@ TEST_P(Router, CanLeaveUnpackingToTheCaller) {
     const Workload work{Placement::round_robin(900, group.size()), 15, 300, 92};
     SpikeRouter router(group, work.placement);
     router.subscribe(work.wanted(group.rank()));
-    router.exchange_packed(work.interval(0), work.fired(group.rank(), 0), {});
+    router.begin(work.interval(0), work.fired(group.rank(), 0), {});
+    router.complete();
     router.close();
     std::vector<Spike> received;
     for (std::size_t block = 0; block < router.packed_blocks(); ++block) {
@@ -136,44 +137,25 @@ TEST(RouterTraffic, LeavesOutWhatNobodyBeyondWants) {
   }
 }
 
-TEST(RouterIdleWork, RunsWhileAPeerIsLateAndStopsWhenDone) {
-  std::atomic<int> calls = 0;
-  run_group({2, 1}, [&](Communicator& group) {
-    const Workload work{Placement::round_robin(100, 2)};
-    SpikeRouter router(group, work.placement);
+TEST(RouterStages, TakeTheFramesOfLaterOnesWhileAnEarlierOneIsLate) {
+  // Two stages, in pairs: 0 swaps with the late 1, and then with 2, which brings the blocks of 2 and 3.
+  std::atomic<bool> has_all_others = false;
+  run_group(make_machines(4, 4), {.routing = Routing::routed}, [&](Communicator& group) {
+    const Workload work{Placement::round_robin(4000, 4), 15, 300};
+    SpikeRouter router(group, work.placement, {.radix = 2});
     router.subscribe(work.wanted(group.rank()));
-    std::vector<Spike> received;
+    while (group.rank() == 1 && !has_all_others) std::this_thread::sleep_for(1ms);
+    router.begin(work.interval(0), work.fired(group.rank(), 0), {});
     if (group.rank() == 0) {
-      router.exchange(work.interval(0), work.fired(0, 0), {}, received, [&] { return ++calls < 5; });
-    } else {
-      while (calls < 5) std::this_thread::sleep_for(1ms);
-      std::this_thread::sleep_for(20ms);
-      router.exchange(work.interval(0), work.fired(1, 0), {}, received);
+      while (router.packed_blocks() < 3) router.relay(true);
+      EXPECT_FALSE(router.is_complete());
+      has_all_others = true;
     }
-    EXPECT_TRUE(work.is_right(group.rank(), 0, received));
-  });
-  EXPECT_EQ(calls, 5);
-}
-
-TEST(RouterEarlyWork, GetsTheFramesOfPunctualPeersWhileAnotherIsLate) {
-  std::atomic<std::size_t> early_blocks = 0;
-  run_group({3, 1}, [&](Communicator& group) {
-    const Workload work{Placement::round_robin(3000, 3), 15, 300};
-    SpikeRouter router(group, work.placement);
-    router.subscribe(work.wanted(group.rank()));
+    router.complete();
     std::vector<Spike> received;
-    const auto unpack = [&] {
-      for (std::size_t block = 0; block < router.packed_blocks(); ++block) router.unpack(block, received);
-      if (group.rank() == 0) early_blocks += router.packed_blocks();
-      return true;
-    };
-    while (group.rank() == 2 && early_blocks < 2) std::this_thread::sleep_for(1ms);
-    router.exchange_packed(work.interval(0), work.fired(group.rank(), 0), {}, {}, unpack);
-    if (group.rank() == 0) {
-      EXPECT_EQ(router.packed_blocks(), 1U);
-    }
-    unpack();
+    for (std::size_t block = 0; block < router.packed_blocks(); ++block) router.unpack(block, received);
     EXPECT_TRUE(work.is_right(group.rank(), 0, received));
+    router.close();
   });
 }
 

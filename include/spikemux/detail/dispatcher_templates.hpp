@@ -137,7 +137,10 @@ void Dispatcher::deliver_split(Worker worker, Transmit&& transmit, Apply&& apply
   check_all_placed();
   Visitor<std::remove_reference_t<Transmit>, std::remove_reference_t<Apply>, std::remove_reference_t<Locate>>
       visitor(*this, transmit, apply, locate);
-  if (order_ == Order::any) return exchange_.deliver(worker, visitor);
+  if (order_ == Order::any) {
+    exchange_.deliver(worker, visitor);
+    return;
+  }
 
   detail::DirectOut out(visitor);
   deliver_in_order(

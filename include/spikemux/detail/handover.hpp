@@ -47,6 +47,8 @@ class Handover {
   Room* begin(Worker worker, const Consumer& consumer);
   /// The worker has filled its room for `owner`. Returns once there is more.
   void make_room(Worker worker, Worker owner);
+  /// For a worker with nothing to read at present: posts all that it has sent, and applies what has come.
+  void serve(Worker worker);
   /// Applies items until all workers have called this. After an `error`, of the caller or of its consumer, it
   /// applies nothing more, but still keeps the others going and only then throws.
   void finish(Worker worker, std::exception_ptr error);

@@ -121,29 +121,26 @@ void Member::throw_verdict(const Verdict& verdict) const {
                     verdict.code);
 }
 
+void Member::begin_wait(Lane lane, std::span<const Transfer> peers, bool for_room) {
+  Wait& wait = wait_of(lane);
+  wait.count += is_joining() ? 0 : 1;
+  wait.blocked = true;
+  wait.for_room = for_room;
+  wait.lane = lane;
+  wait.peers.assign(peers.begin(), peers.end());
+}
+
 template <class Ready>
-void Member::block(Pump::Lock& lock, const Wait& what, const IdleWork& idle, Ready ready) {
-  const Channel channel = channel_of(what.lane);
-  Wait& wait = waits_[index_of(channel)];
-  wait = {wait.count + (is_joining() ? 0 : 1), true, what.for_room, what.lane, what.peers};
+void Member::block(Pump::Lock& lock, Lane lane, Ready ready) {
   try {
+    if (channel_of(lane) != Channel::main) pump_.hasten();
     pump_.poll();
-    for (bool has_work = idle != nullptr; throw_if_over(), !ready();) {
-      if (has_work) {
-        lock.unlock();
-        has_work = idle();
-        lock.lock();
-        pump_.poll();
-      } else {
-        pump_.sleep(channel, lock);
-      }
-    }
+    while (throw_if_over(), !ready()) pump_.sleep(channel_of(lane), lock);
   } catch (const std::exception&) {
     if (!lock.owns_lock()) lock.lock();
-    wait.blocked = false;
+    wait_of(lane).blocked = false;
     throw;
   }
-  wait.blocked = false;
 }
 
 void Member::send(Lane lane, Rank to, ByteView message) {
@@ -153,15 +150,16 @@ void Member::send(Lane lane, Rank to, ByteView message) {
     if (channel_of(lane) != Channel::main) pump_.hasten();
     if (streams_.is_full(to, lane)) {
       const Transfer peer{to, {}};
-      block(lock, {0, true, true, lane, {&peer, 1}}, {}, [&] { return !streams_.is_full(to, lane); });
+      begin_wait(lane, {&peer, 1}, true);
+      block(lock, lane, [&] { return !streams_.is_full(to, lane); });
+      wait_of(lane).blocked = false;
     }
     done = streams_.push(to, lane, message);
     pump_.on_return(channel_of(lane));
   }
 }
 
-void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages,
-                     const IdleWork& idle) {
+void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages) {
   Pump::Lock lock = pump_.lock();
   throw_if_over();
   std::size_t arrived = 0;
@@ -169,32 +167,49 @@ void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes>
     while (arrived < from.size() && streams_.has_message(from[arrived].peer, lane)) ++arrived;
     return arrived == from.size();
   };
-  if (ready()) {
-    waits_[index_of(channel_of(lane))].count += is_joining() ? 0 : 1;
-  } else {
-    if (channel_of(lane) != Channel::main) pump_.hasten();
-    block(lock, {0, true, false, lane, from}, idle, ready);
-  }
-  for (std::size_t i = 0; i < from.size(); ++i) {
-    std::vector<Bytes> rest = streams_.take(from[i].peer, lane, messages[i]);
-    if (rest.empty()) continue;
-    lock.unlock();  // a long copy must not hold spike frames up
-    append_all(messages[i], std::move(rest));
-    lock.lock();
-    throw_if_over();
-  }
+  begin_wait(lane, from);
+  if (!ready()) block(lock, lane, ready);
+  wait_of(lane).blocked = false;
+  for (std::size_t i = 0; i < from.size(); ++i) take(lock, lane, from[i].peer, messages[i]);
   pump_.on_return(channel_of(lane));
 }
 
-std::size_t Member::await_some(Lane lane, std::span<Transfer> from, const IdleWork& idle) {
+bool Member::expect(Lane lane, std::span<const Transfer> from, std::size_t needed, bool wait) {
   Pump::Lock lock = pump_.lock();
-  std::size_t arrived = 0;
-  block(lock, {0, true, false, lane, from}, idle, [&] {
-    const auto has_come = [&](const Transfer& transfer) { return streams_.has_message(transfer.peer, lane); };
-    arrived = std::partition(from.begin(), from.end(), has_come) - from.begin();
-    return arrived > 0;
+  if (!wait_of(lane).blocked || wait_of(lane).lane != lane) begin_wait(lane, from.first(needed));
+  bool has_come = false;
+  block(lock, lane, [&] {
+    has_come = first_arrived(lane, from) < from.size();
+    return has_come || !wait;
   });
-  return arrived;
+  pump_.on_return(channel_of(lane));
+  return has_come;
+}
+
+std::size_t Member::take_any(Lane lane, std::span<const Transfer> from, Bytes& message) {
+  Pump::Lock lock = pump_.lock();
+  const std::size_t index = first_arrived(lane, from);
+  if (index == from.size()) return index;
+  throw_if_over();
+  Wait& wait = wait_of(lane);
+  std::erase_if(wait.peers, [&](const Transfer& transfer) { return transfer.peer == from[index].peer; });
+  if (wait.peers.empty()) wait.blocked = false;
+  take(lock, lane, from[index].peer, message);
+  return index;
+}
+
+std::size_t Member::first_arrived(Lane lane, std::span<const Transfer> from) const {
+  const auto has_come = [&](const Transfer& transfer) { return streams_.has_message(transfer.peer, lane); };
+  return std::ranges::find_if(from, has_come) - from.begin();
+}
+
+void Member::take(Pump::Lock& lock, Lane lane, Rank from, Bytes& message) {
+  std::vector<Bytes> rest = streams_.take(from, lane, message);
+  if (rest.empty()) return;
+  lock.unlock();  // a long copy must not hold spike frames up
+  append_all(message, std::move(rest));
+  lock.lock();
+  throw_if_over();
 }
 
 void Member::set_done_step(Epoch epoch, Step step) {
@@ -324,6 +339,7 @@ bool Member::may_stop() const {
 
 void Member::on_new_epoch() {
   streams_.reset();
+  for (Wait& wait : waits_) wait.blocked = false;  // a task may have left a round and never come back
   watch_.set_done_step(0);
   pump_.notify_all();
 }

@@ -1,7 +1,6 @@
 // One process as a member of the group: its parts joined under one lock, and the calls that block.
 #pragma once
 
-#include <functional>
 #include <span>
 
 #include "exchange/group/attendance.hpp"
@@ -15,9 +14,6 @@ namespace spikemux::group {
 
 class Member final : Pump::Client, Roster::Listener {
  public:
-  /// Runs without the lock whenever a receive would block, until it returns false.
-  using IdleWork = std::function<bool()>;
-
   Member(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options);
   ~Member() override;
 
@@ -47,11 +43,13 @@ class Member final : Pump::Client, Roster::Listener {
   Epoch check() const;
   void send(Lane lane, Rank to, ByteView message);
   /// Waits for one message from each transfer's peer, and replaces `messages` with them.
-  void receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages,
-               const IdleWork& idle = {});
-  /// Waits for a message from any of `from`. Moves those whose message has come to the front, and counts
-  /// them.
-  std::size_t await_some(Lane lane, std::span<Transfer> from, const IdleWork& idle);
+  void receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages);
+  /// Whether a message from any of `from` has come. With `wait` it blocks until then. Otherwise the task may
+  /// go back to its work, but counts as blocked on the first `needed` of them until it has taken their
+  /// messages.
+  bool expect(Lane lane, std::span<const Transfer> from, std::size_t needed, bool wait);
+  /// Replaces `message` by one that has come, and returns its index in `from`, or from.size() if none has.
+  std::size_t take_any(Lane lane, std::span<const Transfer> from, Bytes& message);
 
   /// Has no effect once `epoch` has ended.
   void set_done_step(Epoch epoch, Step step);
@@ -65,11 +63,15 @@ class Member final : Pump::Client, Roster::Listener {
     bool blocked = false;
     bool for_room = false;  // to send, rather than for messages
     Lane lane = 0;
-    std::span<const Transfer> peers;
+    std::vector<Transfer> peers;
   };
 
+  void begin_wait(Lane lane, std::span<const Transfer> peers, bool for_room = false);
   template <class Ready>
-  void block(Pump::Lock& lock, const Wait& what, const IdleWork& idle, Ready ready);
+  void block(Pump::Lock& lock, Lane lane, Ready ready);
+  std::size_t first_arrived(Lane lane, std::span<const Transfer> from) const;
+  void take(Pump::Lock& lock, Lane lane, Rank from, Bytes& message);
+  Wait& wait_of(Lane lane) { return waits_[index_of(channel_of(lane))]; }
   /// A join counts as one wait, however often a later epoch makes it start again.
   bool is_joining() const { return roster_.entered() != roster_.joined(); }
   void throw_if_over() const;

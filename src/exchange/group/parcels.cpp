@@ -1,35 +1,44 @@
 #include "exchange/group/parcels.hpp"
 
 namespace spikemux::group {
+namespace {
 
-// The plan spreads each origin's data to all, so backwards it leads from all to each origin.
-void ParcelPost::deliver(std::vector<Addressed>& parcels, Preamble& preamble, const Member::IdleWork& idle) {
-  member_.check();
-  received_.resize(plan_.size());
-  for (std::size_t i = plan_.size(); i-- > 0;) {
-    const Stage& stage = plan_[i];
-    send(stage, parcels, preamble);
-    received_[i].resize(stage.sends.size());
-    member_.receive(lane_, stage.sends, received_[i], idle);
-    for (std::size_t j = 0; j < stage.sends.size(); ++j) {
-      unpack(stage.sends[j].peer, received_[i][j], parcels, preamble);
-    }
-  }
-  for (const Addressed& parcel : parcels) {
-    if (parcel.to != member_.rank()) throw FormatError("a parcel came to the wrong process");
-  }
+/// A plan spreads each origin's data to all, so backwards it leads from all to each origin.
+Plan backwards(Plan plan) {
+  std::reverse(plan.begin(), plan.end());
+  for (Stage& stage : plan) stage.sends.swap(stage.receives);
+  return plan;
 }
 
-void ParcelPost::send(const Stage& stage, std::vector<Addressed>& parcels, const Preamble& preamble) {
+}  // namespace
+
+ParcelPost::ParcelPost(Member& member, Lane lane, const Plan& plan)
+    : member_(member), lane_(lane), plan_(backwards(plan)), round_(member, lane, plan_) {}
+
+Round& ParcelPost::begin(std::vector<Addressed>& parcels, Preamble& preamble) {
+  member_.check();
+  parcels_ = &parcels;
+  preamble_ = &preamble;
+  round_.begin(*this);
+  return round_;
+}
+
+void ParcelPost::deliver(std::vector<Addressed>& parcels, Preamble& preamble) {
+  begin(parcels, preamble);
+  while (!round_.is_complete() && round_.look(true)) round_.relay();
+}
+
+void ParcelPost::send(std::size_t stage) {
+  std::vector<Addressed>& parcels = *parcels_;
   const Layout& layout = member_.layout();
   const auto place = [&](const Addressed& parcel) { return layout.position_of(parcel.to); };
   std::sort(parcels.begin(), parcels.end(),
             [&](const auto& a, const auto& b) { return place(a) < place(b); });
 
-  for (const Transfer& transfer : stage.receives) {
+  for (const Transfer& transfer : plan_[stage].sends) {
     message_.clear();
     ByteWriter writer(message_);
-    preamble.write(writer);
+    preamble_->write(writer);
     const auto first = std::partition_point(parcels.begin(), parcels.end(), [&](const Addressed& parcel) {
       return place(parcel) < transfer.origins.first;
     });
@@ -46,24 +55,19 @@ void ParcelPost::send(const Stage& stage, std::vector<Addressed>& parcels, const
   shrink_after_burst(message_);
 }
 
-void ParcelPost::unpack(Rank from, ByteView message, std::vector<Addressed>& parcels,
-                        Preamble& preamble) const {
+void ParcelPost::read(const Transfer& transfer, ByteView message) {
+  const Layout& layout = member_.layout();
   ByteReader reader(message);
-  preamble.read(from, reader);
+  preamble_->read(transfer.peer, reader);
   while (!reader.empty()) {
     const std::uint64_t origin = reader.varint();
     const std::uint64_t to = reader.varint();
-    if (std::max(origin, to) >= member_.layout().size()) throw FormatError("a parcel names an unknown rank");
-    parcels.push_back({static_cast<Rank>(origin), static_cast<Rank>(to), reader.view()});
+    if (std::max(origin, to) >= layout.size()) throw FormatError("a parcel names an unknown rank");
+    parcels_->push_back({static_cast<Rank>(origin), static_cast<Rank>(to), reader.view()});
+    if (!layout.contains(transfer.origins, parcels_->back().to)) {
+      throw FormatError("a parcel came to the wrong process");
+    }
   }
-}
-
-std::size_t ParcelPost::buffer_bytes() const {
-  std::size_t bytes = message_.capacity();
-  for (const std::vector<Bytes>& messages : received_) {
-    for (const Bytes& message : messages) bytes += message.capacity();
-  }
-  return bytes;
 }
 
 }  // namespace spikemux::group

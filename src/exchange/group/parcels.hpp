@@ -1,10 +1,9 @@
 // Carries data that differs by receiver through a plan's stages.
 #pragma once
 
-#include <functional>
 #include <vector>
 
-#include "exchange/group/member.hpp"
+#include "exchange/group/round.hpp"
 
 namespace spikemux::group {
 
@@ -22,23 +21,28 @@ struct Addressed {
   ByteView bytes;
 };
 
-class ParcelPost {
+class ParcelPost final : Round::Content {
  public:
-  ParcelPost(Member& member, Lane lane, const Plan& plan) : member_(member), lane_(lane), plan_(plan) {}
+  ParcelPost(Member& member, Lane lane, const Plan& plan);
 
-  /// Collective. Replaces `parcels` by those for this process, which stay valid until the next call. Every
-  /// process hears from every other, through relays if need be, even if it has no parcel for it.
-  void deliver(std::vector<Addressed>& parcels, Preamble& preamble, const Member::IdleWork& idle = {});
-  std::size_t buffer_bytes() const;
+  /// Collective. Once the round is complete, `parcels` holds those for this process, which stay valid until
+  /// the next call. Every process hears from every other, through relays if need be, even if it has no parcel
+  /// for it.
+  Round& begin(std::vector<Addressed>& parcels, Preamble& preamble);
+  /// The same, and waits for that.
+  void deliver(std::vector<Addressed>& parcels, Preamble& preamble);
+  std::size_t buffer_bytes() const { return message_.capacity() + round_.buffer_bytes(); }
 
  private:
-  void send(const Stage& stage, std::vector<Addressed>& parcels, const Preamble& preamble);
-  void unpack(Rank from, ByteView message, std::vector<Addressed>& parcels, Preamble& preamble) const;
+  void send(std::size_t stage) override;
+  void read(const Transfer& transfer, ByteView message) override;
 
   Member& member_;
   Lane lane_;
-  const Plan& plan_;
-  std::vector<std::vector<Bytes>> received_;  // by stage
+  Plan plan_;
+  Round round_;
+  std::vector<Addressed>* parcels_ = nullptr;
+  Preamble* preamble_ = nullptr;
   Bytes message_;
 };
 

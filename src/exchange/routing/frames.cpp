@@ -36,6 +36,7 @@ Frames::Frames(const group::Layout& layout, Rank rank, Placement placement)
     throw UsageError(fmt::format("sources are placed on {} processes, but the run has {}",
                                  placement_.processes(), layout.size()));
   }
+  packed_.reserve(layout.size());
   for (group::Position position = 0; position < layout.size(); ++position) {
     sources_at_.push_back(placement_.count_on(layout.rank_at(position)));
   }

@@ -37,12 +37,11 @@ class Frames {
   ByteView write(const FrameHead& head, group::Arc origins, const Filter& filter);
   /// `frame` must stay in place until the interval's last call.
   void read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
-  /// The blocks that have come and are not forgotten, for several threads at once.
+  /// The blocks that have come. While one thread reads frames, others may unpack blocks that it has counted.
   std::size_t packed_blocks() const { return packed_.size(); }
   std::size_t packed_count(std::size_t block) const;
   void unpack_block(std::size_t block, const std::vector<SourceSet>& wanted,
                     std::vector<Spike>& spikes) const;
-  void forget_packed() { packed_.clear(); }
 
   const Placement& placement() const { return placement_; }
   std::size_t buffer_bytes() const;
@@ -65,7 +64,7 @@ class Frames {
   std::vector<Key> own_keys_;
   Bytes own_block_;
   std::vector<ByteView> blocks_;         // by position
-  std::vector<group::Position> packed_;  // origins with spikes that are not unpacked yet
+  std::vector<group::Position> packed_;  // origins with spikes, as they came; never reallocated
   std::vector<Key> scratch_keys_;
   Bytes scratch_block_;
   Bytes frame_;

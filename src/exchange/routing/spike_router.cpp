@@ -30,19 +30,17 @@ void check_interval(Interval interval) {
   }
 }
 
-class SpikeRouter::Impl {
+class SpikeRouter::Impl final : group::Round::Content {
  public:
   Impl(Communicator& communicator, Placement placement, const group::Shape& shape)
       : communicator_(communicator),
         member_(communicator.impl().member),
         scheduler_(communicator.scheduler()),
         plan_(make_plan(member_, is_direct(member_), shape)),
-        addressed_plan_(make_plan(member_, member_.options().routing != Routing::routed, shape)),
         frames_(member_.layout(), member_.rank(), std::move(placement)),
-        post_(member_, group::spike_lane, addressed_plan_),
-        while_waiting_([this] { return work_while_waiting(); }) {
-    for (const group::Stage& stage : plan_) inbox_.emplace_back(stage.receives.size());
-  }
+        round_(member_, group::spike_lane, plan_),
+        post_(member_, group::spike_lane,
+              make_plan(member_, member_.options().routing != Routing::routed, shape)) {}
 
   void subscribe(std::span<const std::uint64_t> wanted) {
     subscribed_in_ = 0;
@@ -52,48 +50,41 @@ class SpikeRouter::Impl {
     subscribed_in_ = epoch;
   }
 
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot, const IdleWork& idle,
-                  const EarlyWork& early) {
-    begin(interval, idle);
+  void begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+    const TimePoint start = open(interval, ballot, nullptr);
     if (subscribed_in_ != epoch_) throw UsageError("spikes are exchanged before subscribing in this epoch");
-
     frames_.begin(interval, fired);
-    routing::FrameHead head(interval, ballot);
-    std::size_t held_bytes = 0;
-    for (std::size_t i = 0; i < plan_.size(); ++i) {
-      send(plan_[i], subscriptions_.filters[i], head);
-      if (early && i + 1 == plan_.size()) {
-        receive_one_by_one(plan_[i].receives, inbox_[i], head, early);
-      } else {
-        receive(plan_[i].receives, inbox_[i], head);
-      }
-      for (const Bytes& frame : inbox_[i]) held_bytes += frame.capacity();
-    }
-    end(interval, held_bytes + frames_.buffer_bytes());
-    return head.tally();
+    under_way_ = &round_;
+    round_.begin(*this);
+    pause(start);
   }
 
-  Ballot exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
-                            std::vector<Bytes>& incoming, const IdleWork& idle) {
+  void begin_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
+                       std::vector<Bytes>& incoming) {
     const Rank size = member_.layout().size();
     if (outgoing.size() != size) throw UsageError("an addressed exchange needs one frame for each rank");
-    begin(interval, idle);
+    const TimePoint start = open(interval, ballot, &incoming);
     parcels_.clear();
     for (Rank to = 0; to < size; ++to) {
       if (!outgoing[to].empty()) parcels_.push_back({member_.rank(), to, outgoing[to]});
     }
-    routing::FrameHead head(interval, ballot);
-    post_.deliver(parcels_, head, while_waiting_);
-    stop_waiting();
-
-    incoming.resize(size);
-    for (Bytes& bytes : incoming) bytes.clear();
-    for (const group::Addressed& parcel : parcels_) {
-      incoming[parcel.from].assign(parcel.bytes.begin(), parcel.bytes.end());
-    }
-    end(interval, post_.buffer_bytes());
-    return head.tally();
+    under_way_ = &post_.begin(parcels_, head_);
+    pause(start);
   }
+
+  void relay(bool wait) {
+    if (is_complete()) return;
+    const TimePoint asked = wait ? now() : TimePoint();
+    if (!under_way_->look(wait)) return;
+    const TimePoint start = now();
+    if (wait) times_.waiting += start - asked;
+    under_way_->relay();
+    pause(start);
+  }
+
+  bool is_complete() const { return under_way_->is_complete(); }
+  Ballot tally() const { return head_.tally(); }
+  TimePoint now() const { return scheduler_.now(); }
 
   void close() {
     const TimePoint start = scheduler_.now();
@@ -111,88 +102,67 @@ class SpikeRouter::Impl {
   std::size_t buffer_bytes() const { return buffer_bytes_; }
 
  private:
-  void begin(Interval interval, const IdleWork& idle) {
+  TimePoint open(Interval interval, Ballot ballot, std::vector<Bytes>* incoming) {
     check_interval(interval);
     const Epoch epoch = member_.check();
     if (std::exchange(epoch_, epoch) != epoch) member_.set_done_step(epoch, interval.first - 1);
-    idle_ = idle ? &idle : nullptr;
-    early_ = nullptr;
-    waiting_ = false;
-    mark_ = scheduler_.now();
+    interval_ = interval;
+    head_ = routing::FrameHead(interval, ballot);
+    incoming_ = incoming;
+    return now();
+  }
+
+  /// Ends a stretch of work on the exchange, and with the last one the exchange.
+  void pause(TimePoint start) {
+    if (is_complete()) {
+      if (incoming_ != nullptr) hand_out_parcels();
+      end(interval_);
+    }
+    times_.busy += now() - start;
+  }
+
+  void hand_out_parcels() {
+    incoming_->resize(member_.layout().size());
+    for (Bytes& bytes : *incoming_) bytes.clear();
+    for (const group::Addressed& parcel : parcels_) {
+      (*incoming_)[parcel.from].assign(parcel.bytes.begin(), parcel.bytes.end());
+    }
   }
 
   // Every process has sent its frame for `interval`, so all have received the one before.
-  void end(Interval interval, std::size_t held_bytes) {
+  void end(Interval interval) {
     member_.set_done_step(epoch_, interval.first - 1);
     last_step_ = interval.last;
+    const std::size_t held_bytes =
+        incoming_ != nullptr ? post_.buffer_bytes() : round_.buffer_bytes() + frames_.buffer_bytes();
     buffer_bytes_ = std::max(buffer_bytes_, held_bytes);
-    times_.busy += lap();
   }
 
-  void send(const group::Stage& stage, const std::vector<routing::Filter>& filters,
-            const routing::FrameHead& head) {
+  void send(std::size_t stage) override {
+    const std::vector<group::Transfer>& sends = plan_[stage].sends;
+    const std::vector<routing::Filter>& filters = subscriptions_.filters[stage];
     ByteView frame;
-    for (std::size_t i = 0; i < stage.sends.size(); ++i) {
-      const group::Transfer& transfer = stage.sends[i];
-      const bool as_before = i > 0 && filters[i].empty() && filters[i - 1].empty() &&
-                             transfer.origins == stage.sends[i - 1].origins;
-      if (!as_before) frame = frames_.write(head, transfer.origins, filters[i]);
-      member_.send(group::spike_lane, transfer.peer, frame);
+    for (std::size_t i = 0; i < sends.size(); ++i) {
+      const bool as_before =
+          i > 0 && filters[i].empty() && filters[i - 1].empty() && sends[i].origins == sends[i - 1].origins;
+      if (!as_before) frame = frames_.write(head_, sends[i].origins, filters[i]);
+      member_.send(group::spike_lane, sends[i].peer, frame);
     }
   }
 
-  void receive(std::span<const group::Transfer> from, std::span<Bytes> inbox, routing::FrameHead& head) {
-    if (from.empty()) return;
-    member_.receive(group::spike_lane, from, inbox, while_waiting_);
-    stop_waiting();
-    for (std::size_t i = 0; i < from.size(); ++i) frames_.read(from[i], inbox[i], head);
-  }
-
-  void receive_one_by_one(std::span<const group::Transfer> from, std::span<Bytes> inbox,
-                          routing::FrameHead& head, const EarlyWork& early) {
-    missing_.assign(from.begin(), from.end());
-    for (std::span missing(missing_); !missing.empty();) {
-      early_ = &early;
-      const std::size_t arrived = member_.await_some(group::spike_lane, missing, while_waiting_);
-      receive(missing.first(arrived), inbox.last(missing.size()), head);
-      missing = missing.subspan(arrived);
-    }
-  }
-
-  bool work_while_waiting() {
-    times_.busy += lap();
-    if (const EarlyWork* early = std::exchange(early_, nullptr)) {
-      if (frames_.packed_blocks() > 0 && (*early)()) frames_.forget_packed();
-      lap();
-      return true;
-    }
-    if (idle_) {
-      if (!(*idle_)()) idle_ = nullptr;
-      lap();
-    }
-    waiting_ = idle_ == nullptr;
-    return !waiting_;
-  }
-
-  void stop_waiting() {
-    if (std::exchange(waiting_, false)) times_.waiting += lap();
-  }
-
-  Duration lap() {
-    const TimePoint now = scheduler_.now();
-    return now - std::exchange(mark_, now);
+  void read(const group::Transfer& transfer, ByteView frame) override {
+    frames_.read(transfer, frame, head_);
   }
 
   Communicator& communicator_;
   group::Member& member_;
   Scheduler& scheduler_;
   group::Plan plan_;
-  group::Plan addressed_plan_;
   routing::Frames frames_;
+  group::Round round_;
   group::ParcelPost post_;
   routing::Subscriptions subscriptions_;
   Epoch subscribed_in_ = 0;
-  std::vector<std::vector<Bytes>> inbox_;  // by stage and receive
   std::vector<group::Addressed> parcels_;
   Epoch epoch_ = 0;
   Step last_step_ = 0;
@@ -200,12 +170,10 @@ class SpikeRouter::Impl {
   std::size_t buffer_bytes_ = 0;
 
   // Of the exchange under way.
-  IdleWork while_waiting_;
-  const IdleWork* idle_ = nullptr;
-  const EarlyWork* early_ = nullptr;  // until it has been offered what has come
-  std::vector<group::Transfer> missing_;
-  TimePoint mark_;
-  bool waiting_ = false;
+  group::Round* under_way_ = &round_;
+  Interval interval_;
+  routing::FrameHead head_{{}, {}};
+  std::vector<Bytes>* incoming_ = nullptr;  // if it is addressed
 };
 
 SpikeRouter::SpikeRouter(Communicator& communicator, Placement placement, const group::Shape& shape)
@@ -215,22 +183,32 @@ SpikeRouter::~SpikeRouter() = default;
 
 void SpikeRouter::subscribe(std::span<const std::uint64_t> wanted) { impl_->subscribe(wanted); }
 
-Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                             std::vector<Spike>& received, const IdleWork& idle) {
-  group::shrink_after_burst(received);
-  received.clear();
-  const EarlyWork unpack_all = [this, &received] {
-    for (std::size_t block = 0; block < packed_blocks(); ++block) unpack(block, received);
-    return true;
-  };
-  const Ballot tally = impl_->exchange(interval, fired, ballot, idle, unpack_all);
-  unpack_all();
-  return tally;
+void SpikeRouter::begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+  impl_->begin(interval, fired, ballot);
 }
 
-Ballot SpikeRouter::exchange_packed(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                                    const IdleWork& idle, const EarlyWork& early) {
-  return impl_->exchange(interval, fired, ballot, idle, early);
+void SpikeRouter::begin_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
+                                  std::vector<Bytes>& incoming) {
+  impl_->begin_addressed(interval, outgoing, ballot, incoming);
+}
+
+void SpikeRouter::relay(bool wait) { impl_->relay(wait); }
+bool SpikeRouter::is_complete() const { return impl_->is_complete(); }
+Ballot SpikeRouter::tally() const { return impl_->tally(); }
+
+Ballot SpikeRouter::complete() {
+  while (!is_complete()) relay(true);
+  return tally();
+}
+
+Ballot SpikeRouter::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                             std::vector<Spike>& received) {
+  begin(interval, fired, ballot);
+  complete();
+  group::shrink_after_burst(received);
+  received.clear();
+  for (std::size_t block = 0; block < packed_blocks(); ++block) unpack(block, received);
+  return tally();
 }
 
 std::size_t SpikeRouter::packed_blocks() const { return impl_->frames().packed_blocks(); }
@@ -240,11 +218,13 @@ void SpikeRouter::unpack(std::size_t block, std::vector<Spike>& spikes) const {
 }
 
 Ballot SpikeRouter::exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
-                                       std::vector<Bytes>& incoming, const IdleWork& idle) {
-  return impl_->exchange_addressed(interval, outgoing, ballot, incoming, idle);
+                                       std::vector<Bytes>& incoming) {
+  begin_addressed(interval, outgoing, ballot, incoming);
+  return complete();
 }
 
 void SpikeRouter::close() { impl_->close(); }
+TimePoint SpikeRouter::now() const { return impl_->now(); }
 RouterTimes SpikeRouter::times() const { return impl_->times(); }
 std::size_t SpikeRouter::table_bytes() const { return impl_->table_bytes(); }
 std::size_t SpikeRouter::buffer_bytes() const { return impl_->buffer_bytes(); }

@@ -1,7 +1,6 @@
 // The interval protocol: gets each spike once to every process that subscribed to its source.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -18,49 +17,52 @@ void check_interval(Interval interval);
 
 struct RouterTimes {
   Duration busy{};     ///< Encoding, sending, relaying and decoding.
-  Duration waiting{};  ///< Blocked on peers, without the time given to idle work.
+  Duration waiting{};  ///< Blocked on peers.
 };
 
-/// All calls but the accessors are collective, on Channel::main.
+/// An exchange is begun, and then relayed until it is complete. It is collective on Channel::main, which
+/// serves nothing else meanwhile. Calls may come from any thread, but one at a time.
 class SpikeRouter {
  public:
-  /// Does a little useful work while frames are under way. Returns false when it has none left.
-  using IdleWork = std::function<bool()>;
-  /// Is offered the blocks that have come, while others are under way. Returns whether it has used them up.
-  using EarlyWork = std::function<bool()>;
-
   SpikeRouter(Communicator& communicator, Placement placement, const group::Shape& shape = {});
   ~SpikeRouter();
 
-  /// Once in every epoch, before exchange(). Bit s % 64 of wanted[s / 64] says that source s has targets
+  /// Once in every epoch, before begin(). Bit s % 64 of wanted[s / 64] says that source s has targets
   /// here. Senders and relays learn what to pass on, and both ends of every link compare a digest of it.
   void subscribe(std::span<const std::uint64_t> wanted);
 
-  /// `fired` holds this process's spikes of the interval, in any order. `received` is replaced by all spikes
-  /// of wanted sources, its own included. Those of one source are adjacent, and their steps ascend.
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  std::vector<Spike>& received, const IdleWork& idle = {});
+  /// `fired` holds this process's spikes of the interval, in any order.
+  void begin(Interval interval, std::span<const Spike> fired, Ballot ballot);
+  /// The same interval protocol for content that differs by receiver; needs no subscription. Both vectors are
+  /// indexed by rank. `outgoing` must last until the exchange is complete, which fills `incoming`.
+  void begin_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
+                       std::vector<Bytes>& incoming);
+  /// Takes the frames that have come, and sends those that had to wait for them. With `wait`, it first blocks
+  /// until there is one.
+  void relay(bool wait);
+  bool is_complete() const;
+  /// Relays until the exchange is complete. Returns the tally.
+  Ballot complete();
+  Ballot tally() const;
 
-  /// As exchange(), but leaves the spikes in one block for each sender that has any. `early` is called only
-  /// once this process has nothing left to relay, so it may take long.
-  Ballot exchange_packed(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                         const IdleWork& idle = {}, const EarlyWork& early = {});
-  /// These three are not collective. Any threads may call them at once, in `early` or until the next
-  /// exchange.
+  /// Spikes come in one block for each sender that has any, this process included.
   std::size_t packed_blocks() const;
-  /// Unwanted spikes may be among them.
+  /// Any threads may call these two at any time, for blocks that have been counted. Unwanted spikes may be
+  /// among the count.
   std::size_t packed_count(std::size_t block) const;
   /// Appends the block's wanted spikes, by source and then step.
   void unpack(std::size_t block, std::vector<Spike>& spikes) const;
 
-  /// The same interval protocol for content that differs by receiver; needs no subscription. Both vectors
-  /// are indexed by rank.
+  /// A whole exchange. `received` is replaced by the wanted spikes of all blocks.
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
+                  std::vector<Spike>& received);
   Ballot exchange_addressed(Interval interval, const std::vector<Bytes>& outgoing, Ballot ballot,
-                            std::vector<Bytes>& incoming, const IdleWork& idle = {});
+                            std::vector<Bytes>& incoming);
 
   /// The closing round, after which the last interval is known to be done.
   void close();
 
+  TimePoint now() const;  ///< On the clock of times(). For any thread.
   RouterTimes times() const;
   std::size_t table_bytes() const;   ///< Subscriptions.
   std::size_t buffer_bytes() const;  ///< The most that frames have taken.

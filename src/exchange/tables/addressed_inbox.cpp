@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <utility>
 
 #include "exchange/tables/inbox.hpp"
@@ -49,29 +50,34 @@ class AddressedInbox final : public Inbox {
     targets_ = TargetTable(tables_, placement_, communicator_);
   }
 
-  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                  const SpikeRouter::IdleWork& idle, const std::function<void()>&) override {
+  void clear() override { senders_.store(0, std::memory_order_relaxed); }
+
+  void begin(Interval interval, std::span<const Spike> fired, Ballot ballot) override {
     if (interval.steps() > longest_interval) {
       throw UsageError(fmt::format("without compression an interval has at most {} steps", longest_interval));
     }
     first_step_ = interval.first;
     timed([&] { address(fired); });
-    const Ballot tally = router_.exchange_addressed(interval, outgoing_, ballot, incoming_, idle);
-    for (const Bytes& message : incoming_) entries_ += message.size() / sizeof(Entry);
-    return tally;
+    router_.begin_addressed(interval, outgoing_, ballot, incoming_);
   }
 
-  bool empty() const override {
-    return std::all_of(incoming_.begin(), incoming_.end(),
-                       [](const Bytes& message) { return message.empty(); });
+  void admit() override {
+    if (!router_.is_complete()) return;
+    const std::uint64_t before = entries_;
+    for (const Bytes& message : incoming_) entries_ += message.size() / sizeof(Entry);
+    if (entries_ > before) senders_.store(incoming_.size(), std::memory_order_release);
   }
+
+  std::size_t parts() const override { return senders_.load() > 0 ? 1 : 0; }
+  bool comes_in_parts() const override { return false; }
+  bool has_unread(Worker worker) const override { return positions_[worker].sender < senders_.load(); }
   void rewind(Worker worker) override { positions_[worker] = {}; }
   std::uint64_t entries() const override { return entries_; }
 
   bool gather(Worker worker, Batcher& batcher) override {
     ReadPosition& position = positions_[worker];
     batcher.restart();
-    if (position.sender == incoming_.size()) return false;
+    if (!has_unread(worker)) return false;
     std::array<Entry, 512> room;
     while (position.sender < incoming_.size() && !batcher.full()) {
       const std::span<const Entry> own = next_own_entries(worker, room);
@@ -169,7 +175,8 @@ class AddressedInbox final : public Inbox {
   std::vector<Bytes> outgoing_;
   std::vector<std::size_t> filled_;
   std::vector<Bytes> incoming_;
-  std::vector<ReadPosition> positions_;  // by worker
+  std::atomic<std::size_t> senders_ = 0;  // how many of `incoming_` are admitted
+  std::vector<ReadPosition> positions_;   // by worker
   std::uint64_t entries_ = 0;
 };
 

@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "base/spin.hpp"
 #include "exchange/group/buffers.hpp"
 
 namespace spikemux::tables {
 namespace {
+
+/// Unpacking fewer takes no longer than handing the job to another worker.
+constexpr std::size_t fewest_spikes_per_list = 1024;
+constexpr std::size_t spikes_per_slice = 1024;
 
 /// So many spikes reach about enough rows to overlap their cache misses, and few enough for the cache.
 std::size_t spikes_per_lookup(const Tables& tables) {
@@ -29,61 +34,136 @@ CompressedInbox::CompressedInbox(const Tables& tables, SpikeRouter& router, cons
       spikes_per_lookup_(spikes_per_lookup(tables)),
       sources_(options.placement.sources()),
       fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
-      workers_(workers) {}
+      workers_(workers),
+      parts_(options.placement.processes()),
+      comes_in_parts_(fewest_early_spikes_ == 0) {}
 
 void CompressedInbox::connect() { router_.subscribe(tables_.wanted(sources_, workers_).words()); }
 
-Ballot CompressedInbox::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                                 const SpikeRouter::IdleWork& idle, const std::function<void()>& early) {
+void CompressedInbox::clear() {
+  admitted_.store(0, std::memory_order_relaxed);
+  admitted_blocks_ = counted_blocks_ = admitted_spikes_ = counted_spikes_ = 0;
+}
+
+void CompressedInbox::begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
   interval_ = interval;
-  const SpikeRouter::EarlyWork offer = [this, &early] {
-    if (static_cast<double>(packed_spikes()) < fewest_early_spikes_) return false;
-    timed([&] { take_blocks(); });
-    early();
-    return true;
-  };
-  const Ballot tally = router_.exchange_packed(interval, fired, ballot, idle, early ? offer : nullptr);
-  timed([&] { take_blocks(); });
-  return tally;
+  router_.begin(interval, fired, ballot);
+}
+
+void CompressedInbox::admit() {
+  while (counted_blocks_ < router_.packed_blocks())
+    counted_spikes_ += router_.packed_count(counted_blocks_++);
+  const std::size_t spikes = counted_spikes_ - admitted_spikes_;
+  if (router_.is_complete()) {
+    comes_in_parts_.store(static_cast<double>(counted_spikes_) >= fewest_early_spikes_,
+                          std::memory_order_relaxed);
+  } else if (static_cast<double>(spikes) < fewest_early_spikes_) {
+    return;
+  }
+  if (spikes == 0) return;
+
+  const std::size_t index = admitted_.load(std::memory_order_relaxed);
+  if (!parts_[index]) parts_[index] = std::make_unique<Part>();
+  Part& part = *parts_[index];
+  part.first_block = std::exchange(admitted_blocks_, counted_blocks_);
+  part.blocks = counted_blocks_ - part.first_block;
+  part.spikes = spikes;
+  admitted_spikes_ = counted_spikes_;
+  timed([&] { divide(part); });
+  admitted_.store(index + 1, std::memory_order_release);
+}
+
+void CompressedInbox::plan_lists(Part& part, std::size_t workers) {
+  part.lists.resize(
+      std::clamp<std::size_t>(part.spikes / fewest_spikes_per_list, 1, std::min(workers, part.blocks)));
+  part.next_list.store(0, std::memory_order_relaxed);
+  part.ready_lists.store(0, std::memory_order_relaxed);
+  if (part.lists.size() == 1) make_lists(part, admitter_);
+}
+
+void CompressedInbox::make_lists(Part& part, Reader& reader) {
+  const std::size_t lists = part.lists.size();
+  const auto start_of = [&](std::size_t list) { return part.first_block + part.blocks * list / lists; };
+  std::exception_ptr error;
+  for (std::size_t list = part.next_list++; list < lists; list = part.next_list++) {
+    try {
+      unpack(start_of(list), start_of(list + 1), part.lists[list], reader);
+      order(part.lists[list], reader);
+    } catch (...) {
+      error = std::current_exception();
+      part.lists[list].clear();
+    }
+    ++part.ready_lists;  // even after an error, since the other workers wait for it
+  }
+  if (error) std::rethrow_exception(error);
+}
+
+bool CompressedInbox::next_slice(Part& part, Reader& reader) {
+  const std::size_t lists = part.lists.size();
+  const auto is_ready = [&] { return part.ready_lists.load() == lists; };
+  if (!is_ready()) {
+    make_lists(part, reader);
+    while (!spin_until(std::chrono::milliseconds(2), is_ready)) continue;
+  }
+  const std::size_t slices = lists == 1 ? 1 : part.spikes / lists / spikes_per_slice;
+  if (reader.slice == slices * lists) return false;
+  const std::vector<Spike>& list = part.lists[reader.slice % lists];
+  const std::size_t slice = reader.slice++ / lists;
+  reader.unread = {list.data() + list.size() * slice / slices,
+                   list.data() + list.size() * (slice + 1) / slices};
+  return true;
+}
+
+void CompressedInbox::unpack(std::size_t first, std::size_t end, std::vector<Spike>& spikes,
+                             Reader& reader) const {
+  spikes.clear();
+  for (std::size_t block = first; block < end; ++block) router_.unpack(block, spikes);
+  reader.entries += spikes.size();
+  group::shrink_after_burst(spikes);
+}
+
+void CompressedInbox::rewind(Worker worker) {
+  Reader& reader = readers_[worker];
+  reader.part = reader.claims = reader.slice = 0;
+  reader.unread = {};
 }
 
 bool CompressedInbox::gather(Worker worker, Batcher& batcher) {
   batcher.restart();
-  std::span<const Spike>& unread = readers_[worker].unread;
-  if (unread.empty() && !claim(worker)) return false;
+  Reader& reader = readers_[worker];
+  std::span<const Spike>& unread = reader.unread;
+  while (unread.empty()) {
+    if (!has_unread(worker)) return false;
+    if (claim(worker, *parts_[reader.part])) continue;
+    ++reader.part;
+    reader.claims = reader.slice = 0;
+  }
   const std::size_t table = tables_.table_of(worker);
   while (!unread.empty() && !batcher.full()) {
     const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup_));
-    tables_.indices[table].strips.find(spikes, readers_[worker].types, tables_.rows[table], batcher);
-    tables_.indices[table].sparse.find(spikes, readers_[worker].types, batcher);
+    tables_.indices[table].strips.find(spikes, reader.types, tables_.rows[table], batcher);
+    tables_.indices[table].sparse.find(spikes, reader.types, batcher);
     unread = unread.subspan(spikes.size());
   }
   return true;
 }
 
 std::uint64_t CompressedInbox::entries() const {
-  std::uint64_t total = entries_;
+  std::uint64_t total = admitter_.entries;
   for (const Reader& reader : readers_) total += reader.entries;
   return total;
 }
 
 std::size_t CompressedInbox::buffer_bytes() const {
-  std::size_t spikes = received_.capacity();
-  for (const Reader& reader : readers_) spikes += reader.unpacked.capacity();
-  return spikes * sizeof(Spike);
-}
-
-std::size_t CompressedInbox::packed_spikes() const {
-  std::size_t spikes = 0;
-  for (std::size_t block = 0; block < router_.packed_blocks(); ++block) spikes += router_.packed_count(block);
-  return spikes;
-}
-
-void CompressedInbox::unpack_blocks() {
-  group::shrink_after_burst(received_);
-  received_.clear();
-  for (std::size_t block = 0; block < router_.packed_blocks(); ++block) router_.unpack(block, received_);
-  entries_ += received_.size();
+  const auto bytes_of_reader = [](const Reader& reader) {
+    return reader.scratch.capacity() * sizeof(Spike) + reader.bucket_starts.capacity() * sizeof(std::size_t);
+  };
+  std::size_t bytes = bytes_of_reader(admitter_);
+  for (const Reader& reader : readers_) bytes += bytes_of_reader(reader);
+  for (std::size_t part = 0; part < parts_.size() && parts_[part]; ++part) {
+    for (const std::vector<Spike>& list : parts_[part]->lists) bytes += list.capacity() * sizeof(Spike);
+  }
+  return bytes;
 }
 
 std::unique_ptr<Inbox> make_compressed_inbox(const Tables& tables, SpikeRouter& router,

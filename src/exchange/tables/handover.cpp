@@ -118,6 +118,16 @@ class alignas(64) Handover::Station {
     if (error_) std::rethrow_exception(error_);
   }
 
+  void serve() {
+    for (Worker other = 0; other < links_.size(); ++other) {
+      const Link& link = count_sent(other);
+      std::atomic<std::uint64_t>& posted = link.own_post->sent;
+      if (posted.load(std::memory_order_relaxed) != link.sent)
+        posted.store(link.sent, std::memory_order_release);
+    }
+    take();
+  }
+
   void finish(std::exception_ptr error) {
     if (!error_) error_ = std::move(error);
     std::uint64_t bytes = 0;
@@ -267,6 +277,8 @@ Handover::Room* Handover::begin(Worker worker, const Consumer& consumer) {
 }
 
 void Handover::make_room(Worker worker, Worker owner) { stations_[worker].make_room(owner); }
+
+void Handover::serve(Worker worker) { stations_[worker].serve(); }
 
 void Handover::finish(Worker worker, std::exception_ptr error) { stations_[worker].finish(std::move(error)); }
 

@@ -9,20 +9,27 @@
 
 namespace spikemux::tables {
 
+/// Spikes are admitted in parts, by one thread at a time, while the workers read the parts before.
 class Inbox {
  public:
   virtual ~Inbox() = default;
   /// Collective.
   virtual void connect() = 0;
-  /// Collective. Replaces what the last call brought. It may bring parts beforehand, each for the time of one
-  /// call of `early`.
-  virtual Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot,
-                          const SpikeRouter::IdleWork& idle, const std::function<void()>& early) = 0;
-  /// Whether the last exchange brought nothing.
-  virtual bool empty() const = 0;
+  /// Drops the last interval's spikes.
+  virtual void clear() = 0;
+  /// Begins the router's exchange.
+  virtual void begin(Interval interval, std::span<const Spike> fired, Ballot ballot) = 0;
+  /// Offers the workers what the router has brought since the last call, if that is enough or the rest.
+  virtual void admit() = 0;
+  /// How many were admitted. None is empty.
+  virtual std::size_t parts() const = 0;
+  /// Whether intervals like the last complete one have enough spikes to admit some early.
+  virtual bool comes_in_parts() const = 0;
+
   /// Makes the next gather() of this worker its first of the interval.
   virtual void rewind(Worker worker) = 0;
-  /// Restarts `batcher` with this worker's next rows. False if none were left.
+  virtual bool has_unread(Worker worker) const = 0;
+  /// Restarts `batcher` with this worker's next rows. False if none are left of those admitted.
   virtual bool gather(Worker worker, Batcher& batcher) = 0;
 
   /// Of all intervals that were delivered.
@@ -30,7 +37,7 @@ class Inbox {
   /// The sender's own.
   virtual std::size_t table_bytes() const = 0;
   virtual std::size_t buffer_bytes() const = 0;
-  /// The time that exchange() took outside the router.
+  /// The time that begin() and admit() took outside the router.
   Duration busy() const { return busy_; }
 
  protected:

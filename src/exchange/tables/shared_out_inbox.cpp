@@ -16,12 +16,6 @@ class SpikeSharingInbox final : public CompressedInbox {
  public:
   using CompressedInbox::CompressedInbox;
 
-  bool empty() const override { return claim_starts_.size() < 2; }
-  void rewind(Worker worker) override {
-    readers_[worker].unread = {};
-    readers_[worker].has_claimed = false;
-  }
-
  private:
   /// Short claims balance the workers, but a claim must be worth its cost, and give long batches.
   static constexpr double fewest_claimed_deliveries = 2048;
@@ -31,76 +25,73 @@ class SpikeSharingInbox final : public CompressedInbox {
   /// Delivering a spike takes about this many times as long as unpacking it.
   static constexpr std::size_t delivery_per_unpacking = 32;
 
-  void take_blocks() override {
-    const std::size_t blocks = router_.packed_blocks();
-    const std::size_t spikes = packed_spikes();
+  void divide(Part& part) override {
     std::size_t largest = 0;
-    for (std::size_t block = 0; block < blocks; ++block)
-      largest = std::max(largest, router_.packed_count(block));
-    packed_ = largest <= spikes / readers_.size() + spikes / delivery_per_unpacking;
-    if (!packed_) unpack_blocks();
-
-    const std::size_t parts = packed_ ? blocks : received_.size();
-    divide(parts, packed_ && blocks > 0 ? static_cast<double>(spikes) / static_cast<double>(blocks) : 1);
+    for (std::size_t block = 0; block < part.blocks; ++block) {
+      largest = std::max(largest, router_.packed_count(part.first_block + block));
+    }
+    if (largest <= part.spikes / readers_.size() + part.spikes / delivery_per_unpacking) {
+      part.lists.clear();
+      plan_claims(part, part.blocks, static_cast<double>(part.spikes) / static_cast<double>(part.blocks));
+    } else {
+      plan_lists(part, 1);
+      plan_claims(part, part.lists[0].size(), 1);
+    }
   }
 
-  /// Claims get shorter towards the end, so that the workers finish together.
-  void divide(std::size_t parts, double spikes_per_part) {
+  /// Claims are ranges of `units`: of spikes if the part has a list, and else of blocks. They get shorter
+  /// towards the end, so that the workers finish together.
+  void plan_claims(Part& part, std::size_t units, double spikes_per_unit) {
     const std::size_t workers = readers_.size();
-    const auto parts_for = [&](double spikes) {
-      return static_cast<std::size_t>(spikes / spikes_per_part) + 1;
+    const auto units_for = [&](double spikes) {
+      return static_cast<std::size_t>(spikes / spikes_per_unit) + 1;
     };
-    const std::size_t shortest = std::min(parts_for(fewest_claimed_spikes_), (parts + workers - 1) / workers);
-    const std::size_t longest = std::max(shortest, parts_for(most_claimed_spikes));
-    claim_starts_.assign(1, 0);
-    for (std::size_t left = parts; left > 0;) {
+    const std::size_t shortest = std::min(units_for(fewest_claimed_spikes_), (units + workers - 1) / workers);
+    const std::size_t longest = std::max(shortest, units_for(most_claimed_spikes));
+    part.claim_starts.assign(1, 0);
+    for (std::size_t left = units; left > 0;) {
       // One claim for each worker takes half of what is left, or all if the next would be too short.
       const std::size_t share = (left + workers - 1) / workers;
       const std::size_t length = share < 2 * shortest ? share : std::min(share / 2, longest);
       for (std::size_t claim = 0; claim < workers && left > 0; ++claim) {
         left -= std::min(left, length);
-        claim_starts_.push_back(parts - left);
+        part.claim_starts.push_back(units - left);
       }
     }
-    next_claim_.store(workers, std::memory_order_relaxed);
+    part.next_claim.store(workers, std::memory_order_relaxed);
   }
 
   /// A worker's first claim is the one with its number.
-  bool claim(Worker worker) override {
+  bool claim(Worker worker, Part& part) override {
     Reader& reader = readers_[worker];
-    if (!std::exchange(reader.has_claimed, true)) return take(worker, reader);
-    const bool has_more = claim_starts_.size() > readers_.size() + 1;
-    return has_more && take(next_claim_.fetch_add(1, std::memory_order_relaxed), reader);
+    if (reader.claims++ == 0) return take(part, worker, reader);
+    const bool has_more = part.claim_starts.size() > readers_.size() + 1;
+    return has_more && take(part, part.next_claim.fetch_add(1, std::memory_order_relaxed), reader);
   }
 
-  bool take(std::size_t claim, Reader& reader) {
-    if (claim + 1 >= claim_starts_.size()) return false;
-    const std::size_t first = claim_starts_[claim];
-    const std::size_t end = claim_starts_[claim + 1];
-    if (packed_) {
-      reader.unpacked.clear();
-      for (std::size_t block = first; block < end; ++block) router_.unpack(block, reader.unpacked);
-      reader.entries += reader.unpacked.size();
-      reader.unread = reader.unpacked;
+  bool take(const Part& part, std::size_t claim, Reader& reader) {
+    if (claim + 1 >= part.claim_starts.size()) return false;
+    const std::size_t first = part.claim_starts[claim];
+    const std::size_t end = part.claim_starts[claim + 1];
+    if (part.lists.empty()) {
+      unpack(part.first_block + first, part.first_block + end, reader.scratch, reader);
+      reader.unread = reader.scratch;
     } else {
-      reader.unread = {source_boundary(first), source_boundary(end)};
+      reader.unread = {source_boundary(part.lists[0], first), source_boundary(part.lists[0], end)};
     }
     return true;
   }
 
   /// The first position from `at` on that splits no source's spikes. The router keeps those adjacent.
-  const Spike* source_boundary(std::size_t at) const {
-    while (at > 0 && at < received_.size() && received_[at].source == received_[at - 1].source) ++at;
-    return received_.data() + at;
+  static const Spike* source_boundary(const std::vector<Spike>& list, std::size_t at) {
+    while (at > 0 && at < list.size() && list[at].source == list[at - 1].source) ++at;
+    return list.data() + at;
   }
 
   const double fewest_claimed_spikes_ =
       std::max(fewest_claimed_deliveries / tables_.synapses_per_source(),
                static_cast<double>(tables_.rows[0].sections().size()) / tables_.rows_per_source() *
                    fewest_claimed_rows_per_type);
-  bool packed_ = false;
-  std::vector<std::size_t> claim_starts_;  // and the end: blocks if packed_, else spikes
-  alignas(64) std::atomic<std::size_t> next_claim_{0};
 };
 
 /// Workers claim ranges of types as they become free, and take all spikes through each. Where sources use
@@ -111,28 +102,25 @@ class TypeSharingInbox final : public CompressedInbox {
                    Workers& workers, std::vector<TypeRange> claims)
       : CompressedInbox(tables, router, options, workers), claims_(std::move(claims)) {}
 
-  bool empty() const override { return received_.empty(); }
-  void rewind(Worker worker) override {
-    readers_[worker].unread = received_;
-    readers_[worker].types = claims_[worker];
-  }
-
  private:
-  void take_blocks() override {
-    unpack_blocks();
-    next_claim_.store(readers_.size(), std::memory_order_relaxed);
+  void divide(Part& part) override {
+    plan_lists(part, readers_.size());
+    part.next_claim.store(readers_.size(), std::memory_order_relaxed);
   }
 
-  bool claim(Worker worker) override {
-    const std::size_t claim = next_claim_.fetch_add(1, std::memory_order_relaxed);
+  /// A worker's first claim is the one with its number.
+  bool claim(Worker worker, Part& part) override {
+    Reader& reader = readers_[worker];
+    if (reader.claims > 0 && next_slice(part, reader)) return true;
+    const std::size_t claim =
+        reader.claims++ == 0 ? worker : part.next_claim.fetch_add(1, std::memory_order_relaxed);
     if (claim >= claims_.size()) return false;
-    readers_[worker].unread = received_;
-    readers_[worker].types = claims_[claim];
+    reader.types = claims_[claim];
+    reader.slice = 0;
     return true;
   }
 
   std::vector<TypeRange> claims_;
-  alignas(64) std::atomic<std::size_t> next_claim_{0};
 };
 
 /// Ranges with about equally many synapses, at least one for each worker. None if they would be uneven, or if

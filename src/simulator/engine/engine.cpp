@@ -16,9 +16,9 @@ constexpr Step steps_between_trims = 2000;
 
 }  // namespace
 
-// An interval's spikes are delivered at the start of the next interval, in the same parallel region as its
-// update, so that workers meet only once per interval. save() and close() deliver them sooner, and so does
-// a process that has some and waits for the rest.
+// Workers meet only once per interval. Where overlap pays, they update, and then deliver the interval's
+// spikes as those come. Otherwise the exchange runs between two parallel regions, and its spikes are
+// delivered at the start of the next, or by save() and close().
 class Engine::Impl {
  public:
   Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
@@ -80,7 +80,9 @@ class Engine::Impl {
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     changed_ = true;
     interval_ = interval;
-    workers_.run(deliver_and_update_);
+    ballot_ = ballot;
+    const bool overlaps = network_.exchange().overlap_pays();
+    workers_.run(overlaps ? update_and_exchange_ : deliver_and_update_);
     undelivered_ = false;
     if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
       trim_history(network_, workers_, interval.first, *history_);
@@ -101,9 +103,11 @@ class Engine::Impl {
     std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
                  [&](Spike spike) { return is_recorded(model_, spike.source); });
 
-    const Ballot tally = network_.exchange().exchange(interval, fired_, ballot, draw_ahead_, deliver_early_);
+    Exchange& exchange = network_.exchange();
+    const Ballot tally =
+        overlaps ? exchange.end_exchange() : exchange.exchange(interval, fired_, ballot, draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
-    undelivered_ = true;
+    undelivered_ = !overlaps;
     return tally;
   }
 
@@ -158,6 +162,25 @@ class Engine::Impl {
     undelivered_ = false;
   }
 
+  void update_and_exchange(Worker worker) {
+    Exchange& exchange = network_.exchange();
+    WorkerState& state = *states_[worker];
+    try {
+      deliver_and_update_(worker);
+    } catch (...) {
+      exchange.cancel_exchange(std::current_exception());
+      throw;
+    }
+    if (state.overflow().step == 0) {
+      exchange.contribute(worker, interval_, state.fired(), ballot_);
+    } else {
+      exchange.contribute(worker, interval_, {}, {.any = overflow_vote});
+    }
+    const Interval next{interval_.last + 1, interval_.last + model_.interval_steps};
+    while (!exchange.progress(worker) && state.draw_ahead(next)) continue;
+    state.deliver();
+  }
+
   /// All processes name the first overflow of any, so that the message is the same on every layout.
   [[noreturn]] void fail_on(Spike own) {
     const std::uint64_t key = own.step == 0 ? ~std::uint64_t{0} : std::uint64_t{own.step} << 32 | own.source;
@@ -176,7 +199,9 @@ class Engine::Impl {
   std::vector<std::unique_ptr<WorkerState>> states_;
   // Made once: a new one each interval would cost the workers a chain of cache misses.
   const std::function<void(Worker)> deliver_ = [this](Worker worker) { states_[worker]->deliver(); };
-  const std::function<void()> deliver_early_ = [this] { workers_.run(deliver_); };
+  const std::function<void(Worker)> update_and_exchange_ = [this](Worker worker) {
+    update_and_exchange(worker);
+  };
   const std::function<void(Worker)> deliver_and_update_ = [this](Worker worker) {
     if (undelivered_) states_[worker]->deliver();
     states_[worker]->update(interval_);
@@ -184,6 +209,7 @@ class Engine::Impl {
 
   // Worker 0 changes these every interval, so they keep clear of what the others only read.
   alignas(64) Interval interval_;
+  Ballot ballot_;
   bool undelivered_ = false;
   std::vector<Spike> fired_;
   Step step_ = 0;

@@ -27,8 +27,8 @@ WorkerState::WorkerState(Network& network, Worker worker, SpikeHistory* history,
 void WorkerState::deliver() {
   const TimePoint start = Clock::now();
   DeliveryVisitor visitor(network_.geometry(), transmitter_, input_);
-  network_.exchange().deliver(worker_, visitor);
-  deliver_time_ += Clock::now() - start;
+  const Duration in_exchange = network_.exchange().deliver(worker_, visitor);
+  deliver_time_ += Clock::now() - start - in_exchange;
 }
 
 void WorkerState::update(Interval interval) {

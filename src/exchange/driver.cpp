@@ -1,0 +1,169 @@
+#include "exchange/driver.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/spin.hpp"
+
+namespace spikemux {
+
+using namespace std::chrono_literals;
+
+/// Counts a worker as waiting while it lives, and books that time.
+class Driver::Waiting {
+ public:
+  Waiting(Driver& driver, Worker worker)
+      : driver_(driver), own_(driver.workers_[worker]), start_(driver.router_.now() - own_.relaying) {
+    ++driver_.waiting_workers_;
+  }
+  Waiting(const Waiting&) = delete;
+  Waiting& operator=(const Waiting&) = delete;
+  ~Waiting() {
+    --driver_.waiting_workers_;
+    own_.waiting += driver_.router_.now() - own_.relaying - start_;
+  }
+
+ private:
+  Driver& driver_;
+  PerWorker& own_;
+  TimePoint start_;  // on a clock that stands still while the worker relays
+};
+
+Driver::Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers)
+    : router_(router), inbox_(inbox), workers_(workers) {}
+
+void Driver::reset() {
+  completed_ = begun();
+  failed_ = false;
+  failure_ = nullptr;
+}
+
+void Driver::begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+  const std::uint64_t exchange = begun() + 1;
+  try {
+    inbox_.clear();
+    inbox_.begin(interval, fired, ballot);
+    if (router_.is_complete()) complete(exchange);
+  } catch (...) {
+    fail(std::current_exception());
+    throw;
+  }
+  begun_.store(exchange, std::memory_order_release);
+  news_.advance();
+}
+
+void Driver::begin_empty() {
+  inbox_.clear();
+  completed_ = ++begun_;
+}
+
+void Driver::complete(std::uint64_t exchange) {
+  inbox_.admit();
+  tally_ = router_.tally();
+  completed_.store(exchange, std::memory_order_release);
+}
+
+void Driver::fail(std::exception_ptr failure) {
+  {
+    const std::lock_guard lock(failure_mutex_);
+    if (!failure_) failure_ = std::move(failure);
+  }
+  failed_ = true;
+  news_.advance();
+}
+
+void Driver::throw_if_failed() const {
+  if (!failed_) return;
+  const std::lock_guard lock(failure_mutex_);
+  std::rethrow_exception(failure_);
+}
+
+template <class Job>
+bool Driver::try_to_drive(Worker worker, std::uint64_t exchange, Job job) {
+  if (begun() < exchange || driving_.load() || driving_.exchange(true)) return false;
+  if (!is_over(exchange)) {
+    const Duration busy_before = router_.times().busy + inbox_.busy();
+    try {
+      job();
+      if (router_.is_complete()) complete(exchange);
+    } catch (...) {
+      fail(std::current_exception());
+    }
+    workers_[worker].relaying += router_.times().busy + inbox_.busy() - busy_before;
+  }
+  driving_ = false;
+  if (waiting_workers_ > 0) news_.advance();
+  return true;
+}
+
+void Driver::poll(Worker worker, std::uint64_t exchange, bool admit) {
+  if (is_over(exchange)) return;
+  try_to_drive(worker, exchange, [&] {
+    router_.relay(false);
+    if (admit && !router_.is_complete()) inbox_.admit();
+  });
+}
+
+template <class Done>
+void Driver::block_until(Worker worker, std::uint64_t exchange, bool admit, Done done) {
+  const auto drive = [&] {
+    while (!router_.is_complete()) {
+      if (admit) inbox_.admit();
+      if (done()) return;
+      router_.relay(true);
+    }
+  };
+  for (std::uint32_t seen = news_.value(); !done(); seen = news_.value()) {
+    if (!try_to_drive(worker, exchange, drive)) news_.wait_while(seen);
+  }
+}
+
+void Driver::await_begin(Worker worker, std::uint64_t exchange) {
+  if (begun() >= exchange) return;
+  const Waiting waiting(*this, worker);
+  block_until(worker, exchange, false, [&] { return begun() >= exchange || failed_; });
+  if (begun() < exchange) throw_if_failed();
+}
+
+void Driver::await_spikes(Worker worker, std::uint64_t exchange, detail::Handover* handover) {
+  const Waiting waiting(*this, worker);
+  const auto has_news = [&] {
+    return is_over(exchange) || (begun() >= exchange && inbox_.has_unread(worker));
+  };
+  if (handover != nullptr) {
+    // Others may need room in their lanes to this worker, until they too have sent all that they can.
+    const std::uint64_t state = exchange * (max_processes + 1) + inbox_.parts();
+    if (has_news()) return;
+    handover->serve(worker);
+    workers_[worker].has_sent_all_in = state;
+    Worker idle = 0;
+    const auto may_block = [&] {
+      while (idle < workers_.size() && workers_[idle].has_sent_all_in == state) ++idle;
+      handover->serve(worker);
+      poll(worker, exchange, true);
+      return idle == workers_.size() || has_news();
+    };
+    if (!spin_until(2ms, may_block)) {
+      while (!may_block()) std::this_thread::sleep_for(50us);
+    }
+  }
+  block_until(worker, exchange, true, has_news);
+}
+
+void Driver::await_end(Worker worker, std::uint64_t exchange) {
+  if (is_over(exchange)) return;
+  const Waiting waiting(*this, worker);
+  block_until(worker, exchange, false, [&] { return is_over(exchange); });
+}
+
+void Driver::await_end_alone() {
+  const Duration before = workers_[0].waiting;
+  await_end(0, begun());
+  waiting_alone_ += std::exchange(workers_[0].waiting, before) - before;
+}
+
+Duration Driver::waiting() const {
+  return waiting_alone_ + std::ranges::min_element(workers_, {}, &PerWorker::waiting)->waiting;
+}
+
+}  // namespace spikemux

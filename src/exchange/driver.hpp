@@ -1,0 +1,82 @@
+// Lets a process's workers share the exchange that is under way. It has no thread of its own: whichever
+// worker is between two pieces of work relays what has come, and one that has nothing to do waits for all.
+//
+// Exchanges are numbered from 1. A worker may be one ahead of the driver, from its contribution until the
+// last.
+#pragma once
+
+#include <atomic>
+#include <exception>
+#include <mutex>
+#include <vector>
+
+#include "exchange/tables/inbox.hpp"
+
+namespace spikemux {
+
+class Driver {
+ public:
+  Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers);
+
+  /// Forgets the exchange under way, and any failure.
+  void reset();
+  /// By one thread, while no worker reads the inbox.
+  void begin(Interval interval, std::span<const Spike> fired, Ballot ballot);
+  /// The same for a delivery without spikes, which keeps the last tally.
+  void begin_empty();
+  /// Ends this exchange and all later ones. Only the first failure is kept.
+  void fail(std::exception_ptr failure);
+  void throw_if_failed() const;
+
+  std::uint64_t begun() const { return begun_.load(std::memory_order_acquire); }
+  /// Whether all its spikes are in the inbox, or it has failed.
+  bool is_over(std::uint64_t exchange) const { return completed_.load() >= exchange || failed_.load(); }
+  Ballot tally() const { return tally_; }
+
+  /// Relays what has come, unless another worker is at it. With `admit`, it also offers that to the workers.
+  void poll(Worker worker, std::uint64_t exchange, bool admit);
+  /// Throws if it never will.
+  void await_begin(Worker worker, std::uint64_t exchange);
+  /// Returns when the exchange is over, or the inbox has more for the worker. `handover` may be null.
+  void await_spikes(Worker worker, std::uint64_t exchange, detail::Handover* handover);
+  void await_end(Worker worker, std::uint64_t exchange);
+  /// The same while no other worker is in the exchange, so that the time counts for all of them.
+  void await_end_alone();
+
+  /// The time that the worker has spent in the calls above.
+  Duration time_of(Worker worker) const { return workers_[worker].relaying + workers_[worker].waiting; }
+  /// That of the worker that waited least.
+  Duration waiting() const;
+
+ private:
+  struct alignas(64) PerWorker {
+    Duration relaying{};
+    Duration waiting{};
+    std::atomic<std::uint64_t> has_sent_all_in = 0;  ///< Names an exchange and a number of its parts.
+  };
+  class Waiting;
+
+  /// Runs `job` unless another worker is driving. What it throws fails the exchange.
+  template <class Job>
+  bool try_to_drive(Worker worker, std::uint64_t exchange, Job job);
+  template <class Done>
+  void block_until(Worker worker, std::uint64_t exchange, bool admit, Done done);
+  void complete(std::uint64_t exchange);
+
+  SpikeRouter& router_;
+  tables::Inbox& inbox_;
+  std::vector<PerWorker> workers_;
+  Duration waiting_alone_{};
+  Ballot tally_;
+  mutable std::mutex failure_mutex_;
+  std::exception_ptr failure_;
+
+  alignas(64) std::atomic<std::uint64_t> begun_ = 0;
+  std::atomic<std::uint64_t> completed_ = 0;
+  std::atomic<bool> failed_ = false;
+  alignas(64) std::atomic<bool> driving_ = false;  // guards the router, and admitting to the inbox
+  std::atomic<Worker> waiting_workers_ = 0;
+  Gate news_;  // opens when a waiting worker should look again
+};
+
+}  // namespace spikemux

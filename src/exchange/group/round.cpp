@@ -1,0 +1,50 @@
+#include "exchange/group/round.hpp"
+
+namespace spikemux::group {
+
+Round::Round(Member& member, Lane lane, const Plan& plan) : member_(member), lane_(lane) {
+  for (const Stage& stage : plan) {
+    receives_.insert(receives_.end(), stage.receives.begin(), stage.receives.end());
+    stage_sizes_.push_back(stage.receives.size());
+  }
+  messages_.resize(receives_.size());
+}
+
+void Round::begin(Content& content) {
+  content_ = &content;
+  missing_ = receives_;
+  lacking_ = stage_sizes_;
+  sent_stages_ = 0;
+  send_due();
+}
+
+void Round::send_due() {
+  while (sent_stages_ < lacking_.size() && (sent_stages_ == 0 || lacking_[sent_stages_ - 1] == 0)) {
+    content_->send(sent_stages_++);
+  }
+}
+
+bool Round::look(bool wait) { return member_.expect(lane_, missing_, lacking_[sent_stages_ - 1], wait); }
+
+void Round::relay() {
+  while (!missing_.empty()) {
+    Bytes& message = messages_[missing_.size() - 1];
+    const std::size_t index = member_.take_any(lane_, missing_, message);
+    if (index == missing_.size()) return;
+    const Transfer transfer = missing_[index];
+    missing_.erase(missing_.begin() + static_cast<std::ptrdiff_t>(index));
+    std::size_t stage = 0;
+    for (std::size_t end = lacking_[0]; end <= index;) end += lacking_[++stage];
+    --lacking_[stage];
+    content_->read(transfer, message);
+    send_due();
+  }
+}
+
+std::size_t Round::buffer_bytes() const {
+  std::size_t bytes = 0;
+  for (const Bytes& message : messages_) bytes += message.capacity();
+  return bytes;
+}
+
+}  // namespace spikemux::group
