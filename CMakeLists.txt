@@ -20,7 +20,8 @@ include(cmake/Targets.cmake)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
 find_package(fmt REQUIRED)
-pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET GLOBAL libxxhash)
+pkg_check_modules(xxhash QUIET libxxhash)
+find_path(XXHASH_INCLUDE_DIR xxhash.h HINTS ${xxhash_INCLUDE_DIRS} REQUIRED)
 
 # Layers, lowest first. Each depends only on earlier ones.
 spikemux_add_folders(src base transport exchange checkpoint)

@@ -16,8 +16,12 @@ require_among() {
   done
 }
 
-# One for each core, but no more than the memory holds: a compiler takes up to 1.5 GB.
+# Unless it is set: one for each core, but no more than the memory holds: a compiler takes up to 1.5 GB.
 compile_jobs() {
+  if [[ -n ${CMAKE_BUILD_PARALLEL_LEVEL:-} ]]; then
+    echo "$CMAKE_BUILD_PARALLEL_LEVEL"
+    return
+  fi
   awk -v cores="$(nproc)" '/^MemAvailable/ { fit = int($2 / 1500000)
                                              print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo
 }

@@ -1,2 +1,2 @@
 spikemux_add_library(base PUBLIC Threads::Threads)
-target_include_directories(spikemux_base PRIVATE ${xxhash_INCLUDE_DIRS})
+target_include_directories(spikemux_base SYSTEM PRIVATE ${XXHASH_INCLUDE_DIR})

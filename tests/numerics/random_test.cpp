@@ -1,3 +1,5 @@
+#include <Random123/philox.h>
+
 #include <set>
 
 #include "numerics/every_target.hpp"
@@ -9,6 +11,18 @@ namespace spikemux::sim {
 namespace {
 
 constexpr RandomKey key = {0x7edcba9876543210, Purpose::connection, 0xfffffff1, 5};
+
+TEST(Random, TheDefinitionIsPhilox) {
+  for (std::uint64_t i = 0; i < 1000; ++i) {
+    const auto word = [&](std::uint64_t which) { return static_cast<std::uint32_t>(mix(4 * i + which)); };
+    const RandomKey drawn = {mix(~i), Purpose::connection, word(0), word(1) >> 8};
+    const std::uint64_t seed = drawn.philox_key();
+    const auto block = r123::Philox4x32_R<philox_rounds>()(
+        {{word(2), word(3), drawn.index, drawn.tag()}},
+        {{static_cast<std::uint32_t>(seed), static_cast<std::uint32_t>(seed >> 32)}});
+    ASSERT_EQ(random_block(drawn, word(3), word(2)), (RandomBlock{block[0], block[1], block[2], block[3]}));
+  }
+}
 
 TEST(Random, VectorsEqualTheDefinition) {
   Sites sites = {};

@@ -77,7 +77,7 @@ class Value {
   template <class Choice>
   Choice choice(std::initializer_list<std::string_view> words) const {
     const auto* found = std::find(words.begin(), words.end(), text_);
-    if (found == words.end()) refuse(fmt::format("one of {}", fmt::join(words, ", ")));
+    if (found == words.end()) refuse(fmt::format("one of {}", fmt::join(std::span(words), ", ")));
     return static_cast<Choice>(found - words.begin());
   }
 

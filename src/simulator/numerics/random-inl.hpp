@@ -31,10 +31,10 @@ namespace random_detail {
 /// Each word lives in the lower half of a 64-bit lane, where the multiplier wants it; the upper half is junk.
 template <class D, class V = hn::Vec<D>>
 HWY_INLINE void philox_round(D d, std::uint64_t key, std::uint64_t round, V& w0, V& w1, V& w2, V& w3) {
-  const V first = wide_product(d, w0, hn::Set(d, 0xD2511F53));
-  const V second = wide_product(d, w2, hn::Set(d, 0xCD9E8D57));
-  w0 = hn::Xor3(hn::ShiftRight<32>(second), w1, hn::Set(d, key + round * 0x9E3779B9));
-  w2 = hn::Xor3(hn::ShiftRight<32>(first), w3, hn::Set(d, (key >> 32) + round * 0xBB67AE85));
+  const V first = wide_product(d, w0, hn::Set(d, philox_multipliers[0]));
+  const V second = wide_product(d, w2, hn::Set(d, philox_multipliers[1]));
+  w0 = hn::Xor3(hn::ShiftRight<32>(second), w1, hn::Set(d, key + round * philox_key_steps[0]));
+  w2 = hn::Xor3(hn::ShiftRight<32>(first), w3, hn::Set(d, (key >> 32) + round * philox_key_steps[1]));
   w1 = second;
   w3 = first;
 }

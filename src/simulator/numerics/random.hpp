@@ -23,6 +23,8 @@ enum class Purpose : std::uint32_t {
 
 /// Seven rounds are the fewest with which Philox4x32 passes BigCrush (Salmon et al., SC 2011).
 inline constexpr int philox_rounds = 7;
+inline constexpr std::array<std::uint64_t, 2> philox_multipliers = {0xD2511F53, 0xCD9E8D57};
+inline constexpr std::array<std::uint64_t, 2> philox_key_steps = {0x9E3779B9, 0xBB67AE85};
 
 /// Names a family of independent random blocks, one for each neuron and counter.
 struct RandomKey {
@@ -40,7 +42,8 @@ struct RandomKey {
 
 using RandomBlock = std::array<std::uint32_t, 4>;
 
-/// The definition. random-inl.hpp has the same for vectors.
+/// The definition. random-inl.hpp has the same for vectors. The tests compare both with Random123, which a
+/// build does not need, because conda-forge lacks it.
 RandomBlock random_block(const RandomKey& key, std::uint32_t neuron, std::uint32_t counter);
 
 /// Half `half` (0 or 1) of a block as one number: its first word is the lower part.

@@ -30,7 +30,7 @@ const std::vector<std::int64_t>& supported_targets() {
 }
 
 std::string name_of(std::int64_t target) {
-  return target == supported_targets().back() ? "off" : hwy::TargetName(target);
+  return target == HWY_EMU128 || target == HWY_SCALAR ? "off" : hwy::TargetName(target);
 }
 
 }  // namespace
