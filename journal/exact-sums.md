@@ -40,9 +40,9 @@ before a grid turns wide. Spare bits go half to the limit and half to precision.
 
 The fine part of a weight has the weight's sign and is smaller than the coarse quantum. The ratio of the two quanta
 is capped so that at least 2^16 fine parts, and four times a neuron's synapses, add exactly. Parrots can deliver
-more than any such count, so the proof does not rest on it: the fine sum only grows too, and `InputGrid::total`
-checks it against its own limit. A sum is exact, or the run stops. Weights that span more than about 1e15 are
-refused before the run.
+more than any such count, so the proof does not rest on it: the fine sum only grows too, and is
+checked against its own limit. A sum is exact, or the run stops. Weights that span more than about 1e15 get
+further planes: see [given-weights.md](given-weights.md).
 
 ## Stimuli
 

@@ -94,7 +94,7 @@ Result measure(Network& network, PendingInput::Form form, bool scalar, double ra
     const Interval window{first, first + geometry.window_steps - 1};
     TimePoint start = Clock::now();
     for (std::uint32_t tile = 0; tile < geometry.tiles; ++tile)
-      checksum = mix(checksum + consume(input.take(window, tile)));
+      checksum = mix(checksum + consume(input.take(window, tile, {})));
     taking += Clock::now() - start;
     for (SynapseType type = 0; type < rows.size(); ++type) {
       spikes.resize(std::lround(static_cast<double>(rows[type].size()) * rate_hz * model.step_ms / 1000 *

@@ -101,7 +101,8 @@ int plot(const Arguments& arguments) {
 int weights(const Arguments& arguments) {
   const Path& folder = run_in(arguments.request.folder);
   const launch::Manifest manifest = launch::read_manifest(folder).value();
-  const sim::Model model = launch::load_model_copy(folder, manifest);
+  const launch::StoredModel stored(folder, manifest);
+  const sim::Model& model = stored.model();
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) require_current_checkpoint(folder, manifest, model.last_step);
   Step step = 0;

@@ -13,7 +13,7 @@ CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/
 
 
 def check_nest_cases(lab, processes, threads, *options, compressions=("auto", "on", "off")):
-    assert len(CASES) == 12
+    assert len(CASES) >= 17
     for case in CASES:
         for compression in compressions:
             folder = f"{case.name}-{compression}"

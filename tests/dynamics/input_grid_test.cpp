@@ -24,20 +24,21 @@ TEST(InputGrid, IsNarrowForTheExampleModels) {
     if (!entry.path().filename().string().starts_with("cortex") && entry.path().stem() != "microcircuit")
       continue;
     const InputGrid grid(load_model(entry.path()));
-    EXPECT_FALSE(grid.wide()) << entry.path();
+    EXPECT_EQ(grid.planes(), 1U) << entry.path();
     EXPECT_GT(grid.limit(), 1e7) << entry.path();
   }
 }
 
 TEST(InputGrid, IsNarrowForOrdinaryWeights) {
-  EXPECT_FALSE(grid_for({}).wide());
-  EXPECT_FALSE(grid_for({"0"}).wide());
-  EXPECT_FALSE(grid_for({"1", "100", "-1e6"}).wide());
-  EXPECT_FALSE(grid_for({"{ distribution = 'normal', mean = 0, std = 7 }"}).wide());
-  EXPECT_FALSE(grid_for({"{ distribution = 'lognormal', mean = 1, std = 1 }",
-                         "{ distribution = 'lognormal', mean = 1, std = 1, scale = -5 }"})
-                   .wide());
-  EXPECT_FALSE(grid_for({"1e30", "1e-30"}, "parrot_neuron").wide());
+  EXPECT_EQ(grid_for({}).planes(), 1U);
+  EXPECT_EQ(grid_for({"0"}).planes(), 1U);
+  EXPECT_EQ(grid_for({"1", "100", "-1e6"}).planes(), 1U);
+  EXPECT_EQ(grid_for({"{ distribution = 'normal', mean = 0, std = 7 }"}).planes(), 1U);
+  EXPECT_EQ(grid_for({"{ distribution = 'lognormal', mean = 1, std = 1 }",
+                      "{ distribution = 'lognormal', mean = 1, std = 1, scale = -5 }"})
+                .planes(),
+            1U);
+  EXPECT_EQ(grid_for({"1e30", "1e-30"}, "parrot_neuron").planes(), 1U);
 }
 
 TEST(InputGrid, KeepsEveryDigitAndLeavesRoom) {
@@ -58,37 +59,66 @@ TEST(InputGrid, ResolvesWeightsThatLearnFromZero) {
   EXPECT_EQ(grid.effective(0.007), 0.007F);
 }
 
-TEST(InputGrid, RefusesWhatNoGridHolds) {
-  EXPECT_THAT(
-      [] {
-        grid_for({"1e20", "1.1e-20"});
-      },
-      ThrowsMessage<InputError>(HasSubstr("cannot be summed exactly")));
+TEST(InputGrid, RefusesWhatNoSumHolds) {
   EXPECT_THAT([] { grid_for({"1e37"}); }, ThrowsMessage<InputError>(HasSubstr("too large")));
 }
 
-TEST(InputGrid, WideSumsDoNotDependOnTheOrder) {
-  const InputGrid grid = grid_for({"1e9", "1e-3"});
-  ASSERT_TRUE(grid.wide());
-  std::mt19937 random(1);
-  std::vector<float> weights(20000);
-  for (float& weight : weights)
-    weight = grid.effective(std::pow(10, std::uniform_real_distribution<>(-6, 9)(random)));
-  const auto total = [&] {
-    double coarse = 0, fine = 0;
-    for (const float weight : weights) {
-      coarse += grid.coarse_part(weight);
-      fine += weight - grid.coarse_part(weight);
-    }
-    return grid.total(coarse, fine);
-  };
+/// What neuron 0 gets from some deliveries.
+double total_of(const InputGrid& grid, std::span<const double> weights) {
+  std::vector<double> sums(2 * grid.planes());
+  for (const double weight : weights) grid.add(weight, &sums[weight < 0 ? 1 : 0], 2);
+  grid.add_up(std::array<SourceId, 1>{0}, sums.data(), sums.data() + 1, 2);
+  EXPECT_TRUE(std::all_of(sums.begin() + 2, sums.end(), [](double sum) { return sum == 0; }));
+  return sums[0] + sums[1];
+}
+
+double exact_sum(std::span<const double> weights, double quantum) {
   __int128 quanta = 0;
-  for (const float weight : weights) quanta += static_cast<__int128>(weight / grid.quantum());
-  for (int order = 0; order < 10; ++order) {
-    std::shuffle(weights.begin(), weights.end(), random);
-    EXPECT_EQ(total(), static_cast<double>(quanta) * grid.quantum());
+  for (const double weight : weights) quanta += static_cast<__int128>(weight / quantum);
+  return static_cast<double>(quanta) * quantum;
+}
+
+TEST(InputGrid, SumsOfSeveralPlanesAreExactInAnyOrder) {
+  for (const auto& [smallest, planes] : {std::pair{"1e-3", 2U}, {"1.1e-15", 3U}}) {
+    const InputGrid grid = grid_for({"1e9", smallest});
+    ASSERT_EQ(grid.planes(), planes);
+    std::mt19937 random(1);
+    std::vector<double> weights(20000);
+    for (double& weight : weights)
+      weight = grid.effective(std::pow(10, std::uniform_real_distribution<>(-18, 9)(random)));
+    for (int order = 0; order < 10; ++order) {
+      std::shuffle(weights.begin(), weights.end(), random);
+      EXPECT_EQ(total_of(grid, weights), exact_sum(weights, grid.quantum()));
+    }
+    std::vector<double> sums(2 * planes);
+    sums.back() = -grid.quantum() * 0x1p53;
+    grid.add_up(std::array<SourceId, 1>{0}, sums.data(), sums.data() + 1, 2);
+    EXPECT_TRUE(std::isnan(sums[1]));
   }
-  EXPECT_TRUE(std::isnan(grid.total(-1, -grid.quantum() * 0x1p53)));
+}
+
+TEST(InputGrid, KeepsTheTailOfAProfile) {
+  const InputGrid grid = grid_for({"1e20", "1.1e-20", "1e-300"});
+  EXPECT_EQ(total_of(grid, std::array<double, 1>{grid.effective(1.1e-20)}), 1.1e-20F);
+  EXPECT_EQ(grid.effective(1e-300), 0);
+}
+
+TEST(InputGrid, JumpsAreSummedExactlyWhetherCountedOrSplit) {
+  const InputGrid counting = grid_for({"0.1", "-0.7"}, "iaf_psc_delta");
+  const InputGrid splitting = grid_for({"0.1", "-0.7", "0.3"}, "iaf_psc_delta");
+  ASSERT_EQ(counting.planes(), 1U);
+  ASSERT_FALSE(counting.has_doubles(0));
+  ASSERT_TRUE(splitting.has_doubles(0));
+  for_every_vector_target([&] {
+    for (const auto& [ups, downs] : {std::pair{1, 0}, {0, 1}, {7, 1}, {10, 0}, {157, 3}, {60000, 8571}}) {
+      std::vector<double> weights(ups, 0.1);
+      weights.insert(weights.end(), downs, -0.7);
+      const double expected = exact_sum(weights, 0x1p-60);
+      EXPECT_EQ(total_of(splitting, weights), expected) << ups;
+      for (double& weight : weights) weight = counting.effective(weight);
+      EXPECT_EQ(total_of(counting, weights), expected) << ups;
+    }
+  });
 }
 
 TEST(InputGrid, RoundsToTheNearestQuantumButNeverToZero) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "model/loading.hpp"
+#include "simulator/model/migration.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -42,17 +43,34 @@ TEST_F(EdgeFileTest, GivesItsRowsAndTheirExtremes) {
   EXPECT_EQ(model.interval_steps, 3U);
 }
 
-TEST_F(EdgeFileTest, ARunsOwnCopyKeepsTheRowsThatItBeganWith) {
+TEST_F(EdgeFileTest, AMigratedCopyKeepsTheRowsThatItsRunBeganWith) {
   const Digest digest = load(clean).digest;
   const Path copy = file().replace_filename("m.toml");
   write_file(copy, two_populations + "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'");
-  for (const char* comment : {"#N/A,2,1,1\n", "# target,source,weight,delay\n"}) {
-    write_file(file(), "# " + clean + comment);
-    EXPECT_THROW(load_model(copy), InputError) << comment;
-    const Model model = load_copy(copy);
-    EXPECT_EQ(model.digest, digest) << comment;
-    EXPECT_EQ(edges_of(model).size(), 2U) << comment;
+  for (const std::string& content :
+       {"# " + clean + "#N/A,2,1,1\n", "# " + clean + "# target,source,weight,delay\n",
+        std::string("source,target,weight,delay,receptor\n1,12,-2.5,1.45,1\n3,4,1000,0.3,0\n")}) {
+    write_file(file(), content);
+    EXPECT_THROW(load_model(copy), InputError) << content;
+    const test::Scratch migrated;
+    EXPECT_EQ(migrate_model(copy, migrated.path()), digest) << content;
+    EXPECT_EQ(load_model(migrated.path() / "model.toml").digest, digest) << content;
   }
+}
+
+TEST_F(EdgeFileTest, AParameterColumnMustRepeatTheSynapseTypes) {
+  const auto load_rows = [&](const std::string& rows) {
+    write_file(file(), "source,target,weight,delay,synapse_model,x,tau_rec\n" + rows);
+    parse_model(two_populations +
+                    "[[synapse_type]]\nname = 'tired'\nmodel = 'tsodyks2_synapse'\nparams.tau_rec = inf\n"
+                    "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'\nsynapse_type = 'tired'",
+                file().replace_filename("m.toml"));
+  };
+  load_rows("1,2,1,1,tired,1.0,inf\n1,2,1,1,tsodyks2_synapse_hpc,1,\n");
+  EXPECT_THAT(refusal_of([&] { load_rows("1,2,1,1,tired,1,inf\n1,2,1,1,tired,0.5,inf\n"); }),
+              HasSubstr("e.csv:3: the column x says '0.5', but the synapse type 'tired' has x = 1"));
+  EXPECT_THAT(refusal_of([&] { load_rows("1,2,1,1,static_synapse,1,inf\n"); }),
+              HasSubstr("e.csv:2: the column synapse_model says 'static_synapse'"));
 }
 
 TEST_F(EdgeFileTest, MayHaveNoRows) {
@@ -81,6 +99,10 @@ TEST_F(EdgeFileTest, EveryWayToSaveItGivesTheSameModel) {
            "# source,target,weight,delay\n1,12,-2.5,1.45\n# source,target,weight,delay\n#1,1,1,1\n3,4,1e3,.3",
            "source,target,weight,delay\n1,12,-2.5,1.45\n# target,source,weight,delay\n3,4,1e3,.3",
            "source,target,weight,delay\n1,12,-2.5,1.45\ntarget,source,weight,delay\n4,3,1000,0.3\n",
+           "% source target weight delay\n  1.0e+00 12 -2.5 1.45\n% more\n 3 4 1000 0.3\n",
+           "\"source\" \"target\" \"weight\" \"delay\"\n\"1\" 1 12 -2.5 1.45\n\"2\" 3 4 1000 0.3\n",
+           ",delay,receptor,source,synapse_model,target,weight,x,U\n0,1.45,0,1,static_synapse,12,-2.5,7,\n"
+           "1,0.3,0.0,3,\"static_synapse_hpc\",4,1000,8,NaN\n",
        }) {
     EXPECT_EQ(load(saved).digest, digest) << saved;
   }
@@ -116,7 +138,12 @@ TEST_F(EdgeFileTest, RefusesEachMistakeWithItsLineAndCause) {
       {header + "4294967297,2,1,1", "2: the source 4294967297 is out of range"},
       {header + "1,2,nan,1", "2: the weight must be a finite number"},
       {header + "1,2,1,inf", "2: the delay must be a finite number"},
-      {header + "1,2,1e-50,1", "2: a weight of 1e-50 does not fit"},
+      {header + "1,2,1e50,1", "2: a weight of 1e+50 does not fit"},
+      {"source,target,weight,delay,receptor\n1,2,1,1,0\n1,11,1,1,1", "3: the column receptor says '1'"},
+      {"source;target;weight;delay;Synapse Model\n1;2;0,5;1;stdp_synapse",
+       "2: the column Synapse Model says"},
+      {"source,target,weight,delay,tau_rec\n1,2,1,1,800", "'static_synapse' has no such parameter"},
+      {"  source target weight delay\n0 1 2 1 1", "if the rows begin with names or numbers of their own"},
       {header + "1,2,1e999,1", "2: the weight '1e999' is not a plain number"},
       {header + "1,2,1,0.04", "2: a delay of 0.04 ms rounds to less than one step"},
       {header + "1,2,,1", "2: the weight is missing"},

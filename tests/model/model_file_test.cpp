@@ -133,7 +133,7 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {projection("synapse_type = 'static'"), "15: unknown synapse type 'static'"},
       {projection("receptor_type = 1"), "15: NEST's 'receptor_type' is not supported"},
       {projection("weight = 1e39"), "15: a weight of 1e+39 does not fit"},
-      {projection("weight = -1e-46"), "15: a weight of -1e-46 does not fit"},
+      {projection("weight = -1e46"), "15: a weight of -1e+46 does not fit"},
       {projection("weight = { distribution = 'lognormal', mean = 88, std = 9 }"), "does not fit in float32"},
       {projection("weight = { distribution = 'normal', mean = 0, std = -1 }"), "std must be at least 0"},
       {projection("weight = { distribution = 'normal', mean = -9, std = 1, min = 0 }"), "must keep at least"},

@@ -27,6 +27,56 @@ def own_spikes(model, folder):
     return list(zip(spikes.steps, model.nest_ids[spikes.ids - 1], strict=True))
 
 
+def test_a_weight_that_just_reaches_the_threshold_fires_as_in_nest(tmp_path):
+    gaps = np.arange(100, 301) / 10
+    relays = nest.Create(
+        "iaf_psc_delta", 201, {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": gaps.tolist()}
+    )
+    parrot, recorder = nest.Create("parrot_neuron"), nest.Create("spike_recorder")
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": [1.0]}), parrot)
+    nest.Connect(parrot, relays, syn_spec={"weight": gaps[:, None]})
+    nest.Connect(relays, recorder)
+    spikes = own_spikes(spikemux.from_nest(duration_ms=10), tmp_path / "run")
+    assert len(spikes) == 201
+    assert spikes == nest_spikes(recorder, 10)
+
+
+def test_infinite_parameters_give_the_spikes_that_nest_gives(tmp_path):
+    inf = float("inf")
+    sources = nest.Create("iaf_psc_exp", 3, {"I_e": [500.0, 600.0, 700.0], "V_th": [-55.0, -55.0, inf]})
+    targets = nest.Create("iaf_psc_exp", 2, {"I_e": 400.0, "tau_minus": inf})
+    nest.CopyModel("stdp_pl_synapse_hom", "learning", {"tau_plus": inf, "lambda": 0.01})
+    nest.Connect(sources, targets[0], syn_spec={"synapse_model": "learning", "weight": 64.0})
+    tired = {"synapse_model": "tsodyks2_synapse", "weight": 4096.0, "tau_rec": inf, "tau_fac": inf, "U": 0.1}
+    nest.Connect(sources, targets[1], syn_spec=tired)
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(sources + targets, recorder)
+    assert own_spikes(spikemux.from_nest(duration_ms=300), tmp_path / "run") == nest_spikes(recorder, 300)
+
+
+def test_a_recorder_that_is_connected_to_nothing_records_nothing(tmp_path):
+    nest.Create("iaf_psc_exp", 2, {"I_e": 900.0})
+    assert own_spikes(spikemux.from_nest(duration_ms=20), tmp_path / "all")
+    nest.Create("spike_recorder")
+    assert own_spikes(spikemux.from_nest(duration_ms=20), tmp_path / "none") == []
+
+
+def test_a_kernel_without_its_source_table_is_refused():
+    nest.keep_source_table = False
+    neurons = nest.Create("iaf_psc_exp", 2)
+    nest.Connect(neurons, neurons)
+    with pytest.raises(spikemux.UnsupportedError, match="keep_source_table"):
+        spikemux.from_nest()
+
+
+def test_a_kernel_whose_clock_was_set_back_is_refused():
+    nest.Create("iaf_psc_exp")
+    nest.Simulate(10.0)
+    nest.biological_time = 0.0
+    with pytest.raises(spikemux.UnsupportedError, match="simulated already"):
+        spikemux.from_nest()
+
+
 @pytest.mark.parametrize("threads", [1, 3])
 def test_a_mixed_network_gives_the_spikes_that_nest_gives(threads, tmp_path, monkeypatch):
     monkeypatch.setattr("spikemux.nest_import.connections.CONNECTIONS_PER_QUERY", 500)

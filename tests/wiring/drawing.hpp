@@ -24,7 +24,9 @@ using Incoming = std::vector<std::vector<Drawn>>;
 inline Model model_of(std::uint32_t neurons, std::vector<Projection> projections) {
   Model model;
   model.seed = 11;
+  model.synapse_types.emplace_back();
   model.populations.emplace_back().neurons = {0, neurons};
+  model.populations.back().model = neuron_models().data();
   model.projections = std::move(projections);
   return model;
 }

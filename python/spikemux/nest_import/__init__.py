@@ -55,7 +55,8 @@ def from_nest(
 
 def _check_kernel(nest: Any) -> None:
     obstacles = {
-        "NEST has simulated already, and spikes under way cannot be read": nest.biological_time > 0,
+        "NEST has simulated already, and spikes under way cannot be read": _has_simulated(nest),
+        "NEST cannot list its connections, since keep_source_table is False": not nest.keep_source_table,
         "NEST runs on several MPI processes, and each sees only its share": nest.num_processes > 1,
         "NEST's tics_per_ms is not 1000": nest.tics_per_ms != 1000,
         "NEST's kernel holds no network": nest.network_size == 0,
@@ -65,12 +66,17 @@ def _check_kernel(nest: Any) -> None:
             raise UnsupportedError(obstacle)
 
 
+def _has_simulated(nest: Any) -> bool:
+    """A script can set the clock back, but not the stopwatch."""
+    return bool(nest.biological_time > 0 or nest.GetKernelStatus("time_simulate") > 0)
+
+
 def _add_populations(model: Model, nodes: Nodes, connections: Connections, names: dict[int, str]) -> None:
     """A stimulus reaches a whole population alike, so neurons that differ in their stimuli are kept apart."""
 
     def traits(node: int) -> tuple[Any, ...]:
         neuron = nodes.neurons[node]
-        recorded = node in connections.recorded or not connections.recorded
+        recorded = node in connections.recorded or not nodes.spike_recorders
         return names.get(node, neuron.name), neuron.model, recorded, sorted(connections.drives.get(node, []))
 
     groups = [(key, list(members)) for key, members in groupby(nodes.neurons, traits)]

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "launch/system/secret.hpp"
+#include "simulator/model/migration.hpp"
+
 namespace spikemux::launch {
 namespace {
 
@@ -23,6 +26,72 @@ void remove_tree(const Path& path) {
   std::filesystem::remove_all(path, ignored);
 }
 
+void sync_files(const Path& folder) {
+  const auto disk = make_system_disk();
+  for (const std::string& name : disk->list(folder)) disk->open(folder / name)->sync();
+  disk->sync_folder(folder);
+}
+
+/// Empty if the copy in that folder is refused.
+std::optional<sim::Model> try_loading(const Path& copy, const sim::ModelOverrides& overrides,
+                                      std::span<const sim::Projection> surveyed = {}) try {
+  return sim::load_model(copy / "model.toml", overrides, surveyed);
+} catch (const InputError&) {
+  return {};
+}
+
+/// A migrated copy's folder has the digest in its name, so one that is damaged is just made again.
+std::string migrated_name(Digest digest) { return "migrated-" + hex(digest); }
+
+std::optional<sim::Model> find_migrated(const Path& parent, const sim::ModelOverrides& overrides) {
+  for (const std::string& name : make_system_disk()->list(parent)) {
+    auto model = name.starts_with("migrated-") ? try_loading(parent / name, overrides) : std::nullopt;
+    if (model && name == migrated_name(model->digest)) return model;
+  }
+  return {};
+}
+
+/// Makes a migrated copy in `parent`, where other processes may be doing the same. Empty if the run's copy is
+/// not that of an earlier release.
+std::optional<sim::Model> migrate(const Path& copy, Digest digest, const Path& parent,
+                                  const sim::ModelOverrides& overrides) {
+  const Path draft = parent / fmt::format("{}.tmp", hex(random_id()));
+  const std::unique_ptr<const Path, void (*)(const Path*)> remover(
+      &draft, [](const Path* path) { remove_tree(*path); });
+  make_system_disk()->make_folder(draft);
+  if (sim::migrate_model(copy / "model.toml", draft) != digest) return {};
+  sync_files(draft);
+  const Path place = parent / migrated_name(sim::load_model(draft / "model.toml").digest);
+  std::error_code taken;
+  std::filesystem::rename(draft, place, taken);
+  if (auto model = find_migrated(parent, overrides)) return model;
+  remove_tree(place);  // a damaged one
+  make_system_disk()->rename(draft, place);
+  return find_migrated(parent, overrides);
+}
+
+sim::Model load_or_migrate(const Path& folder, const Manifest& manifest,
+                           std::span<const sim::Projection> surveyed, const Path& migrate_into) {
+  const Path copy = model_folder(folder);
+  const sim::ModelOverrides overrides = {.duration_ms = settings_from(manifest.options).duration_ms};
+  std::optional<sim::Model> model = find_migrated(copy, overrides);
+  if (!model) {
+    model = try_loading(copy, overrides, surveyed);
+    if (model && model->digest == manifest.model) return *std::move(model);
+    // The copy may be in order, and only the duration wrong.
+    if (!model && try_loading(copy, {}).value_or(sim::Model()).digest == manifest.model)
+      return sim::load_model(copy / "model.toml", overrides);
+    model = migrate(copy, manifest.model, migrate_into, overrides);
+  }
+  if (!model) {
+    sim::load_model(copy / "model.toml", overrides);  // to tell the cause, if it is refused
+    throw InputError(
+        fmt::format("{} is not the model that this run started with", (copy / "model.toml").string()));
+  }
+  model->digest = manifest.model;  // The checkpoints and the record go by it.
+  return *std::move(model);
+}
+
 }  // namespace
 
 Path model_folder(const Path& folder) { return folder / "model"; }
@@ -39,14 +108,26 @@ std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) 
 
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
-  const Path file = model_folder(folder) / "model.toml";
-  sim::Model model =
-      sim::load_copy(file, {.duration_ms = settings_from(manifest.options).duration_ms}, surveyed);
-  if (model.digest != manifest.model) {
-    throw InputError(fmt::format("{} is not the model that this run started with", file.string()));
-  }
-  return model;
+  return load_or_migrate(folder, manifest, surveyed, model_folder(folder));
 }
+
+bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model) {
+  if (model == manifest.model) return true;
+  const auto copy = try_loading(model_folder(folder), {});
+  return copy && copy->digest == model;
+}
+
+StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
+    : scratch_(std::filesystem::temp_directory_path() / ("spikemux-" + hex(random_id()))) {
+  try {
+    model_ = load_or_migrate(folder, manifest, {}, scratch_);
+  } catch (...) {
+    remove_tree(scratch_);
+    throw;
+  }
+}
+
+StoredModel::~StoredModel() { remove_tree(scratch_); }
 
 ModelDraft::ModelDraft(const Path& folder, Rank writer)
     : folder_(folder), path_(folder / fmt::format("model.{}.tmp", writer)) {
@@ -66,8 +147,7 @@ std::vector<StoredFile> ModelDraft::copy_from(const Path& model_file, const sim:
 
 void ModelDraft::install() {
   const auto disk = make_system_disk();
-  for (const std::string& name : disk->list(path_)) disk->open(path_ / name)->sync();
-  disk->sync_folder(path_);
+  sync_files(path_);
   remove_tree(model_folder(folder_));
   disk->rename(path_, model_folder(folder_));
   disk->sync_folder(folder_);

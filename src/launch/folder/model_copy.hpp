@@ -12,8 +12,27 @@ Path model_folder(const Path& folder);
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
 
 /// The model of the run in `folder`, with the duration in the manifest. Throws InputError if it is another.
+/// A copy from an earlier release that would now mean something else is migrated into a subfolder, once.
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed = {});
+
+/// Whether the run's copy was made from a model file that has this digest now.
+bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model);
+
+/// load_model_copy() for a reader, which must not write to the run's folder.
+class StoredModel {
+ public:
+  StoredModel(const Path& folder, const Manifest& manifest);
+  StoredModel(const StoredModel&) = delete;
+  StoredModel& operator=(const StoredModel&) = delete;
+  ~StoredModel();
+
+  const sim::Model& model() const { return model_; }
+
+ private:
+  Path scratch_;  ///< For a migrated copy.
+  sim::Model model_;
+};
 
 /// A copy that is being written. It takes the place of DIR/model only when it is whole.
 class ModelDraft {

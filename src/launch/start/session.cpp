@@ -113,7 +113,7 @@ void Session::inspect_folder() {
   if (!stored_) return;
   if (stored_->reference && !new_run_)
     throw InputError(folder + " holds a reference, which cannot be resumed");
-  if (requested_model_ && requested_model_ != stored_->model) {
+  if (requested_model_ && !was_copied_from(job_.folder, *stored_, *requested_model_)) {
     throw InputError(fmt::format("{} holds a run of another model or seed than {}", folder,
                                  request_.model_file->string()));
   }

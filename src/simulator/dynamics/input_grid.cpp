@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "simulator/numerics/math.hpp"
 #include "simulator/wiring/wiring.hpp"
 
@@ -91,8 +93,8 @@ struct Demand {
   double sum = 0;         ///< To hold ...
   double deliveries = 0;  ///< ... with so many terms.
   const Projection* large = nullptr;
-  const Projection* small = nullptr;
-  Needs of_large, of_small;
+  Needs of_large;
+  int quantum = highest_limit;
 };
 
 Demand demand_of(const Model& model) {
@@ -118,38 +120,91 @@ Demand demand_of(const Model& model) {
         demand.large = &projection;
         demand.of_large = needs;
       }
-      if (needs.quantum < demand.of_small.quantum) {
-        demand.small = &projection;
-        demand.of_small = needs;
-      }
+      demand.quantum = std::min(demand.quantum, needs.quantum);
     }
   }
   return demand;
 }
 
+/// The quantum that keeps all digits of the weights that stay doubles.
+int quantum_of_doubles(const Model& model) {
+  int quantum = highest_limit;
+  for (const Projection& projection : model.projections) {
+    const bool is_static = std::holds_alternative<StaticSynapse>(model.synapse_types[projection.type].model);
+    for (const auto& [population, signs] : projection.given) {
+      const double smallest = std::min(signs[0].smallest_double, signs[1].smallest_double);
+      if (smallest == infinity) continue;
+      quantum = std::min(quantum, exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room));
+    }
+  }
+  return std::max(quantum, finest_quantum);
+}
+
 }  // namespace
 
-InputGrid::InputGrid(const Model& model) {
+InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
   const Demand demand = demand_of(model);
-  if (demand.large == nullptr) return;
+  if (demand.large == nullptr) {
+    make_planes(0, 0, 1);
+    return;
+  }
   if (!(demand.sum < std::ldexp(1.0, highest_limit))) {
     throw InputError(fmt::format("{}: weights of {:.3g} are too large to be summed", demand.large->origin,
                                  demand.of_large.largest));
   }
   // Digits to spare go half to the limit and half to precision.
   const int coarse = std::max(exponent_above(demand.sum) - double_digits, finest_quantum);
-  const int fine = std::max(demand.of_small.quantum, finest_quantum);
-  const int widest = double_digits - exponent_above(demand.deliveries);
-  const int spare = fine >= coarse ? fine - coarse : widest - (coarse - fine);
-  if (spare < 0) {
-    throw InputError(fmt::format(
-        "{}: weights as small as {:.3g} cannot be summed exactly with those of {:.3g} at {}",
-        demand.small->origin, demand.of_small.small, demand.of_large.large, demand.large->origin));
-  }
-  // On a wide grid, a third way to spend them is on more terms in a fine sum, each below the coarse quantum.
+  const int fine = std::max(demand.quantum, finest_quantum);
+  const int widest = std::max(1, double_digits - exponent_above(demand.deliveries));
+  const int spare = fine >= coarse ? fine - coarse : std::max(0, widest - (coarse - fine));
+  // With two planes, a third way to spend them is on more terms in the second.
   const int share = spare / (fine >= coarse ? 2 : 3);
-  coarse_ = std::ldexp(1.0, std::min(coarse + share, highest_limit - double_digits));
-  fine_ = fine >= coarse ? coarse_ : std::ldexp(1.0, std::max(fine - share, finest_quantum));
+  const int first = std::min(coarse + share, highest_limit - double_digits);
+  make_planes(first, fine >= coarse ? first : std::max(fine - share, finest_quantum), widest);
+  float_quantum_ = quanta_.back();
+  provide_for_doubles(model, widest);
+}
+
+/// The exponents of the first and the last quantum, and the largest step from one to the next.
+void InputGrid::make_planes(int first, int last, int widest) {
+  quanta_.clear();
+  for (int exponent = first; exponent > last; exponent -= widest)
+    quanta_.push_back(std::ldexp(1.0, exponent));
+  quanta_.push_back(std::ldexp(1.0, last));
+  inverse_quanta_.clear();
+  for (const double quantum : quanta_) inverse_quanta_.push_back(1 / quantum);
+}
+
+void InputGrid::provide_for_doubles(const Model& model, int widest) {
+  std::set<std::size_t> populations;
+  for (const Projection& projection : model.projections) {
+    for (const auto& [population, signs] : projection.given) {
+      if (signs[0].has_doubles() || signs[1].has_doubles()) populations.insert(population);
+    }
+  }
+  if (populations.empty()) return;
+  const int first = std::ilogb(quanta_.front());
+  const int last = std::min(quantum_of_doubles(model), std::ilogb(quanta_.back()));
+
+  bool counts = planes() == 1 && first - last <= widest;
+  for (const std::size_t population : populations) {
+    const auto doubles = counts ? uniform_doubles(model, population) : std::nullopt;
+    counts = doubles.has_value();
+    if (!jumps(model.populations[population])) continue;
+    exact_targets_.push_back({model.populations[population].neurons});
+    for (std::size_t sign = 0; counts && sign < 2; ++sign) {
+      if ((*doubles)[sign] == 0) continue;
+      const double delivered = effective((*doubles)[sign]);
+      const double fine = std::fmod((*doubles)[sign], quanta_.front());
+      exact_targets_.back().counted.signs[sign] = {1 / delivered, (*doubles)[sign] - fine - delivered, fine};
+    }
+  }
+  if (counts) return;
+  for (ExactTarget& target : exact_targets_) target.counted = {};
+  make_planes(first, last, widest);
+  for (const Projection& projection : model.projections) {
+    if (sim::has_doubles(projection)) has_doubles_[projection.type] = true;
+  }
 }
 
 std::string overflow_message(const Model& model, Spike where) {

@@ -3,10 +3,16 @@
 // An effective weight is a float32 that is a multiple of a power of two, the quantum. Doubles add such
 // numbers exactly up to 2^53 quanta. Excitation and inhibition are summed apart, so a sum only grows, and
 // its last value shows whether it ever left that range. The grid depends on the model alone.
+//
+// Where the weights have more digits between them than that, a sum is kept in several planes, each with a
+// finer quantum than the one before. A weight's digits are dealt out to the planes, which all stay exact.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cmath>
 
+#include "simulator/dynamics/counted_weights.hpp"
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
@@ -17,43 +23,80 @@ inline constexpr std::uint32_t max_multiplicity = 1 << 24;
 
 class InputGrid {
  public:
-  /// Throws InputError if the weights span more than even a wide grid holds.
+  /// Throws InputError if the weights are too large.
   explicit InputGrid(const Model& model);
 
-  /// Whether the weights span so much that a sum needs two doubles, coarse and fine, to keep float32
-  /// precision. Each is summed exactly on its own; the neuron gets coarse + fine.
-  bool wide() const { return fine_ != coarse_; }
-  double limit() const { return coarse_ * 0x1p53; }
-  double quantum() const { return fine_; }
+  std::size_t planes() const { return quanta_.size(); }
+  double limit() const { return quanta_.front() * 0x1p53; }
+  double quantum() const { return float_quantum_; }
 
   /// Rounds to float32, then to the nearest multiple of the quantum, but never to zero. NaN becomes
   /// infinity, which is past the limit.
   float effective(double weight) const;
-  /// For a wide grid: the coarse part of an effective weight, towards zero. The rest is the fine part.
-  double coarse_part(float weight) const {
-    const double quanta = weight / coarse_;  // cut off by a cast, since std::trunc would be a call
-    return std::abs(quanta) < 0x1p52 ? static_cast<double>(static_cast<std::int64_t>(quanta)) * coarse_
-                                     : weight;
-  }
-  /// For a wide grid: what the neuron gets. The fine parts of a sum have one sign, too, so their last value
-  /// shows whether they stayed exact. If not, the total is NaN, which is not within the limit.
-  double total(double coarse, double fine) const {
-    return std::abs(fine) < fine_ * 0x1p53 ? coarse + fine : std::numeric_limits<double>::quiet_NaN();
-  }
-
   /// effective() for arrays, with vector instructions.
   void round(std::span<const float> weights, double factor, float* effective) const;  ///< Of factor * weight.
   void round(std::span<const double> weights, float* effective) const;
 
+  /// Whether the type's synapses deliver the weights that stay doubles (see given_weights.hpp) as such. If
+  /// not, they deliver effective weights, and add_up() makes up for the difference.
+  bool has_doubles(SynapseType type) const { return has_doubles_[type]; }
+  /// What effective() is for the others: rounds to the last plane's quantum, which is fine enough for the
+  /// given ones.
+  double effective_double(double weight) const {
+    if (!(std::abs(weight) < limit())) return infinity;
+    const double quanta = weight * inverse_quanta_.back();
+    return std::abs(quanta) < 0x1p52 ? std::nearbyint(quanta) * quanta_.back() : weight;
+  }
+
+  /// Adds an effective weight, or some of its digits, to a sum whose planes lie `stride` apart.
+  void add(double weight, double* sum, std::size_t stride) const {
+    for (std::size_t plane = 0; plane + 1 < quanta_.size(); ++plane, sum += stride) {
+      const double quanta = weight * inverse_quanta_[plane];  // cut off by a cast: std::trunc is a call
+      const double part = std::abs(quanta) < 0x1p52
+                              ? static_cast<double>(static_cast<std::int64_t>(quanta)) * quanta_[plane]
+                              : weight;
+      *sum += part;
+      weight -= part;
+    }
+    *sum += weight;
+  }
+
+  /// False if the sums are what the neurons get as they stand.
+  bool needs_adding_up() const { return planes() > 1 || !exact_targets_.empty(); }
+  /// Turns one step's sums for some ascending neurons into what those get, in the first plane, and zeroes the
+  /// other planes. A sum that is not exact ends up past the limit.
+  void add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory,
+              std::size_t stride) const;
+
  private:
-  double coarse_ = 1;
-  double fine_ = 1;
+  /// A population whose potentials jump by doubles. Its two signs are added before any rounding.
+  struct ExactTarget {
+    NeuronRange neurons;
+    CountedWeights counted = {};  ///< Used if there is one plane.
+  };
+
+  void make_planes(int first, int last, int widest);
+  void provide_for_doubles(const Model& model, int widest);
+  void add_planes(std::size_t count, double* sums, std::size_t stride) const;
+  void cancel_signs(std::size_t count, double* excitatory, double* inhibitory, std::size_t stride) const;
+
+  double float_quantum_ = 1;
+  std::vector<double> quanta_;  // by plane
+  std::vector<double> inverse_quanta_;
+  std::vector<bool> has_doubles_;           // by type
+  std::vector<ExactTarget> exact_targets_;  // ascending
 };
+
+/// The leading 24 bits of a number, which a float32 holds exactly.
+inline float leading_part(double number) {
+  constexpr std::uint64_t dropped_bits = (std::uint64_t{1} << 29) - 1;
+  return static_cast<float>(std::bit_cast<double>(std::bit_cast<std::uint64_t>(number) & ~dropped_bits));
+}
 
 /// Tells the user what NeuronGroup::update() found: `where` holds the step and the neuron.
 std::string overflow_message(const Model& model, Spike where);
 
-/// One delivery's term in the audit's digest. `weight` is the effective one, also for a parrot.
+/// One delivery's term in the audit's digest. `weight` is the effective float32, also for a parrot.
 inline Digest delivery_digest(SourceId source, SourceId target, SynapseType type, Step arrival,
                               float weight) {
   const Digest pair = mix(std::uint64_t{source} << 32 | target);

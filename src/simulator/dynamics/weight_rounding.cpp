@@ -64,15 +64,15 @@ HWY_EXPORT(round_doubles);
 
 float InputGrid::effective(double weight) const {
   const hwy::HWY_NAMESPACE::CappedTag<double, 1> d;
-  return GetLane(HWY_NAMESPACE::to_grid(d, Set(d, weight), static_cast<float>(fine_)));
+  return GetLane(HWY_NAMESPACE::to_grid(d, Set(d, weight), static_cast<float>(float_quantum_)));
 }
 
 void InputGrid::round(std::span<const float> weights, double factor, float* effective) const {
-  HWY_DYNAMIC_DISPATCH(round_floats)(weights, factor, static_cast<float>(fine_), effective);
+  HWY_DYNAMIC_DISPATCH(round_floats)(weights, factor, static_cast<float>(float_quantum_), effective);
 }
 
 void InputGrid::round(std::span<const double> weights, float* effective) const {
-  HWY_DYNAMIC_DISPATCH(round_doubles)(weights, static_cast<float>(fine_), effective);
+  HWY_DYNAMIC_DISPATCH(round_doubles)(weights, static_cast<float>(float_quantum_), effective);
 }
 
 }  // namespace spikemux::sim

@@ -9,7 +9,7 @@ std::vector<std::vector<Connection>> connections_onto(const Wiring& wiring,
   std::vector<std::vector<Connection>> lists(neurons.size());
   wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
     for (std::size_t i = 0; i < batch.sources.size(); ++i) {
-      lists[batch.targets[i]].push_back({batch.type, batch.sources[i], batch.delays[i], batch.weights[i]});
+      lists[batch.targets[i]].push_back({batch.type, batch.sources[i], batch.delays[i], batch.weight(i)});
     }
   });
   for (std::vector<Connection>& list : lists) {

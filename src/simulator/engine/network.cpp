@@ -62,7 +62,8 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   geometry_.emplace(share_.largest(), hands_over_ ? workers.size() : 1, model.interval_steps, longest_delay);
   for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
     stores_.emplace_back(model.synapse_types[type], exchange_.slot_count(type), exchange_.row_count(type),
-                         geometry_->address_bytes, options.audit && row_types_.is_mixed(type));
+                         geometry_->address_bytes, options.audit && row_types_.is_mixed(type),
+                         grid_.has_doubles(type));
   }
 
   std::atomic<Digest> digest = 0;
@@ -123,6 +124,7 @@ Digest Network::place_connections(Thread thread) {
       weights = rounded;
     }
     store.put(slots, addresses, weights, batch.type);
+    store.put_doubles(slots, batch.doubles);
 
     if (learns(store.type())) {
       std::uint32_t* onto = learning_onto_.data() + share_.first_position(worker);

@@ -11,10 +11,9 @@ constexpr std::uint64_t largest_summed_ring_bytes = 2 << 20;
 /// Queues may take this many times the ring's memory.
 constexpr std::size_t queue_allowance = 3;
 
-/// A stored sum's key holds the steps until it arrives, then these two bits. Key 0 ends a neuron's sums.
+/// A stored sum's key holds the steps until it arrives, then its plane in at least one bit, then this bit.
+/// Key 0 ends a neuron's sums.
 constexpr std::uint64_t inhibitory_bit = 1;
-constexpr std::uint64_t fine_bit = 2;
-constexpr unsigned ahead_shift = 2;
 
 std::size_t plane_bytes(const InputGeometry& geometry) { return geometry.ring_cells() * sizeof(double); }
 
@@ -49,22 +48,16 @@ void save_rows(std::span<const KeyedRow> rows, std::vector<Bytes>& neurons) {
   }
 }
 
-/// The leading 24 bits of a number, which a float32 holds exactly.
-float leading_part(double sum) {
-  constexpr std::uint64_t dropped_bits = (std::uint64_t{1} << 29) - 1;
-  return static_cast<float>(std::bit_cast<double>(std::bit_cast<std::uint64_t>(sum) & ~dropped_bits));
-}
-
 }  // namespace
 
 PendingInput::Form PendingInput::form_for(const InputGeometry& geometry, const InputGrid& grid) {
-  return grid.wide() || plane_bytes(geometry) > largest_summed_ring_bytes ? Form::queued : Form::summed;
+  return grid.planes() > 1 || plane_bytes(geometry) > largest_summed_ring_bytes ? Form::queued : Form::summed;
 }
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, double deliveries) {
   const auto plane = static_cast<double>(plane_bytes(geometry));
   if (form_for(geometry, grid) == Form::summed) return plane;
-  const double planes = grid.wide() ? 2 : 1;
+  const double planes = static_cast<double>(grid.planes());
   const double scratch = planes * sizeof(double) * geometry.block_cells();
   const double started_chunks = std::min<double>(deliveries / 2, geometry.blocks()) / 2;
   const double queues = deliveries * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
@@ -72,7 +65,11 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
 }
 
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Form form)
-    : geometry_(geometry), grid_(grid), form_(form), planes_(grid.wide() ? 2 : 1) {
+    : geometry_(geometry),
+      grid_(grid),
+      form_(form),
+      planes_(grid.planes()),
+      ahead_shift_(1 + std::bit_width((planes_ - 1) | 1)) {
   if (form == Form::queued) {
     scratch_ = LargeArray<double>(planes_ * geometry.block_cells());
     queues_ = BlockQueues(geometry.blocks(), queue_allowance * plane_bytes(geometry));
@@ -88,13 +85,10 @@ void PendingInput::clear() {
 }
 
 PendingInput::Sums PendingInput::ring_block(std::uint32_t block) {
-  double* coarse = &ring_[std::size_t{block} * geometry_.block_cells()];
-  return {coarse, planes_ == 1 ? nullptr : coarse + geometry_.ring_cells()};
+  return {&ring_[std::size_t{block} * geometry_.block_cells()], geometry_.ring_cells()};
 }
 
-PendingInput::Sums PendingInput::scratch() {
-  return {scratch_.data(), planes_ == 1 ? nullptr : scratch_.data() + geometry_.block_cells()};
-}
+PendingInput::Sums PendingInput::scratch() { return {scratch_.data(), geometry_.block_cells()}; }
 
 void PendingInput::add(const DeliveryBatch& batch) {
   const std::size_t size = batch.size;
@@ -140,15 +134,12 @@ void PendingInput::add(std::span<const Delivery> deliveries) {
 
 void PendingInput::add_queue(std::uint32_t block, Sums sums) const {
   const Cell first = block * geometry_.block_cells();
-  if (sums.fine == nullptr) {
-    queues_.for_each(block,
-                     [=](Delivery delivery) { sums.coarse[delivery.cell - first] += delivery.weight; });
+  if (planes_ == 1) {
+    queues_.for_each(block, [=](Delivery delivery) { sums.cells[delivery.cell - first] += delivery.weight; });
     return;
   }
-  queues_.for_each(block, [sums, first, grid = grid_](Delivery delivery) {
-    const double coarse = grid.coarse_part(delivery.weight);
-    sums.coarse[delivery.cell - first] += coarse;
-    sums.fine[delivery.cell - first] += delivery.weight - coarse;
+  queues_.for_each(block, [sums, first, &grid = grid_](Delivery delivery) {
+    grid.add(delivery.weight, sums.cells + (delivery.cell - first), sums.plane_stride);
   });
 }
 
@@ -161,7 +152,7 @@ void PendingInput::fold_queues() {
   }
 }
 
-InputRows PendingInput::take(Interval steps, std::uint32_t tile) {
+InputRows PendingInput::take(Interval steps, std::uint32_t tile, std::span<const SourceId> neurons) {
   const std::uint32_t block = geometry_.block_of(steps.first, tile);
   const std::uint32_t row_cells = 2 * geometry_.sign_cells;
   Sums sums = ring_block(block);
@@ -175,14 +166,14 @@ InputRows PendingInput::take(Interval steps, std::uint32_t tile) {
     if (in_ring && whole) in_ring_[block] = InRing::once;
     if (!in_ring && !whole) put_back_other_rows(steps, block);
   }
-  for (Step step = steps.first; sums.fine != nullptr && step <= steps.last; ++step) {
-    const Cell row = step % geometry_.window_steps * row_cells;
-    for (Cell cell = row; cell < row + row_cells; ++cell) {
-      sums.coarse[cell] = grid_.total(sums.coarse[cell], std::exchange(sums.fine[cell], 0));
-    }
+  for (Step step = steps.first; grid_.needs_adding_up() && step <= steps.last; ++step) {
+    const auto rest = neurons.subspan(std::size_t{tile} << geometry_.tile_bits);
+    double* row = sums.cells + std::size_t{step % geometry_.window_steps} * row_cells;
+    grid_.add_up(rest.first(std::min<std::size_t>(rest.size(), geometry_.tile_size())), row,
+                 row + geometry_.sign_cells, sums.plane_stride);
   }
-  return {.excitatory = sums.coarse,
-          .inhibitory = sums.coarse + geometry_.sign_cells,
+  return {.excitatory = sums.cells,
+          .inhibitory = sums.cells + geometry_.sign_cells,
           .stride = row_cells,
           .rows = geometry_.window_steps,
           .limit = grid_.limit()};
@@ -195,8 +186,8 @@ void PendingInput::put_back_other_rows(Interval steps, std::uint32_t block) {
   for (Step step = steps.last + 1; step < steps.first + geometry_.window_steps; ++step) {
     const Cell row = step % geometry_.window_steps * row_cells;
     for (Cell cell = row; cell < row + row_cells; ++cell) {
-      add_sum(first + cell, false, std::exchange(sums.coarse[cell], 0));
-      if (sums.fine != nullptr) add_sum(first + cell, true, std::exchange(sums.fine[cell], 0));
+      for (std::size_t plane = 0; plane < planes_; ++plane)
+        add_sum(first + cell, plane, std::exchange(sums.plane(plane)[cell], 0));
     }
   }
 }
@@ -215,20 +206,18 @@ void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neuro
 
     Sums sums = ring_block(block);
     if (queued) {  // summed in scratch space, so that saving does not make the ring take memory
-      if (in_ring_[block] == InRing::now) {
-        std::copy_n(sums.coarse, geometry_.block_cells(), scratch().coarse);
-        if (sums.fine != nullptr) std::copy_n(sums.fine, geometry_.block_cells(), scratch().fine);
-      }
+      for (std::size_t plane = 0; plane < planes_ && in_ring_[block] == InRing::now; ++plane)
+        std::copy_n(sums.plane(plane), geometry_.block_cells(), scratch().plane(plane));
       sums = scratch();
       add_queue(block, sums);
     }
     rows.clear();
     for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
       for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
-        const std::uint64_t key = std::uint64_t{arrival - step} << ahead_shift | sign;
+        const std::uint64_t key = std::uint64_t{arrival - step} << ahead_shift_ | sign;
         const std::size_t row = (arrival % window * 2 + sign) * geometry_.sign_cells;
-        rows.emplace_back(key, sums.coarse + row, key_scratch);
-        if (sums.fine != nullptr) rows.emplace_back(key | fine_bit, sums.fine + row, key_scratch);
+        for (std::size_t plane = 0; plane < planes_; ++plane)
+          rows.emplace_back(key | plane << 1, sums.plane(plane) + row, key_scratch);
       }
     }
     save_rows(rows, neurons);
@@ -239,24 +228,24 @@ void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neuro
 
 void PendingInput::load(Step step, std::uint32_t index, ByteReader& in) {
   while (const std::uint64_t key = in.varint()) {
-    const std::uint64_t ahead = key >> ahead_shift;
-    const bool fine = (key & fine_bit) != 0;
-    if (ahead == 0 || ahead > geometry_.max_delay || (fine && planes_ == 1)) {
+    const std::uint64_t ahead = key >> ahead_shift_;
+    const std::size_t plane = (key - (ahead << ahead_shift_)) >> 1;
+    if (ahead == 0 || ahead > geometry_.max_delay || plane >= planes_) {
       throw FormatError("a neuron's pending input does not fit the model");
     }
     const Cell sign = (key & inhibitory_bit) != 0 ? geometry_.sign_cells : 0;
-    add_sum(geometry_.cell_of(static_cast<Step>(step + ahead), index) + sign, fine, in.get<double>());
+    add_sum(geometry_.cell_of(static_cast<Step>(step + ahead), index) + sign, plane, in.get<double>());
   }
 }
 
-void PendingInput::add_sum(Cell cell, bool fine, double sum) {
+void PendingInput::add_sum(Cell cell, std::size_t plane, double sum) {
   // As up to three deliveries where that is exact, so that the ring need not take memory.
   while (form_ == Form::queued && planes_ == 1 && sum != 0 && std::isnormal(leading_part(sum))) {
     add({cell, leading_part(sum)});
     sum -= leading_part(sum);
   }
   if (sum == 0) return;
-  ring_[(fine ? geometry_.ring_cells() : 0) + cell] += sum;
+  ring_[plane * geometry_.ring_cells() + cell] += sum;
   in_ring_[cell / geometry_.block_cells()] = InRing::now;
 }
 

@@ -17,7 +17,7 @@ class PendingInput {
     summed,
     /// It is appended to its block's queue, and added just before the block's neurons are updated, in
     /// scratch space that stays in the cache. The ring takes only what a burst leaves no room for, and
-    /// until then no memory. A wide grid needs this form.
+    /// until then no memory. A grid of several planes needs this form.
     queued
   };
 
@@ -41,8 +41,9 @@ class PendingInput {
     }
   }
 
-  /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows.
-  InputRows take(Interval steps, std::uint32_t tile);
+  /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows. `neurons` are
+  /// all of the worker's.
+  InputRows take(Interval steps, std::uint32_t tile, std::span<const SourceId> neurons);
 
   /// Replaces `neurons` by the input after `step` of each of a tile's.
   void save(Step step, std::uint32_t tile, std::vector<Bytes>& neurons);
@@ -53,10 +54,12 @@ class PendingInput {
   std::size_t bytes() const;
 
  private:
-  /// A block's sums. On a wide grid each has a coarse and a fine part.
+  /// A block's sums.
   struct Sums {
-    double* coarse;
-    double* fine;
+    double* cells;
+    std::size_t plane_stride;
+
+    double* plane(std::size_t number) const { return cells + number * plane_stride; }
   };
   enum class InRing : std::uint8_t { never, once, now };
 
@@ -69,13 +72,14 @@ class PendingInput {
   }
   void fold_queues();
   void put_back_other_rows(Interval steps, std::uint32_t block);
-  void add_sum(Cell cell, bool fine, double sum);
+  void add_sum(Cell cell, std::size_t plane, double sum);
 
   const InputGeometry& geometry_;
   const InputGrid& grid_;
   Form form_;
   std::size_t planes_;
-  LargeArray<double> ring_;     // plane by plane, coarse first
+  unsigned ahead_shift_;        // in a stored key
+  LargeArray<double> ring_;     // plane by plane
   LargeArray<double> scratch_;  // the same for one block; all zero between uses
   BlockQueues queues_;
   std::vector<InRing> in_ring_;  // by block

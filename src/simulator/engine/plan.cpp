@@ -107,6 +107,7 @@ struct StoreBytes {
   /// `settings` name a sharing.
   StoreBytes(const Model& model, const Census& census, const ExchangeOptions& settings, Worker workers,
              unsigned address_bytes) {
+    const InputGrid grid(model);
     std::map<SynapseType, std::vector<FanOut>> by_type;
     for (std::size_t i = 0; i < census.fan_outs.size(); ++i)
       by_type[census.types[i]].push_back(census.fan_outs[i]);
@@ -114,8 +115,8 @@ struct StoreBytes {
       double slots = 0;
       for (const FanOut& fan_out : fan_outs) slots += fan_out.connections;
       const double rows = Exchange::predict(settings, workers, fan_outs, 0).rows;
-      for (const double bytes :
-           SynapseStore::predict_bytes(model.synapse_types[type], slots, rows, address_bytes)) {
+      for (const double bytes : SynapseStore::predict_bytes(model.synapse_types[type], slots, rows,
+                                                            address_bytes, grid.has_doubles(type))) {
         used += bytes;
         held += static_cast<double>(large_array_footprint(static_cast<std::size_t>(std::min(bytes, 1e19))));
       }

@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <map>
 
+#include "simulator/dynamics/input_grid.hpp"
 #include "simulator/engine/synapse_store.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-/// For each type that does not learn, the first with its model and parameters. Else the type itself.
+/// For each type that does not learn, the first with its model, parameters and kind of weights. Else itself.
 std::vector<SynapseType> first_equals(const Model& model) {
+  const InputGrid grid(model);
   std::map<std::vector<double>, SynapseType> by_parameters;
   std::vector<SynapseType> firsts;
   for (const SynapseTypeSpec& spec : model.synapse_types) {
@@ -19,6 +21,7 @@ std::vector<SynapseType> first_equals(const Model& model) {
       const auto [U, u, x, tau_rec, tau_fac] = *synapse;  // so that a further one cannot be forgotten
       parameters = {U, u, x, tau_rec, tau_fac};
     }
+    parameters.push_back(grid.has_doubles(type) ? 1 : 0);
     firsts.push_back(learns(spec) ? type : by_parameters.try_emplace(parameters, type).first->second);
   }
   return firsts;

@@ -49,4 +49,11 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
   for (const Slot slot : slots) model_types_[slot] = static_cast<std::uint16_t>(model_type);
 }
 
+void SynapseStore::put_doubles(std::span<const Slot> slots, std::span<const double> doubles) {
+  for (std::size_t i = 0; i < doubles.size() && doubles_.size() > 0; ++i) {
+    doubles_[slots[i]] = doubles[i];
+    if (learns(type_) && doubles[i] != 0) learned_[slots[i]] = doubles[i];
+  }
+}
+
 }  // namespace spikemux::sim

@@ -50,12 +50,20 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
 void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
                            const std::function<void(const DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
+  std::span<const double> releases;
   const auto finish = [&](std::span<const RowSpike> piece, DeliveryBatch& batch) {
     if (audit_ || reaches_parrots_[type] != 0) network_.find_targets(worker_, batch, positions_, delays_);
     if (audit_) audit(type, piece, batch);
     if (reaches_parrots_[type] != 0) count_for_parrots(batch);
-    batch.locate(network_.geometry());
-    deliver(batch);
+    if (store.doubles().empty()) {
+      batch.locate(network_.geometry());
+      return deliver(batch);
+    }
+    parts_.start(network_.grid(), store, piece, releases, batch.weights.data());
+    while (parts_.take(batch.weights.data())) {
+      batch.locate(network_.geometry());
+      deliver(batch);
+    }
   };
   if (learns(store.type())) return learner_->transmit(store, rows, std::ref(finish));
 
@@ -68,19 +76,21 @@ void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
     rows = rows.subspan(piece.size());
     batch_.unpack(store, piece, network_.geometry());
     records.advance(batch_.size);
-    if (has_trace(store.type())) apply_release(store, piece);
+    if (has_trace(store.type())) releases = apply_release(store, piece);
     finish(piece, batch_);
   }
 }
 
-void Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> batch) {
+std::span<const double> Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> batch) {
   for (const RowSpike& row : batch) traces_.add(store.type(), row.step, store.traces()[row.id]);
-  const double* release = traces_.advance_all().data();
+  const std::span<const double> releases = traces_.advance_all();
+  const double* release = releases.data();
   float* weight = batch_.weights.data();
   for (const RowSpike& row : batch) {
     network_.grid().round({weight, row.count}, *release++, weight);
     weight += row.count;
   }
+  return releases;
 }
 
 void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch) {

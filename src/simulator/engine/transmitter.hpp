@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "simulator/engine/double_weights.hpp"
 #include "simulator/engine/learner.hpp"
 
 namespace spikemux::sim {
@@ -24,7 +25,8 @@ class Transmitter {
   void clear_digest() { digest_ = 0; }
 
  private:
-  void apply_release(SynapseStore& store, std::span<const RowSpike> batch);
+  /// Returns each row's release.
+  std::span<const double> apply_release(SynapseStore& store, std::span<const RowSpike> batch);
   void audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch);
   void count_for_parrots(DeliveryBatch& batch);
 
@@ -38,6 +40,7 @@ class Transmitter {
   TraceBatch traces_;
 
   DeliveryBatch batch_;
+  WeightParts parts_;
   std::vector<std::uint32_t> positions_;
   std::vector<Step> delays_;
 };

@@ -39,7 +39,8 @@ void WorkerState::update(Interval interval) {
   for (std::uint32_t tile = 0; tile < tiles_.size(); ++tile) {
     for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
       part = network_.geometry().part_of_window(part.last + 1, interval.last);
-      overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input_.take(part, tile), fired_));
+      const InputRows input = input_.take(part, tile, network_.share().of_worker(worker_));
+      overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input, fired_));
     }
   }
   if (traces_.any()) remember_spikes();

@@ -1,5 +1,7 @@
 #include "simulator/model/csv.hpp"
 
+#include <cctype>
+
 namespace spikemux::sim {
 namespace {
 
@@ -27,6 +29,26 @@ std::string_view trimmed(std::string_view text) {
     if (text.size() == size) break;
   }
   return text;
+}
+
+std::string letters_of(std::string_view text) {
+  std::string letters;
+  for (const unsigned char letter : text) {
+    if (std::isalnum(letter)) letters += static_cast<char>(std::tolower(letter));
+  }
+  return letters;
+}
+
+bool is_comment(std::string_view line) {
+  line = trimmed(line);
+  return line.starts_with('#') || line.starts_with('%');
+}
+
+std::string_view spreadsheet_error_in(std::string_view line) {
+  for (const std::string_view error : {"#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"}) {
+    if (trimmed(line).starts_with(error)) return error;
+  }
+  return {};
 }
 
 bool split_fields(std::string_view line, char separator, std::vector<std::string_view>& fields) {

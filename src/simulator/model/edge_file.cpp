@@ -4,7 +4,8 @@
 
 #include <algorithm>
 
-#include "simulator/model/edge_table.hpp"
+#include "simulator/model/edge_columns.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
 
 namespace spikemux::sim {
@@ -19,7 +20,9 @@ SourceId neuron_of(double id, std::string_view column, double neurons, const Edg
                            id, neurons));
 }
 
-Edge edge_of(const EdgeTable::Row& row, double neurons, double step_ms, const EdgeTable& table) {
+Edge edge_of(const EdgeTable::Row& row, const Model& model, SynapseType type, const EdgeTable& table) {
+  const auto neurons = static_cast<double>(model.neurons());
+  const double step_ms = model.step_ms;
   const double weight = row[EdgeTable::weight];
   const double delay_ms = row[EdgeTable::delay];
   const double delay = delay_in_steps(delay_ms, step_ms);
@@ -28,25 +31,45 @@ Edge edge_of(const EdgeTable::Row& row, double neurons, double step_ms, const Ed
     table.refuse(fmt::format("the delay must be a finite number, not {}", delay_ms));
   if (!is_valid_weight(weight)) table.refuse(describe_bad_weight(weight));
   if (!is_valid_delay(delay)) table.refuse(describe_bad_delay(delay_ms, step_ms));
-  return {neuron_of(row[EdgeTable::source], "source", neurons, table),
-          neuron_of(row[EdgeTable::target], "target", neurons, table),
-          static_cast<float>(weight + 0.0),  // -0 is a spelling of 0.
+  const SourceId source = neuron_of(row[EdgeTable::source], "source", neurons, table);
+  const SourceId target = neuron_of(row[EdgeTable::target], "target", neurons, table);
+  const bool stays = stays_double(model, type, population_of(model, target), weight);
+  return {source, target, (stays ? weight : static_cast<float>(weight)) + 0.0,  // -0 is a spelling of 0.
           static_cast<Step>(delay)};
 }
 
+Digest digest_of(std::span<const Edge> edges, Digest seed) {
+  struct Rounded {
+    SourceId source;
+    SourceId target;
+    float weight;
+    Step delay;
+  };
+  std::vector<Rounded> rows;
+  rows.reserve(edges.size());
+  for (const Edge& edge : edges) {
+    rows.push_back({edge.source, edge.target, static_cast<float>(edge.weight), edge.delay});
+    if (rows.back().weight != edge.weight)
+      seed = mix(mix(seed + rows.size()) ^ std::bit_cast<Digest>(edge.weight));
+  }
+  return checksum(std::as_bytes(std::span(rows)), seed);
+}
+
 /// Returns the rows' digest.
-Digest stream_edges(const Model& model, EdgeTable table,
+Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
-  const auto neurons = static_cast<double>(model.neurons());
+  EdgeTable table(projection.file.path);
+  ColumnCheck further_columns(model.synapse_types[projection.type], table);
   std::vector<Edge> batch;
   Digest digest = 0;
   for (bool more = true; more; batch.clear()) {
     EdgeTable::Row row;
     while (batch.size() < rows_per_batch && (more = table.next(row))) {
-      batch.push_back(edge_of(row, neurons, model.step_ms, table));
+      batch.push_back(edge_of(row, model, projection.type, table));
+      further_columns.check_row();
     }
     if (batch.empty()) break;
-    digest = checksum(std::as_bytes(std::span(batch)), digest);
+    digest = digest_of(batch, digest);
     take(batch);
   }
   return digest;
@@ -70,20 +93,21 @@ NeuronRange neurons_within(Extremes<SourceId> ids) {
 
 }  // namespace
 
-void survey_edges(const Model& model, Projection& projection, bool is_new) {
+void survey_edges(const Model& model, Projection& projection) {
   EdgeFile& file = projection.file;
   Extremes<SourceId> sources;
   Extremes<SourceId> targets;
   Extremes<Step> delays;
   Extremes<float> weights;
   file.rows = 0;
-  file.digest = stream_edges(model, {file.path, is_new}, [&](std::span<const Edge> edges) {
+  file.digest = stream_edges(model, projection, [&](std::span<const Edge> edges) {
     file.rows += edges.size();
     for (const Edge& edge : edges) {
       sources.add(edge.source);
       targets.add(edge.target);
       delays.add(edge.delay);
-      if (edge.weight != 0) weights.add(std::abs(edge.weight));
+      if (edge.weight != 0) weights.add(std::max(static_cast<float>(std::abs(edge.weight)), FLT_MIN));
+      note_given_weight(model, find_population(model.populations, edge.target), edge.weight, projection);
     }
   });
   projection.sources = neurons_within(sources);
@@ -96,7 +120,7 @@ void survey_edges(const Model& model, Projection& projection, bool is_new) {
 
 void read_edges(const Model& model, const Projection& projection,
                 const std::function<void(std::span<const Edge>)>& take) {
-  if (stream_edges(model, {projection.file.path, /*is_new=*/false}, take) != projection.file.digest) {
+  if (stream_edges(model, projection, take) != projection.file.digest) {
     throw InputError(projection.file.path.string() + ": the file has changed since the model was loaded");
   }
 }

@@ -11,7 +11,7 @@ namespace spikemux::sim {
 struct Edge {
   SourceId source = 0;
   SourceId target = 0;
-  float weight = 0;
+  double weight = 0;  ///< Rounded to float32, unless it stays a double.
   Step delay = 0;
 };
 
@@ -21,7 +21,6 @@ void read_edges(const Model& model, const Projection& projection,
                 const std::function<void(std::span<const Edge>)>& take);
 
 /// Checks every row of `projection.file.path`, and fills in the rest of `file`, `sources` and `targets`.
-/// `is_new` is false for a run's own copy, which must give the rows that the run began with.
-void survey_edges(const Model& model, Projection& projection, bool is_new = true);
+void survey_edges(const Model& model, Projection& projection);
 
 }  // namespace spikemux::sim

@@ -19,17 +19,10 @@ constexpr auto none = std::string_view::npos;
 constexpr std::string_view separators = ",;\t| ";
 constexpr std::string_view column_names[] = {"source", "target", "weight", "delay"};
 constexpr std::uint64_t most_lines_above_header = 1000;
-constexpr std::string_view spreadsheet_errors[] = {"#N/A",   "#REF!", "#VALUE!", "#DIV/0!",
-                                                   "#NAME?", "#NUM!", "#NULL!"};
-
-bool is_comment(std::string_view line) { return trimmed(line).starts_with('#'); }
 
 /// Only the letters and digits count, so "# Source" and "delay (ms)" are known, but "delay (s)" is not.
 Column column_named(std::string_view title) {
-  std::string name;
-  for (const unsigned char letter : title) {
-    if (std::isalnum(letter)) name += static_cast<char>(std::tolower(letter));
-  }
+  const std::string name = letters_of(title);
   if (title.find("\u00b5") != none || title.find("\u03bc") != none) return EdgeTable::other;
   if (name == "weightpa" || name == "weightmv") return EdgeTable::weight;
   if (name == "delayms") return EdgeTable::delay;
@@ -37,10 +30,15 @@ Column column_named(std::string_view title) {
 }
 
 /// NumPy writes its header as a comment.
-std::vector<Column> columns_in(std::string_view line, char separator) {
-  if (is_comment(line)) line.remove_prefix(line.find('#') + 1);
+std::vector<std::string> titles_in(std::string_view line, char separator) {
+  if (is_comment(line)) line.remove_prefix(line.find_first_of("#%") + 1);
   std::vector<std::string_view> titles;
   split_fields(line, separator, titles);
+  return {titles.begin(), titles.end()};
+}
+
+std::vector<Column> columns_in(std::string_view line, char separator) {
+  const std::vector<std::string> titles = titles_in(line, separator);
   std::vector<Column> columns(titles.size());
   std::ranges::transform(titles, columns.begin(), column_named);
   return columns;
@@ -113,7 +111,7 @@ bool may_group_thousands(std::string_view number) {
 
 }  // namespace
 
-EdgeTable::EdgeTable(const std::filesystem::path& file, bool is_new) : lines_(file), is_new_(is_new) {
+EdgeTable::EdgeTable(const std::filesystem::path& file) : lines_(file) {
   HeaderDiagnosis diagnosis;
   while (const auto line = lines_.next()) {
     if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");
@@ -124,12 +122,13 @@ EdgeTable::EdgeTable(const std::filesystem::path& file, bool is_new) : lines_(fi
   diagnosis.refuse(lines_);
 }
 
-std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) {
+std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) const {
   for (const char separator : separators) {
     std::vector<Column> columns = columns_in(line, separator);
     if (!missing_from(columns).empty()) continue;
     if (!repeated_in(columns).empty()) break;
-    return Header{separator, std::move(columns), is_comment(line)};
+    return Header{separator, std::move(columns), titles_in(line, separator), is_comment(line),
+                  lines_.line_number()};
   }
   return std::nullopt;
 }
@@ -143,16 +142,14 @@ bool EdgeTable::adopt_header(std::string_view line) {
 /// Refuses what only looks like a comment, since skipping it would silently give another network.
 void EdgeTable::read_comment(std::string_view line) {
   line = trimmed(line);
-  for (const std::string_view error : spreadsheet_errors) {
-    if (is_new_ && line.starts_with(error))
-      refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
-  }
+  if (const std::string_view error = spreadsheet_error_in(line); !error.empty())
+    refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
   if (has_rows_ && !header_.is_comment) return;
   std::optional<Header> header = header_in(line);
   if (!header) return;
   if (!has_rows_) {
     spare_header_ = std::move(header);
-  } else if (is_new_ && header->columns != header_.columns &&
+  } else if (header->columns != header_.columns &&
              std::ranges::is_permutation(header->columns, header_.columns)) {
     refuse("this names the columns in another order than the header; if it is a new header, remove its #");
   }
@@ -172,13 +169,17 @@ bool EdgeTable::next(Row& row) {
 bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
   const char* at = line.data();
   const char* const end = at + line.size();
+  fields_.resize(header_.columns.size());
   for (std::size_t index = 0; index < header_.columns.size(); ++index) {
     if (index > 0 && (at == end || *at++ != header_.separator)) return false;
     while (at != end && *at == ' ') ++at;
     const Column column = header_.columns[index];
     if (column == other) {
-      const auto ends = [&](char c) { return c == header_.separator || c == '\t' || c == '"' || c == '#'; };
-      at = std::find_if(at, end, ends);
+      const auto ends = [&](char c) {
+        return c == header_.separator || c == '\t' || c == '"' || c == '#' || c == '%';
+      };
+      fields_[index] = {at, std::find_if(at, end, ends)};
+      at += fields_[index].size();
       continue;
     }
     std::uint32_t id = 0;
@@ -212,10 +213,7 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
       header_ = *std::exchange(spare_header_, std::nullopt);
       return read_any_row(line, row);
     }
-    const bool may_be_commas = header_.separator == ',' && fields_.size() > header_.columns.size();
-    refuse(fmt::format("the header has {} fields separated by {}, but this row has {}{}",
-                       header_.columns.size(), in_quotes({&header_.separator, 1}), fields_.size(),
-                       may_be_commas ? "; are there commas within its numbers?" : ""));
+    fit_row_to_header(line);
   }
   for (std::size_t index = 0; index < header_.columns.size(); ++index) {
     if (header_.columns[index] != other)
@@ -223,6 +221,24 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
   }
   check_decimal_marks(false);
   return true;
+}
+
+/// For a row with another number of fields. R writes a quoted name before each row, and no title above those.
+void EdgeTable::fit_row_to_header(std::string_view line) {
+  const bool one_more = fields_.size() == header_.columns.size() + 1;
+  const bool has_name =
+      one_more && !has_rows_ && record_.empty() && line.starts_with('"') && fields_[1].data()[-1] != '"';
+  if (has_name) {
+    header_.columns.insert(header_.columns.begin(), other);
+    header_.titles.emplace(header_.titles.begin());
+    return;
+  }
+  const bool may_be_commas = header_.separator == ',' && fields_.size() > header_.columns.size();
+  refuse(fmt::format(
+      "the header has {} fields separated by {}, but this row has {}{}{}", header_.columns.size(),
+      in_quotes({&header_.separator, 1}), fields_.size(),
+      may_be_commas ? "; are there commas within its numbers?" : "",
+      one_more ? " (if the rows begin with names or numbers of their own, give those a title)" : ""));
 }
 
 void EdgeTable::split_record(std::string_view line) {

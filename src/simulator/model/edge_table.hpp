@@ -12,11 +12,17 @@ class EdgeTable {
   enum Column { source, target, weight, delay, other };
   using Row = std::array<double, other>;  ///< By Column.
 
-  /// Reads up to the header. If `is_new`, a comment that may be meant as a row or a header is refused.
-  EdgeTable(const std::filesystem::path& file, bool is_new);
+  /// Reads up to the header.
+  explicit EdgeTable(const std::filesystem::path& file);
 
   /// False at the end of the file. A value may be infinite or NaN.
   bool next(Row& row);
+  /// Of the latest row's header, which a file may repeat in another order.
+  const std::vector<std::string>& titles() const { return header_.titles; }
+  std::uint64_t header_line() const { return header_.line; }
+  /// The latest row's text in a column that is `other`, by its position among the titles.
+  std::string_view field(std::size_t position) const { return fields_[position]; }
+  std::uint64_t line_number() const { return lines_.line_number(); }
   /// Throws an InputError that names the line of the latest row.
   [[noreturn]] void refuse(std::string_view cause) const { lines_.refuse(cause); }
 
@@ -24,21 +30,23 @@ class EdgeTable {
   struct Header {
     char separator = ',';  ///< A space stands for any run of spaces and tabs.
     std::vector<Column> columns;
+    std::vector<std::string> titles;
     bool is_comment = false;
+    std::uint64_t line = 0;
   };
 
-  static std::optional<Header> header_in(std::string_view line);
+  std::optional<Header> header_in(std::string_view line) const;
   bool adopt_header(std::string_view line);
   void read_comment(std::string_view line);
   bool read_plain_row(std::string_view line, Row& row);
   bool read_any_row(std::string_view line, Row& row);
+  void fit_row_to_header(std::string_view line);
   void split_record(std::string_view line);
   double read_number(std::string_view text, Column column);
   void note_comma(std::string_view number);
   void check_decimal_marks(bool at_end) const;
 
   LineReader lines_;
-  bool is_new_;
   Header header_;
   /// From a later comment. It serves if the first row shows that a sentence has passed for the header.
   std::optional<Header> spare_header_;

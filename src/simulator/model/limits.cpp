@@ -5,9 +5,7 @@
 namespace spikemux::sim {
 
 std::string describe_bad_weight(double weight) {
-  return fmt::format(
-      "a weight of {} does not fit in float32: it must be 0, or of a size from {:.2g} to {:.2g}", weight,
-      FLT_MIN, FLT_MAX);
+  return fmt::format("a weight of {} does not fit in float32, which ends at {:.2g}", weight, FLT_MAX);
 }
 
 std::string describe_bad_delay(double delay_ms, double step_ms) {

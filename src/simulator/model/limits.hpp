@@ -8,10 +8,7 @@
 
 namespace spikemux::sim {
 
-/// Whether float32 holds it with full precision.
-inline bool is_valid_weight(double weight) {
-  return weight == 0 || (std::abs(weight) >= FLT_MIN && std::abs(weight) <= FLT_MAX);
-}
+inline bool is_valid_weight(double weight) { return std::abs(weight) <= FLT_MAX; }
 
 inline bool is_valid_delay(double steps) { return steps >= 1 && steps <= max_delay_steps; }
 

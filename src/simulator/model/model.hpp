@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -74,6 +75,19 @@ struct EdgeFile {
   float smallest_weight = 0;  ///< ... and the smallest but for zeros; 0 if there is none.
 };
 
+/// The magnitudes of some weights of one sign that were given as numbers.
+struct GivenWeights {
+  double smallest = infinity;
+  double largest = 0;
+  double smallest_double = infinity;  ///< Of those that stay doubles: see given_weights.hpp.
+
+  bool has_doubles() const { return smallest_double != infinity; }
+  void include(const GivenWeights& other) {
+    *this = {std::min(smallest, other.smallest), std::max(largest, other.largest),
+             std::min(smallest_double, other.smallest_double)};
+  }
+};
+
 struct Projection {
   Rule rule = Rule::all_to_all;
   NeuronRange sources;  ///< For from_file, the smallest ranges that cover the rows.
@@ -86,6 +100,8 @@ struct Projection {
   Distribution weight = Distribution::constant(1);
   Distribution delay_ms = Distribution::constant(1);
   EdgeFile file;
+  /// By the target population's position; excitatory, then inhibitory. Empty if the weights are drawn.
+  std::map<std::size_t, std::array<GivenWeights, 2>> given;
   std::string origin;
 };
 

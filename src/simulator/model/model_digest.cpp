@@ -1,3 +1,4 @@
+#include "simulator/model/given_weights.hpp"
 #include "simulator/model/sections.hpp"
 
 namespace spikemux::sim {
@@ -51,6 +52,7 @@ class Digester {
   void add(const Projection& p) {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,
             p.weight, p.delay_ms, p.file.rows, p.file.digest);
+    if (has_doubles(p)) add(true);
   }
   void add(const Stimulus& s) {
     (*this)(s.kind, s.targets, s.rate_hz, s.spike_steps, s.start, s.stop, s.weight, s.delay_ms);

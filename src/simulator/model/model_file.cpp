@@ -2,10 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-#include <fstream>
-
-#include "simulator/model/overrides.hpp"
+#include "simulator/model/document.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/model/values.hpp"
@@ -15,32 +12,6 @@ namespace spikemux::sim {
 namespace {
 
 constexpr double longest_step_ms = 1000;
-
-template <class Input>
-toml::table parse_document(Input&& input, const Path& file, const ModelOverrides& overrides) {
-  toml::table document;
-  try {
-    document = toml::parse(std::forward<Input>(input), file.string());
-  } catch (const toml::parse_error& error) {
-    throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
-                                 error.source().begin.column, error.description()));
-  }
-  apply_overrides(overrides, document);
-  return document;
-}
-
-toml::table load_document(const Path& file, const ModelOverrides& overrides) {
-  std::error_code error;
-  if (!is_regular_file(file, error)) {
-    throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(),
-                                 error ? error.message() : "it is not a regular file"));
-  }
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream) {
-    throw InputError(fmt::format("{}: cannot read the model file: {}", file.string(), std::strerror(errno)));
-  }
-  return parse_document(stream, file, overrides);
-}
 
 double read_step(const Field& field) {
   const double step_ms = in_microseconds(field.number()) / 1000;
@@ -59,13 +30,11 @@ void read_simulation(const Table& document, Model& model) {
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
 }
 
-Model read_model(const toml::table& root, const Path& file, bool is_new = true,
-                 std::span<const Projection> surveyed = {}) {
+Model read_model(const toml::table& root, const Path& file, std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus"});
   ModelDraft draft;
   draft.folder = file.parent_path();
-  draft.is_new = is_new;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);
@@ -84,8 +53,8 @@ std::vector<std::string> copy_edge_files(toml::table& document, const Path& from
   for (toml::node& projection : *projections) {
     auto* file = toml::node_view(projection)["file"].as_string();
     if (file == nullptr) continue;
-    const auto [copy, is_new] = copies.emplace(file->get(), fmt::format("edges_{}.csv", copies.size()));
-    if (is_new) {
+    const auto [copy, is_first] = copies.emplace(file->get(), fmt::format("edges_{}.csv", copies.size()));
+    if (is_first) {
       const Path target = to / copy->second;
       if (!exists(target) || !equivalent(from / file->get(), target)) {
         remove(target);  // An earlier copy may be read-only, like its original.
@@ -100,12 +69,8 @@ std::vector<std::string> copy_edge_files(toml::table& document, const Path& from
 
 }  // namespace
 
-Model load_model(const Path& file, const ModelOverrides& overrides) {
-  return read_model(load_document(file, overrides), file);
-}
-
-Model load_copy(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
-  return read_model(load_document(file, overrides), file, /*is_new=*/false, surveyed);
+Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
+  return read_model(load_document(file, overrides), file, surveyed);
 }
 
 Model load_populations(const Path& file) {
@@ -130,11 +95,7 @@ std::vector<std::string> copy_model(const Path& file, const ModelOverrides& over
   } catch (const std::filesystem::filesystem_error& error) {
     throw DiskError(error.what());
   }
-  const Path copy = folder / names.emplace_back("model.toml");
-  std::ofstream stream(copy, std::ios::binary);
-  stream << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
-  stream.close();
-  if (!stream) throw DiskError(fmt::format("cannot write {}: {}", copy.string(), std::strerror(errno)));
+  write_document(document, folder / names.emplace_back("model.toml"));
   return names;
 }
 

@@ -14,12 +14,10 @@ struct ModelOverrides {
   std::vector<std::string> assignments = {};  ///< KEY=VALUE, such as population.E.params.I_e=10.
 };
 
-Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {});
-
-/// Loads what copy_model wrote. `surveyed` may be the projections of an equal model, such as the original.
-/// Its edge files are then not read again until they are wired, which also checks them.
-Model load_copy(const std::filesystem::path& file, const ModelOverrides& overrides = {},
-                std::span<const Projection> surveyed = {});
+/// `surveyed` may be the projections of an equal model, such as the original of a copy. The edge files are
+/// then not read again until they are wired, which also checks them.
+Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {},
+                 std::span<const Projection> surveyed = {});
 
 /// Only the time grid and the populations, which is all that a reader of spikes needs: it reads no edge file.
 Model load_populations(const std::filesystem::path& file);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "simulator/model/edge_file.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
@@ -90,6 +91,10 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
   projection.targets = draft.neurons_of(table.get("target"));
   read_rule_parameters(table, projection);
   if (const auto weight = table.find("weight")) projection.weight = read_weight(*weight);
+  if (projection.weight.kind == Distribution::Kind::constant) {
+    note_given_weight(draft.model, draft.populations.position_of(table.get("target")), projection.weight.mean,
+                      projection);
+  }
   if (const auto delay = table.find("delay")) {
     projection.delay_ms = read_delay(*delay, step_ms);
   } else if (!is_valid_delay(delay_in_steps(projection.delay_ms.mean, step_ms))) {
@@ -137,6 +142,7 @@ Step interval_of(const Model& model) {
 void take_survey(const Projection& equal, Projection& projection) {
   projection.sources = equal.sources;
   projection.targets = equal.targets;
+  projection.given = equal.given;
   projection.file.path = std::exchange(projection.file, equal.file).path;
 }
 
@@ -153,8 +159,7 @@ void read_projections(const Table& document, std::span<const Projection> surveye
   for (std::size_t index = 0; index < model.projections.size(); ++index) {
     Projection& projection = model.projections[index];
     if (projection.rule != Rule::from_file) continue;
-    index < surveyed.size() ? take_survey(surveyed[index], projection)
-                            : survey_edges(model, projection, draft.is_new);
+    index < surveyed.size() ? take_survey(surveyed[index], projection) : survey_edges(model, projection);
   }
   model.interval_steps = interval_of(model);
 }

@@ -30,7 +30,6 @@ class NameIndex {
 struct ModelDraft {
   Model model;
   std::filesystem::path folder;  ///< Edge files are relative to it.
-  bool is_new = true;            ///< Not a run's own copy.
   NameIndex synapse_types{"synapse type"};
   NameIndex populations{"population"};
 
@@ -44,6 +43,10 @@ void read_synapse_types(const Table& document, ModelDraft& draft);
 void read_populations(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
+
+std::string_view synapse_model_name(const SynapseTypeSpec& type);
+/// Empty if the type's model has no such parameter.
+std::optional<double> synapse_parameter(SynapseTypeSpec type, std::string_view name);
 
 Digest model_digest(const Model& model);
 

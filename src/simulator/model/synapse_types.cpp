@@ -12,6 +12,7 @@ constexpr Named<SynapseModel> models[] = {{built_in_type, StaticSynapse{}},
                                           {"tsodyks2_synapse", Tsodyks2Synapse{}},
                                           {"stdp_pl_synapse_hom", StdpSynapse{}}};
 
+/// The positive ones and those that are not negative are time constants, which may be infinite.
 enum class Condition { none, positive, not_negative, fraction };
 
 struct Parameter {
@@ -39,7 +40,8 @@ std::vector<Parameter> parameters_of(StdpSynapse& synapse) {
 }
 
 double read_parameter(const Field& field, Condition condition) {
-  const double value = field.number();
+  const bool is_time = condition == Condition::positive || condition == Condition::not_negative;
+  const double value = is_time ? field.number_or(infinity) : field.number();
   if (condition == Condition::positive && value <= 0) field.must_be("above 0");
   if (condition == Condition::not_negative && value < 0) field.must_be("at least 0");
   if (condition == Condition::fraction && (value < 0 || value > 1)) field.must_be("from 0 to 1");
@@ -82,6 +84,16 @@ SynapseModel starting_point(const Table& table, const ModelDraft& draft) {
 }
 
 }  // namespace
+
+std::string_view synapse_model_name(const SynapseTypeSpec& type) { return models[type.model.index()].first; }
+
+std::optional<double> synapse_parameter(SynapseTypeSpec type, std::string_view name) {
+  for (const Parameter& parameter :
+       std::visit([](auto& synapse) { return parameters_of(synapse); }, type.model)) {
+    if (parameter.name == name) return *parameter.value;
+  }
+  return std::nullopt;
+}
 
 void read_synapse_types(const Table& document, ModelDraft& draft) {
   auto& types = draft.model.synapse_types;

@@ -9,16 +9,15 @@ Adjacency::Adjacency(const Model& model, const InputGrid& grid) : starts_(model.
   std::vector<SourceId> neurons(model.neurons());
   std::iota(neurons.begin(), neurons.end(), 0);
   const Wiring wiring(model, [](SourceId) { return true; });
-  allocate(model, wiring, neurons);
+  allocate(model, grid, wiring, neurons);
   std::vector<Position> next = starts_;
-  wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
-    place(model.synapse_types[batch.type], grid, batch, next);
-  });
+  wiring.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) { place(model, grid, batch, next); });
 }
 
-void Adjacency::allocate(const Model& model, const Wiring& wiring, std::span<const SourceId> neurons) {
+void Adjacency::allocate(const Model& model, const InputGrid& grid, const Wiring& wiring,
+                         std::span<const SourceId> neurons) {
   wiring.draw(neurons, Detail::sources, [&](const ConnectionBatch& batch) {
-    const std::uint64_t states = is_static(model.synapse_types[batch.type]) ? 0 : 1;
+    const std::uint64_t states = has_state(model, grid, batch.type) ? 1 : 0;
     for (const SourceId source : batch.sources) {
       starts_[source + 1].synapse += 1;
       starts_[source + 1].state += states;
@@ -31,23 +30,23 @@ void Adjacency::allocate(const Model& model, const Wiring& wiring, std::span<con
   states_ = LargeArray<SynapseState>(starts_.back().state);
 }
 
-void Adjacency::place(const SynapseTypeSpec& type, const InputGrid& grid, const ConnectionBatch& batch,
+void Adjacency::place(const Model& model, const InputGrid& grid, const ConnectionBatch& batch,
                       std::span<Position> next) {
   const std::size_t size = batch.sources.size();
-  const bool has_state = !is_static(type);
-  const SourceTrace trace = initial_trace(type);
+  const bool with_state = has_state(model, grid, batch.type);
+  const SourceTrace trace = initial_trace(model.synapse_types[batch.type]);
   std::vector<float> effective(size);
   grid.round(batch.weights, 1, effective.data());
   for (std::size_t i = 0; i < size; ++i) {
     __builtin_prefetch(&next[batch.sources[std::min(i + 2 * prefetch_distance, size - 1)]]);
     const Position ahead = next[batch.sources[std::min(i + prefetch_distance, size - 1)]];
     __builtin_prefetch(synapses_.data() + ahead.synapse);
-    if (has_state) __builtin_prefetch(states_.data() + ahead.state);
+    if (with_state) __builtin_prefetch(states_.data() + ahead.state);
 
     Position& at = next[batch.sources[i]];
     synapses_[at.synapse++] = {batch.targets[i], effective[i], static_cast<std::uint16_t>(batch.delays[i]),
                                static_cast<std::uint16_t>(batch.type)};
-    if (has_state) states_[at.state++] = {trace, batch.weights[i]};
+    if (with_state) states_[at.state++] = {trace, batch.weight(i), batch.is_double(i)};
     max_delay_ = std::max(max_delay_, batch.delays[i]);
   }
 }

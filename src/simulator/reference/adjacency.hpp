@@ -22,13 +22,15 @@ static_assert(sizeof(Synapse) == 12 && max_delay_steps <= UINT16_MAX && max_syna
 struct SynapseState {
   SourceTrace trace;
   double weight;
+  bool is_double;
 };
 
 /// So many synapses ahead, the memory that they will write is fetched.
 inline constexpr std::size_t prefetch_distance = 32;
 
-inline bool is_static(const SynapseTypeSpec& type) {
-  return std::holds_alternative<StaticSynapse>(type.model);
+/// Whether the type's synapses have a SynapseState.
+inline bool has_state(const Model& model, const InputGrid& grid, SynapseType type) {
+  return !std::holds_alternative<StaticSynapse>(model.synapse_types[type].model) || grid.has_doubles(type);
 }
 
 class Adjacency {
@@ -38,7 +40,7 @@ class Adjacency {
   std::span<const Synapse> synapses_of(SourceId source) const {
     return {synapses_.data() + starts_[source].synapse, synapses_.data() + starts_[source + 1].synapse};
   }
-  /// One for each of the source's synapses that is not static, in their order.
+  /// One for each of the source's synapses that has one, in their order.
   SynapseState* states_of(SourceId source) { return states_.data() + starts_[source].state; }
 
   std::uint64_t size() const { return starts_.back().synapse; }
@@ -50,9 +52,10 @@ class Adjacency {
     std::uint64_t state = 0;
   };
 
-  void allocate(const Model& model, const Wiring& wiring, std::span<const SourceId> neurons);
+  void allocate(const Model& model, const InputGrid& grid, const Wiring& wiring,
+                std::span<const SourceId> neurons);
   /// `next` has each source's next free position.
-  void place(const SynapseTypeSpec& type, const InputGrid& grid, const ConnectionBatch& batch,
+  void place(const Model& model, const InputGrid& grid, const ConnectionBatch& batch,
              std::span<Position> next);
 
   std::vector<Position> starts_;

@@ -1,6 +1,7 @@
 #include "simulator/reference/reference.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <utility>
 
@@ -19,45 +20,44 @@ class PendingInput {
       : grid_(grid),
         neurons_(neurons),
         rows_(max_delay + 1),
-        coarse_(rows_ * neurons),
-        fine_(grid.wide() ? rows_ * neurons : 0),
-        present_(neurons) {}
-
-  void add_weight(Step delay, SourceId target, float weight) {
-    const std::size_t cell = row(delay) + target;
-    const auto sum = weight > 0 ? &Input::excitatory : &Input::inhibitory;
-    const double coarse = grid_.wide() ? grid_.coarse_part(weight) : weight;
-    coarse_[cell].*sum += coarse;
-    if (grid_.wide()) fine_[cell].*sum += weight - coarse;
+        sums_(rows_ * 2 * neurons * grid.planes()),
+        ids_(neurons),
+        present_(neurons) {
+    std::iota(ids_.begin(), ids_.end(), 0);
   }
 
-  void add_spike(Step delay, SourceId parrot) { coarse_[row(delay) + parrot].excitatory += 1; }
+  void add_weight(Step delay, SourceId target, double weight) {
+    grid_.add(weight, &sums_[row(delay) + (weight > 0 ? 0 : neurons_) + target], plane_stride());
+  }
 
-  void prefetch(Step delay, SourceId target) const { __builtin_prefetch(&coarse_[row(delay) + target]); }
+  void add_spike(Step delay, SourceId parrot) { sums_[row(delay) + parrot] += 1; }
+
+  void prefetch(Step delay, SourceId target, float weight) const {
+    __builtin_prefetch(&sums_[row(delay) + (weight < 0 ? neurons_ : 0) + target]);
+  }
 
   /// Moves on to the next step, from which delays then count.
   std::span<const Input> take_next() {
     now_ = (now_ + 1) % rows_;
-    for (std::size_t neuron = 0, cell = row(0); neuron < neurons_; ++neuron, ++cell) {
-      Input& input = present_[neuron] = std::exchange(coarse_[cell], {});
-      if (!grid_.wide()) continue;
-      const Input fine = std::exchange(fine_[cell], {});
-      input = {grid_.total(input.excitatory, fine.excitatory),
-               grid_.total(input.inhibitory, fine.inhibitory)};
-    }
+    double* excitatory = &sums_[row(0)];
+    double* inhibitory = excitatory + neurons_;
+    grid_.add_up(ids_, excitatory, inhibitory, plane_stride());
+    for (std::size_t neuron = 0; neuron < neurons_; ++neuron)
+      present_[neuron] = {std::exchange(excitatory[neuron], 0), std::exchange(inhibitory[neuron], 0)};
     return present_;
   }
 
  private:
   /// Below rows_, the difference wraps around to a large number.
-  std::size_t row(Step delay) const { return std::min(now_ + delay, now_ + delay - rows_) * neurons_; }
+  std::size_t row(Step delay) const { return std::min(now_ + delay, now_ + delay - rows_) * 2 * neurons_; }
+  std::size_t plane_stride() const { return 2 * neurons_ * rows_; }
 
   InputGrid grid_;
   std::size_t neurons_;
   Step rows_;
-  Step now_ = 0;  ///< The present step's row.
-  LargeArray<Input> coarse_;
-  LargeArray<Input> fine_;
+  Step now_ = 0;             ///< The present step's row.
+  LargeArray<double> sums_;  ///< By plane, row, sign and neuron.
+  std::vector<SourceId> ids_;
   std::vector<Input> present_;
 };
 
@@ -91,17 +91,22 @@ class Network {
   }
 
  private:
+  struct Weight {
+    float rounded;  ///< For the audit.
+    double delivered;
+  };
+
   void deliver(Spike spike, ReferenceResult& result) {
     SynapseState* state = adjacency_.states_of(spike.source);
     const std::span<const Synapse> synapses = adjacency_.synapses_of(spike.source);
     for (std::size_t i = 0; i < synapses.size(); ++i) {
       const Synapse& ahead = synapses[std::min(i + prefetch_distance, synapses.size() - 1)];
-      pending_.prefetch(ahead.delay, ahead.target);
+      pending_.prefetch(ahead.delay, ahead.target, ahead.weight);
 
       const Synapse& synapse = synapses[i];
-      const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
-      const float weight =
-          is_static(type) ? synapse.weight : grid_.effective(transmit(type, synapse, spike.step, *state++));
+      const auto [rounded, weight] = has_state(model_, grid_, synapse.type)
+                                         ? transmit(synapse, spike.step, *state++)
+                                         : Weight{synapse.weight, synapse.weight};
       if (is_parrot_[synapse.target]) {
         pending_.add_spike(synapse.delay, synapse.target);
       } else {
@@ -109,18 +114,22 @@ class Network {
       }
       if (!audit_) continue;
       result.delivery_digest +=
-          delivery_digest(spike.source, synapse.target, synapse.type, spike.step + synapse.delay, weight);
+          delivery_digest(spike.source, synapse.target, synapse.type, spike.step + synapse.delay, rounded);
     }
     result.synaptic_events += synapses.size();
   }
 
   /// Passes a spike through a synapse with state, and returns its weight.
-  double transmit(const SynapseTypeSpec& type, const Synapse& synapse, Step step, SynapseState& state) const {
+  Weight transmit(const Synapse& synapse, Step step, SynapseState& state) const {
+    const SynapseTypeSpec& type = model_.synapse_types[synapse.type];
     const auto* rule = std::get_if<StdpSynapse>(&type.model);
     if (rule != nullptr)
       state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
     advance_trace(type, model_.step_ms, step, state.trace);
-    return rule != nullptr ? state.weight : state.weight * release(state.trace);
+    const double factor = std::holds_alternative<Tsodyks2Synapse>(type.model) ? release(state.trace) : 1;
+    const float rounded =
+        grid_.effective(rule != nullptr ? state.weight : static_cast<float>(state.weight) * factor);
+    return {rounded, state.is_double ? grid_.effective_double(state.weight * factor) : rounded};
   }
 
   const Model& model_;

@@ -29,13 +29,21 @@ class BatchWriter {
     return room;
   }
 
+  /// For the weights that stay doubles among the `count` connections of the last append(). Starts as 0.
+  double* doubles_of_last(std::size_t count) {
+    if (doubles_.empty()) doubles_.resize(column_capacity);
+    return &doubles_[size_ - count];
+  }
+
   void flush() {
     if (size_ == 0) return;
     take_({type_,
            {sources_.data(), size_},
            {targets_.data(), size_},
            {weights_.data(), with_weights_ ? size_ : 0},
-           {delays_.data(), with_delays_ ? size_ : 0}});
+           {delays_.data(), with_delays_ ? size_ : 0},
+           {doubles_.data(), doubles_.empty() ? 0 : size_}});
+    doubles_.clear();
     size_ = 0;
   }
 
@@ -44,6 +52,7 @@ class BatchWriter {
   Column<std::uint32_t> targets_;
   Column<float> weights_;
   Column<Step> delays_;
+  std::vector<double> doubles_;
   bool with_weights_;
   bool with_delays_;
   const std::function<void(const ConnectionBatch&)>& take_;

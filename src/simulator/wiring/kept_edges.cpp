@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "simulator/model/edge_file.hpp"
+#include "simulator/model/given_weights.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -52,23 +53,37 @@ static_assert(max_delay_steps <= std::numeric_limits<std::uint16_t>::max());
 KeptEdges::KeptEdges(const Model& model, const Projection& projection,
                      const std::function<bool(SourceId)>& wanted)
     : type_(projection.type) {
-  std::deque<Edge> kept;
+  struct Kept {
+    SourceId target;
+    KeptRow row;
+  };
+  const bool with_doubles = has_doubles(projection);
+  std::deque<Kept> kept;
+  std::deque<double> doubles;
   read_edges(model, projection, [&](std::span<const Edge> edges) {
-    std::ranges::copy_if(edges, std::back_inserter(kept), wanted, &Edge::target);
+    for (const Edge& edge : edges) {
+      if (!wanted(edge.target)) continue;
+      const auto rounded = static_cast<float>(edge.weight);
+      kept.push_back({edge.target, {edge.source, rounded, static_cast<std::uint16_t>(edge.delay)}});
+      if (with_doubles) doubles.push_back(rounded == edge.weight ? 0 : edge.weight);
+    }
   });
 
   Numbering numbering(projection.targets);
-  for (const Edge& edge : kept) numbering.add(edge.target);
+  for (const Kept& edge : kept) numbering.add(edge.target);
   targets_ = numbering.finish();
   first_rows_.resize(targets_.size() + 1);
-  for (const Edge& edge : kept) ++first_rows_[numbering.number_of(edge.target) + 1];
+  for (const Kept& edge : kept) ++first_rows_[numbering.number_of(edge.target) + 1];
   std::partial_sum(first_rows_.begin(), first_rows_.end(), first_rows_.begin());
 
   std::vector<std::size_t> next_rows = first_rows_;
   rows_ = LargeArray<KeptRow>(kept.size());
-  for (const Edge& edge : kept) {
-    rows_[next_rows[numbering.number_of(edge.target)]++] = {edge.source, edge.weight,
-                                                            static_cast<std::uint16_t>(edge.delay)};
+  doubles_ = LargeArray<double>(doubles.size());
+  auto weight = doubles.begin();
+  for (const Kept& edge : kept) {
+    const std::size_t row = next_rows[numbering.number_of(edge.target)]++;
+    rows_[row] = edge.row;
+    if (with_doubles) doubles_[row] = *weight++;
   }
 }
 
@@ -89,6 +104,8 @@ void KeptEdges::write_rows(std::size_t first, std::size_t end, std::uint32_t pos
     const std::size_t count = std::min(column_capacity, end - first);
     const BatchWriter::Room room = out.append(type_, count);
     std::fill_n(room.targets, count, position);
+    if (room.weights != nullptr && doubles_.size() > 0)
+      std::copy_n(&doubles_[first], count, out.doubles_of_last(count));
     for (std::size_t i = 0; i < count; ++i) {
       const KeptRow& row = rows_[first + i];
       room.sources[i] = row.source;

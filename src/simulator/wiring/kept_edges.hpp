@@ -1,4 +1,4 @@
-// Some rows of an edge file, by target, at 10 bytes each.
+// Some rows of an edge file, by target, at 10 bytes each, or 18 if some weights stay doubles.
 #pragma once
 
 #include <vector>
@@ -28,6 +28,7 @@ class KeptEdges {
   std::vector<SourceId> targets_;        ///< Those with rows, ascending.
   std::vector<std::size_t> first_rows_;  ///< For each of them, and one more.
   LargeArray<KeptRow> rows_;
+  LargeArray<double> doubles_;  ///< As in ConnectionBatch, by row.
 };
 
 }  // namespace spikemux::sim

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "simulator/model/given_weights.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "simulator/numerics/math.hpp"
 #include "simulator/wiring/pools.hpp"
@@ -165,6 +166,8 @@ void RuleDrawer::make_ranks_distinct() {
 void RuleDrawer::write_weights(float* weights) {
   draw_values(projection_->weight, Purpose::connection_weight, weight_word);
   to_weights(sites_.size, values_, weights);
+  if (has_doubles(*projection_))
+    std::fill_n(out_.doubles_of_last(sites_.size), sites_.size, projection_->weight.mean);
 }
 
 void RuleDrawer::write_delays(Step* delays) {

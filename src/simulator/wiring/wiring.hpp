@@ -16,6 +16,11 @@ struct ConnectionBatch {
   std::span<const std::uint32_t> targets;  ///< Positions in the list of targets that was asked for.
   std::span<const float> weights;
   std::span<const Step> delays;
+  /// The weights that stay doubles (see given_weights.hpp), and 0 for the others. Empty if none does.
+  std::span<const double> doubles = {};
+
+  bool is_double(std::size_t i) const { return !doubles.empty() && doubles[i] != 0; }
+  double weight(std::size_t i) const { return is_double(i) ? doubles[i] : weights[i]; }
 };
 
 /// The arrays that the caller needs. The others may be empty.

@@ -1,0 +1,26 @@
+// Which weights stay doubles. All others are rounded to float32.
+//
+// A user may give a weight that just reaches a threshold, so one that makes a potential jump must arrive as
+// that very number. Learning can also grow a weight that is too small for float32 to any size.
+#pragma once
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+/// Whether a weight moves the potential of the population's neurons at once.
+inline bool jumps(const Population& population) {
+  return population.model->weight_effect == WeightEffect::potential;
+}
+
+/// Whether a weight that was given as a number, for a synapse of `type` onto `target`, stays a double.
+bool stays_double(const Model& model, SynapseType type, const Population& target, double weight);
+
+/// Counts such a weight in the projection's `given`.
+void note_given_weight(const Model& model, std::size_t target_population, double weight,
+                       Projection& projection);
+
+/// Whether any of the projection's weights stays a double.
+bool has_doubles(const Projection& projection);
+
+}  // namespace spikemux::sim
