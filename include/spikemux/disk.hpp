@@ -26,6 +26,8 @@ class File {
   /// Returns the number of bytes read, which is less than asked only at the file's end.
   virtual std::size_t read(std::uint64_t offset, std::span<std::byte> into) = 0;
   virtual void write(std::uint64_t offset, ByteView bytes) = 0;
+  /// Lets the disk begin on what was written, so that sync() has less to wait for. Never fails.
+  virtual void begin_sync() {}
   /// Makes the content durable. The file's name needs Disk::sync_folder.
   virtual void sync() = 0;
 };

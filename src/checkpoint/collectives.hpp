@@ -1,8 +1,6 @@
-// The ways of talking that checkpoints need beyond the communicator's own.
+// Collectives on lists of plain values.
 #pragma once
 
-#include <functional>
-#include <optional>
 #include <vector>
 
 #include "spikemux/communicator.hpp"
@@ -36,24 +34,5 @@ std::vector<T> concatenate_all(Communicator& communicator, const std::vector<T>&
                         total.insert(total.end(), part.begin(), part.end());
                       });
 }
-
-/// One of these at a time is under way on a link, so that spike frames never queue behind more.
-inline constexpr std::size_t stream_chunk_bytes = 256 << 10;
-
-struct Outflow {
-  Rank to = 0;
-  std::function<Bytes()> next_chunk;  ///< Empty at the end.
-};
-
-struct Inflow {
-  Rank from = 0;
-  std::function<void(ByteView)> take_chunk;
-};
-
-/// Sends and receives at the same time, so that the flows may form a ring.
-void stream(Communicator& communicator, Channel channel, std::optional<Outflow> out, std::vector<Inflow> in);
-
-void stream_to(Communicator& communicator, Channel channel, Rank to, ByteView bytes);
-Bytes stream_from(Communicator& communicator, Channel channel, Rank from);
 
 }  // namespace spikemux::checkpoint

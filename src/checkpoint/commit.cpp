@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "checkpoint/collectives.hpp"
 #include "checkpoint/mark.hpp"
 
 namespace spikemux::checkpoint {
@@ -12,32 +11,41 @@ CheckpointId id_at(const Context& context, Step step) {
   return {step, context.communicator.size(), context.epoch};
 }
 
-Outflow outflow_of(File& file, Rank to) {
-  return {to, [&file, size = file.size(), offset = std::uint64_t{0}]() mutable {
-            Bytes chunk(std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
-            if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
-              throw DiskError("a checkpoint's file shrank while it was being copied");
-            }
-            offset += chunk.size();
-            return chunk;
-          }};
+Outflow outflow_of(File& file, Rank to, Window window) {
+  const auto next_chunk = [&file, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
+    chunk.resize(std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
+    if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
+      throw DiskError("a checkpoint's file shrank while it was being copied");
+    }
+    offset += chunk.size();
+  };
+  return {to, next_chunk, window};
 }
 
 Inflow inflow_to(File& file, Rank from) {
+  constexpr std::uint64_t sync_stride = 8 << 20;
   return {from, [&file, offset = std::uint64_t{0}](ByteView chunk) mutable {
             file.write(offset, chunk);
+            if ((offset + chunk.size()) / sync_stride > offset / sync_stride) file.begin_sync();
             offset += chunk.size();
           }};
 }
 
-void exchange_copies(const Context& context, const CheckpointId& id, File& own, Rank holder) {
+/// The disks write while the network copies.
+void publish_with_copies(const Context& context, const CheckpointId& id, NewFile& own, Window window) {
   std::deque<NewFile> copies;
-  std::vector<Inflow> inflows;
-  for (const Rank rank : context.copied_ranks()) {
-    copies.emplace_back(context.disk, context.folder_of(id) / PartName{rank, true}.name());
-    inflows.push_back(inflow_to(copies.back().file(), rank));
+  if (const std::optional<Rank> holder = context.copy_holder()) {
+    std::vector<Inflow> inflows;
+    for (const Rank rank : context.copied_ranks()) {
+      copies.emplace_back(context.disk, context.folder_of(id) / PartName{rank, true}.name());
+      inflows.push_back(inflow_to(copies.back().file(), rank));
+    }
+    const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
+    stream(context.communicator, Channel::checkpoint, outflow_of(own.file(), *holder, window),
+           std::move(inflows));
+    for (NewFile& copy : copies) copy.file().begin_sync();
   }
-  stream(context.communicator, Channel::checkpoint, outflow_of(own, holder), std::move(inflows));
+  own.publish();
   for (NewFile& copy : copies) copy.publish();
 }
 
@@ -59,7 +67,7 @@ std::unique_ptr<PartWriter> begin_part(const Context& context, Step step) {
 }
 
 CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail_range, ByteView tail,
-                        const Counts& counts) {
+                        const Counts& counts, Window window) {
   const CheckpointId id = id_at(context, tail_range.last);
   part.seal({.checkpoint = id,
              .part = context.rank(),
@@ -68,15 +76,22 @@ CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail
              .placement = context.placement.digest(),
              .sources = context.placement.sources()},
             counts, tail);
-  part.output().publish();
-  if (const auto holder = context.copy_holder()) exchange_copies(context, id, part.output().file(), *holder);
+  publish_with_copies(context, id, part.output(), window);
   context.disk.sync_folder(context.folder_of(id));
   if (context.leads()) context.disk.sync_folder(checkpoints_in(context.folder));
   return id;
 }
 
+Counts sum_over_processes(const Context& context, const Counts& own) {
+  const auto add = [](Bytes& total, ByteView part) {
+    Counts sum = Counts::from_bytes(total);
+    sum.add(Counts::from_bytes(part));
+    total = sum.to_bytes();
+  };
+  return Counts::from_bytes(context.communicator.all_reduce(Channel::checkpoint, own.to_bytes(), add));
+}
+
 void declare_saved(const Context& context, Mark mark) {
-  context.communicator.barrier(Channel::checkpoint);
   if (!context.keeps_record()) mark.held = 0;
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;

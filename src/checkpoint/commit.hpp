@@ -4,6 +4,7 @@
 
 #include "checkpoint/context.hpp"
 #include "checkpoint/part.hpp"
+#include "checkpoint/streaming.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -11,10 +12,13 @@ std::unique_ptr<PartWriter> begin_part(const Context& context, Step step);
 
 /// Seals the part, and makes it durable here and on the next site. `tail` ends at the checkpoint's step.
 CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail_range, ByteView tail,
-                        const Counts& counts);
+                        const Counts& counts, Window window);
 
-/// Waits until all processes have stored their parts, and then until every site has the mark.
-/// `mark.held` is what the keepers of the record hold.
+/// Its return also shows that all processes have come this far.
+Counts sum_over_processes(const Context& context, const Counts& own);
+
+/// Only after a collective that every process entered with its part stored. Returns when every site has the
+/// mark. `mark.held` is what the keepers of the record hold.
 void declare_saved(const Context& context, Mark mark);
 
 /// Removes this process's files of a checkpoint of this epoch.

@@ -21,7 +21,7 @@ std::uint64_t period_steps_of(const RunOptions& options) {
   return std::max<std::uint64_t>(1, (options.checkpoints.period + interval - 1) / interval) * interval;
 }
 
-/// Small enough for one process's memory, and in sum for the root of the tree that merges them.
+/// Small enough for one process's memory, and in sum for a segment of a few megabytes.
 std::size_t spill_spikes_of(Rank processes) {
   return std::clamp<std::size_t>((4 << 20) / processes, 4 << 10, 256 << 10);
 }
@@ -41,6 +41,7 @@ IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, S
       spill_spikes_(spill_spikes_of(context.communicator.size())),
       cadence_(scheduler_.now(), simulation.state_bytes()),
       step_(first_step_),
+      cut_step_(first_step_),
       checkpoint_step_(start.saved),
       saver_(context, start) {}
 
@@ -85,12 +86,18 @@ Ballot IntervalLoop::cast_ballot() {
   Ballot ballot;
   if (observer_.stop_requested()) progress_.stop_requested = true;
   if (progress_.stop_requested) ballot.any |= vote_stop;
-  if (record_.size() >= spill_spikes_) ballot.any |= vote_spill;
+  if (is_spill_due()) ballot.any |= vote_spill;
   if (options_.checkpoints.when == When::automatic) {
     const bool still_saving = progress_.result.last_saved_step < checkpoint_step_;
     if (still_saving || !cadence_.due(scheduler_.now())) ballot.any |= vote_not_yet;
   }
   return ballot;
+}
+
+/// Sooner towards the end, so that few spikes are left for the final save to collect.
+bool IntervalLoop::is_spill_due() const {
+  const bool nears_end = options_.last_step - step_ <= (step_ - cut_step_) / 4;
+  return record_.size() >= (nears_end ? spill_spikes_ / 16 : spill_spikes_);
 }
 
 bool IntervalLoop::checkpoint_agreed(const Ballot& tally) const {
@@ -115,8 +122,9 @@ Counts IntervalLoop::end() {
   result.last_step = step_;
   result.finished = step_ == options_.last_step;
 
-  Job job = cut_record();
-  job.ends_run = true;
+  saver_.expect_end();
+  saver_.submit(cut_record());  // to be collected while the state is written
+  Job job{.step = step_, .ends_run = true};
   if (advanced && (options_.checkpoints.when != When::never || !result.finished)) {
     add_state(job);
   } else if (advanced) {
@@ -135,6 +143,7 @@ Counts IntervalLoop::end() {
 
 Job IntervalLoop::cut_record() {
   Job job{.step = step_, .spikes = std::exchange(record_, {})};
+  cut_step_ = step_;
   record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
   return job;
 }

@@ -26,6 +26,7 @@ class IntervalLoop {
   /// False if the processes agreed to stop.
   bool advance();
   Ballot cast_ballot();
+  bool is_spill_due() const;
   bool checkpoint_agreed(const Ballot& tally) const;
   void checkpoint();
   Counts end();
@@ -45,6 +46,7 @@ class IntervalLoop {
   Cadence cadence_;
   Step step_;
   std::vector<Spike> record_;
+  Step cut_step_;         // after which record_ begins
   Step checkpoint_step_;  // of the latest one begun
   TimePoint checkpoint_time_;
   Saver saver_;

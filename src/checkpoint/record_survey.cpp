@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/streaming.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -78,14 +79,16 @@ void RecordSurvey::copy_piece(const Archive& archive, const Piece& piece, Rank k
   if (context_.rank() == supplier) {
     reader.emplace(context_.disk, record_in(run_folders_[source.run_folder]), source.id);
   }
-  const auto next_chunk = [&] { return read_blocks(*reader, piece.range, stream_chunk_bytes); };
+  const auto next_chunk = [&](Bytes& chunk) {
+    chunk = read_blocks(*reader, piece.range, stream_chunk_bytes);
+  };
   if (context_.rank() != keeper) {
     if (reader) stream(context_.communicator, Channel::record, Outflow{keeper, next_chunk}, {});
     return;
   }
   SegmentWriter copy = archive.begin_segment(piece.range);
   if (reader) {
-    for (Bytes chunk = next_chunk(); !chunk.empty(); chunk = next_chunk()) copy.append(chunk);
+    for (Bytes chunk; next_chunk(chunk), !chunk.empty();) copy.append(chunk);
   } else {
     const Inflow inflow{supplier, [&](ByteView chunk) { copy.append(chunk); }};
     stream(context_.communicator, Channel::record, {}, {inflow});

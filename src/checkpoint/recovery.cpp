@@ -196,6 +196,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   StartingPoint start =
       find_start(context, simulation, options, std::max(mark, reported).saved, mark.held, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
+  // This collective also shows that all have restored their files.
   start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
   declare_saved(
       context,

@@ -74,7 +74,7 @@ CheckpointId rewrite_checkpoint(const Context& context, Step step, const std::ve
       }
     }
   }
-  return store_part(context, *part, {step, step}, {}, supply.counts());
+  return store_part(context, *part, {step, step}, {}, supply.counts(), Window::full_speed);
 }
 
 }  // namespace spikemux::checkpoint

@@ -16,15 +16,6 @@ constexpr std::size_t max_queued_jobs = 4;
 constexpr std::size_t max_backlog_bytes = 32 << 20;
 constexpr std::size_t offer_bytes = 4 << 20;
 
-Counts sum_over_processes(Communicator& communicator, const Counts& own) {
-  const auto add = [](Bytes& total, ByteView part) {
-    Counts sum = Counts::from_bytes(total);
-    sum.add(Counts::from_bytes(part));
-    total = sum.to_bytes();
-  };
-  return Counts::from_bytes(communicator.all_reduce(Channel::checkpoint, own.to_bytes(), add));
-}
-
 }  // namespace
 
 template <class Ready>
@@ -77,10 +68,11 @@ void Saver::submit(Job job) {
     }
   }
   await(simulation, [&] { return jobs_.size() < max_queued_jobs && backlog_bytes_ < max_backlog_bytes; });
-  update([&] {
-    if (job.ends_run) last_step_ = job.step;
-    jobs_.push_back(std::move(job));
-  });
+  update([&] { jobs_.push_back(std::move(job)); });
+}
+
+void Saver::expect_end() {
+  update([&] { is_ending_ = true; });
 }
 
 void Saver::await_saved(Step step) {
@@ -173,15 +165,15 @@ void Saver::collect_backlog() {
     const Backlog backlog = copy_backlog(offer_bytes);
     const Step collected = collect_record(context_, archive, backlog.range, std::span(&backlog.blocks, 1));
     if (context_.keeps_record()) archive.prune(collected);
-    bool is_last = false;
+    bool is_ending = false;
     update([&] {
       collected_step_ = collected;
-      is_last = collected == last_step_;
+      is_ending = is_ending_;
       for (; !backlog_.empty() && backlog_.front().last <= collected; backlog_.pop_front()) {
         backlog_bytes_ -= backlog_.front().blocks->size();
       }
     });
-    if (context_.keeps_record() && !is_last) archive.compact(collected);
+    if (context_.keeps_record() && !is_ending) archive.compact(collected);
   }
 }
 
@@ -192,8 +184,10 @@ void Saver::commit_jobs() {
 void Saver::commit(const Commit& commit) {
   const Job& job = commit.job;
   std::optional<CheckpointId> stored;
-  if (job.part)
-    stored = store_part(context_, *job.part, commit.tail.range, commit.tail.blocks, commit.counts);
+  if (job.part) {
+    stored = store_part(context_, *job.part, commit.tail.range, commit.tail.blocks, commit.counts,
+                        job.ends_run ? Window::full_speed : Window::beside_spikes);
+  }
 
   Mark mark{.epoch = context_.epoch,
             .saved = stored ? job.step : saved_step(),
@@ -207,15 +201,13 @@ void Saver::commit(const Commit& commit) {
   };
   if (!await(committer, has_record)) return;
 
-  std::optional<Counts> final_counts;
-  if (job.ends_run) {
-    final_counts = sum_over_processes(context_.communicator, commit.counts);
-    if (mark.saved < job.step && context_.keeps_record()) put_summary(context_, job.step, *final_counts);
-  }
+  const Counts counts = sum_over_processes(context_, commit.counts);
+  if (job.ends_run && mark.saved < job.step && context_.keeps_record())
+    put_summary(context_, job.step, counts);
   declare_saved(context_, mark);
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
-    final_counts_ = final_counts;
+    if (job.ends_run) final_counts_ = counts;
   });
   if (stored) keep_two_newest(*stored);
   if (job.ends_run) remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile

@@ -35,6 +35,8 @@ class Saver {
 
   /// Waits only if the disks or the network have fallen far behind.
   void submit(Job job);
+  /// Puts off what only tidies up: all now wait for the last jobs.
+  void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
   void await_saved(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts. Meanwhile it can read the whole
@@ -97,7 +99,7 @@ class Saver {
   std::deque<Batch> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;
   Step collected_step_;
-  std::optional<Step> last_step_;  // of the job that ends the run
+  bool is_ending_ = false;
   std::optional<Counts> final_counts_;
   bool stopping_ = false;
   std::exception_ptr error_;

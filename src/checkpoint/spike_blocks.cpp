@@ -93,16 +93,6 @@ bool lies_within(ByteView blocks, StepRange range) {
   return true;
 }
 
-/// Merges the sorted runs that start at `bounds`, which ends with the number of spikes.
-void merge_runs(std::vector<Spike>& spikes, std::span<const std::size_t> bounds) {
-  if (bounds.size() <= 2) return;
-  const std::size_t middle = bounds.size() / 2;
-  merge_runs(spikes, bounds.first(middle + 1));
-  merge_runs(spikes, bounds.subspan(middle));
-  std::inplace_merge(spikes.data() + bounds.front(), spikes.data() + bounds[middle],
-                     spikes.data() + bounds.back(), [](Spike a, Spike b) { return key_of(a) < key_of(b); });
-}
-
 }  // namespace
 
 BlockHeader read_block_header(ByteReader& input) {
@@ -199,29 +189,35 @@ Bytes pack_spikes(std::vector<Spike> spikes) {
   return encoder.take();
 }
 
-Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range) {
-  if (sequences.size() == 1 && lies_within(sequences[0], range)) return sequences[0];
+std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices) {
+  if (sequences.size() == 1 && slices.size() == 1 && lies_within(sequences[0], slices[0]))
+    return {sequences[0]};
   std::vector<BlockCursor> cursors;
   cursors.reserve(sequences.size());
-  for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, range.after);
+  for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, slices.front().after);
+  std::vector<Bytes> sliced;
   BlockEncoder encoder;
   std::vector<Spike> spikes;
-  for (Step through = 0; through < range.last;) {
-    through = range.last;
-    for (BlockCursor& cursor : cursors) through = std::min(through, cursor.decoded_through());
-    spikes.clear();
-    std::vector<std::size_t> bounds = {0};
-    for (BlockCursor& cursor : cursors) {
-      const std::span<const Spike> run = spikes_in(cursor.take_through(through), range);
-      if (run.empty()) continue;
-      spikes.insert(spikes.end(), run.begin(), run.end());
-      bounds.push_back(spikes.size());
+  for (const StepRange slice : slices) {
+    for (Step through = slice.after; through < slice.last;) {
+      through = slice.last;
+      for (BlockCursor& cursor : cursors) through = std::min(through, cursor.decoded_through());
+      spikes.clear();
+      for (BlockCursor& cursor : cursors) {
+        const std::span<const Spike> run = spikes_in(cursor.take_through(through), slice);
+        spikes.insert(spikes.end(), run.begin(), run.end());
+      }
+      if (cursors.size() > 1) sort_spikes(spikes);
+      encoder.add(spikes);
     }
-    merge_runs(spikes, bounds);
-    encoder.add(spikes);
+    encoder.flush();
+    sliced.push_back(encoder.take());
   }
-  encoder.flush();
-  return encoder.take();
+  return sliced;
+}
+
+Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range) {
+  return std::move(slice_blocks(sequences, {&range, 1}).front());
 }
 
 }  // namespace spikemux::checkpoint

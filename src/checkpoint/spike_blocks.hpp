@@ -52,7 +52,9 @@ std::span<const Spike> spikes_in(std::span<const Spike> sorted, StepRange range)
 /// Sorts and packs.
 Bytes pack_spikes(std::vector<Spike> spikes);
 
-/// The spikes in `range` of several sequences of blocks, as one.
+/// The spikes of several sequences of blocks, as one sequence for each of some consecutive `slices`.
+std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices);
+/// The same for one slice.
 Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range);
 
 }  // namespace spikemux::checkpoint

@@ -104,6 +104,13 @@ TEST_F(Record, MergesSequencesWithinARange) {
   }
   const auto expected = spikes_in(all = sorted(all), {100, 2900});
   EXPECT_EQ(merge_blocks(sequences, {100, 2900}), pack_spikes({expected.begin(), expected.end()}));
+
+  const std::vector<StepRange> slices = {{100, 101}, {101, 1500}, {1500, 2900}};
+  const std::vector<Bytes> sliced = slice_blocks(sequences, slices);
+  for (std::size_t i = 0; i < slices.size(); ++i) {
+    const auto share = spikes_in(all, slices[i]);
+    EXPECT_EQ(sliced.at(i), pack_spikes({share.begin(), share.end()}));
+  }
 }
 
 TEST(Cover, PrefersLaterEpochsThenLongerSegmentsAndStopsAtAGap) {

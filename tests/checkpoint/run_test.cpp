@@ -54,7 +54,15 @@ TEST_F(Running, WorksWithFewerSourcesThanProcessesAndWithoutSpikes) {
 
 TEST_F(Running, WorksWithoutAnyStep) { EXPECT_THAT(finish(2, 2, 0).intervals, IsEmpty()); }
 
-TEST_F(Running, MergesTheRecordOverSeveralLevels) { finish(70, 9, 45); }
+TEST_F(Running, CollectsTheRecordThroughRelays) { finish(70, 9, 45); }
+
+TEST_F(Running, MergesTheRecordInSlicesOnKeepersAndOthers) {
+  policy.when = When::never;
+  model.sources = 4000;
+  model.fires_one_in = 1;
+  finish(5, 3, 160);
+  EXPECT_TRUE(read_record(folder(1)) == read_record(folder(0)));
+}
 
 TEST_F(Running, ExtendsARaggedEndWithAShortInterval) {
   finish(2, 1, 23);

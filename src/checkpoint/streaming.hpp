@@ -1,0 +1,31 @@
+// Copies files' worth of bytes between processes, in bounded memory.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "spikemux/communicator.hpp"
+
+namespace spikemux::checkpoint {
+
+inline constexpr std::size_t stream_chunk_bytes = 128 << 10;
+
+/// How many chunks may be under way. Spike frames share the link, and queue behind them.
+enum class Window : unsigned { beside_spikes = 2, full_speed = 16 };
+
+struct Outflow {
+  Rank to = 0;
+  std::function<void(Bytes&)> next_chunk;  ///< Replaces the bytes; by none at the end.
+  Window window = Window::full_speed;
+};
+
+struct Inflow {
+  Rank from = 0;
+  std::function<void(ByteView)> take_chunk;
+};
+
+/// Sends and receives at the same time, so that the flows may form a ring.
+void stream(Communicator& communicator, Channel channel, std::optional<Outflow> out, std::vector<Inflow> in);
+
+}  // namespace spikemux::checkpoint
