@@ -13,8 +13,9 @@ namespace spikemux::simulation {
 namespace {
 
 void print(const char* what, const Phase& phase) {
-  fmt::print("{:28}{:8.2f}{:8}{:10}{:8}{}\n", what, to_seconds(phase.took), phase.costs.links,
-             phase.costs.messages, phase.costs.rounds, phase.has_settled ? "" : "  UNSETTLED");
+  fmt::print("{:28}{:8.2f}{:8}{:10}{:11}{:8}{}\n", what, to_seconds(phase.took), phase.costs.links,
+             phase.costs.messages, phase.costs.datagrams, phase.costs.rounds,
+             phase.has_settled ? "" : "  UNSETTLED");
   std::fflush(stdout);
 }
 
@@ -23,6 +24,7 @@ void play(LargeRun& run, Machine machines) {
   print("an interval and checkpoint", run.save());
   print("a machine replaced", run.replace(machines / 3));
   const LargeRun::Ranks ranks = run.ranks_on({machines / 3});
+  print("5 s of slow intervals", run.slow_down(ranks.back(), 500ms, 5s));
   print("one process paused", run.pause({ranks.back()}));
   print("a leader paused", run.pause({ranks.front()}));
   print("a machine paused", run.pause(ranks));
@@ -73,7 +75,7 @@ int main(int argc, char** argv) {
     if (scattered == 0) return simulation::play(large, machines);
     simulation::play_scattered_cut(large, scattered, milliseconds(cut_ms));
   };
-  fmt::print("{:28}{:>8}{:>8}{:>10}{:>8}\n", "", "seconds", "links", "messages", "rounds");
+  fmt::print("{:28}{:>8}{:>8}{:>10}{:>11}{:>8}\n", "", "seconds", "links", "messages", "datagrams", "rounds");
   const simulation::LargeRun run(test::make_machines(processes, machines),
                                  {seed, milliseconds(spread_ms), milliseconds(wake_up_ms)}, script);
 }

@@ -55,6 +55,8 @@ struct Liveness {
   Duration waited{};
   bool failed = false;  ///< Aborted, timed out or replaced: join() and every blocking call will throw why.
   Step saved_step = 0;  ///< The highest that it has heard of; see share_saved_step().
+  /// The next machine answers no datagram. Telling the missing ranks then takes connections to many.
+  bool datagrams_blocked = false;
 };
 
 struct CommunicatorOptions {

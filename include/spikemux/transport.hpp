@@ -11,6 +11,7 @@
 namespace spikemux {
 
 inline constexpr std::size_t max_message_bytes = (1 << 20) + 4096;
+inline constexpr std::size_t max_datagram_bytes = 256;
 
 class Receiver {
  public:
@@ -21,8 +22,8 @@ class Receiver {
   virtual void on_link(Rank peer) = 0;
 };
 
-/// Any thread may call wait and wake at any time, but only one waits at once. The caller serialises send,
-/// backlog, is_vacant, stop_calling and poll.
+/// Any thread may call wait and wake at any time, but only one waits at once. The caller serialises all other
+/// calls.
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -31,17 +32,19 @@ class Transport {
   /// For reports: "mpi", "tcp", "shared_memory" on one machine, or "none" for a lone process.
   virtual const char* name() const { return "custom"; }
 
-  /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. The
-  /// first message to a peer opens a link, which is then kept up from either end. While no link is up, a
-  /// message may be dropped; on_link follows any loss, but a link that died silently is noticed only by
-  /// sending on it.
+  /// Copies the concatenated `parts`, at most max_message_bytes, for another rank, and never blocks. A
+  /// message opens a link if there is none, and its sender then keeps that up. While no link is up, a message
+  /// may be dropped; on_link follows any loss, but a link that died silently is noticed only by sending on
+  /// it.
   virtual void send(Rank to, std::span<const ByteView> parts) = 0;
+  /// For at most max_datagram_bytes that are not worth a link. They may be lost, repeated or overtaken.
+  virtual void send_datagram(Rank to, ByteView message) { send(to, {&message, 1}); }
   /// The bytes for `to` that the transport still holds.
   virtual std::size_t backlog(Rank to) const = 0;
   /// Whether the peer's machine has answered that no process listens for it, and none has since.
   virtual bool is_vacant(Rank /*peer*/) const { return false; }
-  /// Gives up opening the first link to `peer`, and drops what waits for it. The next message starts anew.
-  virtual void stop_calling(Rank /*peer*/) {}
+  /// Closes a link to `peer` that this end has opened, or gives up opening it, and drops what waits for it.
+  virtual void hang_up(Rank /*peer*/) {}
   /// Does all that can be done without blocking. A message may need it in order to leave.
   virtual void poll(Receiver& receiver) = 0;
   /// Blocks until poll may have something to do, wake is called, or `limit` passes. With `spin`, it first

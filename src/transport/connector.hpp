@@ -38,6 +38,8 @@ class Connector {
   void handle(Token token, TimePoint now);
   void on_timer(TimePoint now);
   bool was_refused_by(Rank peer) const;
+  int tcp_listener() const { return listeners_.front().get(); }
+  Resolver& resolver() { return resolver_; }
   void report_damage(Rank peer, TimePoint now);
 
  private:

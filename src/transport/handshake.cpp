@@ -56,7 +56,25 @@ Proof Credentials::prove(Purpose purpose, const Greetings& greetings) const {
   writer.put(greetings.ours);
   writer.put(greetings.theirs);
   writer.put(greetings.role);
-  writer.put(purpose);
+  return hash(std::move(transcript), purpose);
+}
+
+Proof Credentials::sign(Rank to, ByteView datagram) const {
+  Bytes transcript(datagram.begin(), datagram.end());
+  ByteWriter writer(transcript);
+  writer.put(to);
+  writer.put(own_.processes);
+  writer.put(own_.run);
+  writer.put(own_.version);
+  return hash(std::move(transcript), Purpose::datagram);
+}
+
+bool Credentials::verify(const Proof& signature, ByteView datagram) const {
+  return crypto_verify_32(signature.data(), sign(own_.from, datagram).data()) == 0;
+}
+
+Proof Credentials::hash(Bytes transcript, Purpose purpose) const {
+  ByteWriter(transcript).put(purpose);
   Proof proof;
   crypto_auth(proof.data(), chars(transcript), transcript.size(), key_.data());
   return proof;

@@ -33,7 +33,7 @@ static_assert(sizeof(Hello) == 64);
 using Proof = std::array<unsigned char, 32>;
 enum class Role : std::uint8_t { dialler, acceptor };
 /// What a hash of the hellos is for. One hash tells nothing about that for another purpose.
-enum class Purpose : std::uint8_t { membership, go_ahead, stream };
+enum class Purpose : std::uint8_t { membership, go_ahead, stream, datagram };
 enum class Mismatch { protocol, version, run, rank, secret };
 
 /// A connection's hellos, as one end sees them.
@@ -65,8 +65,13 @@ class Credentials {
   Proof prove(Purpose purpose, const Greetings& greetings) const;
   bool verify(const Proof& proof, Purpose purpose, const Greetings& greetings) const;
   LinkKeys keys(Purpose purpose, const Greetings& greetings) const;
+  /// For a datagram, which no handshake precedes. So it shows who made it, but not when.
+  Proof sign(Rank to, ByteView datagram) const;
+  bool verify(const Proof& signature, ByteView datagram) const;
 
  private:
+  Proof hash(Bytes transcript, Purpose purpose) const;
+
   Hello own_;
   std::array<unsigned char, 32> key_{};
 };

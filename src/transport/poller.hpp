@@ -15,7 +15,7 @@ namespace spikemux {
 
 /// Says what became ready. It may be out of date, so handlers must bear a false alarm.
 struct Token {
-  enum class Kind : std::uint32_t { alarm, timer, listener, attempt, link };
+  enum class Kind : std::uint32_t { alarm, timer, listener, attempt, link, datagrams };
   Kind kind;
   std::uint32_t id;
 };

@@ -128,6 +128,14 @@ Descriptor accept_from(int listener) {
   return Descriptor(accept4(listener, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
 }
 
+Descriptor datagram_socket_beside(int tcp_listener) {
+  Address address{.size = sizeof address.storage};
+  if (getsockname(tcp_listener, reinterpret_cast<sockaddr*>(&address.storage), &address.size) < 0) return {};
+  Descriptor opened(socket(address.family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (opened && address.family() == AF_INET6) set_option(opened.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  return opened && bind(opened.get(), address.get(), address.size) == 0 ? std::move(opened) : Descriptor();
+}
+
 void take_over_listener(int bound_socket) {
   require(listen(bound_socket, SOMAXCONN), "listen on the given socket");
   fcntl(bound_socket, F_SETFL, fcntl(bound_socket, F_GETFL) | O_NONBLOCK);

@@ -1,4 +1,4 @@
-// Non-blocking stream sockets: TCP, and abstract Unix ones, which leave nothing in the file system.
+// Non-blocking sockets: TCP, UDP, and abstract Unix ones, which leave nothing in the file system.
 #pragma once
 
 #include <sys/socket.h>
@@ -34,6 +34,8 @@ Descriptor listen_at(const Endpoint& endpoint);
 Descriptor listen_at(const Address& address);
 Descriptor start_connecting(const Address& address);
 Descriptor accept_from(int listener);
+/// A UDP socket with the same address and port.
+Descriptor datagram_socket_beside(int tcp_listener);
 
 void take_over_listener(int bound_socket);
 void send_without_delay(int tcp_socket);

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "transport/connector.hpp"
+#include "transport/datagrams.hpp"
 #include "transport/message.hpp"
 #include "transport/waiter.hpp"
 
@@ -44,7 +45,8 @@ class TcpTransport final : public Transport, LinkOwner {
       : options_(std::move(options)),
         waiter_(poller_, options_.shared_memory),
         peers_(options_.machines.processes()),
-        connector_(options_, std::move(listener), waiter_.sleep_flag(), poller_, *this) {}
+        connector_(options_, std::move(listener), waiter_.sleep_flag(), poller_, *this),
+        datagrams_(options_, connector_.tcp_listener(), poller_, connector_.resolver()) {}
 
   ~TcpTransport() override {
     try {
@@ -66,10 +68,16 @@ class TcpTransport final : public Transport, LinkOwner {
       peer.link->send(parts);
       if (peer.tcp != nullptr) note_tcp_output();
     } else if (!peer.was_linked) {
+      peer.is_called = true;
       if (peer.early.size() + size < max_early_bytes) keep(parts, peer.early);
       connector_.want(to, Duration::zero());
       busy_until_ = Clock::now() + sockets_busy_for;
     }
+  }
+
+  void send_datagram(Rank to, ByteView message) override {
+    const bool fits = checked_size(*this, to, {&message, 1}) <= max_datagram_bytes;
+    fits&& datagrams_.is_open() ? datagrams_.send(to, message, Clock::now()) : send(to, {&message, 1});
   }
 
   std::size_t backlog(Rank to) const override {
@@ -79,9 +87,10 @@ class TcpTransport final : public Transport, LinkOwner {
 
   bool is_vacant(Rank peer) const override { return connector_.was_refused_by(peer); }
 
-  void stop_calling(Rank rank) override {
-    if (peers_.at(rank).was_linked) return;
-    peers_[rank].early = Bytes();
+  void hang_up(Rank rank) override {
+    if (!peers_.at(rank).is_called) return;
+    close(peers_[rank]);
+    peers_[rank] = {};
     connector_.give_up(rank);
   }
 
@@ -110,6 +119,7 @@ class TcpTransport final : public Transport, LinkOwner {
     std::unique_ptr<Link> link;
     TcpLink* tcp = nullptr;  ///< One of these two is `link`.
     SharedLink* shared = nullptr;
+    bool is_called = false;  ///< This end has asked for the link, and keeps it up.
     bool was_linked = false;
     TimePoint linked_at;
     Duration patience = least_patience;
@@ -119,6 +129,8 @@ class TcpTransport final : public Transport, LinkOwner {
   void handle(Token token, Receiver& receiver, TimePoint now) {
     if (token.kind == Token::Kind::link) {
       serve_socket(token.id, receiver, now);
+    } else if (token.kind == Token::Kind::datagrams) {
+      datagrams_.receive(receiver);
     } else if (token.kind == Token::Kind::listener || token.kind == Token::Kind::attempt) {
       busy_until_ = now + sockets_busy_for;
       connector_.handle(token, now);
@@ -165,6 +177,7 @@ class TcpTransport final : public Transport, LinkOwner {
       poller_.remind_at(next_progress_check_);
     }
     connector_.on_timer(now);
+    datagrams_.on_timer(now);
   }
 
   /// Returns whether anything is still unacknowledged.
@@ -190,6 +203,8 @@ class TcpTransport final : public Transport, LinkOwner {
 
   void redial(Rank rank) {
     close(peers_[rank]);
+    peers_[rank].was_linked = peers_[rank].is_called;
+    if (!peers_[rank].is_called) return;  // the other end may have hung up
     connector_.want(rank, options_.rank < rank ? redial_delay : 4 * redial_delay);  // rarely both at once
   }
 
@@ -259,6 +274,7 @@ class TcpTransport final : public Transport, LinkOwner {
   Waiter waiter_;
   std::vector<Peer> peers_;
   Connector connector_;
+  Datagrams datagrams_;
   std::optional<Rank> newly_linked_;
   TimePoint busy_until_;
   TimePoint next_look_;

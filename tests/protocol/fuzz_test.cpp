@@ -47,7 +47,7 @@ std::vector<Bytes> valid_inputs() {
     ByteWriter writer(inputs.emplace_back());
     routing::SourceSet(bitmap, run.sources).write(writer);
   }
-  inputs.push_back(encode(group::Status{9, 8, 150, 120, 1, true, {{2, 100}, {3, 0}}, {{1, 7}}}));
+  inputs.push_back(encode(group::Status{9, 8, Duration(5), 150, 120, Channel::main, true, {0, 401, 7, 90}}));
   inputs.push_back(encode(group::Verdict{group::Verdict::Cause::timed_out, 2, 0, {1, 3}, "no answer"}));
   return inputs;
 }

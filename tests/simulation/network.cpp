@@ -10,6 +10,7 @@ namespace {
 
 /// The TCP transport replaces a stuck link within about this long of the peer's being reachable again.
 constexpr Duration longest_recovery = 600ms;
+constexpr Duration longest_stray = 2s;
 
 std::string describe(ByteView message) {
   group::Header header;
@@ -48,6 +49,7 @@ class Network::Node final : public Transport {
     PipePointer out;
     bool was_linked = false;
     bool is_dialling = false;
+    bool is_wanted = false;  ///< This end has asked for the link, and keeps it up.
     std::vector<Bytes> early;
   };
 
@@ -89,7 +91,16 @@ class Network::Node final : public Transport {
     return bytes;
   }
 
-  void stop_calling(Rank peer) override { peers.at(peer).early.clear(); }
+  void send_datagram(Rank to, ByteView message) override {
+    network_.send_datagram(*this, to, Bytes(message.begin(), message.end()));
+  }
+
+  void hang_up(Rank peer) override {
+    if (!std::exchange(peers.at(peer).is_wanted, false)) return;
+    peers[peer].early.clear();
+    peers[peer].was_linked = false;
+    network_.close_link(*this, peer, true);
+  }
 
   void poll(Receiver& receiver) override {
     for (const Arrival& arrival : std::exchange(inbox_, {})) {
@@ -149,8 +160,8 @@ Network::~Network() = default;
 
 Transport& Network::attach(Actor& actor, Computer computer, const Machines& machines, Rank rank,
                            std::function<void()> on_send) {
-  return *nodes_.emplace_back(
-      std::make_unique<Node>(*this, actor, computer, machines, rank, std::move(on_send)));
+  nodes_.push_back(std::make_unique<Node>(*this, actor, computer, machines, rank, std::move(on_send)));
+  return *nodes_of_rank_[rank].emplace_back(nodes_.back().get());
 }
 
 void Network::detach(const Actor& actor, bool lost_power) {
@@ -169,6 +180,11 @@ void Network::reset_links_of(const Actor& actor) {
     for (Rank peer = 0; &node->actor == &actor && peer < node->peers.size(); ++peer)
       close_link(*node, peer, true);
   }
+}
+
+bool Network::has_or_calls(const Transport& transport, Rank peer) {
+  const Node& node = dynamic_cast<const Node&>(transport);
+  return node.is_attached && (node.peers[peer].out || node.peers[peer].is_wanted);
 }
 
 void Network::cut(const std::vector<Route>& routes) { cuts_.insert(routes.begin(), routes.end()); }
@@ -196,13 +212,20 @@ void Network::send(Node& from, Rank to, Bytes message) {
   if (strikes(weather_.resets_link)) close_link(from, to, true);
   Node::Peer& peer = from.peers[to];
   if (!peer.out) {
+    peer.is_wanted = true;
     if (!peer.was_linked) peer.early.push_back(std::move(message));
     return dial(from, to, peer.was_linked ? timeline_.chance().spread(1ms, longest_recovery) : 100us);
   }
-  if (strikes(weather_.duplicated)) deliver_astray(from, to, message);
-  if (strikes(weather_.delayed)) return deliver_astray(from, to, std::move(message));
+  if (strikes(weather_.duplicated)) deliver_astray(from, to, message, longest_stray);
+  if (strikes(weather_.delayed)) return deliver_astray(from, to, std::move(message), longest_stray);
   if (strikes(weather_.damaged)) damage(message, timeline_.chance());
   transmit(peer.out, std::move(message));
+}
+
+void Network::send_datagram(const Node& from, Rank to, Bytes message) {
+  if (strikes(weather_.resets_link) || strikes(weather_.damaged)) return;
+  if (blocks_datagrams_ && from.machines().of(to) != from.machines().of(from.rank())) return;
+  deliver_astray(from, to, std::move(message), strikes(weather_.delayed) ? longest_stray : longest_latency_);
 }
 
 void Network::transmit(const PipePointer& pipe, std::optional<Bytes> message) {
@@ -221,30 +244,33 @@ void Network::deliver_due(const PipePointer& pipe) {
 }
 
 // It goes to whichever process has the rank by then.
-void Network::deliver_astray(const Node& from, Rank to, Bytes message) {
-  timeline_.after(timeline_.chance().spread(10us, 2s), [this, &from, to, message = std::move(message)] {
-    Node* target = listener(from, to);
-    if (target != nullptr && !is_cut(from, *target)) target->receive({from.rank(), message, nullptr});
-  });
+void Network::deliver_astray(const Node& from, Rank to, Bytes message, Duration longest_delay) {
+  timeline_.after(timeline_.chance().spread(10us, longest_delay),
+                  [this, &from, to, message = std::move(message)] {
+                    Node* target = listener(from, to);
+                    if (target != nullptr && !is_cut(from, *target))
+                      target->receive({from.rank(), message, nullptr});
+                  });
 }
 
-Network::Node* Network::listener(const Node& caller, Rank rank) const {
+Network::Node* Network::listener(const Node& caller, Rank rank) {
   const bool is_local = caller.machines().of(rank) == caller.machines().of(caller.rank());
-  for (auto entry = nodes_.rbegin(); entry != nodes_.rend(); ++entry) {
+  const std::vector<Node*>& nodes = nodes_of_rank_[rank];
+  for (auto entry = nodes.rbegin(); entry != nodes.rend(); ++entry) {
     Node& node = **entry;
-    if (!node.is_attached || node.rank() != rank || &node.machines() != &caller.machines()) continue;
+    if (!node.is_attached || &node.machines() != &caller.machines()) continue;
     if (is_local ? node.computer == caller.computer : !retired_.contains(node.computer)) return &node;
   }
   return nullptr;
 }
 
 void Network::dial(Node& node, Rank peer, Duration backoff) {
-  if (!node.is_attached || std::exchange(node.peers[peer].is_dialling, true)) return;
+  if (!node.is_attached || !node.peers[peer].is_wanted || std::exchange(node.peers[peer].is_dialling, true))
+    return;
   timeline_.after(backoff + timeline_.chance().spread(5us, longest_latency_), [this, &node, peer, backoff] {
     Node::Peer& called = node.peers[peer];
     called.is_dialling = false;
-    if (node.is_attached && !called.out && (called.was_linked || !called.early.empty()))
-      try_link(node, peer, backoff);
+    if (node.is_attached && !called.out && called.is_wanted) try_link(node, peer, backoff);
   });
 }
 
@@ -272,6 +298,7 @@ void Network::close_link(Node& node, Rank peer, bool loses_messages, bool is_not
   if (!out) return;
   std::exchange(out->to.peers[node.rank()].out, nullptr)->packets.clear();
   if (loses_messages) out->packets.clear();
+  for (Node::Peer* end : {&node.peers[peer], &out->to.peers[node.rank()]}) end->was_linked = end->is_wanted;
   dial(node, peer, 5ms);
   if (is_noticed) dial(out->to, node.rank(), 5ms);
 }

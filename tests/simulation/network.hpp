@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "simulation/timeline.hpp"
@@ -37,24 +38,30 @@ class Network {
   /// Other computers now dial its successor. It can still dial them.
   void retire(Computer computer) { retired_.insert(computer); }
 
+  /// Whether one of its transports has a link to `peer`, or is opening one.
+  static bool has_or_calls(const Transport& transport, Rank peer);
+
   void cut(const std::vector<Route>& routes);
   void heal(const std::vector<Route>& routes);
   void reset_links_of(const Actor& actor);
   void set_weather(const Weather& weather) { weather_ = weather; }
+  /// Between machines, as a firewall would.
+  void block_datagrams() { blocks_datagrams_ = true; }
 
  private:
   struct Pipe;
   using PipePointer = std::shared_ptr<Pipe>;
 
   void send(Node& from, Rank to, Bytes message);
+  void send_datagram(const Node& from, Rank to, Bytes message);
   void transmit(const PipePointer& pipe, std::optional<Bytes> message);
   void deliver_due(const PipePointer& pipe);
-  void deliver_astray(const Node& from, Rank to, Bytes message);
+  void deliver_astray(const Node& from, Rank to, Bytes message, Duration longest_delay);
   void dial(Node& node, Rank peer, Duration backoff);
   void try_link(Node& node, Rank peer, Duration backoff);
   void open_pipe(Node& from, Node& to);
   void close_link(Node& node, Rank peer, bool loses_messages, bool is_noticed = true);
-  Node* listener(const Node& caller, Rank rank) const;
+  Node* listener(const Node& caller, Rank rank);
   bool is_cut(const Node& from, const Node& to) const;
   bool strikes(unsigned one_in) { return one_in != 0 && timeline_.chance().one_in(one_in); }
 
@@ -63,6 +70,8 @@ class Network {
   std::size_t socket_buffer_bytes_;
   Weather weather_;
   std::vector<std::unique_ptr<Node>> nodes_;
+  std::map<Rank, std::vector<Node*>> nodes_of_rank_;
+  bool blocks_datagrams_ = false;
   std::multiset<Route> cuts_;
   std::set<Computer> retired_;
 };

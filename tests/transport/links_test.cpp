@@ -60,7 +60,7 @@ TEST_P(Links, AreNotOpenedByACallThatWasGivenUp) {
   ASSERT_EQ(listen(busy.get(), 16), 0);
   send(*pair.ends[0], 1, {});
   ASSERT_EQ(open_descriptors().size(), idle + 2);
-  pair.ends[0]->stop_calling(1);
+  pair.ends[0]->hang_up(1);
   EXPECT_EQ(open_descriptors().size(), idle + 1);
   EXPECT_EQ(pair.ends[0]->backlog(1), 0);
 
@@ -69,15 +69,47 @@ TEST_P(Links, AreNotOpenedByACallThatWasGivenUp) {
   EXPECT_EQ(pair.links(0), 0);
   ASSERT_TRUE(pair.passes(0));
   EXPECT_EQ(pair.boxes[1].messages[0].size(), 1);
-  pair.ends[0]->stop_calling(1);
-  EXPECT_TRUE(pair.passes(0));
-  EXPECT_EQ(pair.links(0), 1);
 }
 
-TEST_P(Links, ComeBackAfterARestartWithNothingSent) {
+TEST_P(Links, AreClosedOnlyByTheEndThatOpenedThemUntilTheNextMessage) {
+  for (const Rank rank : {0, 1}) pair.start(rank);
+  const std::size_t idle = open_descriptors().size();
+  for (const Rank caller : {0, 1}) {
+    ASSERT_TRUE(pair.passes(caller));
+    pair.ends[1 - caller]->hang_up(caller);
+    ASSERT_TRUE(pair.passes(1 - caller));
+    pair.ends[caller]->hang_up(1 - caller);
+    pair.serve_for(100ms);
+    EXPECT_EQ(open_descriptors().size(), idle);
+    EXPECT_EQ(pair.links(0), caller + 1);
+  }
+}
+
+TEST_P(Links, AreNotNeededForADatagramWhichOnlyItsOwnRunAccepts) {
+  pair.start(1);
+  const auto send_from_run = [&](Digest run, std::byte secret, const Bytes& message) {
+    pair.start(0, [&](TcpOptions& options) {
+      options.run = run;
+      options.secret.back() = secret;
+    });
+    pair.ends[0]->send_datagram(1, message);
+  };
+  send_from_run(2, std::byte{7}, pattern(10, 0));
+  send_from_run(1, std::byte{8}, pattern(10, 1));
+  send_from_run(1, std::byte{7}, pattern(max_datagram_bytes, 2));
+  const std::vector<Bytes>& received = pair.boxes[1].messages[0];
+  ASSERT_TRUE(pair.serve([&] { return !received.empty(); }));
+  EXPECT_TRUE(received.size() == 1 && received[0] == pattern(max_datagram_bytes, 2));
+  EXPECT_EQ(pair.links(0) + pair.links(1), 0);
+}
+
+TEST_P(Links, ComeBackWhenTheCalledEndRestarts) {
   pair.connect();
   for (const Rank rank : {0, 1, 1, 0}) {
     const int before = pair.links(1 - rank);
+    pair.ends[rank].reset();
+    pair.serve_for(10ms);
+    send(*pair.ends[1 - rank], rank, {});  // so this end is the one that keeps the link up
     pair.start(rank);
     EXPECT_TRUE(pair.serve([&] { return pair.links(rank) == 1 && pair.links(1 - rank) == before + 1; }));
     EXPECT_TRUE(pair.passes(0) && pair.passes(1));

@@ -31,7 +31,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       plan_(layout_.routed(transport.rank())),
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
-      watch_(roster_, layout_, transport.machines(), options),
+      watch_(roster_, scheduler, transport.machines(), options),
       ending_(roster_, scheduler, options.timeout),
       pump_(transport, scheduler, *this) {
   roster_.repeat_greetings();
@@ -226,6 +226,7 @@ Liveness Member::liveness() const {
   const Pump::Lock lock = pump_.lock();
   Liveness liveness{roster_.joined(), watch_.done_step(), {}, {}, failure_ != nullptr, watch_.saved_step()};
   if (ending_.verdict() && ending_.verdict()->cause != Verdict::Cause::finished) liveness.failed = true;
+  liveness.datagrams_blocked = watch_.are_datagrams_blocked();
   if (const auto& stall = watch_.stall()) {
     const Wait& wait = waits_[index_of(stall->channel)];
     if (wait.blocked && (wait.count == stall->wait || watch_.stall_persists())) {
@@ -257,11 +258,12 @@ void Member::dispatch(Rank from, const Message& message) {
     on_verdict(from, decode_verdict(message.payload, layout_.size()));
   } else if (ending_.verdict()) {
     if (header.kind == Kind::status) ending_.tell(from, false);
+  } else if (header.kind == Kind::answer) {
+    watch_.on_answer(from);
   } else if (header.kind == Kind::status) {
     const Status status = decode_status(message.payload, layout_.size());
     watch_.on_status(from, status, of_this_epoch, blocked_channels());
-    if (status.wants_reply && status.blocked_channels != 0)
-      streams_.query(from);  // is it waiting for a lost one?
+    if (status.awaits) streams_.query(from);  // is it waiting for a lost one?
   } else if (of_this_epoch) {
     const Channel channel = channel_of(header.lane);
     if (channel != Channel::main || header.kind == Kind::fragment) pump_.hasten();
@@ -302,7 +304,7 @@ void Member::on_tick(Duration elapsed) {
     roster_.age_claims(Watch::probe_period);
     roster_.repeat_greetings();
     ending_.repeat();
-    if (!ending_.verdict()) streams_.query_overdue(watch_.stall() ? 0 : ack_patience);
+    if (!ending_.verdict()) streams_.query_overdue(watch_.is_suspicious() ? 0 : ack_patience);
   }
   if (ending_.verdict()) return;
   const std::vector<Rank> unresponsive = watch_.stall() ? streams_.unresponsive() : std::vector<Rank>{};

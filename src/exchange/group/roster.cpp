@@ -80,6 +80,8 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
   const std::optional<Message> message = unseal(bytes, run_, from, rank_);
   if (!message) return std::nullopt;
   const Header& header = message->header;
+  if (header.kind == Kind::knock) transmit(from, 0, header_of(Kind::answer), {});
+  if (header.kind >= Kind::knock) return header.kind == Kind::answer ? message : std::nullopt;
   const bool from_known = header.from == peers_[from].incarnation;
   if (from_known) refute_claim(from);
 
@@ -243,7 +245,7 @@ void Roster::transmit(Rank to, Incarnation incarnation, Header header, ByteView 
   header.from = incarnation_;
   header.to = incarnation;
   const std::array parts{seal(header, payload, rank_, to), payload};
-  transport_.send(to, parts);
+  header.kind >= Kind::knock ? transport_.send_datagram(to, parts[0]) : transport_.send(to, parts);
 }
 
 }  // namespace spikemux::group

@@ -37,7 +37,7 @@ class Roster {
   bool shares_machine(Rank rank) const;
   bool is_neighbour(Rank peer) const { return peers_[peer].is_neighbour; }
   bool is_vacant(Rank peer) const { return transport_.is_vacant(peer); }
-  void stop_calling(Rank peer) { transport_.stop_calling(peer); }
+  void hang_up(Rank peer) { transport_.hang_up(peer); }
   /// Whether the process known as `peer` is the one to share this epoch's streams with.
   bool is_partner(Rank peer) const {
     return knows(peer) && (is_neighbour(peer) || peers_[peer].joined == epoch_);
@@ -60,6 +60,7 @@ class Roster {
   /// Sends to a known peer, or else greets it. Fills in the header's run, epoch and incarnations.
   void post(Rank to, Header header, ByteView payload = {});
   void post(Rank to, Kind kind, ByteView payload);
+  void knock(Rank at) { transmit(at, 0, {.kind = Kind::knock}, {}); }
   /// Asks who has the rank now, and what it has joined.
   void introduce(Rank to) { greet_once(to, peers_[to].incarnation); }
   /// Tells the neighbours that this process's launcher started that they were replaced with it.

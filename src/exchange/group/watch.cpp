@@ -1,58 +1,34 @@
 #include "exchange/group/watch.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
+
+#include "exchange/group/pump.hpp"
 
 namespace spikemux::group {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration longest_tick = 200ms;
 constexpr Duration stalled_after = 200ms;
-constexpr Duration late_after = 250ms;
-constexpr Duration silent_after = 600ms;
-/// Well short of that, so that a peer that has stopped hearing is no longer believed when it starts accusing.
-constexpr Duration fresh_for = 400ms;
-constexpr Duration slow_named_after = 1s;
+/// In an alarm a sign makes a hop in each tick, and has ten at most to make.
+constexpr Duration spreads_within = 8 * Pump::tick;
+/// Knocks have had one turn by then.
+constexpr Duration missing_after = 2 * spreads_within;
+/// After a cut or a pause, links come back and ranks catch up within this long.
+constexpr Duration settles_within = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
 /// Longer than a launcher takes to start a rank again.
 constexpr Duration departed_after = 2s;
-constexpr Duration links_heal_within = 1s;
-/// This bounds the links that one process of a large run opens to look behind late peers.
-constexpr std::size_t extra_peers = 16;
-/// After the first accusation, witnesses have this long to be heard.
-constexpr Duration witnesses_heard_after = 500ms;
+
 /// Of the peers that a direct exchange waits for. The rest have neighbours to watch them.
 constexpr std::size_t max_probed_strangers = 16;
-/// Up to here a process with a late peer may as well probe all others.
-constexpr Rank small_run = 64;
-/// A new link's first round trip can take two ticks on an idle machine.
-constexpr Duration usual_delay = 100ms;
-constexpr Duration longest_slack = 5s;
-constexpr Duration whole_lists_period = 200ms;
-constexpr std::size_t max_slow = 64;
-
-/// A renewal takes up to one period for each stage that it crosses.
-Duration accusation_lifetime(const Layout& layout) {
-  return Watch::probe_period * static_cast<int>(layout.routed(0).size() + 3);
-}
-
-bool has(const std::vector<Rank>& ranks, Rank rank) {
-  return std::find(ranks.begin(), ranks.end(), rank) != ranks.end();
-}
-
-bool names(const std::vector<Accusation>& words, Rank rank) {
-  return std::any_of(words.begin(), words.end(),
-                     [&](const Accusation& word) { return word.rank == rank && !word.is_withdrawn; });
-}
-
-void sort_unique(std::vector<Rank>& ranks) {
-  std::sort(ranks.begin(), ranks.end());
-  ranks.erase(std::unique(ranks.begin(), ranks.end()), ranks.end());
-}
+/// The ranks that hear of each other knock at each other rank once in so many ticks.
+constexpr unsigned knock_turns = spreads_within / Pump::tick;
+constexpr unsigned finds_in_a_tick = 2;
+constexpr std::size_t max_finds = 8;
+constexpr unsigned datagram_tests = 40;
 
 }  // namespace
 
@@ -62,258 +38,265 @@ std::uint8_t blocked_channels(const Activities& activities) {
   return bits;
 }
 
-Watch::Watch(Roster& roster, const Layout& layout, const Machines& machines,
+Watch::Watch(Roster& roster, Scheduler& scheduler, const Machines& machines,
              const CommunicatorOptions& options)
     : roster_(roster),
-      layout_(layout),
+      scheduler_(scheduler),
       machines_(machines),
       timeout_(options.timeout),
       progress_timeout_(options.progress_timeout),
-      search_(machines, roster.rank()),
-      silent_(accusation_lifetime(layout), layout.size()),
-      slow_(accusation_lifetime(layout), max_slow),
-      witnesses_(accusation_lifetime(layout), layout.size()) {}
+      signs_(machines.processes(), scheduler.now()) {}
 
 std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
                                             const std::vector<Rank>& unresponsive) {
-  clock_ += std::min(elapsed, longest_tick);
-  if (roster_.joined() == 0) starting_at_ = clock_;
+  clock_ += std::min(elapsed, stalled_after);
+  // Signs are old after this process's own pause, through nobody else's fault.
+  if (alarmed_since_ && elapsed > spreads_within) alarmed_since_ = clock_;
+  blocked_channels_ = blocked_channels(activities);
   find_stall(activities);
-  measure_slack();
-  choose_watched(activities, unresponsive);
-  accuse();
-  bear_witness();
-  if (2 * silent().size() >= layout_.size()) outnumbered_until_ = clock_ + links_heal_within;
+  choose_needed(activities, unresponsive);
+  test_datagrams();
+  if (needed_.empty()) return std::nullopt;
 
-  probe(blocked_channels(activities));
-  search(blocked_channels(activities));
+  measure_slack();
+  renew_signs();
+  judge_links();
+  read_signs();
+  let_finds_go();
+  if (elapsed < stalled_after) knock();  // on an overloaded machine that would only add to the load
+  probe();
   return check_limits();
 }
 
 // A background channel's wait holds the run up only while the main channel stands still too.
 void Watch::find_stall(const Activities& activities) {
   const bool persists = stall_persists();
-  const bool was_stalled = std::exchange(stall_, std::nullopt).has_value();
+  stall_.reset();
   for (std::size_t i = 0; i < channel_count; ++i) {
     if (!persists && std::exchange(waits_seen_[i], activities[i].waits) != activities[i].waits) {
       unchanged_since_[i] = clock_;
     }
     const Duration since = std::max(unchanged_since_[i], unchanged_since_[index_of(Channel::main)]);
     if (!stall_ && activities[i].blocked && clock_ - since >= stalled_after) {
-      stall_ = Stall{static_cast<Channel>(i), waits_seen_[i], since, done_step()};
-      missing_ = activities[i].missing;
-      sort_unique(missing_);
+      stall_ = Stall{static_cast<Channel>(i), waits_seen_[i], since, done_step_};
+      awaited_ = activities[i].missing;
+      std::ranges::sort(awaited_);
+      awaited_.erase(std::unique(awaited_.begin(), awaited_.end()), awaited_.end());
     }
-  }
-  if ((was_stalled && !stall_) || unchanged_since_[index_of(Channel::main)] == clock_) {  // all that is over
-    silent_.clear();
-    slow_.clear();
-    witnesses_.clear();
   }
 }
 
-void Watch::choose_watched(const Activities& activities, const std::vector<Rank>& unresponsive) {
-  std::vector<Rank> ranks;
+bool Watch::is_suspicious() const { return alarmed_since_ || waited() >= missing_after; }
+
+bool Watch::stall_persists() const {
+  return stall_ && (links_ != RankState::quiet || !silent_.empty()) && done_step_ == stall_->done_step;
+}
+
+void Watch::choose_needed(const Activities& activities, const std::vector<Rank>& unresponsive) {
+  std::set<Rank> ranks;
   const auto add = [&](const std::vector<Rank>& more) {
-    ranks.insert(ranks.end(), more.begin(), more.begin() + std::min(more.size(), max_probed_strangers));
+    ranks.insert(more.begin(), more.begin() + std::min(more.size(), max_probed_strangers));
   };
-  if (stall_) {
-    ranks = roster_.neighbours();
-    if (!is_small()) look_behind_late_peers(ranks);  // strangers have their own neighbours for that
-    add(unresponsive);
-    // To let go of one would lose a way around, or withdraw everybody's word that it is silent.
-    if (looks_behind(roster_.neighbours())) ranks.insert(ranks.end(), watched_.begin(), watched_.end());
-  }
+  if (is_suspicious()) ranks.insert(roster_.neighbours().begin(), roster_.neighbours().end());
+  add(unresponsive);
   for (std::size_t i = 0; i < channel_count; ++i) {
     if (clock_ - unchanged_since_[i] >= stalled_after) add(activities[i].missing);
   }
-  const auto is_late_peer = [&](Rank rank) { return is_late(rank); };
-  if (stall_ && is_small() && std::any_of(ranks.begin(), ranks.end(), is_late_peer)) {
-    ranks.resize(layout_.size());
-    std::iota(ranks.begin(), ranks.end(), 0);
+  ranks.erase(roster_.rank());
+  for (const Rank rank : needed_) {
+    if (!ranks.contains(rank)) peers_[rank].unanswered_since.reset();
   }
-  ranks.erase(std::remove(ranks.begin(), ranks.end(), roster_.rank()), ranks.end());
-  sort_unique(ranks);
-  for (const Rank rank : watched_) {
-    if (!std::binary_search(ranks.begin(), ranks.end(), rank)) peers_[rank].unanswered_since.reset();
-  }
-  watched_ = std::move(ranks);
+  needed_ = std::move(ranks);
+  if (!stall_) links_ = RankState::quiet;
 }
 
-// On an overloaded machine or network every peer is late, and more links and probes would make that worse.
+// On an overloaded machine or network every peer is late, and an alarm would make that worse.
 void Watch::measure_slack() {
-  std::vector<Duration> delays;
-  for (const Rank rank : watched_) {
+  std::vector<Duration> times;
+  for (const Rank rank : needed_) {
     const Peer& peer = peers_[rank];
-    if (stall_ && peer.answered && *peer.answered > stall_->since) delays.push_back(peer.last_delay);
+    if (clock_ - peer.answered < settles_within) times.push_back(peer.round_trip);
   }
-  const auto median = delays.begin() + (std::max<std::size_t>(delays.size(), 1) - 1) / 2;
-  std::nth_element(delays.begin(), median, delays.end());
-  slack_ = delays.empty() ? Duration{} : std::clamp(2 * (*median - usual_delay), Duration{}, longest_slack);
+  std::ranges::sort(times);
+  slack_ = times.empty() ? 0s : 2 * std::max<Duration>(times[(times.size() - 1) / 2] - Pump::tick, 0s);
 }
 
-// The neighbours of a late peer form a ring, and each probes the next few that might answer.
-void Watch::look_behind_late_peers(std::vector<Rank>& ranks) {
-  const auto is_remote = [&](Rank rank) { return machines_.of(rank) != machines_.of(roster_.rank()); };
-  const auto is_lost = [&](Rank rank) { return is_remote(rank) && is_late(rank); };
-  const bool is_cut_off = 2 * std::count_if(ranks.begin(), ranks.end(), is_lost) >
-                          std::count_if(ranks.begin(), ranks.end(), is_remote);
-  const std::size_t limit = ranks.size() + extra_peers;
-  for (std::size_t i = 0; i < ranks.size(); ++i) {
-    if (!is_worth_looking_behind(ranks[i])) continue;
-    const std::vector<Rank>& ring = ring_around(ranks[i]);
-    std::size_t span = is_cut_off ? ring.size() : 2;
-    for (std::size_t j = 0; j < std::min(span, ring.size()) && ranks.size() < limit; ++j) {
-      if (is_late(ring[j])) span += 4;
-      if (!has(ranks, ring[j])) ranks.push_back(ring[j]);
-    }
-    if (is_remote(ranks[i])) continue;
-    // Those behind a local peer may have no other link, and a word must get round the ring before it fades.
-    for (std::size_t j = 3; j < ring.size() && ranks.size() < limit; j = 2 * j + 1) {
-      if (!has(ranks, ring[j])) ranks.push_back(ring[j]);
-    }
-  }
-}
-
-// While a large run starts, most peers can be late. Calling yet other machines would not help, and on a
-// crowded machine it would take time from those that are starting. The last to start need a while to answer.
-bool Watch::is_worth_looking_behind(Rank rank) {
-  if (clock_ - starting_at_ >= late_after) return is_late(rank);
-  const Machine here = machines_.of(roster_.rank());
-  const Duration patience = machines_.ranks_on(here).size() > small_run ? silent_after : late_after;
-  return machines_.of(rank) == here && unanswered_for(rank) >= patience + slack_;
-}
-
-bool Watch::looks_behind(const std::vector<Rank>& ranks) {
-  return !is_small() &&
-         std::any_of(ranks.begin(), ranks.end(), [&](Rank rank) { return is_worth_looking_behind(rank); });
-}
-
-const std::vector<Rank>& Watch::ring_around(Rank rank) {
-  std::vector<Rank>& ring = peers_[rank].ring;
-  if (ring.empty()) {
-    ring = layout_.neighbours(rank);
-    // Machines mostly fail whole. If another machine's leader has failed alone, those behind it will call.
-    const Machine machine = machines_.of(rank);
-    if (machine != machines_.of(roster_.rank()) && machines_.ranks_on(machine).front() == rank) {
-      std::erase_if(ring, [&](Rank other) { return machines_.of(other) == machine; });
-    }
-    std::rotate(ring.begin(), std::upper_bound(ring.begin(), ring.end(), roster_.rank()), ring.end());
-  }
-  return ring;
-}
+Duration Watch::with_slack(Duration usual) const { return usual + 4 * slack_; }
 
 Duration Watch::unanswered_for(Rank rank) { return clock_ - peers_[rank].unanswered_since.value_or(clock_); }
 
-void Watch::accuse() {
-  std::vector<Rank> silent;
-  for (const Rank rank : watched_) {
-    const Duration limit = stall_ ? std::min(silent_after + slack_, timeout_) : timeout_;
-    if (unanswered_for(rank) >= limit) silent.push_back(rank);
+void Watch::judge_links() {
+  links_ = RankState::quiet;
+  if (!stall_) return;
+  for (const Rank rank : needed_) {
+    const Duration unanswered = unanswered_for(rank);
+    if (unanswered < probe_period + slack_) continue;
+    const bool has_lived_on = unanswered - signs_.age(rank) >= with_slack(spreads_within);
+    const bool is_cut = has_lived_on && clock_ - peers_[rank].missed >= settles_within;
+    links_ = std::max(links_, is_cut ? RankState::cut : RankState::alarmed);
   }
-  silent_.renew(std::move(silent), clock_);
+  renew_signs();
+}
 
-  std::vector<Rank> slow;
-  for (const Rank rank : missing_) {
-    if (stall_ && is_slow(rank)) slow.push_back(rank);
+void Watch::renew_signs() {
+  RankState state = links_;
+  for (std::size_t i = 0; i < channel_count && state == RankState::quiet; ++i) {
+    // Stuck on an earlier channel, it may never have come to start its task on this one.
+    if (clock_ < awaited_until_[i] && blocked_channels_ % (2U << i) == 0) state = RankState::slow;
   }
-  slow_.renew(std::move(slow), clock_);
+  signs_.renew(roster_.rank(), state, scheduler_.now());
 }
 
-void Watch::bear_witness() {
-  (silent_.is_empty() ? nobody_silent_at_ : somebody_silent_at_) = clock_;
-  if (is_small()) return;
-  const bool is_accused_relay = silent_.has(roster_.rank()) && roster_.neighbours().size() > 1;
-  const bool is_witness = looks_behind(watched_) || clock_ < witness_until_ || is_accused_relay;
-  witnesses_.renew(std::vector<Rank>(is_witness ? 1 : 0, roster_.rank()), clock_);
-}
-
-// A knock accuses nobody. Half of the run can also seem missing while it starts, or when new links are slow
-// to open, so a process searches only if it has lost a neighbour that it once had.
-void Watch::search(std::uint8_t blocked_channels) {
-  const bool leads = machines_.ranks_on(machines_.of(roster_.rank())).front() == roster_.rank();
-  const bool may_search =
-      leads && stall_ && roster_.joined() != 0 && !silent_.is_empty() && looks_behind(roster_.neighbours());
-  const std::vector<Rank> ranks = search_.choose(may_search ? out_of_reach() : std::vector<Rank>(), clock_);
-  for (const Rank rank : std::exchange(knocked_, ranks)) {
-    if (!has(ranks, rank) && !has(watched_, rank)) roster_.stop_calling(rank);
+void Watch::read_signs() {
+  const Duration limit = with_slack(missing_after);
+  silent_ = signs_.in_state(RankState::cut, limit);
+  if (silent_.empty() && signs_.in_state(RankState::alarmed, limit).empty()) {
+    alarmed_since_.reset();
+  } else if (!alarmed_since_) {
+    alarmed_since_ = clock_;
+  } else if (clock_ - *alarmed_since_ >= limit) {
+    const std::vector<Rank> missing = signs_.older_than(limit);
+    for (const Rank rank : needed_) {
+      if (std::ranges::binary_search(missing, rank)) peers_[rank].missed = clock_;
+    }
+    silent_.insert(silent_.end(), missing.begin(), missing.end());
+    std::ranges::sort(silent_);
   }
-  for (const Rank rank : ranks) {
-    std::optional<Duration>& probed = peers_[rank].probed;
-    if (has(watched_, rank) || (probed && clock_ - *probed < probe_period)) continue;
-    send_status(rank, blocked_channels, true);
-    probed = clock_;
+  if (!silent_.empty()) somebody_silent_at_ = clock_;
+  const bool is_somebody_slow = !signs_.in_state(RankState::slow, waited()).empty();
+  has_news_ |= is_somebody_slow > std::exchange(is_somebody_slow_, is_somebody_slow);
+}
+
+void Watch::let_finds_go() {
+  std::erase_if(found_, [&](Rank rank) {
+    if (alarmed_since_ && unanswered_for(rank) < with_slack(missing_after)) return false;
+    if (needed_.contains(rank)) return true;
+    peers_[rank].unanswered_since.reset();
+    roster_.hang_up(rank);
+    return true;
+  });
+  finds_left_ = 0;
+}
+
+// Those that hear of each other share the work: with one rank missing, all together send 2.5 knocks a second.
+void Watch::knock() {
+  const Duration limit = with_slack(spreads_within);
+  if (!alarmed_since_ || clock_ - *alarmed_since_ < limit) return;
+  finds_left_ = finds_in_a_tick;
+
+  const std::vector<Rank> unheard = signs_.older_than(limit);
+  const std::size_t heard = machines_.processes() - unheard.size();
+  const std::size_t place =
+      roster_.rank() - (std::ranges::lower_bound(unheard, roster_.rank()) - unheard.begin());
+  const std::size_t stride = heard * knock_turns;
+  for (std::size_t i = (place * knock_turns + knock_turn_++) % stride; i < unheard.size(); i += stride) {
+    are_datagrams_blocked() ? send_status(unheard[i], true) : roster_.knock(unheard[i]);
   }
 }
 
-// Whoever is heard during a search may be the only way to another part of this side.
-void Watch::keep_in_touch(Rank peer) {
-  if (knocked_.empty() || has(watched_, peer)) return;
-  watched_.insert(std::lower_bound(watched_.begin(), watched_.end(), peer), peer);
+void Watch::on_answer(Rank from) {
+  do_datagrams_pass_ |= !roster_.shares_machine(from);
+  take_up(from);
 }
 
-bool Watch::is_small() const { return layout_.size() <= small_run; }
-
-// One on the other side would accuse the witnesses on this one. Its word on itself shows that the lists are
-// whole.
-bool Watch::is_from_this_side(Rank from, const Status& status) const {
-  bool accuses = false;
-  for (const Accusation& word : status.silent) {
-    if (witnesses_.has(word.rank)) return false;
-    accuses |= !word.is_withdrawn;
-  }
-  return accuses && names(status.witnesses, from);
+void Watch::take_up(Rank found) {
+  if (finds_left_ == 0 || found_.size() == max_finds || signs_.age(found) < spreads_within) return;
+  if (needed_.contains(found) || !found_.insert(found).second) return;
+  --finds_left_;
+  send_status(found, true);
 }
 
-bool Watch::is_late(Rank rank) { return unanswered_for(rank) >= late_after + slack_; }
-
-bool Watch::is_slow(Rank rank) const {
-  const auto found = peers_.find(rank);
-  if (found == peers_.end()) return false;
-  const Peer& peer = found->second;
-  const bool answers = peer.answered > stall_->since && clock_ - *peer.answered < 2 * (silent_after + slack_);
-  // Stuck on an earlier channel, it may never have come to start its task on this one.
-  return answers && peer.blocked_channels % (2U << index_of(stall_->channel)) == 0;
+// A firewall that lets only TCP through would hide the ranks behind a missing one. So each process knocks at
+// the next machine while all is well, and if that never answers, it calls where it would knock.
+void Watch::test_datagrams() {
+  if (machines_.count() == 1 || roster_.joined() == 0 || alarmed_since_) return;
+  if (do_datagrams_pass_ || are_datagrams_blocked() || unanswered_tests_++ % knock_turns != 0) return;
+  const auto next = machines_.ranks_on((machines_.of(roster_.rank()) + 1) % machines_.count());
+  roster_.knock(next[roster_.rank() % next.size()]);
 }
 
-// News can come in every tick. While the lists are long, they go out whole only about once a probe period.
-void Watch::send_status(Rank to, std::uint8_t blocked_channels, bool wants_reply) {
-  Peer& peer = peers_[to];
-  const bool is_long = silent_.words() + witnesses_.words() > small_run;
-  const bool tells_all = !is_long || peer.echo == 0 || clock_ - peer.told_all >= whole_lists_period;
-  const Duration since = tells_all ? Duration{} : peer.told;
-  peer.told = clock_;
-  if (tells_all) peer.told_all = clock_;
-
-  const bool is_spared = clock_ < peer.spared_until;
-  stamp_ = std::max<std::uint64_t>(stamp_ + 1, clock_.count());
-  const Status status{.stamp = stamp_,
-                      .echo = peer.stamp,
-                      .done_step = done_step(),
-                      .saved_step = saved_step_,
-                      .blocked_channels = blocked_channels,
-                      .wants_reply = wants_reply,
-                      .silent = is_spared ? std::vector<Accusation>() : silent_.to_send(clock_, since),
-                      .slow = slow_.to_send(clock_, since),
-                      .witnesses = is_spared ? std::vector<Accusation>() : witnesses_.to_send(clock_, since)};
-  roster_.post(to, Kind::status, encode(status));
+bool Watch::are_datagrams_blocked() const {
+  return !do_datagrams_pass_ && unanswered_tests_ == datagram_tests;
 }
 
-void Watch::probe(std::uint8_t blocked_channels) {
-  // In a large run the slow ranks change all the time while it builds or loads. That is not worth messages.
-  has_news_ |= silent_.take_news() || (slow_.take_news() && (is_small() || slow_.ranks().size() == 1));
-  has_news_ |= !silent_.is_empty() && witnesses_.take_news();
-  const bool has_news = std::exchange(has_news_, false) && stall_;
-  for (const Rank rank : watched_) {
+std::vector<Rank> Watch::watched() const {
+  std::vector<Rank> ranks;
+  std::ranges::set_union(needed_, found_, std::back_inserter(ranks));
+  return ranks;
+}
+
+void Watch::probe() {
+  const bool has_news = std::exchange(has_news_, false) && is_suspicious();
+  for (const Rank rank : watched()) {
     Peer& peer = peers_[rank];
-    const auto is_recent = [&](std::optional<Duration> time) {
-      return time && clock_ - *time < probe_period;
-    };
-    if (!has_news && (is_recent(peer.probed) || is_recent(peer.answered))) continue;
-    send_status(rank, blocked_channels, true);
+    const bool is_due = clock_ - std::max(peer.probed, peer.answered) >= probe_period;
+    const bool takes_the_lead = std::exchange(peer.has_probed, false) && rank < roster_.rank();
+    const bool is_urgent = has_news || (alarmed_since_ && !peer.unanswered_since && !takes_the_lead);
+    if (!is_due && !is_urgent) continue;
+    send_status(rank, true);
     peer.probed = clock_;
     if (!peer.unanswered_since) peer.unanswered_since = clock_;
   }
+}
+
+void Watch::send_status(Rank to, bool wants_reply) {
+  const Peer& peer = peers_[to];
+  const TimePoint now = scheduler_.now();
+  stamp_ = std::max<std::uint64_t>(stamp_ + 1, Duration(now.time_since_epoch()).count());
+  const bool awaits = stall_ && std::ranges::binary_search(awaited_, to);
+  renew_signs();
+  const Status status{.stamp = stamp_,
+                      .echo = peer.stamp,
+                      .echo_held = now - peer.stamp_came,
+                      .done_step = done_step_,
+                      .saved_step = saved_step_,
+                      .awaits = awaits ? std::optional(stall_->channel) : std::nullopt,
+                      .wants_reply = wants_reply,
+                      .signs = {signs_.all().begin(), signs_.all().end()}};
+  roster_.post(to, Kind::status, encode(status));
+}
+
+void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels) {
+  Peer& peer = peers_[from];
+  if (status.stamp <= peer.stamp) return;  // late, or a duplicate
+  peer.stamp = status.stamp;
+  peer.stamp_came = scheduler_.now();
+  peer.has_probed |= status.wants_reply;
+  blocked_channels_ = blocked_channels;
+  if (status.awaits) awaited_until_[index_of(*status.awaits)] = clock_ + with_slack(missing_after);
+
+  if (of_this_epoch && status.done_step > done_step_) {
+    set_done_step(status.done_step);
+    has_news_ = true;
+  }
+  if (done_step_ == 0 || (of_this_epoch && status.done_step > 0)) note_saved_step(status.saved_step);
+
+  // Only a round trip counts: a peer that talks but does not hear is missing too.
+  if (status.echo > peer.echo && status.echo <= stamp_) {
+    const Duration echo_age = peer.stamp_came.time_since_epoch() - Duration(status.echo);
+    peer.echo = status.echo;
+    peer.round_trip = std::max<Duration>(echo_age - status.echo_held, 0s);
+    peer.answered = clock_;
+    peer.unanswered_since.reset();
+    if (are_datagrams_blocked() && !status.wants_reply) take_up(from);
+    renew_signs();
+    // The echo may be left from an earlier stall, so the signs are no newer than what the peer last heard.
+    signs_.merge(status.signs, std::max(peer.round_trip, echo_age - 2 * Pump::tick));
+    if (!alarmed_since_) read_signs();
+  }
+  if (status.wants_reply) send_status(from, false);
+}
+
+void Watch::on_contact(Rank peer) {
+  const auto found = peers_.find(peer);
+  if (found == peers_.end()) return;
+  found->second.probed = long_ago;
+  found->second.stamp = 0;  // a new process may have another clock
+}
+
+void Watch::set_done_step(Step step) {
+  if (done_step_ == 0 && step > 0) saved_step_ = 0;
+  done_step_ = step;
 }
 
 void Watch::note_saved_step(Step step) {
@@ -321,81 +304,25 @@ void Watch::note_saved_step(Step step) {
   saved_step_ = std::max(saved_step_, step);
 }
 
-void Watch::on_contact(Rank peer) {
-  keep_in_touch(peer);
-  const auto found = peers_.find(peer);
-  if (found == peers_.end()) return;
-  found->second.probed.reset();
-  found->second.stamp = 0;  // a new process starts its clock anew
-}
-
-void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels) {
-  Peer& peer = peers_[from];
-  if (status.stamp <= peer.stamp) return;  // late, or a duplicate
-  peer.stamp = status.stamp;
-  keep_in_touch(from);
-  if (clock_ - std::exchange(peer.heard, clock_) >= silent_after) {
-    peer.told_all = {};  // without a fresh echo, that was not believed
-    // On the smaller side of a cut that heals, the others that it accuses are about to answer too.
-    if (clock_ < outnumbered_until_) peer.spared_until = clock_ + links_heal_within;
-  }
-  if (!knocked_.empty() && is_from_this_side(from, status)) peer.spared_until = {};  // a find, not a heal
-  const Duration echo_age = clock_ - Duration(std::min(status.echo, stamp_));
-  if (status.echo > peer.echo && status.echo <= stamp_) {
-    peer.echo = status.echo;
-    peer.last_delay = status.wants_reply ? unanswered_for(from) : echo_age;
-    peer.answered = clock_;
-    peer.unanswered_since.reset();
-  }
-  if (of_this_epoch && status.done_step > done_step()) {
-    set_done_step(status.done_step);
-    has_news_ = true;
-  }
-  note_saved_step(status.saved_step);
-  // Without a fresh echo it was long under way, or its sender hears nobody and so accuses everybody.
-  if (status.echo != 0 && echo_age < fresh_for + slack_ / 2) {
-    peer.blocked_channels = status.blocked_channels;
-    silent_.merge(status.silent, clock_);
-    slow_.merge(status.slow, clock_);
-    witnesses_.merge(status.witnesses, clock_);
-  }
-  if (!roster_.is_neighbour(from) && names(status.witnesses, from)) {
-    const bool was_witness = std::exchange(witness_until_, clock_ + silent_after + slack_) > clock_;
-    if (!was_witness) bear_witness();  // in time for the reply
-  }
-  if (status.wants_reply) send_status(from, blocked_channels, false);
-}
-
 std::optional<Watch::Expiry> Watch::check_limits() {
-  for (const Rank rank : watched_) {
+  for (const Rank rank : needed_) {
     const bool may_have_left = allows_departures_ && roster_.is_vacant(rank);
     const Duration limit = may_have_left ? std::min(departed_after, timeout_) : timeout_;
-    if (unanswered_for(rank) >= limit && !silent_.is_empty()) return Expiry{true, silent(), limit};
+    if (unanswered_for(rank) >= limit)
+      return Expiry{true, silent_.empty() ? std::vector{rank} : silent_, limit};
   }
   if (!stall_ || waited() < progress_timeout_) return std::nullopt;
   const std::vector<Rank> ranks = culprits();
-  return Expiry{false, ranks.empty() ? missing_ : ranks, progress_timeout_};
-}
-
-std::vector<Rank> Watch::silent() const {
-  const bool infers =
-      !is_small() && !silent_.is_empty() && clock_ - nobody_silent_at_ >= witnesses_heard_after;
-  return infers ? out_of_reach() : silent_.ranks();
-}
-
-std::vector<Rank> Watch::out_of_reach() const {
-  if (!reach_) reach_.emplace(layout_);
-  std::vector<Rank> witnesses = witnesses_.ranks();
-  witnesses.push_back(roster_.rank());
-  return reach_->missing(silent_.ranks(), std::move(witnesses));
+  return Expiry{false, ranks.empty() ? awaited_ : ranks, progress_timeout_};
 }
 
 std::vector<Rank> Watch::culprits() const {
-  std::vector<Rank> ranks = silent();
-  if (ranks.empty() && clock_ - somebody_silent_at_ < probe_period) return ranks;  // all are catching up
-  // Those that look slow may only be waiting for silent ones, which take a while to show.
-  if (ranks.empty() && waited() >= slow_named_after) ranks = slow_.ranks();
-  return ranks.empty() && waited() >= deadlocked_after ? missing_ : ranks;
+  if (!silent_.empty()) return silent_;
+  // Ranks that look slow in an alarm may only be catching up, or waiting for silent ones yet to show.
+  const Duration unexplained = std::min(waited(), clock_ - somebody_silent_at_);
+  std::vector<Rank> ranks;
+  if (!alarmed_since_ && unexplained >= settles_within) ranks = signs_.in_state(RankState::slow, unexplained);
+  return ranks.empty() && unexplained >= deadlocked_after ? awaited_ : ranks;
 }
 
 }  // namespace spikemux::group

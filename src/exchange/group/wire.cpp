@@ -1,7 +1,5 @@
 #include "exchange/group/wire.hpp"
 
-#include <utility>
-
 namespace spikemux::group {
 namespace {
 
@@ -13,30 +11,6 @@ Digest checksum_of(ByteView header, ByteView payload, Rank from, Rank to) {
 
 void check_rank(Rank rank, Rank size) {
   if (rank >= size) throw FormatError("a message names a rank that the run does not have");
-}
-
-/// Keeps ages positive. A withdrawal's lies a little in the future.
-constexpr int age_bias_ms = 1000;
-
-/// In about three bytes each, as a stall can spread thousands.
-void write_accusations(ByteWriter& writer, const std::vector<Accusation>& ascending) {
-  writer.varint(ascending.size());
-  Rank previous = 0;
-  for (const Accusation& accusation : ascending) {
-    writer.varint(accusation.rank - std::exchange(previous, accusation.rank));
-    writer.varint(2 * (accusation.age_ms + age_bias_ms) + (accusation.is_withdrawn ? 1 : 0));
-  }
-}
-
-std::vector<Accusation> read_accusations(ByteReader& reader, Rank size) {
-  std::vector<Accusation> accusations;
-  Rank rank = 0;
-  for (std::uint64_t count = reader.varint(); count > 0; --count) {
-    check_rank(rank += static_cast<Rank>(reader.varint()), size);
-    const auto word = static_cast<std::uint16_t>(reader.varint());
-    accusations.push_back({rank, word / 2 - age_bias_ms, word % 2 != 0});
-  }
-  return accusations;
 }
 
 }  // namespace
@@ -52,7 +26,7 @@ std::optional<Message> unseal(ByteView bytes, std::uint64_t run, Rank from, Rank
   const Header& header = message.header;
   std::memcpy(static_cast<void*>(&message.header), bytes.data(), header_bytes);
   const bool valid = header.version == protocol_version && header.run == run && header.from != 0 &&
-                     header.kind <= Kind::verdict && header.lane < lane_count &&
+                     header.kind <= Kind::answer && header.lane < lane_count &&
                      header.checksum == checksum_of(bytes.first(header_bytes), message.payload, from, to);
   return valid ? std::optional(message) : std::nullopt;
 }
@@ -60,30 +34,30 @@ std::optional<Message> unseal(ByteView bytes, std::uint64_t run, Rank from, Rank
 Bytes encode(const Status& status) {
   Bytes bytes;
   ByteWriter writer(bytes);
-  writer.varint(status.stamp);
-  writer.varint(status.echo);
+  writer.put(status.stamp);
+  writer.put(status.echo);
+  writer.varint(status.echo_held.count());
   writer.put(status.done_step);
   writer.put(status.saved_step);
-  writer.put(status.blocked_channels);
+  writer.varint(status.awaits ? index_of(*status.awaits) : channel_count);
   writer.varint(status.wants_reply);
-  write_accusations(writer, status.silent);
-  write_accusations(writer, status.slow);
-  write_accusations(writer, status.witnesses);
+  writer.array(status.signs);
   return bytes;
 }
 
 Status decode_status(ByteView bytes, Rank size) {
   ByteReader reader(bytes);
   Status status;
-  status.stamp = reader.varint();
-  status.echo = reader.varint();
+  status.stamp = reader.get<std::uint64_t>();
+  status.echo = reader.get<std::uint64_t>();
+  status.echo_held = std::max(Duration(reader.varint()), Duration{});
   status.done_step = reader.get<Step>();
   status.saved_step = reader.get<Step>();
-  status.blocked_channels = reader.get<std::uint8_t>();
+  if (const auto channel = reader.varint(); channel < channel_count)
+    status.awaits = static_cast<Channel>(channel);
   status.wants_reply = reader.varint() != 0;
-  status.silent = read_accusations(reader, size);
-  status.slow = read_accusations(reader, size);
-  status.witnesses = read_accusations(reader, size);
+  status.signs = reader.array<Sign>();
+  if (status.signs.size() != size) throw FormatError("a status is for another number of ranks");
   return status;
 }
 

@@ -5,12 +5,13 @@
 #include <string>
 #include <vector>
 
+#include "exchange/group/life_signs.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::group {
 
-inline constexpr std::uint8_t protocol_version = 3;
+inline constexpr std::uint8_t protocol_version = 4;
 
 /// One start of a rank's process. Random, and never 0, which stands for "unknown".
 using Incarnation = std::uint32_t;
@@ -39,6 +40,8 @@ enum class Kind : std::uint8_t {
   dismissal,  ///< The receiver has been replaced.
   status,
   verdict,
+  knock,  ///< A datagram, like its answer. Neither needs or makes an acquaintance.
+  answer,
 };
 
 constexpr bool is_of_stream(Kind kind) { return kind <= Kind::gap; }
@@ -77,22 +80,15 @@ struct Hello {
   std::uint64_t replies_left = 0;
 };
 
-struct Accusation {
-  Rank rank = 0;
-  int age_ms = 0;  ///< Since a process last saw it for itself.
-  bool is_withdrawn = false;
-};
-
 struct Status {
   std::uint64_t stamp = 0;  ///< The sender's clock, in nanoseconds. It grows with each status.
   std::uint64_t echo = 0;   ///< The last stamp that the sender got from the receiver.
+  Duration echo_held{};     ///< Since it got that.
   Step done_step = 0;
   Step saved_step = 0;
-  std::uint8_t blocked_channels = 0;  ///< A bit for each.
+  std::optional<Channel> awaits;  ///< If the sender's stall is a wait for the receiver.
   bool wants_reply = false;
-  std::vector<Accusation> silent;
-  std::vector<Accusation> slow;
-  std::vector<Accusation> witnesses = {};  ///< See Reach.
+  std::vector<Sign> signs;  ///< By rank.
 };
 
 /// How the run ended.

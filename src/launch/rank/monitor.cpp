@@ -69,6 +69,9 @@ void Monitor::on_notice(const std::string& text) { say(text); }
 void Monitor::watch() {
   const Liveness liveness = refresh_status();
   progress_.update(status_.status(), liveness.waited, Clock::now());
+  if (liveness.datagrams_blocked && !std::exchange(has_told_of_datagrams_, true)) {
+    progress_.tell_of_blocked_datagrams();
+  }
   binding_.review(Clock::now());
   give_up_if_stuck(liveness);
   give_up_if_failed(liveness);

@@ -56,6 +56,7 @@ class Monitor final : public RunObserver {
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;
   bool stop_is_urgent_ = false;
+  bool has_told_of_datagrams_ = false;
 
   Histogram interval_times_;
   TimePoint interval_began_;

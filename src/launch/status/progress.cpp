@@ -46,6 +46,14 @@ void Progress::tell_of_start(Step step) const {
   if (shows_line_) say(fmt::format("going on from step {} ({:.10g} ms)", step, step * model_.step_ms));
 }
 
+void Progress::tell_of_blocked_datagrams() const {
+  if (!speaks_for_machine(rank_, machines_, {})) return;
+  say(fmt::format(
+      "{} answers no UDP datagram on the ranks' ports; the run goes on, but in a fault it will have "
+      "to open connections to many machines to tell which are missing",
+      machines_.name((machines_.of(rank_) + 1) % machines_.count())));
+}
+
 std::string Progress::line(const ProcessStatus& status, TimePoint now) const {
   if (status.state == State::building) {
     return fmt::format("building the network, {} so far", time_text(now - began_.value_or(now)));

@@ -24,6 +24,7 @@ class Progress {
   void update(const ProcessStatus& status, Duration waited, TimePoint now);
   /// After a resume or a recovery. Safe from another thread.
   void tell_of_start(Step step) const;
+  void tell_of_blocked_datagrams() const;
 
  private:
   std::string line(const ProcessStatus& status, TimePoint now) const;

@@ -39,12 +39,13 @@ class LargeRun::Process final : public Actor, HostWitness, RunObserver {
   const Communicator* communicator = nullptr;
   Epoch started_in = 0;
   Step saved = 0;
+  Duration delay{};  ///< In each interval.
   bool is_asked_to_stop = false;
   bool has_left = false;
 
  private:
   void on_connect() override {}
-  void on_compute(Interval /*interval*/) override { run_.timeline_.sleep(interval_time); }
+  void on_compute(Interval /*interval*/) override { run_.timeline_.sleep(interval_time + delay); }
   bool on_idle() override { return false; }
   void on_received(Step /*step*/) override {}
   void on_state(Step /*step*/, SourceId /*id*/, std::uint64_t /*state*/) override {}
@@ -65,6 +66,7 @@ LargeRun::LargeRun(Machines machines, const Conditions& conditions,
       timeline_(conditions.seed, stacks_, Detail::none),
       network_(timeline_, machines_, conditions.longest_wake_up),
       current_(machines_.processes()) {
+  if (conditions.blocks_datagrams) network_.network().block_datagrams();
   while (volumes_.size() < machines_.count()) volumes_.push_back(std::make_shared<Volume>());
   timeline_.start(director_, [&] {
     script(*this);
@@ -94,8 +96,26 @@ Phase LargeRun::save() {
   return next_save();
 }
 
-Phase LargeRun::pause(const Ranks& ranks, std::optional<Duration> lasts) {
-  for (const Rank rank : ranks) ++current_[rank]->pauses;
+Phase LargeRun::slow_down(Rank rank, Duration delay, Duration lasts) {
+  current_[rank]->delay = delay;
+  const Phase phase = measure_for(lasts, [&] {
+    return all([&](const Process& process) {
+      const Ranks named = process.communicator->liveness().waiting_for;
+      return named.empty() || named == Ranks{rank};
+    });
+  });
+  current_[rank]->delay = {};
+  return phase;
+}
+
+bool LargeRun::all_know_that_datagrams_are_blocked() const {
+  return all([](const Process& process) { return process.communicator->liveness().datagrams_blocked; });
+}
+
+Phase LargeRun::pause(const Ranks& ranks, std::optional<Duration> lasts, const Ranks& first) {
+  for (const Rank rank : first) current_[rank]->pauses = 1;
+  if (!first.empty()) timeline_.sleep(3s);
+  for (const Rank rank : ranks) current_[rank]->pauses = 1;
   const Ranks others = all_but(ranks);
   const auto name_them = [&] { return agree_on(others, ranks); };
   const Phase phase = lasts ? measure_for(*lasts, name_them) : measure(name_them);

@@ -12,6 +12,7 @@ struct Conditions {
   std::uint64_t seed = 1;      ///< Decides the network's delays.
   Duration start_spread{};     ///< Between the first machine's start and the last's.
   Duration longest_wake_up{};  ///< See MeteredNetwork.
+  bool blocks_datagrams = false;
 };
 
 struct Phase {
@@ -38,13 +39,16 @@ class LargeRun {
   Phase start(const Ranks& absent = {});
   /// An interval and its checkpoint.
   Phase save();
+  /// For as long as it `lasts`, `rank` takes so much longer for each interval.
+  Phase slow_down(Rank rank, Duration delay, Duration lasts);
   /// Until all others name these ranks and one done step, or else for as long as it `lasts`. The pause then
-  /// ends.
-  Phase pause(const Ranks& ranks, std::optional<Duration> lasts = {});
+  /// ends. Those of the ranks that are paused `first` have been so for 3 s when it begins.
+  Phase pause(const Ranks& ranks, std::optional<Duration> lasts = {}, const Ranks& first = {});
   /// Until each side names the other, or else for as long as it `lasts`. The cut then heals.
   Phase cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts = {});
   /// How many ranks outside `side` one of them has named while a cut healed.
   std::size_t named_after_healing() const { return named_after_healing_.size(); }
+  bool all_know_that_datagrams_are_blocked() const;
   /// By one with an empty disk, until all simulate again.
   Phase replace(Machine machine);
   /// From a request to stop until all have left.

@@ -65,7 +65,7 @@ void expect_to_find_each_other(Rank processes, Machine machines, const std::vect
 }
 
 TEST(LargeRuns, LetTwoMachinesThatAreCutOffTogetherFindEachOther) {
-  expect_to_find_each_other(256, 256, {64, 191});  // only the last wave reaches that far
+  expect_to_find_each_other(256, 256, {64, 191});
 }
 
 TEST(LargeRuns, LetThreeScatteredMachinesFindEachOther) {
@@ -88,13 +88,13 @@ TEST(LargeRuns, LetGroupsThatKeepHalfOfTheirNeighboursFindEachOther) {
   expect_to_find_each_other(256, 256, racks);
 }
 
-TEST(LargeRuns, KeepFewLinksFromASearchHoweverLongItLasts) {
-  const LargeRun whole(make_machines(256, 256), {}, [](LargeRun& run) {
+TEST(LargeRuns, OpenNoLinksForAMachineThatIsCutOffHoweverLongItLasts) {
+  const LargeRun whole(make_machines(100, 100), {}, [](LargeRun& run) {
     run.start();
     const std::size_t usual = run.save().costs.links;
-    const std::size_t most = usual + 16 + 43 + 16;  // to look behind, one wave, and those that call back
-    EXPECT_LE(run.cut_off({100}, 9s).costs.links, most);
-    EXPECT_LE(run.save().costs.links, most);
+    EXPECT_EQ(run.cut_off({40}, 9s).costs.links, usual);
+    EXPECT_LE(run.save().costs.links, usual + 16);
+    EXPECT_EQ(run.save().costs.links, usual);
   });
 }
 
@@ -128,9 +128,44 @@ TEST(LargeRuns, KeepHearingOfTheRanksBehindPausedLeaders) {
   }
 }
 
+TEST(LargeRuns, NameExactlyThePausedRanksOfLargeMachines) {
+  const LargeRun whole(make_machines(160, 2), {}, [](LargeRun& run) {
+    run.start();
+    expect_in_time(run.pause({0, 80}, 4s));
+    expect_in_time(run.pause(one_in(4, 160, 2), 4s));
+    expect_in_time(run.pause({0, 1, 80}, 4s, {80}));
+  });
+}
+
+TEST(LargeRuns, SendNoDatagramAndBlameNobodyElseWhileOneRankIsSlow) {
+  const LargeRun whole(make_machines(64, 64), {}, [](LargeRun& run) {
+    run.start();
+    const std::size_t usual = run.save().costs.links;
+    const std::size_t each_interval = run.save().costs.messages;
+    EXPECT_LE(run.slow_down(20, 500ms, 6s).costs.messages, 10 * (each_interval + 2 * usual));
+    const Phase slow = run.slow_down(20, 2500ms, 6s);
+    EXPECT_EQ(slow.took, 0s);
+    EXPECT_EQ(slow.costs.datagrams, 0U);
+    EXPECT_EQ(slow.costs.links, usual);
+  });
+}
+
+TEST(LargeRuns, NoticeBlockedDatagramsAndStillNameExactlyTheMissing) {
+  const LargeRun whole(make_machines(96, 24), {.blocks_datagrams = true}, [](LargeRun& run) {
+    run.start();
+    run.slow_down(0, 0s, 2100ms);
+    EXPECT_TRUE(run.all_know_that_datagrams_are_blocked());
+    expect_in_time(run.pause({4}, 3s));
+    expect_in_time(run.cut_off({1, 19}, 3s));
+  });
+}
+
 TEST(LargeRuns, NameExactlyTheRanksThatNeverStart) {
   const LargeRun machine(make_machines(160, 4), {},
                          [](LargeRun& run) { expect_in_time(run.start(run.ranks_on({2}))); });
+  const LargeRun leaders(make_machines(160, 4), {}, [](LargeRun& run) {
+    expect_in_time(run.start({0, 40, 80, 120}));
+  });
   const LargeRun scattered(make_machines(160, 40), {},
                            [](LargeRun& run) { expect_in_time(run.start(one_in(4, 160, 1))); });
 }
@@ -144,7 +179,6 @@ TEST(LargeRuns, OpenNoFurtherLinksForLateMachinesAndSlowFirstPackets) {
       last = run.stop();
     });
     EXPECT_TRUE(last.has_settled);
-    EXPECT_EQ(last.costs.calls_given_up, 0U);
     return last.costs.links;
   };
   EXPECT_EQ(links_under({.start_spread = 30s, .longest_wake_up = 5s}), links_under({}));

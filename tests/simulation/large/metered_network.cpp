@@ -16,10 +16,8 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   void wait(Duration limit, bool spin) override { inner_.wait(limit, spin); }
   void wake() override { inner_.wake(); }
 
-  void stop_calling(Rank peer) override {
-    Meter& meter = owner_.meters_[machines().of(rank())];
-    if (!linked_.contains(peer)) meter.calls_given_up += meter.links.erase({rank(), peer});
-    inner_.stop_calling(peer);
+  void hang_up(Rank peer) override {
+    after_wake_up(peer, [this, peer] { inner_.hang_up(peer); });
   }
 
   void poll(Receiver& receiver) override {
@@ -28,23 +26,36 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   }
 
   void send(Rank to, std::span<const ByteView> parts) override {
-    const bool leaves = machines().of(to) != machines().of(rank());
-    Bytes message;
-    ByteWriter writer(message);
-    writer.put<std::uint32_t>(round_ + (leaves ? 1 : 0));
-    for (const ByteView part : parts) writer.raw(part);
-    auto pass_on = [this, to, message = std::move(message)] {
+    after_wake_up(to, [this, to, message = counted(to, parts)] {
       inner_.send(to, std::array{ByteView(message)});
-    };
-    const Duration delay = leaves ? owner_.count(rank(), to) : 0s;
-    delay > 0s ? owner_.timeline_.after(delay, std::move(pass_on)) : pass_on();
+      if (leaves_for(to) && meter().links.emplace(&inner_, to).second) meter().count_links();
+    });
+  }
+
+  void send_datagram(Rank to, ByteView bytes) override {
+    meter().datagrams += leaves_for(to) ? 1 : 0;
+    after_wake_up(to, [this, to, message = counted(to, {&bytes, 1})] { inner_.send_datagram(to, message); });
   }
 
  private:
-  void on_link(Rank peer) override {
-    linked_.insert(peer);
-    receiver_->on_link(peer);
+  bool leaves_for(Rank to) const { return machines().of(to) != machines().of(rank()); }
+  Meter& meter() { return owner_.meters_[machines().of(rank())]; }
+
+  Bytes counted(Rank to, std::span<const ByteView> parts) {
+    meter().messages += leaves_for(to) ? 1 : 0;
+    Bytes message;
+    ByteWriter writer(message);
+    writer.put<std::uint32_t>(round_ + (leaves_for(to) ? 1 : 0));
+    for (const ByteView part : parts) writer.raw(part);
+    return message;
   }
+
+  void after_wake_up(Rank to, std::function<void()> action) {
+    const Duration delay = leaves_for(to) ? owner_.wake_up(rank(), to) : 0s;
+    delay > 0s ? owner_.timeline_.after(delay, std::move(action)) : action();
+  }
+
+  void on_link(Rank peer) override { receiver_->on_link(peer); }
 
   void on_message(Rank from, ByteView message) override {
     ByteReader reader(message);
@@ -56,7 +67,6 @@ class MeteredNetwork::Port final : public Transport, Receiver {
   MeteredNetwork& owner_;
   Transport& inner_;
   Receiver* receiver_ = nullptr;
-  std::set<Rank> linked_;
   std::uint32_t round_ = 0;
 };
 
@@ -73,14 +83,17 @@ Transport& MeteredNetwork::attach(Actor& actor, Rank rank) {
   return *ports_.emplace_back(std::make_unique<Port>(*this, inner));
 }
 
-Duration MeteredNetwork::count(Rank from, Rank to) {
+void MeteredNetwork::Meter::count_links() {
+  std::erase_if(links, [](const auto& link) { return !Network::has_or_calls(*link.first, link.second); });
+  most_links = std::max(most_links, links.size());
+}
+
+Duration MeteredNetwork::wake_up(Rank from, Rank to) {
+  if (longest_wake_up_ == 0s) return 0s;
   Meter& meter = meters_[machines_.of(from)];
-  ++meter.messages;
-  meter.links.emplace(from, to);
-  meter.most_links = std::max(meter.most_links, meter.links.size());
   Path& path = meter.paths[machines_.of(to)];
   const Duration now = timeline_.now();
-  if (now - std::exchange(path.last_used, now) > 30s && longest_wake_up_ > 0s) {
+  if (now - std::exchange(path.last_used, now) > 30s) {
     path.open_from = now + timeline_.chance().up_to(longest_wake_up_);
   }
   return path.open_from - now;
@@ -89,8 +102,9 @@ Duration MeteredNetwork::count(Rank from, Rank to) {
 Costs MeteredNetwork::take_costs() {
   Costs costs{.rounds = round_ - std::exchange(round_taken_, round_)};
   for (Meter& meter : meters_) {
+    meter.count_links();
     costs.links = std::max(costs.links, std::exchange(meter.most_links, meter.links.size()));
-    costs.calls_given_up = std::max(costs.calls_given_up, meter.calls_given_up);
+    costs.datagrams = std::max(costs.datagrams, std::exchange(meter.datagrams, 0));
     costs.messages = std::max(costs.messages, std::exchange(meter.messages, 0));
   }
   return costs;

@@ -9,10 +9,10 @@ namespace spikemux::simulation {
 
 /// Of the machine that has most. Only what leaves a machine counts.
 struct Costs {
-  std::size_t links = 0;           ///< At once, open or being called. Links stay open from phase to phase.
-  std::size_t calls_given_up = 0;  ///< In all phases so far. They do not count among the links.
+  std::size_t links = 0;  ///< At once, open or being called.
   std::size_t messages = 0;
-  std::uint32_t rounds = 0;  ///< The longest chain of messages, each sent after the one before had come.
+  std::size_t datagrams = 0;  ///< Among the messages.
+  std::uint32_t rounds = 0;   ///< The longest chain of messages, each sent after the one before had come.
 };
 
 class MeteredNetwork {
@@ -35,15 +35,17 @@ class MeteredNetwork {
   };
 
   struct Meter {
-    std::set<std::pair<Rank, Rank>> links;
+    std::set<std::pair<const Transport*, Rank>> links;
     std::size_t most_links = 0;
-    std::size_t calls_given_up = 0;
+    std::size_t datagrams = 0;
     std::size_t messages = 0;
     std::map<Machine, Path> paths;
+
+    void count_links();
   };
 
   /// Returns how long the message has to wait.
-  Duration count(Rank from, Rank to);
+  Duration wake_up(Rank from, Rank to);
 
   Timeline& timeline_;
   const Machines& machines_;
