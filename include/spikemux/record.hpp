@@ -1,11 +1,11 @@
-// Reads and writes the spike record in a run's folder.
+// Reads and writes the record, with its spikes and samples, in a run's folder.
 #pragma once
 
 #include <memory>
 #include <span>
 
 #include "spikemux/disk.hpp"
-#include "spikemux/types.hpp"
+#include "spikemux/sample.hpp"
 
 namespace spikemux {
 
@@ -23,6 +23,8 @@ class RecordReader {
   void skip_to(Step step);
   /// The next spikes, sorted by step and source, valid until the next call. Empty at the end.
   std::span<const Spike> next();
+  /// Likewise the samples, whatever next() has given.
+  std::span<const Sample> next_samples();
 
  private:
   class Impl;
@@ -35,8 +37,8 @@ class RecordWriter {
   RecordWriter(Disk& disk, const Path& folder);
   ~RecordWriter();
 
-  /// Sorted, and none before those added earlier.
-  void add(std::span<const Spike> spikes);
+  /// Sorted, and none before those added earlier. No sample may be of a step before an earlier call's spikes.
+  void add(std::span<const Spike> spikes, std::span<const Sample> samples = {});
   void finish(Step last_step);
 
  private:

@@ -12,6 +12,7 @@
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/sample.hpp"
 
 namespace spikemux {
 
@@ -51,6 +52,9 @@ class Simulation {
   /// Appends this process's spikes for the record to `record`, in any order. Bits 16 to 31 of Ballot::any
   /// are the host's.
   virtual Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) = 0;
+  /// After each advance(): appends this process's samples of that interval, in any order. They are stored
+  /// with the spikes, and under the same promises.
+  virtual void take_samples(std::vector<Sample>& /*samples*/) {}
   /// Collective: completes the last interval, and makes the exchange's closing round.
   virtual void close() = 0;
   /// This process's contribution since reset() or load(). Asked after save() and after close().

@@ -15,16 +15,19 @@ constexpr std::uint64_t final_segment_bytes = 4 << 20;
 
 }  // namespace
 
-Bytes read_blocks(SegmentReader& segment, StepRange range, std::size_t bytes) {
+Bytes PieceReader::next(std::size_t bytes) {
   Bytes blocks;
-  BlockEncoder encoder;
-  while (blocks.size() < bytes) {
-    const std::span<const Spike> spikes = segment.next(range);
-    if (spikes.empty()) break;
-    encoder.add(spikes);
-    encoder.flush();
-    ByteWriter(blocks).raw(encoder.take());
-  }
+  for_each_kind([&]<class Entry>(Entry) {
+    SegmentReader& segment = is_sample<Entry> ? samples_ : spikes_;
+    BlockEncoder<Entry> encoder;
+    while (blocks.size() < bytes) {
+      const std::span<const Entry> entries = segment.next<Entry>(range_);
+      if (entries.empty()) break;
+      encoder.add(entries);
+      encoder.flush();
+      ByteWriter(blocks).raw(encoder.take());
+    }
+  });
   return blocks;
 }
 
@@ -87,16 +90,18 @@ std::uint64_t Archive::bytes_of(const SegmentId& segment) {
 
 void Archive::merge(std::span<const SegmentId> segments, std::span<const Piece> pieces) const {
   SegmentWriter merged = begin_segment({pieces.front().range.after, pieces.back().range.last});
-  BlockEncoder encoder;
-  for (const Piece& piece : pieces) {
-    SegmentReader segment(context_.disk, folder_, segments[piece.segment]);
-    for (auto spikes = segment.next(piece.range); !spikes.empty(); spikes = segment.next(piece.range)) {
-      encoder.add(spikes);
-      merged.append(encoder.take());
+  for_each_kind([&]<class Entry>(Entry) {
+    BlockEncoder<Entry> encoder;
+    for (const Piece& piece : pieces) {
+      SegmentReader segment(context_.disk, folder_, segments[piece.segment]);
+      for (std::span<const Entry> entries; entries = segment.next<Entry>(piece.range), !entries.empty();) {
+        encoder.add(entries);
+        merged.append(encoder.take());
+      }
     }
-  }
-  encoder.flush();
-  merged.append(encoder.take());
+    encoder.flush();
+    merged.append(encoder.take());
+  });
   merged.finish();
 }
 

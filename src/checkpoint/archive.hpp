@@ -40,7 +40,19 @@ class Archive {
   std::map<SegmentId, std::uint64_t> sizes_;
 };
 
-/// Reads on in `range`, and gives about `bytes` of blocks. Empty at the end.
-Bytes read_blocks(SegmentReader& segment, StepRange range, std::size_t bytes);
+/// Gives some steps of a segment as a sequence of blocks.
+class PieceReader {
+ public:
+  PieceReader(Disk& disk, const Path& folder, SegmentId id, StepRange range)
+      : spikes_(disk, folder, id), samples_(disk, folder, id), range_(range) {}
+
+  /// About so many bytes. Empty at the end.
+  Bytes next(std::size_t bytes);
+
+ private:
+  SegmentReader spikes_;
+  SegmentReader samples_;
+  StepRange range_;
+};
 
 }  // namespace spikemux::checkpoint

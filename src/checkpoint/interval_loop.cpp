@@ -65,6 +65,7 @@ bool IntervalLoop::advance() {
   const Interval interval = {step_ + 1,
                              static_cast<Step>(std::min<std::uint64_t>(boundary, options_.last_step))};
   const Ballot tally = simulation_.advance(interval, cast_ballot(), record_);
+  simulation_.take_samples(samples_);
   step_ = interval.last;
   observer_.on_interval(interval);
   report_saved();
@@ -97,7 +98,9 @@ Ballot IntervalLoop::cast_ballot() {
 /// Sooner towards the end, so that few spikes are left for the final save to collect.
 bool IntervalLoop::is_spill_due() const {
   const bool nears_end = options_.last_step - step_ <= (step_ - cut_step_) / 4;
-  return record_.size() >= (nears_end ? spill_spikes_ / 16 : spill_spikes_);
+  constexpr std::size_t spikes_per_sample = 6;  // by their stored bytes
+  return record_.size() + spikes_per_sample * samples_.size() >=
+         (nears_end ? spill_spikes_ / 16 : spill_spikes_);
 }
 
 bool IntervalLoop::checkpoint_agreed(const Ballot& tally) const {
@@ -142,7 +145,7 @@ Counts IntervalLoop::end() {
 }
 
 Job IntervalLoop::cut_record() {
-  Job job{.step = step_, .spikes = std::exchange(record_, {})};
+  Job job{.step = step_, .spikes = std::exchange(record_, {}), .samples = std::exchange(samples_, {})};
   cut_step_ = step_;
   record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
   return job;

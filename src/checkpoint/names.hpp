@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "checkpoint/spike_blocks.hpp"
+#include "checkpoint/blocks.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/disk.hpp"
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <utility>
 
 #include "checkpoint/mark.hpp"
 #include "checkpoint/segment.hpp"
@@ -26,21 +27,35 @@ class RecordReader::Impl {
   }
 
   Step last_step() const { return last_step_; }
-  void skip_to(Step step) { given_ = std::max(given_, std::max<Step>(step, 1) - 1); }
+  void skip_to(Step step) {
+    for (Position& position : positions_)
+      position.given = std::max(position.given, std::max<Step>(step, 1) - 1);
+  }
 
-  std::span<const Spike> next() {
-    std::span<const Spike> spikes;
-    while (spikes.empty() && given_ < last_step_) {
+  template <class Entry>
+  std::span<const Entry> next() {
+    Position& position = positions_[is_sample<Entry>];
+    std::span<const Entry> entries;
+    while (entries.empty() && position.given < last_step_) {
       despite_compaction([&] {
-        if (!segment_ || given_ >= piece_end_) open_piece();
-        spikes = segment_->next({given_, piece_end_});
+        std::optional<SegmentReader> segment = std::exchange(position.segment, {});  // dropped if it fails
+        if (!segment || position.given >= position.piece_end) segment = open_piece(position);
+        entries = segment->next<Entry>({position.given, position.piece_end});
+        position.segment = std::move(segment);
       });
-      given_ = spikes.empty() ? piece_end_ : spikes.back().step;
+      position.given = entries.empty() ? position.piece_end : entries.back().step;
     }
-    return spikes;
+    return entries;
   }
 
  private:
+  /// Of the spikes, or of the samples.
+  struct Position {
+    Step given = 0;  ///< All up to here were given or skipped.
+    std::optional<SegmentReader> segment;
+    Step piece_end = 0;
+  };
+
   /// A running simulation replaces files by larger ones. So a failure is damage only if nothing has changed.
   template <class Read>
   void despite_compaction(const Read& read) {
@@ -49,7 +64,6 @@ class RecordReader::Impl {
       try {
         return read();
       } catch (const Damage&) {
-        segment_.reset();
         std::vector<std::string> names = disk_.list(folder_);
         if (names == names_ || attempt == max_attempts) throw;
         names_ = std::move(names);
@@ -57,12 +71,12 @@ class RecordReader::Impl {
     }
   }
 
-  void open_piece() {
+  SegmentReader open_piece(Position& position) const {
     const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
-    const std::vector<Piece> pieces = cover(segments, {given_, last_step_});
-    if (pieces.empty()) throw_gap(given_);
-    segment_.emplace(disk_, folder_, segments[pieces.front().segment]);
-    piece_end_ = pieces.front().range.last;
+    const std::vector<Piece> pieces = cover(segments, {position.given, last_step_});
+    if (pieces.empty()) throw_gap(position.given);
+    position.piece_end = pieces.front().range.last;
+    return {disk_, folder_, segments[pieces.front().segment]};
   }
 
   [[noreturn]] void throw_gap(Step after) const {
@@ -73,20 +87,19 @@ class RecordReader::Impl {
   Path folder_;
   std::vector<std::string> names_;
   Step last_step_ = 0;
-  Step given_ = 0;  // all spikes up to here were given or skipped
-  std::optional<SegmentReader> segment_;
-  Step piece_end_ = 0;
+  std::array<Position, 2> positions_;
 };
 
 RecordReader::RecordReader(Disk& disk, const Path& folder) : impl_(std::make_unique<Impl>(disk, folder)) {}
 RecordReader::~RecordReader() = default;
 Step RecordReader::last_step() const { return impl_->last_step(); }
 void RecordReader::skip_to(Step step) { impl_->skip_to(step); }
-std::span<const Spike> RecordReader::next() { return impl_->next(); }
+std::span<const Spike> RecordReader::next() { return impl_->next<Spike>(); }
+std::span<const Sample> RecordReader::next_samples() { return impl_->next<Sample>(); }
 
 Step verify_record(Disk& disk, const Path& folder) {
   RecordReader reader(disk, folder);
-  while (!reader.next().empty()) continue;
+  while (!reader.next().empty() || !reader.next_samples().empty()) continue;
   return reader.last_step();
 }
 

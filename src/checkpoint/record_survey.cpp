@@ -75,13 +75,11 @@ std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
 void RecordSurvey::copy_piece(const Archive& archive, const Piece& piece, Rank keeper) const {
   const Found& source = found_[piece.segment];
   const Rank supplier = context_.leader_of(source.site);
-  std::optional<SegmentReader> reader;
+  std::optional<PieceReader> reader;
   if (context_.rank() == supplier) {
-    reader.emplace(context_.disk, record_in(run_folders_[source.run_folder]), source.id);
+    reader.emplace(context_.disk, record_in(run_folders_[source.run_folder]), source.id, piece.range);
   }
-  const auto next_chunk = [&](Bytes& chunk) {
-    chunk = read_blocks(*reader, piece.range, stream_chunk_bytes);
-  };
+  const auto next_chunk = [&](Bytes& chunk) { chunk = reader->next(stream_chunk_bytes); };
   if (context_.rank() != keeper) {
     if (reader) stream(context_.communicator, Channel::record, Outflow{keeper, next_chunk}, {});
     return;

@@ -20,20 +20,17 @@ class RecordWriter::Impl {
     ensure_mark(disk, folder);
   }
 
-  void add(std::span<const Spike> spikes) {
-    if (spikes.empty()) return;
-    if (spikes.front() < newest_ || spikes.front().step == 0 ||
-        !std::is_sorted(spikes.begin(), spikes.end())) {
-      throw UsageError("the spikes of a record must be added in order, from step 1");
-    }
-    if (blocks_.size() >= segment_bytes && spikes.front().step > newest_.step) write_through(newest_.step);
-    newest_ = spikes.back();
-    encoder_.add(spikes);
-    ByteWriter(blocks_).raw(encoder_.take());
+  void add(std::span<const Spike> spikes, std::span<const Sample> samples) {
+    const Step first = std::min(spikes.empty() ? max_step : spikes.front().step,
+                                samples.empty() ? max_step : samples.front().step);
+    const bool has_entries = !spikes.empty() || !samples.empty();
+    if (has_entries && blocks_.size() >= segment_bytes && first > newest_step()) write_through(newest_step());
+    add(spikes, spikes_);
+    add(samples, samples_);
   }
 
   void finish(Step last_step) {
-    if (last_step < newest_.step) throw UsageError("a record cannot end before its last spike");
+    if (last_step < newest_step()) throw UsageError("a record cannot end before its last entry");
     if (last_step > written_) write_through(last_step);
     put_mark(disk_, folder_, {.held = last_step, .ended = true});
   }
@@ -41,11 +38,33 @@ class RecordWriter::Impl {
  private:
   static constexpr std::size_t segment_bytes = 16 << 20;
 
+  template <class Entry>
+  struct Kind {
+    BlockEncoder<Entry> encoder;
+    Entry newest;
+  };
+
+  Step newest_step() const { return std::max(spikes_.newest.step, samples_.newest.step); }
+
+  template <class Entry>
+  void add(std::span<const Entry> entries, Kind<Entry>& kind) {
+    if (entries.empty()) return;
+    if (entries.front() < kind.newest || entries.front().step <= written_ ||
+        !std::is_sorted(entries.begin(), entries.end())) {
+      throw UsageError("the spikes and samples of a record must be added in order, from step 1");
+    }
+    kind.newest = entries.back();
+    kind.encoder.add(entries);
+    ByteWriter(blocks_).raw(kind.encoder.take());
+  }
+
   void write_through(Step step) {
     SegmentWriter segment(disk_, record_in(folder_), {{written_, step}, 0}, 0);
-    encoder_.flush();
+    spikes_.encoder.flush();
+    samples_.encoder.flush();
     segment.append(blocks_);
-    segment.append(encoder_.take());
+    segment.append(spikes_.encoder.take());
+    segment.append(samples_.encoder.take());
     segment.finish();
     blocks_.clear();
     written_ = step;
@@ -53,15 +72,17 @@ class RecordWriter::Impl {
 
   Disk& disk_;
   Path folder_;
-  BlockEncoder encoder_;
+  Kind<Spike> spikes_;
+  Kind<Sample> samples_;
   Bytes blocks_;
-  Spike newest_;
   Step written_ = 0;
 };
 
 RecordWriter::RecordWriter(Disk& disk, const Path& folder) : impl_(std::make_unique<Impl>(disk, folder)) {}
 RecordWriter::~RecordWriter() = default;
-void RecordWriter::add(std::span<const Spike> spikes) { impl_->add(spikes); }
+void RecordWriter::add(std::span<const Spike> spikes, std::span<const Sample> samples) {
+  impl_->add(spikes, samples);
+}
 void RecordWriter::finish(Step last_step) { impl_->finish(last_step); }
 
 }  // namespace spikemux

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <utility>
 
 #include "checkpoint/collect.hpp"
 #include "checkpoint/commit.hpp"
@@ -15,6 +16,16 @@ namespace {
 constexpr std::size_t max_queued_jobs = 4;
 constexpr std::size_t max_backlog_bytes = 32 << 20;
 constexpr std::size_t offer_bytes = 4 << 20;
+
+template <class Entry>
+Bytes pack_checked(std::vector<Entry> entries, StepRange range) {
+  for (const Entry& entry : entries) {
+    if (entry.step > range.after && entry.step <= range.last) continue;
+    throw UsageError(fmt::format("a {} of step {} was recorded in another interval",
+                                 is_sample<Entry> ? "sample" : "spike", entry.step));
+  }
+  return pack(std::move(entries));
+}
 
 }  // namespace
 
@@ -120,7 +131,7 @@ void Saver::stop_tasks() {
 void Saver::pack_jobs() {
   while (await(packer, [&] { return !jobs_.empty(); })) {
     Job job = pop(jobs_);
-    if (job.step > packed_step_) add_to_backlog(job.step, std::move(job.spikes));
+    if (job.step > packed_step_) add_to_backlog(job);
     if (!job.part && !job.ends_run) continue;
     Commit commit{std::move(job), packed_counts_, copy_backlog(std::numeric_limits<std::size_t>::max())};
     commit.counts.add({.totals = commit.job.totals});
@@ -128,18 +139,15 @@ void Saver::pack_jobs() {
   }
 }
 
-void Saver::add_to_backlog(Step step, std::vector<Spike> spikes) {
-  for (const Spike spike : spikes) {
-    if (spike.step <= packed_step_ || spike.step > step) {
-      throw UsageError(fmt::format("a spike of step {} was recorded in another interval", spike.step));
-    }
-    packed_counts_.record_digest += digest_of(spike);
-  }
-  packed_counts_.recorded_spikes += spikes.size();
-  packed_step_ = step;
-  const auto blocks = std::make_shared<const Bytes>(pack_spikes(std::move(spikes)));
+void Saver::add_to_backlog(Job& job) {
+  const StepRange range = {std::exchange(packed_step_, job.step), job.step};
+  for (const Spike spike : job.spikes) packed_counts_.record_digest += digest_of(spike);
+  packed_counts_.recorded_spikes += job.spikes.size();
+  Bytes packed = pack_checked(std::move(job.spikes), range);
+  ByteWriter(packed).raw(pack_checked(std::move(job.samples), range));
+  const auto blocks = std::make_shared<const Bytes>(std::move(packed));
   update([&] {
-    backlog_.push_back({step, blocks});
+    backlog_.push_back({job.step, blocks});
     backlog_bytes_ += blocks->size();
   });
 }

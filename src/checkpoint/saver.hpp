@@ -21,6 +21,7 @@ namespace spikemux::checkpoint {
 struct Job {
   Step step = 0;
   std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
+  std::vector<Sample> samples = {};       ///< Likewise.
   std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
   Totals totals = {};                     ///< Since the epoch began.
   bool ends_run = false;
@@ -76,7 +77,7 @@ class Saver {
   T pop(std::deque<T>& queue);
 
   void pack_jobs();
-  void add_to_backlog(Step step, std::vector<Spike> spikes);
+  void add_to_backlog(Job& job);
   Backlog copy_backlog(std::size_t enough_bytes);
   void collect_backlog();
   void commit_jobs();

@@ -31,26 +31,33 @@ void SegmentWriter::finish() {
 }
 
 SegmentReader::SegmentReader(Disk& disk, const Path& folder, SegmentId id)
-    : file_(disk, folder / id.name(), FileKind::segment), unread_(id.range) {
+    : file_(disk, folder / id.name(), FileKind::segment),
+      last_step_(id.range.last),
+      passed_{id.range.after, id.range.after} {
   const auto description = naming_damage(
       file_.path(), [&] { return ByteReader(file_.read_description()).get<SegmentDescription>(); });
   if (description.id != id) throw Damage(file_.path(), "it holds other steps than its name says");
   model_ = description.model;
 }
 
-std::span<const Spike> SegmentReader::next(StepRange range) {
-  return naming_damage(file_.path(), [&]() -> std::span<const Spike> {
-    while (offset_ < file_.body_end() && unread_.after < range.last) {
-      const Step after = unread_.after;
+template <class Entry>
+std::span<const Entry> SegmentReader::next(StepRange range) {
+  auto& decoded = std::get<std::vector<Entry>>(entries_);
+  return naming_damage(file_.path(), [&]() -> std::span<const Entry> {
+    while (offset_ < file_.body_end() && passed_[is_sample<Entry>] < range.last) {
+      const Step after = passed_[is_sample<Entry>];
       const BlockHeader header = next_header();
-      if (header.last_step <= range.after) continue;
-      decode_block(header, payload_of(header), spikes_);
-      if (spikes_.front().step <= after) throw FormatError("its blocks overlap");
-      if (const auto spikes = spikes_in(spikes_, range); !spikes.empty()) return spikes;
+      if (header.has_samples() != is_sample<Entry> || header.last_step <= range.after) continue;
+      decode_block(header, payload_of(header), decoded);
+      if (decoded.front().step <= after) throw FormatError("its blocks overlap");
+      if (const auto entries = within<Entry>(decoded, range); !entries.empty()) return entries;
     }
     return {};
   });
 }
+
+template std::span<const Spike> SegmentReader::next(StepRange);
+template std::span<const Sample> SegmentReader::next(StepRange);
 
 void SegmentReader::verify() {
   naming_damage(file_.path(), [&] {
@@ -65,10 +72,11 @@ BlockHeader SegmentReader::next_header() {
   file_.read(offset_, sizeof(BlockHeader), buffer_);
   ByteReader input(buffer_);
   const BlockHeader header = read_block_header(input);
-  if (header.last_step <= unread_.after || header.last_step > unread_.last) {
+  Step& passed = passed_[header.has_samples() ? 1 : 0];
+  if (header.last_step <= passed || header.last_step > last_step_) {
     throw FormatError("its blocks are out of order");
   }
-  unread_.after = header.last_step;
+  passed = header.last_step;
   offset_ += sizeof header + header.payload_bytes;
   return header;
 }

@@ -1,7 +1,9 @@
 // The files of the record, and which of them to read for which steps.
 #pragma once
 
+#include <array>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "checkpoint/names.hpp"
@@ -34,8 +36,10 @@ class SegmentReader {
 
   Digest model() const { return model_; }
   const SealedFile& file() const { return file_; }
-  /// The next spikes in `range`, as whole steps and valid until the next call. Empty at the end.
-  std::span<const Spike> next(StepRange range);
+  /// The next spikes or samples in `range`, as whole steps and valid until the next call. Empty at the end.
+  /// It passes over the other kind.
+  template <class Entry>
+  std::span<const Entry> next(StepRange range);
   /// Checks the rest of the file without decoding it.
   void verify();
 
@@ -44,11 +48,12 @@ class SegmentReader {
   ByteView payload_of(const BlockHeader& header);
 
   SealedFile file_;
-  StepRange unread_;
+  Step last_step_;
+  std::array<Step, 2> passed_;  // the last step of the spikes, and of the samples
   Digest model_ = 0;
   std::uint64_t offset_ = body_offset;
   Bytes buffer_;
-  std::vector<Spike> spikes_;
+  std::tuple<std::vector<Spike>, std::vector<Sample>> entries_;
 };
 
 /// Some steps of one segment.

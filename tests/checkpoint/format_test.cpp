@@ -44,7 +44,7 @@ Bytes mutated(Bytes bytes, std::mt19937_64& random) {
 
 class Formats : public ToyRun {
  protected:
-  Formats() { model = {.sources = 13, .largest_item_words = 4}; }
+  Formats() { model = {.sources = 13, .largest_item_words = 4, .first_sampled_step = 34}; }
 };
 
 TEST_F(Formats, AVersionOneRunCanBeReadAndResumed) {
@@ -77,15 +77,19 @@ TEST_F(Formats, EveryFlippedBitAndEveryTruncationIsNoticed) {
 }
 
 TEST_F(Formats, MutatedFilesAreReadOrRefusedEvenWithRightChecksums) {
-  const Bytes block = pack_spikes(simulate_plainly(model, 40).record);
-  Bytes bare_block(block.begin(), block.begin() + offsetof(BlockHeader, payload_bytes));
-  ByteWriter(bare_block).raw(ByteView(block).subspan(sizeof(BlockHeader)));
+  const auto bare = [](const Bytes& block) {
+    Bytes bytes(block.begin(), block.begin() + offsetof(BlockHeader, payload_bytes));
+    ByteWriter(bytes).raw(ByteView(block).subspan(sizeof(BlockHeader)));
+    return bytes;
+  };
+  const Expected expected = simulate_plainly(model, 40);
   const std::string name = Mark{7, 20, 15, true, 3}.name();
   const ByteView name_bytes = text_bytes(name);
 
   finish(2, 1, 10);
   std::mt19937_64 random(1);
-  for (const Bytes& seed : {content_of(files_in(folder(), ".state").at(0)), bare_block,
+  for (const Bytes& seed : {content_of(files_in(folder(), ".state").at(0)), bare(pack(expected.record)),
+                            bare(pack(simulate_plainly({.sources = 13}, 7).samples)),
                             Bytes(name_bytes.begin(), name_bytes.end())}) {
     ASSERT_GT(read_anything(seed), 0);
     int accepted = 0;

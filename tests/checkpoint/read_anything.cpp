@@ -125,10 +125,13 @@ std::optional<Bytes> read_as_segment(ByteView file, SegmentId id) {
     OneFileDisk disk(file);
     SegmentReader(disk, {}, id).verify();
     SegmentReader segment(disk, {}, id);
-    for (auto spikes = segment.next(id.range); !spikes.empty(); spikes = segment.next(id.range)) {
+    for (auto spikes = segment.next<Spike>(id.range); !spikes.empty();
+         spikes = segment.next<Spike>(id.range)) {
       if (!std::is_sorted(spikes.begin(), spikes.end())) std::abort();
       content.array(spikes);
     }
+    SegmentReader again(disk, {}, id);
+    while (!again.next<Sample>(id.range).empty()) continue;
   });
 }
 

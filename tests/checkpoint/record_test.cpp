@@ -54,6 +54,21 @@ TEST_F(Record, KeepsBurstsMultiplicitiesAndTheLargestNumbers) {
   EXPECT_EQ(read_record(folder), spikes);
 }
 
+TEST_F(Record, KeepsSamplesBesideSpikesInAboutElevenBytesEach) {
+  const auto spikes = sorted(random_spikes(40'000, 100, 5000));
+  std::vector<Sample> samples;
+  RecordWriter writer(*disk, folder);
+  for (Step step = 1; step <= 110; ++step) {
+    for (SourceId source = 0; source < 500; ++source)
+      samples.push_back({step, 0x87654321, source, 1, 1.0 / step});
+    writer.add(within<Spike>(spikes, {step - 1, step}), within<Sample>(samples, {step - 1, step}));
+  }
+  writer.finish(120);
+  EXPECT_EQ(read_record(folder), spikes);
+  EXPECT_TRUE(read_samples(folder) == samples);
+  EXPECT_LT(std::filesystem::file_size(files_in(folder, ".spikes").at(0)), 12 * samples.size());
+}
+
 TEST_F(Record, MayBeEmptyOrAbsent) {
   EXPECT_EQ(RecordReader(*disk, folder).last_step(), 0U);
   write({}, 40);
@@ -66,7 +81,7 @@ TEST_F(Record, SkipsAhead) {
   write(spikes, 1000);
   RecordReader reader(*disk, folder);
   reader.skip_to(700);
-  const auto expected = spikes_in(spikes, {699, 1000});
+  const auto expected = within<Spike>(spikes, {699, 1000});
   EXPECT_EQ(read_rest(reader), std::vector(expected.begin(), expected.end()));
 }
 
@@ -100,16 +115,16 @@ TEST_F(Record, MergesSequencesWithinARange) {
   for (const std::size_t count : {0, 3, 40'000, 70'000, 900}) {
     const auto spikes = random_spikes(count, 3000, 100'000);
     all.insert(all.end(), spikes.begin(), spikes.end());
-    sequences.push_back(pack_spikes(spikes));
+    sequences.push_back(pack<Spike>(spikes));
   }
-  const auto expected = spikes_in(all = sorted(all), {100, 2900});
-  EXPECT_EQ(merge_blocks(sequences, {100, 2900}), pack_spikes({expected.begin(), expected.end()}));
+  const auto expected = within<Spike>(all = sorted(all), {100, 2900});
+  EXPECT_EQ(merge_blocks(sequences, {100, 2900}), pack<Spike>({expected.begin(), expected.end()}));
 
   const std::vector<StepRange> slices = {{100, 101}, {101, 1500}, {1500, 2900}};
   const std::vector<Bytes> sliced = slice_blocks(sequences, slices);
   for (std::size_t i = 0; i < slices.size(); ++i) {
-    const auto share = spikes_in(all, slices[i]);
-    EXPECT_EQ(sliced.at(i), pack_spikes({share.begin(), share.end()}));
+    const auto share = within<Spike>(all, slices[i]);
+    EXPECT_EQ(sliced.at(i), pack<Spike>({share.begin(), share.end()}));
   }
 }
 

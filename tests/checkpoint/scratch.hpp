@@ -63,4 +63,14 @@ inline std::vector<Spike> read_record(const Path& folder) {
   return read_rest(reader);
 }
 
+inline std::vector<Sample> read_samples(const Path& folder) {
+  const auto disk = make_system_disk();
+  RecordReader reader(*disk, folder);
+  std::vector<Sample> samples;
+  for (auto batch = reader.next_samples(); !batch.empty(); batch = reader.next_samples()) {
+    samples.insert(samples.end(), batch.begin(), batch.end());
+  }
+  return samples;
+}
+
 }  // namespace spikemux::test

@@ -14,6 +14,7 @@ struct ToyModel {
   std::uint64_t fires_one_in = 8;
   std::size_t largest_item_words = 40;
   Step interval_steps = 5;
+  Step first_sampled_step = 1;
 };
 
 class Toy final : public Simulation {
@@ -51,9 +52,16 @@ class Toy final : public Simulation {
   }
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
+    samples_.clear();
     for (std::uint32_t i = 0; i < states_.size(); ++i) {
       for (Step step = interval.first; step <= interval.last; ++step) {
         states_[i] = mix(states_[i] + step);
+        if (step % 3 == 1 && step >= model_.first_sampled_step && source(i) % 50 == 0) {
+          for (const std::uint32_t recorder : {0xfffffff0U, 7U}) {
+            samples_.push_back(
+                {step, recorder, source(i), step % 2, static_cast<double>(states_[i]) / recorder});
+          }
+        }
         if (states_[i] % model_.fires_one_in != 0) continue;
         record.push_back({step, source(i)});
         totals_[0] += 1;
@@ -61,6 +69,10 @@ class Toy final : public Simulation {
       }
     }
     return exchange(ballot);
+  }
+
+  void take_samples(std::vector<Sample>& samples) override {
+    samples.insert(samples.end(), samples_.begin(), samples_.end());
   }
 
   void close() override { exchange({}); }
@@ -96,10 +108,12 @@ class Toy final : public Simulation {
   Rank rank_;
   std::vector<std::uint64_t> states_;
   Totals totals_;
+  std::vector<Sample> samples_;
 };
 
 struct Expected {
   std::vector<Spike> record;
+  std::vector<Sample> samples;
   Digest record_digest = 0;
   Totals totals;
 };
@@ -111,7 +125,9 @@ inline Expected simulate_plainly(const ToyModel& model, Step last_step) {
   Expected expected;
   for (Step step = 0; step < last_step; step += model.interval_steps) {
     toy.advance({step + 1, std::min(step + model.interval_steps, last_step)}, {}, expected.record);
+    toy.take_samples(expected.samples);
   }
+  std::sort(expected.samples.begin(), expected.samples.end());
   std::sort(expected.record.begin(), expected.record.end());
   for (const Spike spike : expected.record) expected.record_digest += digest_of(spike);
   expected.totals = toy.totals();

@@ -69,6 +69,7 @@ class ToyRun : public testing::Test {
       EXPECT_EQ(outcome.starts.back(), outcomes[0].starts.back());
     }
     EXPECT_TRUE(read_record(folder()) == expected.record);
+    EXPECT_TRUE(read_samples(folder()) == expected.samples);
     return outcomes[0];
   }
 

@@ -1,0 +1,83 @@
+// Sorted entries of the record, packed into checksummed blocks. A block holds whole steps of either spikes or
+// samples. In a sequence of blocks each kind ascends by itself, so sequences of later steps can be appended.
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "spikemux/digest.hpp"
+#include "spikemux/sample.hpp"
+
+namespace spikemux::checkpoint {
+
+/// The steps after + 1 ... last.
+struct StepRange {
+  Step after = 0;
+  Step last = 0;
+  bool empty() const { return last <= after; }
+  Step steps() const { return last - after; }
+  friend auto operator<=>(const StepRange&, const StepRange&) = default;
+};
+
+template <class Entry>
+inline constexpr bool is_sample = std::is_same_v<Entry, Sample>;
+
+/// Calls `visit` with a Spike and then with a Sample, for their types.
+template <class Visit>
+void for_each_kind(const Visit& visit) {
+  visit(Spike());
+  visit(Sample());
+}
+
+struct BlockHeader {
+  static constexpr std::uint32_t of_samples = 1U << 31;
+
+  Step last_step = 0;
+  std::uint32_t count_and_kind = 0;
+  std::uint32_t payload_bytes = 0;
+  std::uint32_t check = 0;  ///< Of the fields above, so that a reader can skip a block unread.
+  Digest payload_checksum = 0;
+
+  std::uint32_t count() const { return count_and_kind & ~of_samples; }
+  bool has_samples() const { return (count_and_kind & of_samples) != 0; }
+};
+
+/// These three throw FormatError.
+BlockHeader read_block_header(ByteReader& input);
+void check_block(const BlockHeader& header, ByteView payload);
+template <class Entry>
+void decode_block(const BlockHeader& header, ByteView payload, std::vector<Entry>& entries);
+
+template <class Entry>
+class BlockEncoder {
+ public:
+  /// Sorted, and none before those added earlier.
+  void add(std::span<const Entry> entries);
+  /// Ends the last block. No more entries of its steps may follow.
+  void flush();
+  /// The blocks completed since the last call.
+  Bytes take();
+
+ private:
+  std::vector<Entry> open_;
+  Bytes blocks_;
+};
+
+/// The part of sorted entries that lies in `range`.
+template <class Entry>
+std::span<const Entry> within(std::span<const Entry> sorted, StepRange range) {
+  const auto first = std::ranges::upper_bound(sorted, range.after, {}, &Entry::step);
+  return {first, std::ranges::upper_bound(first, sorted.end(), range.last, {}, &Entry::step)};
+}
+
+/// Sorts and packs.
+template <class Entry>
+Bytes pack(std::vector<Entry> entries);
+
+/// The entries of several sequences of blocks, as one sequence for each of some consecutive `slices`.
+std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices);
+/// The same for one slice.
+Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range);
+
+}  // namespace spikemux::checkpoint
