@@ -42,6 +42,8 @@ class Simulation {
   /// Collective, at the start of every epoch. Returns a digest, equal on every process and layout, of all
   /// that stored state and the record depend on. A checkpoint with another one is refused.
   virtual Digest connect() = 0;
+  /// Asked after connect(), for a host that chooses its placement there. It replaces RunOptions::placement.
+  virtual std::optional<Placement> placement() const { return {}; }
   /// Goes to step 0.
   virtual void reset() = 0;
   /// Collective: goes to the state that save() gave after `step`, on this layout or another.

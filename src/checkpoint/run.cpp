@@ -100,7 +100,7 @@ class Runner {
     return {communicator_,
             disk_,
             options_.folder,
-            options_.placement,
+            simulation_.placement().value_or(options_.placement),
             epoch,
             model,
             find_sites(communicator_, disk_, options_.folder, epoch)};

@@ -22,7 +22,8 @@ constexpr std::array<OptionSpec, 12> specs{{
     {"routing", "auto|direct|routed", "auto",
      "Send frames straight to each process, or forward them in stages"},
     {"sharing", "auto|by-target|by-source", "auto", "Which worker reads a synapse when its source fires"},
-    {"shares", "A,B,...|equal", "equal", "Each process's share of the neurons, for machines of uneven speed"},
+    {"shares", "auto|equal|A,B,...", "auto",
+     "Each process's share of the neurons; auto follows the machines' speeds"},
     {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
     {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
     {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
@@ -111,9 +112,10 @@ Settings settings_from(const Options& options) {
     settings.checkpoint_when = CheckpointPolicy::When::periodic;
     settings.checkpoint_every_ms = every.number("auto, never or a positive time in ms", 1e-9);
   }
-  if (!value("shares").is("equal")) {
+  settings.balances = value("shares").is("auto");
+  if (!settings.balances && !value("shares").is("equal")) {
     settings.engine.shares =
-        value("shares").positive_numbers("equal, or positive numbers with commas between");
+        value("shares").positive_numbers("auto, equal, or positive numbers with commas between");
     if (all.contains("processes") && settings.engine.shares.size() != settings.processes) {
       throw InputError(fmt::format("--shares needs one number for each of the {} processes, but has {}",
                                    settings.processes, settings.engine.shares.size()));
@@ -135,7 +137,8 @@ Options normalised(Options options) {
 
 Options changed(const Options& base, Options changes) {
   const auto processes = changes.find("processes");
-  if (processes != changes.end() && base.contains("processes") && base.at("processes") != processes->second) {
+  if (processes != changes.end() && base.contains("processes") && base.at("processes") != processes->second &&
+      base.contains("shares") && base.at("shares") != "auto") {
     changes.emplace("shares", "equal");  // the old ones were for other processes
   }
   changes.insert(base.begin(), base.end());

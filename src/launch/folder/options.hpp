@@ -26,6 +26,7 @@ std::span<const OptionSpec> option_specs();
 struct Settings {
   Rank processes = 1;
   sim::EngineOptions engine;
+  bool balances = false;  ///< --shares auto. The engine's shares are then empty.
   Routing routing = Routing::automatic;
   std::optional<double> duration_ms;
   CheckpointPolicy::When checkpoint_when = CheckpointPolicy::When::automatic;

@@ -23,8 +23,23 @@ class Monitor final : public RunObserver {
           EndNow end_now);
   ~Monitor() override;
 
-  /// Also when the build has failed.
-  void on_built() { building_ = false; }
+  /// While one lives, the main thread makes no call to the communicator, so the monitor looks out for it.
+  class Building {
+   public:
+    explicit Building(Monitor& monitor) : monitor_(monitor) {
+      monitor.started_ = false;
+      monitor.building_ = true;
+    }
+    Building(const Building&) = delete;
+    ~Building() { monitor_.building_ = false; }
+
+   private:
+    Monitor& monitor_;
+  };
+
+  /// A move to other shares begins with a stop.
+  void set_moving(bool moving) { moving_ = moving; }
+  bool user_wants_stop() const { return stop_requested_.load(std::memory_order_relaxed); }
   /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
   void keep_stopping() { stop_requested_ = true; }
   /// The last call.
@@ -34,7 +49,7 @@ class Monitor final : public RunObserver {
   void on_interval(Interval interval) override;
   void on_saved(Step step) override;
   void on_notice(const std::string& text) override;
-  bool stop_requested() override { return stop_requested_.load(std::memory_order_relaxed); }
+  bool stop_requested() override { return moving_ || user_wants_stop(); }
 
   const Histogram& interval_times() const { return interval_times_; }
 
@@ -60,8 +75,9 @@ class Monitor final : public RunObserver {
 
   Histogram interval_times_;
   TimePoint interval_began_;
+  bool moving_ = false;
 
-  std::atomic<bool> building_{true};
+  std::atomic<bool> building_{false};
   std::atomic<bool> started_{false};
   std::atomic<bool> stop_requested_{false};
   std::atomic<Step> saved_step_{0};

@@ -1,18 +1,24 @@
 #include "launch/rank/rank.hpp"
 
 #include "launch/folder/finish.hpp"
+#include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/report.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-/// `again` only repeated the ending of `first`, whose times are the ones worth telling.
+/// `again` went on from `first` after a move, or repeated its ending.
 RunResult with_times_of(const RunResult& first, RunResult again) {
   again.first_step = first.first_step;
-  again.start = first.start;
+  // A move counts as simulating, so that the real-time factor pays for it.
+  if (!first.finished && again.last_step > first.last_step) {
+    again.simulate += first.final_save + again.start;
+  } else {
+    again.final_save += first.final_save;
+  }
   again.simulate += first.simulate;
+  again.start = first.start;
   again.checkpoint += first.checkpoint;
-  again.final_save += first.final_save;
   again.longest_unsaved = std::max(again.longest_unsaved, first.longest_unsaved);
   return again;
 }
@@ -38,7 +44,8 @@ class RankRun {
  private:
   Outcome build_and_simulate() {
     try {
-      build();
+      workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
+      engine_.emplace(job_, communicator_, *workers_, monitor_);
       while (!simulate_and_leave()) continue;
     } catch (const std::exception& error) {
       // Once the report is there, all results are safe, and only the farewell failed.
@@ -47,26 +54,21 @@ class RankRun {
     return outcome_of(*ending_);
   }
 
-  void build() {
-    const TimePoint began = scheduler_->now();
-    workers_ = make_thread_pool(context_.cores.workers(), [&](Worker worker) { binding_.enrol(worker); });
-    engine_.emplace(job_.model, communicator_, *workers_, job_.settings.engine);
-    monitor_.on_built();
-    build_time_ = scheduler_->now() - began;
-  }
-
-  /// False if a process was replaced during the last steps. Its successor starts with run(), so all must.
+  /// False after a stop for a move, or if a process was replaced during the last steps. Its successor starts
+  /// with run(), so all must.
   bool simulate_and_leave() try {
     const RunOptions options{job_.folder, job_.settings.engine.placement(job_.model, communicator_.size()),
                              job_.model.interval_steps, job_.model.last_step,
                              checkpoint_policy(job_.settings, job_.model.step_ms)};
-    const RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
-    if (!result.finished) monitor_.keep_stopping();
+    RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
+    if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;
+    if (!result.finished && !user_wants_stop()) return false;
+    if (!result.finished) monitor_.keep_stopping();
     if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
-    Report report = gather_report(communicator_, job_.model, job_.manifest.options,
-                                  {*result_, build_time_, engine_->stats(), monitor_.interval_times(),
-                                   workers_->size(), binding_.holds()});
+    Report report =
+        gather_report(communicator_, job_.model, job_.manifest.options,
+                      {*result_, *engine_, monitor_.interval_times(), workers_->size(), binding_.holds()});
     report["transport"] = context_.transport.name();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);
@@ -79,8 +81,13 @@ class RankRun {
     return false;
   }
 
+  /// Collective.
+  bool user_wants_stop() {
+    return all_reduce(communicator_, Channel::main, {monitor_.user_wants_stop() ? 1U : 0U},
+                      Reduction::max)[0] != 0;
+  }
+
   Outcome fail(const std::exception& error) {
-    monitor_.on_built();
     Outcome outcome = outcome_of(error);
     if (outcome.first_hand) communicator_.abort(outcome.exit_status, outcome.message);
     if (const auto* timeout = dynamic_cast<const PeerTimeout*>(&error)) {  // every rank gets this one
@@ -97,8 +104,7 @@ class RankRun {
   Binding binding_{context_.cores.of(context_.core_share)};
   Monitor monitor_;
   std::unique_ptr<Workers> workers_;
-  std::optional<sim::Engine> engine_;
-  Duration build_time_{};
+  std::optional<BalancedEngine> engine_;
   std::optional<RunResult> result_;
   std::optional<Ending> ending_;
 };

@@ -1,19 +1,11 @@
 // One process of a run, from building its share of the network to writing the report.
 #pragma once
 
-#include "launch/folder/manifest.hpp"
+#include "launch/rank/job.hpp"
 #include "launch/rank/monitor.hpp"
 #include "launch/system/cores.hpp"
 
 namespace spikemux::launch {
-
-/// What all ranks on a machine are to do.
-struct Job {
-  Path folder;
-  Manifest manifest;
-  Settings settings;
-  sim::Model model;
-};
 
 struct RankContext {
   Transport& transport;

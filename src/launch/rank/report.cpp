@@ -18,19 +18,20 @@ constexpr std::array phases{"update", "exchange", "wait", "deliver", "checkpoint
 
 Figures figures_of(const Measurements& own, Traffic traffic) {
   const auto ns = [](Duration duration) { return static_cast<std::uint64_t>(duration.count()); };
-  const ExchangeStats& exchange = own.engine.exchange;
+  const sim::EngineStats engine = own.engine.stats();
+  const ExchangeStats& exchange = engine.exchange;
   return {
-      {"build", ns(own.build)},
+      {"build", ns(own.engine.build_time())},
       {"start", ns(own.result.start)},
       {"simulate", ns(own.result.simulate)},
       {"final_save", ns(own.result.final_save)},
       {"longest_unsaved", ns(own.result.longest_unsaved)},
-      {"update", ns(own.engine.update)},
+      {"update", ns(engine.update)},
       {"exchange", ns(exchange.busy)},
       {"wait", ns(exchange.waiting)},
-      {"deliver", ns(own.engine.deliver)},
+      {"deliver", ns(engine.deliver)},
       {"checkpoint", ns(own.result.checkpoint)},
-      {"compute", ns(own.engine.update + own.engine.deliver)},
+      {"compute", ns(engine.update + engine.deliver)},
       {"p50", ns(own.interval_times.quantile(0.5))},
       {"p99", ns(own.interval_times.quantile(0.99))},
       {"max", ns(own.interval_times.max())},
@@ -38,14 +39,14 @@ Figures figures_of(const Measurements& own, Traffic traffic) {
       {"steps", own.result.last_step - own.result.first_step},
       {"workers", own.workers},
       {"bound", own.bound ? 1 : 0},
-      {"synapses", own.engine.synapses},
+      {"synapses", engine.synapses},
       {"entries", exchange.entries},
       {"bytes", traffic.bytes_sent},
       {"messages", traffic.messages_sent},
-      {"synapse_bytes", own.engine.synapse_bytes},
+      {"synapse_bytes", engine.synapse_bytes},
       {"table_bytes", exchange.table_bytes},
       {"buffer_bytes", exchange.buffer_bytes},
-      {"neuron_bytes", own.engine.neuron_bytes},
+      {"neuron_bytes", engine.neuron_bytes},
       {"peak_rss", peak_rss_bytes()},
       {"plain", exchange.plain_sources},
       {"sparse", exchange.sparse_sources},
@@ -78,18 +79,27 @@ std::uint64_t messages_of_busiest_host(Communicator& communicator, std::uint64_t
   return *std::max_element(by_host.begin(), by_host.end());
 }
 
-/// For --shares: with these, all processes would have computed for about equally long.
-std::string balanced_shares(Communicator& communicator, const Placement& placement, std::uint64_t compute_ns,
-                            std::uint64_t intervals) {
-  const std::uint64_t per_interval = compute_ns / std::max<std::uint64_t>(1, intervals);
-  const auto times = summed_in_bins(communicator, communicator.size(), communicator.rank(), per_interval);
-  std::vector<double> speeds;
+/// As multiples of the mean, in the form that --shares takes.
+std::string shares_text(Shares shares) {
+  const double mean = std::reduce(shares.begin(), shares.end()) / static_cast<double>(shares.size());
+  for (double& share : shares) share = std::max(0.01, share / mean);
+  return fmt::format("{:.2f}", fmt::join(shares, ","));
+}
+
+/// Collective.
+void add_shares(Report& report, Communicator& communicator, const BalancedEngine& engine) {
+  const auto times = summed_in_bins(communicator, communicator.size(), communicator.rank(),
+                                    engine.compute_per_step().count());
+  const Placement placement = engine.placement().value();
+  Shares present;
+  Shares balanced;
   for (Rank rank = 0; rank < times.size(); ++rank) {
-    speeds.push_back((placement.count_on(rank) + 1.0) / static_cast<double>(times[rank] + 1));
+    present.push_back(placement.count_on(rank) + 1.0);
+    balanced.push_back(present.back() / static_cast<double>(times[rank] + 1));
   }
-  const double mean = std::accumulate(speeds.begin(), speeds.end(), 0.0) / static_cast<double>(speeds.size());
-  for (double& speed : speeds) speed = std::max(0.01, speed / mean);
-  return fmt::format("{:.2f}", fmt::join(speeds, ","));
+  report["shares"] = shares_text(present);
+  report["balanced_shares"] = shares_text(balanced);
+  report["rebalancings"] = engine.moves();
 }
 
 /// A restarted process has seen only part of the command, so its span counts as little as its times.
@@ -136,14 +146,11 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
   const Figures sum = reduced(communicator, figures, Reduction::sum);
   const Figures most = reduced(communicator, figures, Reduction::max);
   const std::uint64_t busiest_host = messages_of_busiest_host(communicator, figures.at("messages"));
-  const sim::EngineOptions engine = settings_from(options).engine;
-  const std::string shares = balanced_shares(communicator, engine.placement(model, communicator.size()),
-                                             figures.at("compute"), figures.at("intervals"));
 
   Report report =
       common_report(model, slowest(own.result, most), sum.at("synapses"), Duration(most.at("build")));
   add_times(report, sum, most, communicator.size());
-  report["balanced_shares"] = shares;
+  add_shares(report, communicator, own.engine);
   report["entries_sent"] = sum.at("entries");
   report["bytes_sent"] = sum.at("bytes");
   report["messages_sent"] = sum.at("messages");
@@ -152,7 +159,7 @@ Report gather_report(Communicator& communicator, const sim::Model& model, const 
   add_memory(report, sum, most);
   report["layout"] = {{"hosts", communicator.machines().count()},
                       {"processes", communicator.size()},
-                      {"threads", engine.threads},
+                      {"threads", settings_from(options).engine.threads},
                       {"workers", most.at("workers")},
                       {"bound", sum.at("bound") == communicator.size()}};
   report["options"] = options;

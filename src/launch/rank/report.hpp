@@ -1,7 +1,7 @@
 // Puts the figures of all processes together into the run's report.
 #pragma once
 
-#include "launch/folder/options.hpp"
+#include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/histogram.hpp"
 #include "launch/status/report_file.hpp"
 
@@ -10,8 +10,7 @@ namespace spikemux::launch {
 /// One process's.
 struct Measurements {
   RunResult result;
-  Duration build{};
-  sim::EngineStats engine;
+  const BalancedEngine& engine;
   const Histogram& interval_times;
   Worker workers = 1;
   bool bound = false;

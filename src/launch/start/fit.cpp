@@ -15,6 +15,10 @@ namespace {
 
 constexpr std::uint64_t least_neurons_per_thread = 1000;
 constexpr double typical_rate_hz = 5;
+/// Limits on a rank's memory with --shares auto: against an equal share's, and against its part of the
+/// machine's.
+constexpr double most_growth = 1.5;
+constexpr double most_of_memory = 0.85;
 
 /// A launcher's ranks share its cores. A rank without one may be bound to cores of its own.
 unsigned cores_per_rank(Rank processes, const Group& group) {
@@ -36,6 +40,12 @@ double load_here(const sim::Model& model, const Settings& settings, const Group&
   return std::min(neurons, static_cast<double>(placement.sources())) / placement.largest_count();
 }
 
+double largest_peak_rss(const sim::Model& model, const Settings& settings, const Group& group) {
+  const Worker workers =
+      workers_for(settings.engine.threads, cores_per_rank(settings.processes, group), settings.workers);
+  return sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz).peak_rss;
+}
+
 }  // namespace
 
 Thread default_threads(const sim::Model& model, Rank processes, const Group& group) {
@@ -48,17 +58,30 @@ Thread default_threads(const sim::Model& model, Rank processes, const Group& gro
 void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
                   const Group& group) {
   const Rank ranks = group.ranks_here(settings.processes);
-  const Worker workers =
-      workers_for(settings.engine.threads, cores_per_rank(settings.processes, group), settings.workers);
-  const sim::Plan plan = sim::plan(model, settings.processes, workers, settings.engine, typical_rate_hz);
   const auto usable = static_cast<double>(usable_memory_bytes());
-  const double needed = plan.peak_rss * load_here(model, settings, group);
+  const double needed = largest_peak_rss(model, settings, group) * load_here(model, settings, group);
   if (needed <= usable) return;
   throw InputError(fmt::format(
       "{}: the model is too large for this machine's memory: its {} neurons and their synapses "
       "need about {} in "
       "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need",
       model_file.string(), model.neurons(), size_text(needed), ranks, settings.processes, size_text(usable)));
+}
+
+double largest_share(const sim::Model& model, const Settings& settings, const Group& group) {
+  if (!settings.balances || group.members == 1) return 1;
+  const double allowed = std::min(
+      most_growth * largest_peak_rss(model, settings, group),
+      most_of_memory * static_cast<double>(usable_memory_bytes()) / group.ranks_here(settings.processes));
+  const double others = settings.processes - 1;
+  Settings trial = settings;
+  for (int tenths = 19; tenths > 10; --tenths) {
+    const double share = tenths / 10.0;
+    trial.engine.shares.assign(settings.processes, (settings.processes - share) / others);
+    trial.engine.shares.front() = share;
+    if (largest_peak_rss(model, trial, group) <= allowed) return share;
+  }
+  return 1;
 }
 
 }  // namespace spikemux::launch

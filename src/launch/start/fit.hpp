@@ -13,4 +13,7 @@ Thread default_threads(const sim::Model& model, Rank processes, const Group& gro
 void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
                   const Group& group);
 
+/// The largest share that --shares auto may give each rank here, as a multiple of an equal one.
+double largest_share(const sim::Model& model, const Settings& settings, const Group& group);
+
 }  // namespace spikemux::launch

@@ -250,6 +250,7 @@ void Session::adopt(Manifest agreed) {
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
+  job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const StoredSteps stored = stored_steps(*make_system_disk(), job_.folder);
   const Step saved = std::max(stored.saved, stored.recorded);
   if (saved > job_.model.last_step) {

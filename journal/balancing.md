@@ -1,0 +1,49 @@
+# Balancing the load
+
+## The problem
+
+On virtual machines of one processor type, the slowest of 64 computed 1.7 to 2.2 times as long as the mean, and every
+interval waits for it. Balancing took a second command.
+
+## What was measured
+
+`cortex_4m` with a quarter of its neurons, so that each of 64 one-core machines has the synapses that it has in the full
+run on 256; 900 ms, 48 threads, the engine of 0.2.1, in this order. All gave one record. The mean machine computed for 6.6 to 7.1 s.
+
+| Shares | Real-time factor | Slowest computes, s | Largest process, GB |
+| --- | ---: | ---: | ---: |
+| Equal | 24.1 | 14.3 | 1.30 |
+| Calibration of 0.1 s, taken at its word | 21.3 | 11.2 | 2.02 |
+| Equal | 23.7 | 14.7 | 1.30 |
+| **Calibration of 0.4 s, to the power 0.4** | 19.3 | 10.2 | 1.65 |
+| Equal | 22.3 | 12.0 | 1.30 |
+| From the computing times of the run before | 21.8 | 10.5 | 1.89 |
+| Calibration of 1.5 s, to the power 0.6 | 21.9 | 11.0 | 1.65 |
+| Equal | 26.2 | 15.0 | 1.30 |
+| **Calibration of 0.4 s, to the power 0.4** | 21.3 | 8.9 | 1.54 |
+
+So a calibration gains about 15%, and shares from real computing times gained no more. Those also cost a second build, of 10 s
+or more, which a run of a minute cannot repay. Both are in the product: the calibration always, and a move only once a
+difference has lasted long enough to cost as much as the move. That rule needs no guess of how long a speed will hold.
+
+## Wrong guesses
+
+- **That the stand-in would measure the real speed.** Its logarithm spreads by 0.3 to 0.45 between machines, and the real
+  one's by 0.2; they correlate by 0.3 to 0.7. Taken at its word, it left three machines with 0.09 of a share that needed
+  about 0.7. Hence the power.
+- **That longer or larger would be better.** 2.4 s predicted hardly better than 0.2 s, and 512 MB hardly better than 32
+  (`bench_calibration`). The limit is drift: two real runs a minute apart correlate by only 0.64.
+- **That balancing would remove the waiting.** The mean machine still waits for over half of the run. Most of that is the
+  exchange and the jitter from one interval to the next, which no share can follow.
+
+## Not built
+
+- **A margin of neurons that two machines have both wired.** A row holds the synapses of all of a process's neurons, so an
+  idle margin would be read with every spike, unless it had tables of its own.
+- **Drawing only the moved neurons' synapses.** Rows would have to be merged, or each spike looked up twice. The
+  comparison above suggests that cheaper moves would gain little on these machines.
+
+## The price of uneven shares
+
+An interval's 36,000 look-ups take 94 µs instead of 72 when unpacking, and 200 instead of 143 the other way
+(`bench_placement`), against about 10 ms of computing. The placement was left as it was.

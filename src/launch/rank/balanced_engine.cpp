@@ -1,0 +1,159 @@
+#include "launch/rank/balanced_engine.hpp"
+
+#include <algorithm>
+
+#include "launch/rank/calibration.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+/// In Ballot::any, a veto: some rank's period has not yet passed.
+constexpr std::uint32_t period_goes_on = 1U << 31;
+/// Beside the build, a move takes a save and a load.
+constexpr Duration save_and_load_time = 500ms;
+constexpr double save_and_load_s_per_byte = 1e-8;
+/// A comparison costs about as much as an interval.
+constexpr Step least_intervals_per_period = 250;
+
+template <Plain T>
+std::vector<T> gather(Communicator& communicator, const T& own) {
+  const ByteView bytes = bytes_of(own);
+  std::vector<T> values;
+  for (const Bytes& value : communicator.all_gather(Channel::main, {bytes.begin(), bytes.end()})) {
+    values.push_back(ByteReader(value).get<T>());
+  }
+  return values;
+}
+
+void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
+  total.update += part.update;
+  total.deliver += part.deliver;
+  total.exchange.busy += part.exchange.busy;
+  total.exchange.waiting += part.exchange.waiting;
+  total.exchange.entries += part.exchange.entries;
+  total.exchange.deliveries += part.exchange.deliveries;
+}
+
+}  // namespace
+
+BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor)
+    : job_(job),
+      communicator_(communicator),
+      workers_(workers),
+      monitor_(monitor),
+      balances_(job.settings.balances && communicator.machines().count() > 1),
+      options_(job.settings.engine) {}
+
+Digest BalancedEngine::connect() {
+  const TimePoint began = Clock::now();
+  Shares shares = options_.shares;
+  if (balances_) {
+    agree_on_shares();
+    shares = agreed_.shares == equal_shares(communicator_.size()) ? Shares() : agreed_.shares;
+  }
+  if (!engine_ || shares != options_.shares) build(std::move(shares));
+  if (first_build_time_ == Duration()) first_build_time_ = Clock::now() - began;
+  return engine_->connect();
+}
+
+std::optional<Placement> BalancedEngine::placement() const {
+  return options_.placement(job_.model, communicator_.size());
+}
+
+void BalancedEngine::agree_on_shares() {
+  Bytes own;
+  ByteWriter writer(own);
+  writer.put(agreed_.number);
+  writer.array(agreed_.shares);
+  const auto keep_newer = [](Bytes& total, ByteView other) {
+    const auto key = [](ByteView bytes) {
+      return std::pair(ByteReader(bytes).get<std::uint64_t>(), checksum(bytes));
+    };
+    if (key(other) > key(total)) total.assign(other.begin(), other.end());
+  };
+  const Bytes newest = communicator_.all_reduce(Channel::main, std::move(own), keep_newer);
+  ByteReader reader(newest);
+  agreed_ = {reader.get<std::uint64_t>(), reader.array<double>()};
+
+  // A machine that took another's place may have less memory.
+  const bool fits = agreed_.number > 0 && agreed_.shares.at(communicator_.rank()) <= job_.largest_share;
+  if (all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] == 0) {
+    agreed_ = {agreed_.number + 1, calibrate()};
+    return agree_on_shares();  // so that no rounding can differ between machines
+  }
+  monitor_.set_moving(false);
+  period_.reset();
+  judge_.reset();
+  // A run that promises to write no checkpoint has none to move at.
+  if (job_.settings.checkpoint_when != CheckpointPolicy::When::never)
+    judge_.emplace(communicator_.machines(), agreed_.shares);
+}
+
+Shares BalancedEngine::calibrate() {
+  const Rank processes = communicator_.size();
+  const CalibrationSize size = calibration_size(job_.model, job_.settings.engine, processes, workers_.size());
+  const auto own_span = static_cast<std::uint64_t>(size.span.count());
+  const Duration span(all_reduce(communicator_, Channel::main, {own_span}, Reduction::max)[0]);
+  if (span == Duration()) return equal_shares(processes);
+  Calibration calibration(workers_, size.bytes_per_worker);
+  communicator_.barrier(Channel::main);  // Machines may share memory or cores, so all work at once.
+  const Capacity own{expected_cost(calibration.time_delivery(span), workers_.size()), job_.largest_share};
+  return balance(communicator_.machines(), gather(communicator_, own));
+}
+
+void BalancedEngine::build(Shares shares) {
+  const TimePoint began = Clock::now();
+  if (engine_) {
+    if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+      say("moving neurons to balance the load");
+    add_times_and_counts(earlier_, engine_->stats());
+  }
+  options_.shares = std::move(shares);
+  steps_ = 0;
+  const Monitor::Building building(monitor_);
+  engine_.emplace(job_.model, communicator_, workers_, options_);
+  const std::chrono::duration<double> copying(static_cast<double>(state_bytes()) * save_and_load_s_per_byte);
+  move_time_ = Clock::now() - began + save_and_load_time + std::chrono::duration_cast<Duration>(copying);
+}
+
+Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+  steps_ += interval.last - interval.first + 1;
+  if (!judge_) return engine_->advance(interval, ballot, record);
+  const TimePoint now = Clock::now();
+  if (!period_) period_ = {now, interval.first - 1, computed()};
+  const bool is_short =
+      interval.last - period_->step < least_intervals_per_period * job_.model.interval_steps;
+  if (is_short || now - period_->time < move_time_ / 2) ballot.any |= period_goes_on;
+  const Ballot tally = engine_->advance(interval, ballot, record);
+  if ((tally.any & period_goes_on) == 0) compare_times(interval.last);
+  return tally;
+}
+
+void BalancedEngine::compare_times(Step step) {
+  const PeriodStart start = *std::exchange(period_, {});
+  const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
+                              job_.largest_share};
+  const double periods_left = static_cast<double>(job_.model.last_step - step) / (step - start.step);
+  if (auto better = judge_->note(gather(communicator_, own), periods_left)) {
+    agreed_ = {agreed_.number + 1, std::move(*better)};
+    monitor_.set_moving(true);
+  }
+}
+
+Duration BalancedEngine::computed() const {
+  const sim::EngineStats stats = engine_->stats();
+  return stats.update + stats.deliver;
+}
+
+sim::EngineStats BalancedEngine::stats() const {
+  sim::EngineStats stats = engine_->stats();
+  add_times_and_counts(stats, earlier_);
+  return stats;
+}
+
+Duration BalancedEngine::compute_per_step() const { return computed() / std::max<std::uint64_t>(1, steps_); }
+
+}  // namespace spikemux::launch

@@ -1,0 +1,73 @@
+// A rank's engine, built for the shares that the ranks agree on at the start of each epoch.
+//
+// With --shares auto on several machines, the first shares come from a calibration. The ranks then compare
+// their computing times now and then. To move, they ask for a stop, which saves, and the next run() builds
+// the engine anew and loads that checkpoint. A restarted rank takes over the shares of the others.
+#pragma once
+
+#include "launch/rank/job.hpp"
+#include "launch/rank/monitor.hpp"
+#include "launch/rank/shares.hpp"
+
+namespace spikemux::launch {
+
+class BalancedEngine final : public Simulation {
+ public:
+  /// Builds nothing before connect(). Keeps all four references.
+  BalancedEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor);
+
+  Digest connect() override;
+  std::optional<Placement> placement() const override;
+  void reset() override { engine_->reset(); }
+  void load(Step step, ItemReader& items) override { engine_->load(step, items); }
+  void save(ItemWriter& items) override { engine_->save(items); }
+  Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
+  void close() override { engine_->close(); }
+  Totals totals() const override { return engine_->totals(); }
+  std::uint64_t state_bytes() const override { return engine_->state_bytes(); }
+
+  /// With the times and counts of the engines before the present one.
+  sim::EngineStats stats() const;
+  /// The present engine's computing time for one step.
+  Duration compute_per_step() const;
+  /// Of the first engine, with the calibration.
+  Duration build_time() const { return first_build_time_; }
+  std::uint64_t moves() const { return agreed_.number > 0 ? agreed_.number - 1 : 0; }
+
+ private:
+  struct NumberedShares {
+    std::uint64_t number = 0;  ///< 0 before the first.
+    Shares shares;
+  };
+
+  /// Where the period began that the ranks will compare next.
+  struct PeriodStart {
+    TimePoint time;
+    Step step = 0;
+    Duration computed{};
+  };
+
+  void agree_on_shares();
+  Shares calibrate();
+  void build(Shares shares);
+  void compare_times(Step step);
+  Duration computed() const;
+
+  const Job& job_;
+  Communicator& communicator_;
+  Workers& workers_;
+  Monitor& monitor_;
+  bool balances_;
+  sim::EngineOptions options_;
+  std::optional<sim::Engine> engine_;
+  sim::EngineStats earlier_;
+  std::uint64_t steps_ = 0;  // of the present engine
+  Duration first_build_time_{};
+  Duration move_time_{};
+
+  NumberedShares agreed_;
+  std::optional<MoveJudge> judge_;  // while a move may be decided
+  std::optional<PeriodStart> period_;
+};
+
+}  // namespace spikemux::launch

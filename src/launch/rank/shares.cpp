@@ -1,0 +1,95 @@
+#include "launch/rank/shares.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+namespace spikemux::launch {
+namespace {
+
+/// The part of an equal share's time that goes to each spike received, however few neurons a rank owns.
+constexpr double fixed_work = 0.2;
+constexpr double smallest_share = 0.1;
+/// Equal machines differ by so much from one measurement to the next.
+constexpr double noise = 0.1;
+
+/// A machine's ranks differ by chance only, so each gets their mean cost and their least memory.
+std::vector<Capacity> evened_by_machine(const Machines& machines, std::span<const Capacity> ranks) {
+  std::vector<Capacity> evened(ranks.size());
+  for (Machine machine = 0; machine < machines.count(); ++machine) {
+    const std::span<const Rank> here = machines.ranks_on(machine);
+    Capacity common{0, ranks[here.front()].largest_share};
+    for (const Rank rank : here) {
+      common.cost += ranks[rank].cost / static_cast<double>(here.size());
+      common.largest_share = std::min(common.largest_share, ranks[rank].largest_share);
+    }
+    for (const Rank rank : here) evened[rank] = common;
+  }
+  return evened;
+}
+
+/// The most that each rank computes within `time`.
+Shares shares_within(double time, std::span<const Capacity> ranks) {
+  Shares shares;
+  for (const Capacity& rank : ranks) {
+    const double share = (time / rank.cost - fixed_work) / (1 - fixed_work);
+    shares.push_back(std::clamp(share, smallest_share, rank.largest_share));
+  }
+  return shares;
+}
+
+double slowest_time(const Shares& shares, std::span<const Capacity> ranks) {
+  double time = 0;
+  for (Rank rank = 0; rank < ranks.size(); ++rank)
+    time = std::max(time, ranks[rank].cost * work_of(shares[rank]));
+  return time;
+}
+
+}  // namespace
+
+Shares equal_shares(Rank processes) {
+  Shares shares(processes, 1);
+  return shares;
+}
+
+double work_of(double share) { return fixed_work + (1 - fixed_work) * share; }
+
+Shares balance(const Machines& machines, std::span<const Capacity> ranks) {
+  const std::vector<Capacity> evened = evened_by_machine(machines, ranks);
+  const Shares equal = equal_shares(machines.processes());
+  const double equal_time = slowest_time(equal, evened);
+  double too_short = 0;
+  double enough = equal_time;
+  for (int halving = 0; halving < 30; ++halving) {
+    const double time = (too_short + enough) / 2;
+    const Shares shares = shares_within(time, evened);
+    const bool all_placed = std::reduce(shares.begin(), shares.end()) >= static_cast<double>(ranks.size());
+    (all_placed ? enough : too_short) = time;
+  }
+  return enough < (1 - noise) * equal_time ? shares_within(enough, evened) : equal;
+}
+
+std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double periods_left) {
+  std::vector<Capacity> latest;
+  for (Rank rank = 0; rank < ranks.size(); ++rank) {
+    latest.push_back(
+        {std::max(ranks[rank].compute_s, 1e-9) / work_of(present_[rank]), ranks[rank].largest_share});
+  }
+  const double gain_s = sums_.empty() ? 0
+                                      : (1 - noise) * slowest_time(present_, latest) -
+                                            slowest_time(balance(machines_, sums_), latest);
+  lost_s_ = std::max(0.0, lost_s_ + gain_s);
+  if (lost_s_ == 0) {
+    sums_ = std::move(latest);
+    return {};
+  }
+  for (Rank rank = 0; rank < ranks.size(); ++rank) sums_[rank].cost += latest[rank].cost;
+
+  Shares better = balance(machines_, sums_);
+  double move_s = 0;
+  for (Rank rank = 0; rank < ranks.size(); ++rank)
+    move_s = std::max(move_s, ranks[rank].move_s * work_of(better[rank]) / work_of(present_[rank]));
+  if (lost_s_ < move_s || gain_s * periods_left < move_s) return {};
+  return better;
+}
+
+}  // namespace spikemux::launch

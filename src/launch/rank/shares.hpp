@@ -1,0 +1,56 @@
+// The arithmetic of --shares auto: which shares suit machines of given speeds, and when a move repays itself.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "spikemux/machines.hpp"
+
+namespace spikemux::launch {
+
+/// Of the neurons, by rank, with a mean of 1.
+using Shares = std::vector<double>;
+
+Shares equal_shares(Rank processes);
+
+/// What one rank can do.
+struct Capacity {
+  double cost = 1;           ///< Its computing time with a share of 1, in a unit that all ranks use.
+  double largest_share = 1;  ///< That its memory allows. At least 1.
+};
+
+/// The computing time for `share`, as a multiple of that for a share of 1.
+double work_of(double share);
+
+/// With these, all ranks compute equally long, as far as their memory allows. Ranks of one machine get the
+/// same. All are 1 unless that is clearly slower.
+Shares balance(const Machines& machines, std::span<const Capacity> ranks);
+
+/// Follows a run's computing times, period by period, and says when to move to other shares.
+///
+/// Speeds drift, so shares are judged only on a period that came after those they were fitted to. A move is
+/// due once staying has cost as much as moving would, if the rest of the run repays it too. A passing
+/// slowness therefore moves nothing, and a lasting one costs about twice the least that it could.
+class MoveJudge {
+ public:
+  /// One rank's part in a period.
+  struct Period {
+    double compute_s = 0;
+    double move_s = 0;  ///< What it would take this rank to save, build and load its present share.
+    double largest_share = 1;
+  };
+
+  MoveJudge(const Machines& machines, Shares present) : machines_(machines), present_(std::move(present)) {}
+
+  /// `periods_left` is the rest of the run, as a multiple of this period. Returns the shares to move to.
+  std::optional<Shares> note(std::span<const Period> ranks, double periods_left);
+
+ private:
+  const Machines& machines_;
+  Shares present_;
+  std::vector<Capacity> sums_;  // over the periods since staying last cost nothing
+  double lost_s_ = 0;
+};
+
+}  // namespace spikemux::launch
