@@ -36,7 +36,11 @@ void rejoin(Communicator& communicator) {
 std::ostream& operator<<(std::ostream& out, const Layout& layout) {
   return out << fmt::format("{}x{} on {} workers, compression {}, sharing {}", layout.processes,
                             layout.threads, layout.workers, static_cast<int>(layout.compression),
-                            static_cast<int>(layout.sharing));
+                            static_cast<int>(layout.sharing))
+             << fmt::format(", rings of {} to {} bytes, rows of {}, pieces of {}, {} for later, saves at {}",
+                            layout.delivery.cached_ring_bytes, layout.delivery.largest_ring_bytes,
+                            layout.delivery.shortest_cut_row, layout.delivery.shortest_piece,
+                            layout.delivery.later_rows, layout.saves_at);
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
@@ -54,7 +58,7 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
     const auto workers = make_thread_pool(layout.workers);
     Communicator communicator(transport, *scheduler, {});
     Engine engine(model_, communicator, *workers,
-                  {layout.threads, layout.compression, layout.sharing, audit_, 0});
+                  {layout.threads, layout.compression, layout.sharing, audit_, 0, {}, layout.delivery});
     communicator.join();
     if (detour > 0) {
       engine.connect();
@@ -68,7 +72,10 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
     } else {
       engine.reset();
     }
-    const std::vector<Spike> record = advance(engine, model_.interval_steps, step_, last);
+    const Step pause = layout.saves_at > step_ && layout.saves_at < last ? layout.saves_at : step_;
+    std::vector<Spike> record = advance(engine, model_.interval_steps, step_, pause);
+    if (Items unused; pause > step_) engine.save(unused);
+    std::ranges::copy(advance(engine, model_.interval_steps, pause, last), std::back_inserter(record));
     engine.close();
     engine.save(*saved);
     communicator.leave();

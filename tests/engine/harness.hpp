@@ -15,6 +15,8 @@ struct Layout {
   Worker workers = 1;
   Compression compression = Compression::automatic;
   Sharing sharing = Sharing::automatic;
+  DeliveryLimits delivery = {};
+  Step saves_at = 0;  ///< It saves after this step, and goes on.
 };
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout);

@@ -25,13 +25,23 @@ class Generator {
 
   Layout layout() {
     const auto threads = one_of<Thread>({1, 2, 3, 5, 8, 48});
-    return {static_cast<Rank>(between(1, 5)), threads, std::min<Worker>(threads, between(1, 4)),
+    return {static_cast<Rank>(between(1, 5)),
+            threads,
+            std::min<Worker>(threads, between(1, 4)),
             one_of({Compression::automatic, Compression::on, Compression::off}),
-            one_of({Sharing::automatic, Sharing::by_target, Sharing::by_source})};
+            one_of({Sharing::automatic, Sharing::by_target, Sharing::by_source}),
+            {.cached_ring_bytes = one_of<std::size_t>({0, 16 << 10, 2 << 20}),
+             .largest_ring_bytes = one_of<std::size_t>({0, 16 << 20, 16 << 20}),
+             .fewest_synapses_per_neuron = 0,
+             .shortest_cut_row = one_of({0.0, 0.0, 12.0}),
+             .shortest_piece = one_of({0.0, 1.0, 1e9}),
+             .later_rows = one_of<std::size_t>({8, 1 << 16})},
+            static_cast<Step>(between(0, 600))};
   }
 
   Model model() {
     shortest_ms_ = one_of({0.1, 0.4, 1.5, 6.7, 12.8});
+    only_static_ = between(0, 2) == 0;
     std::string text = R"(
       [[synapse_type]]
       name = "copy"
@@ -99,7 +109,9 @@ class Generator {
     const Group& to = groups_[target];
     if (to.parrot() && groups_[source].parrot() && target <= source)
       return "";  // a loop would never stop growing
-    const std::string type = one_of({"static_synapse", "copy", "depressing", "twin", "learning", "primed"});
+    const std::string type =
+        only_static_ ? one_of({"static_synapse", "copy"})
+                     : one_of({"static_synapse", "copy", "depressing", "twin", "learning", "primed"});
     const bool may_inhibit = type != "learning" && type != "primed";
     const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, 1e-6}) : 1.0);
     return fmt::format(
@@ -152,6 +164,7 @@ class Generator {
   std::uint64_t seed_;
   std::mt19937_64 random_;
   double shortest_ms_ = 0;
+  bool only_static_ = false;
   std::vector<Group> groups_;
 };
 

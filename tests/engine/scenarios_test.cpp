@@ -75,15 +75,15 @@ TEST(Scenarios, NoLayoutChangesTheSpikesButASeedDoes) {
   const Model model = model_from(noisy_network(1009, 15, 4), 1000);
   const Outcome expected = reference_outcome(model);
   ASSERT_GT(expected.record.size(), 5000);
-  for (const Layout layout : {Layout{1, 1, 1},
-                              {1, 8, 8},
-                              {3, 5, 2},
-                              {7, 1, 1},
-                              {4, 1, 1},
-                              {2, 2, 2},
-                              {1, 4, 4},
-                              {1, 36, 4},
-                              {4, 9, 1}}) {
+  for (const Layout& layout : {Layout{1, 1, 1},
+                               {1, 8, 8},
+                               {3, 5, 2},
+                               {7, 1, 1},
+                               {4, 1, 1},
+                               {2, 2, 2},
+                               {1, 4, 4},
+                               {1, 36, 4},
+                               {4, 9, 1}}) {
     EXPECT_EQ(simulate(model, layout), expected) << layout;
   }
   EXPECT_NE(simulate(model_from(noisy_network(1009, 15, 4), 1000, 2), {}).record, expected.record);
@@ -148,7 +148,7 @@ TEST(Scenarios, MultiplicityIsCounted) {
 TEST(Scenarios, ASourceWithTargetsEverywhereIsRecordedOnce) {
   const Model model =
       model_from(parrots("in", 1) + parrots("out", 24) + fire("in", "1, 2, 3, 4, 5") + join("in", "out"), 10);
-  for (const Layout layout : {Layout{}, {4, 3, 3}}) {
+  for (const Layout& layout : {Layout{}, {4, 3, 3}}) {
     const Outcome outcome = simulate(model, layout);
     EXPECT_EQ(
         std::count_if(outcome.record.begin(), outcome.record.end(), [](Spike s) { return s.source == 0; }),
@@ -192,7 +192,7 @@ TEST(Scenarios, SimultaneousInputsSumToTheSameBitsInAnyOrder) {
             parrots(name, 1) + fire(name, "1.0") + join(name, "n", fmt::format("weight = {:e}", weights[i]));
       }
       const Model model = model_from(text, 5);
-      for (const Layout layout : {Layout{}, {2, 2, 2}, {4, 1, 1}})
+      for (const Layout& layout : {Layout{}, {2, 2, 2}, {4, 1, 1}})
         states.insert(checksum(Trial(model).run_to(50, layout).item(0)));
     } while (std::next_permutation(weights.begin(), weights.end()));
     EXPECT_EQ(states.size(), 1);
@@ -217,7 +217,7 @@ TEST(Scenarios, ASumThatCannotBeExactFailsAlikeOnEveryLayout) {
   };
   const std::string expected = message_of([&] { reference_outcome(model); });
   EXPECT_THAT(expected, HasSubstr("41"));
-  for (const Layout layout : {Layout{}, {1, 4, 4}, {3, 2, 2}}) {
+  for (const Layout& layout : {Layout{}, {1, 4, 4}, {3, 2, 2}}) {
     EXPECT_EQ(message_of([&] { simulate(model, layout); }), expected) << layout;
   }
 }

@@ -39,7 +39,7 @@ class Engine::Impl {
   }
 
   Digest connect() {
-    network_.exchange().connect();
+    network_.connect(communicator_);
     const Digest wiring = all_reduce(communicator_, Channel::main, {network_.digest()}, Reduction::sum)[0];
     return mix(mix(model_.digest + numerics_version) + wiring);
   }
@@ -61,19 +61,21 @@ class Engine::Impl {
   void load(Step step, ItemReader& items) {
     changed_ = true;
     start_at(step);
-    workers_.run([&](Worker worker) { states_[worker]->clear_input(); });
+    workers_.run([&](Worker worker) { states_[worker]->clear_input(step); });
     write_learned_weights(network_, workers_,
                           [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-                            states_[worker]->load(step, index, weights, items);
+                            states_[worker]->load(index, weights, items);
                           });
     traces_.restore_rows(communicator_, workers_);
+    if (spikes_give_input(model_)) pass_spikes_in_flight();
   }
 
   void save(ItemWriter& items) {
     deliver();
+    workers_.run([&](Worker worker) { states_[worker]->begin_save(); });
     read_learned_weights(network_, workers_,
                          [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-                           states_[worker]->save(step_, index, weights, items);
+                           states_[worker]->save(index, weights, items);
                          });
   }
 
@@ -113,6 +115,7 @@ class Engine::Impl {
 
   void close() {
     deliver();
+    workers_.run([&](Worker worker) { states_[worker]->complete_audit(); });
     network_.exchange().close();
   }
 
@@ -125,7 +128,7 @@ class Engine::Impl {
   }
 
   std::uint64_t state_bytes() const {
-    constexpr std::size_t usual_pending_bytes = 256;
+    const std::size_t usual_pending_bytes = spikes_give_input(model_) ? 2 : 256;
     std::uint64_t bytes = 0;
     for (std::uint32_t position = 0; position < network_.share().neurons().size(); ++position) {
       bytes +=
@@ -155,6 +158,13 @@ class Engine::Impl {
     first_step_ = step_ = step;
     undelivered_ = false;
     deliveries_at_start_ = exchange_stats().deliveries;
+  }
+
+  void pass_spikes_in_flight() {
+    std::vector<Volley> own;
+    for (const auto& state : states_) std::ranges::copy(state->spikes_in_flight(), std::back_inserter(own));
+    const std::vector<Volley> all = gather_volleys(communicator_, own);
+    workers_.run([&](Worker worker) { states_[worker]->pass_again(all); });
   }
 
   void deliver() {

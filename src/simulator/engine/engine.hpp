@@ -9,6 +9,22 @@
 
 namespace spikemux::sim {
 
+/// What decides between the ways to deliver. Only speed and memory depend on it: tests lower the limits to
+/// reach every way with small models. journal/delivery-by-deadline.md has the measurements.
+struct DeliveryLimits {
+  /// A ring of sums of this size stays in a core's share of the caches, and always beats the queues.
+  std::size_t cached_ring_bytes = 2 << 20;
+  /// A ring of one interval beats them up to this size, if a neuron has enough synapses to repay its cells.
+  std::size_t largest_ring_bytes = 16 << 20;
+  double fewest_synapses_per_neuron = 400;
+  /// Rows with fewer synapses are read whole.
+  double shortest_cut_row = 12;
+  /// A piece of a row with fewer synapses costs more for its cache misses than they cost in the queues.
+  double shortest_piece = 6;
+  /// A worker keeps so many rows for later, or a sixteenth of its own. In a burst it reads the others whole.
+  std::size_t later_rows = 1 << 16;
+};
+
 struct EngineOptions {
   Thread threads = 1;
   Compression compression = Compression::automatic;
@@ -16,6 +32,7 @@ struct EngineOptions {
   bool audit = false;
   std::uint32_t fewest_early_deliveries = ExchangeOptions().fewest_early_deliveries;
   std::vector<double> shares = {};  ///< Of the neurons, by rank. Empty for equal ones.
+  DeliveryLimits delivery = {};
 
   Placement placement(const Model& model, Rank processes) const {
     return shares.empty() ? Placement::round_robin(model.neurons(), processes)

@@ -29,7 +29,8 @@ Step window_for(Step interval_steps) {
 
 InputGeometry::InputGeometry(std::uint32_t neurons_per_worker, Worker owners, Step interval_steps,
                              Step longest_delay)
-    : min_delay(interval_steps),
+    : neurons(neurons_per_worker),
+      min_delay(interval_steps),
       max_delay(std::max(longest_delay, interval_steps)),
       window_steps(window_for(interval_steps)),
       windows(divide_up(max_delay, window_steps)),
@@ -40,8 +41,8 @@ InputGeometry::InputGeometry(std::uint32_t neurons_per_worker, Worker owners, St
       sign_cells((divide_up(std::min(neurons_per_worker, tile_size()), cells_per_line) + 1) * cells_per_line),
       index_bits(bits_for(neurons_per_worker)),
       owner_shift(index_bits + bits_for(max_delay - min_delay + 1)),
-      address_bytes(std::max(2U, divide_up(owner_shift + bits_for(owners), 8))) {
-  if (owner_shift >= 32 || address_bytes > 4 || ring_cells() > std::numeric_limits<Cell>::max()) {
+      owner_bits(bits_for(owners)) {
+  if (owner_shift >= 32 || owner_shift + owner_bits > 32 || ring_cells() > std::numeric_limits<Cell>::max()) {
     throw InputError(
         fmt::format("{} neurons for each worker with delays of up to {} steps are too many: "
                     "use more processes",

@@ -23,6 +23,7 @@ struct InputGeometry {
   /// or a cell would need more than 32 bits.
   InputGeometry(std::uint32_t neurons_per_worker, Worker owners, Step interval_steps, Step longest_delay);
 
+  std::uint32_t neurons;  ///< The most that a worker has.
   Step min_delay;
   Step max_delay;
   Step window_steps;  ///< Divides the interval.
@@ -32,7 +33,7 @@ struct InputGeometry {
   std::uint32_t sign_cells;  ///< From a neuron's excitatory cell to its inhibitory one.
   unsigned index_bits;
   unsigned owner_shift;
-  unsigned address_bytes;
+  unsigned owner_bits;
 
   std::uint32_t tile_size() const { return 1U << tile_bits; }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }

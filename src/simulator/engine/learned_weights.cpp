@@ -43,7 +43,7 @@ class Readers {
       if (next_type <= first || at >= end) continue;
       RowSpike run{};
       const auto flush = [&] {
-        batch.unpack(store, {&run, 1}, network_.geometry());
+        batch.unpack(store, {&run, 1});
         visit(std::span<const std::uint32_t>(batch.addresses.data(), batch.size), store.learned(run.first));
       };
       network_.exchange().for_each_row(reader, type, [&](const Row& row) {

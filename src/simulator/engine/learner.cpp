@@ -88,14 +88,14 @@ void Learner::learn(SynapseStore& store, std::span<const RowSpike> batch, const 
   for_each_piece(batch, [&](std::span<const RowSpike> piece) {
     const std::size_t needed = std::min(lines_listed_, lines_before_[&piece.back() - first_] + lead_lines);
     rule_.prefetcher().leave(lines_listed_ - needed);
-    batch_.unpack(store, piece, network_.geometry());
+    batch_.unpack(store, piece);
     positions_.resize(std::max(positions_.size(), batch_.size + StdpRule::slack));
     network_.find_targets(worker_, batch_, positions_, delays_);
     rule_.look_up(piece.size(), positions_.data(), delays_.data());
   });
   rule_.potentiate();
   for_each_piece(batch, [&](std::span<const RowSpike> piece) {
-    batch_.unpack(store, piece, network_.geometry());
+    batch_.unpack(store, piece);
     network_.grid().round(rule_.depress(piece.size()), batch_.weights.data());
     take(piece, batch_);
   });

@@ -1,7 +1,10 @@
 #include "simulator/engine/network.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <numeric>
+
+#include "simulator/engine/row_order.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -54,17 +57,24 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       grid_(model),
       wiring_(model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }),
       row_types_(model, options.compression),
+      bounds_(bounds_by_type(model, row_types_)),
       exchange_(communicator, workers, exchange_options(model, placement_, options)),
       learning_onto_(share_.neurons().size()) {
   const Step longest_delay = count_connections(workers);
   exchange_.assign_slots();
   hands_over_ = exchange_.sharing() == Sharing::by_source;
   geometry_.emplace(share_.largest(), hands_over_ ? workers.size() : 1, model.interval_steps, longest_delay);
+  std::vector<TypeSize> sizes;
   for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
-    stores_.emplace_back(model.synapse_types[type], exchange_.slot_count(type), exchange_.row_count(type),
-                         geometry_->address_bytes, options.audit && row_types_.is_mixed(type),
-                         grid_.has_doubles(type));
+    const SynapseTypeSpec& spec = model.synapse_types[type];
+    const Slot slots = exchange_.slot_count(type);
+    const std::uint32_t rows = exchange_.row_count(type);
+    stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_), slots, rows,
+                         options.audit && row_types_.is_mixed(type), grid_.has_doubles(type));
+    sizes.push_back({static_cast<double>(slots), static_cast<double>(rows)});
   }
+  plan_.emplace(model, grid_, *geometry_, placement_.processes(), workers.size(), bounds_, sizes,
+                options.delivery);
 
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) {
@@ -74,6 +84,32 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   });
   digest_ = digest;
   exchange_.finish();
+  sort_rows(workers);
+}
+
+void Network::connect(Communicator& communicator) {
+  exchange_.connect();
+  longest_delay_ =
+      static_cast<Step>(all_reduce(communicator, Channel::main, {geometry_->max_delay}, Reduction::max)[0]);
+}
+
+void Network::sort_rows(Workers& workers) {
+  std::vector<std::vector<std::uint64_t>> samples(stores_.size());  // by type and delay
+  for (SynapseType type = 0; type < stores_.size(); ++type) {
+    if (plan_->by_pieces[type]) samples[type].resize(stores_[type].format().max_delay + 1);
+  }
+  std::mutex mutex;
+  workers.run([&](Worker worker) {
+    for (SynapseType type = 0; type < stores_.size(); ++type) {
+      if (samples[type].empty()) continue;
+      RowSorter sorter(stores_[type], *geometry_);
+      exchange_.for_each_row(worker, type, [&](const Row& row) { sorter.sort(row); });
+      const std::lock_guard lock(mutex);
+      sorter.add_sample(samples[type]);
+    }
+  });
+  for (SynapseType type = 0; type < stores_.size(); ++type)
+    stores_[type].set_delays(DelayShares(samples[type]));
 }
 
 Step Network::count_connections(Workers& workers) {
@@ -103,6 +139,7 @@ Digest Network::place_connections(Thread thread) {
   std::vector<Slot> slots;
   std::vector<std::uint32_t> addresses;
   std::vector<float> rounded;
+  std::vector<std::uint32_t> codes;
   Digest digest = 0;
 
   wiring_.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
@@ -123,7 +160,7 @@ Digest Network::place_connections(Thread thread) {
       grid_.round(weights, 1.0, rounded.data());
       weights = rounded;
     }
-    store.put(slots, addresses, weights, batch.type);
+    store.put(slots, addresses, weights, batch.type, codes);
     store.put_doubles(slots, batch.doubles);
 
     if (learns(store.type())) {

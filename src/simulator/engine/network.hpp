@@ -6,6 +6,7 @@
 
 #include "simulator/dynamics/input_grid.hpp"
 #include "simulator/engine/delivery_batch.hpp"
+#include "simulator/engine/delivery_plan.hpp"
 #include "simulator/engine/engine.hpp"
 #include "simulator/engine/input_geometry.hpp"
 #include "simulator/engine/row_types.hpp"
@@ -24,6 +25,9 @@ class Network {
  public:
   Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
 
+  /// Collective, in every epoch.
+  void connect(Communicator& communicator);
+
   const Model& model() const { return model_; }
   const Placement& placement() const { return placement_; }
   const Share& share() const { return share_; }
@@ -34,8 +38,12 @@ class Network {
   /// Whether any worker may read a synapse, and not only its target's.
   bool hands_over() const { return hands_over_; }
   const InputGeometry& geometry() const { return *geometry_; }
+  /// In any process, from connect() on.
+  Step longest_delay() const { return longest_delay_; }
   const RowTypes& row_types() const { return row_types_; }
-  /// By row type.
+  const DeliveryPlan& plan() const { return *plan_; }
+  /// Both by row type.
+  std::span<const TypeBounds> bounds() const { return bounds_; }
   std::span<SynapseStore> stores() { return stores_; }
 
   /// The targets' positions in the share and the delays, for synapses that `reader` unpacked. The vectors
@@ -59,6 +67,8 @@ class Network {
   Step count_connections(Workers& workers);
   /// Returns the thread's term of the digest.
   Digest place_connections(Thread thread);
+  /// Those that the plan reads by pieces.
+  void sort_rows(Workers& workers);
 
   const Model& model_;
   Placement placement_;
@@ -66,9 +76,12 @@ class Network {
   InputGrid grid_;
   Wiring wiring_;
   RowTypes row_types_;
+  std::vector<TypeBounds> bounds_;
   Exchange exchange_;
   bool hands_over_ = false;
+  Step longest_delay_ = 0;
   std::optional<InputGeometry> geometry_;
+  std::optional<DeliveryPlan> plan_;
   std::vector<SynapseStore> stores_;
   std::vector<std::uint32_t> learning_onto_;
   Digest digest_ = 0;

@@ -6,9 +6,7 @@
 namespace spikemux::sim {
 namespace {
 
-/// Up to this size, adding into the ring beats queueing (journal/pending-input.md).
-constexpr std::uint64_t largest_summed_ring_bytes = 2 << 20;
-/// Queues may take this many times the ring's memory.
+/// Queues may take this many times the memory of the folded blocks.
 constexpr std::size_t queue_allowance = 3;
 
 /// A stored sum's key holds the steps until it arrives, then its plane in at least one bit, then this bit.
@@ -50,61 +48,54 @@ void save_rows(std::span<const KeyedRow> rows, std::vector<Bytes>& neurons) {
 
 }  // namespace
 
-PendingInput::Form PendingInput::form_for(const InputGeometry& geometry, const InputGrid& grid) {
-  return grid.planes() > 1 || plane_bytes(geometry) > largest_summed_ring_bytes ? Form::queued : Form::summed;
-}
-
-double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, double deliveries) {
+double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, RingShape ring,
+                                   double queued) {
   const auto plane = static_cast<double>(plane_bytes(geometry));
-  if (form_for(geometry, grid) == Form::summed) return plane;
   const double planes = static_cast<double>(grid.planes());
   const double scratch = planes * sizeof(double) * geometry.block_cells();
-  const double started_chunks = std::min<double>(deliveries / 2, geometry.blocks()) / 2;
-  const double queues = deliveries * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
-  return scratch + (queues < queue_allowance * plane ? queues : (queue_allowance + planes) * plane);
+  const double started_chunks = std::min<double>(queued / 2, geometry.blocks()) / 2;
+  const double queues = queued * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
+  return static_cast<double>(large_array_footprint(ring.steps * ring.step_bytes(geometry.neurons))) +
+         scratch + (queues < queue_allowance * plane ? queues : (queue_allowance + planes) * plane);
 }
 
-PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Form form)
+PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, RingShape ring)
     : geometry_(geometry),
       grid_(grid),
-      form_(form),
+      ring_(geometry, ring),
       planes_(grid.planes()),
-      ahead_shift_(1 + std::bit_width((planes_ - 1) | 1)) {
-  if (form == Form::queued) {
-    scratch_ = LargeArray<double>(planes_ * geometry.block_cells());
-    queues_ = BlockQueues(geometry.blocks(), queue_allowance * plane_bytes(geometry));
-  }
-  clear();
+      ahead_shift_(1 + std::bit_width((planes_ - 1) | 1)),
+      scratch_(planes_ * geometry.block_cells()),
+      queues_(geometry.blocks(), queue_allowance * plane_bytes(geometry)) {
+  restart_at(0);
 }
 
-void PendingInput::clear() {
-  ring_ = LargeArray<double>(planes_ * geometry_.ring_cells());
-  in_ring_.assign(geometry_.blocks(), form_ == Form::summed ? InRing::now : InRing::never);
-  for (std::uint32_t block = 0; form_ == Form::queued && block < geometry_.blocks(); ++block)
-    queues_.clear(block);
+void PendingInput::restart_at(Step step) {
+  now_ = step;
+  ring_.clear();
+  folded_ = LargeArray<double>(planes_ * geometry_.ring_cells());
+  folded_state_.assign(geometry_.blocks(), Folded::never);
+  for (std::uint32_t block = 0; block < geometry_.blocks(); ++block) queues_.clear(block);
 }
 
-PendingInput::Sums PendingInput::ring_block(std::uint32_t block) {
-  return {&ring_[std::size_t{block} * geometry_.block_cells()], geometry_.ring_cells()};
+PendingInput::Sums PendingInput::folded_block(std::uint32_t block) {
+  return {&folded_[std::size_t{block} * geometry_.block_cells()], geometry_.ring_cells()};
 }
 
 PendingInput::Sums PendingInput::scratch() { return {scratch_.data(), geometry_.block_cells()}; }
 
-void PendingInput::add(const DeliveryBatch& batch) {
-  const std::size_t size = batch.size;
-  const Cell* cells = batch.cells.data();
-  const float* weights = batch.weights.data();
-  if (form_ == Form::summed) {
-    double* ring = ring_.data();
-    constexpr std::size_t ahead = DeliveryBatch::slack / 2;
-    for (std::size_t i = 0; i < std::min(ahead, size); ++i) prefetch_to_write(ring + cells[i]);
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < size; ++i) {
-      prefetch_to_write(ring + cells[i + ahead]);
-      ring[cells[i]] += weights[i];
+void PendingInput::add(DeliveryBatch& batch, Step last_arrival) {
+  if (last_arrival - now_ <= ring_.steps()) {
+    for (const auto [synapse, weight] : ring_.add(batch, now_)) {
+      const std::uint32_t address = batch.addresses[synapse];
+      queue(batch.sent[synapse] + geometry_.delay(address), geometry_.index(address), weight);
     }
     return;
   }
+  batch.locate(geometry_, now_);
+  const std::size_t size = batch.size;
+  const Cell* cells = batch.cells.data();
+  const float* weights = batch.weights.data();
   const std::uint32_t* blocks = batch.blocks.data();
   for (std::size_t i = 0; i < size;) {
     const std::size_t end = std::min(size, i + BlockQueues::most_at_once);
@@ -113,12 +104,20 @@ void PendingInput::add(const DeliveryBatch& batch) {
   }
 }
 
-void PendingInput::add(std::span<const Delivery> deliveries) {
-  if (form_ == Form::summed) {
-    double* ring = ring_.data();
-    for (const Delivery delivery : deliveries) ring[delivery.cell] += delivery.weight;
-    return;
+void PendingInput::queue(Step arrival, std::uint32_t index, float weight) {
+  queue({geometry_.cell_of(arrival, index) + (std::signbit(weight) ? geometry_.sign_cells : 0), weight});
+}
+
+void PendingInput::locate(DeliveryBatch& batch) {
+  if (ring_.steps() > 0) {
+    ring_.locate(batch, now_);
+  } else {
+    batch.locate(geometry_, now_);
   }
+}
+
+void PendingInput::add(std::span<const Delivery> deliveries) {
+  if (ring_.steps() > 0) return ring_.add(deliveries);
   // Multiplying by this divides any 32-bit number exactly.
   __extension__ using Wide = unsigned __int128;
   const std::uint64_t per_block = ~std::uint64_t{0} / geometry_.block_cells() + 1;
@@ -146,37 +145,49 @@ void PendingInput::add_queue(std::uint32_t block, Sums sums) const {
 void PendingInput::fold_queues() {
   for (std::uint32_t block = 0; block < geometry_.blocks(); ++block) {
     if (queues_.empty(block)) continue;
-    in_ring_[block] = InRing::now;
-    add_queue(block, ring_block(block));
+    folded_state_[block] = Folded::now;
+    add_queue(block, folded_block(block));
     queues_.clear(block);
   }
 }
 
+PendingInput::Sums PendingInput::sum_queued(Interval steps, std::uint32_t block) {
+  const bool folded = folded_state_[block] == Folded::now;
+  if (!folded && queues_.empty(block)) return scratch();
+  const Sums sums = folded ? folded_block(block) : scratch();
+  add_queue(block, sums);
+  queues_.clear(block);
+  // A part of a window leaves input in the block's other rows: its own, or that of the block's next turn.
+  const bool whole = steps.steps() == geometry_.window_steps;
+  if (folded && whole) folded_state_[block] = Folded::once;
+  if (!folded && !whole) put_back_other_rows(steps, block);
+  return sums;
+}
+
 InputRows PendingInput::take(Interval steps, std::uint32_t tile, std::span<const SourceId> neurons) {
   const std::uint32_t block = geometry_.block_of(steps.first, tile);
-  const std::uint32_t row_cells = 2 * geometry_.sign_cells;
-  Sums sums = ring_block(block);
-  if (form_ == Form::queued) {
-    // A part of a window leaves input in the block's other rows: its own, or that of the ring's next turn.
-    const bool whole = steps.steps() == geometry_.window_steps;
-    const bool in_ring = in_ring_[block] == InRing::now;
-    if (!in_ring) sums = scratch();
-    add_queue(block, sums);
-    queues_.clear(block);
-    if (in_ring && whole) in_ring_[block] = InRing::once;
-    if (!in_ring && !whole) put_back_other_rows(steps, block);
+  const std::uint32_t first = tile << geometry_.tile_bits;
+  neurons = neurons.subspan(first, std::min<std::size_t>(neurons.size() - first, geometry_.tile_size()));
+  InputRows rows;
+  std::size_t plane_stride = 0;
+  if (ring_.steps() > 0 && ring_.holds_doubles() && queues_.empty(block) &&
+      folded_state_[block] != Folded::now) {
+    rows = ring_.rows(first, grid_.limit());
+  } else {
+    const Sums sums = sum_queued(steps, block);
+    plane_stride = sums.plane_stride;
+    rows = {.excitatory = sums.cells,
+            .inhibitory = sums.cells + geometry_.sign_cells,
+            .stride = std::size_t{2} * geometry_.sign_cells,
+            .rows = geometry_.window_steps,
+            .limit = grid_.limit()};
+    if (ring_.steps() > 0) ring_.move(steps, first, static_cast<std::uint32_t>(neurons.size()), rows);
   }
   for (Step step = steps.first; grid_.needs_adding_up() && step <= steps.last; ++step) {
-    const auto rest = neurons.subspan(std::size_t{tile} << geometry_.tile_bits);
-    double* row = sums.cells + std::size_t{step % geometry_.window_steps} * row_cells;
-    grid_.add_up(rest.first(std::min<std::size_t>(rest.size(), geometry_.tile_size())), row,
-                 row + geometry_.sign_cells, sums.plane_stride);
+    const std::size_t row = step % rows.rows * rows.stride;
+    grid_.add_up(neurons, rows.excitatory + row, rows.inhibitory + row, plane_stride);
   }
-  return {.excitatory = sums.cells,
-          .inhibitory = sums.cells + geometry_.sign_cells,
-          .stride = row_cells,
-          .rows = geometry_.window_steps,
-          .limit = grid_.limit()};
+  return rows;
 }
 
 void PendingInput::put_back_other_rows(Interval steps, std::uint32_t block) {
@@ -192,8 +203,10 @@ void PendingInput::put_back_other_rows(Interval steps, std::uint32_t block) {
   }
 }
 
-void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neurons) {
-  neurons.resize(std::min(geometry_.tile_size(), geometry_.sign_cells));
+void PendingInput::save(std::uint32_t tile, std::vector<Bytes>& neurons) {
+  const Step step = now_;
+  const std::uint32_t first = tile << geometry_.tile_bits;
+  neurons.resize(std::min(geometry_.tile_size(), geometry_.neurons - first));
   for (Bytes& bytes : neurons) bytes.clear();
   const Step window = geometry_.window_steps;
   std::vector<KeyedRow> rows;
@@ -201,32 +214,34 @@ void PendingInput::save(Step step, std::uint32_t tile, std::vector<Bytes>& neuro
   for (Interval steps{0, step}; steps.last - step < geometry_.max_delay;) {
     steps = geometry_.part_of_window(steps.last + 1, step + geometry_.max_delay);
     const std::uint32_t block = geometry_.block_of(steps.first, tile);
-    const bool queued = form_ == Form::queued && !queues_.empty(block);
-    if (!queued && in_ring_[block] != InRing::now) continue;
+    const bool folded = folded_state_[block] == Folded::now;
+    if (!folded && queues_.empty(block) && steps.first > step + ring_.steps()) continue;
 
-    Sums sums = ring_block(block);
-    if (queued) {  // summed in scratch space, so that saving does not make the ring take memory
-      for (std::size_t plane = 0; plane < planes_ && in_ring_[block] == InRing::now; ++plane)
-        std::copy_n(sums.plane(plane), geometry_.block_cells(), scratch().plane(plane));
-      sums = scratch();
-      add_queue(block, sums);
-    }
+    // Summed in scratch space, so that saving changes nothing and does not make the folded blocks take
+    // memory.
+    const Sums sums = scratch();
+    for (std::size_t plane = 0; folded && plane < planes_; ++plane)
+      std::copy_n(folded_block(block).plane(plane), geometry_.block_cells(), sums.plane(plane));
+    add_queue(block, sums);
     rows.clear();
     for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
       for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
         const std::uint64_t key = std::uint64_t{arrival - step} << ahead_shift_ | sign;
         const std::size_t row = (arrival % window * 2 + sign) * geometry_.sign_cells;
+        if (arrival - step <= ring_.steps())
+          ring_.add_to(sums.cells + row, arrival, sign != 0, first,
+                       static_cast<std::uint32_t>(neurons.size()));
         for (std::size_t plane = 0; plane < planes_; ++plane)
           rows.emplace_back(key | plane << 1, sums.plane(plane) + row, key_scratch);
       }
     }
     save_rows(rows, neurons);
-    if (queued) std::fill(scratch_.begin(), scratch_.end(), 0);
+    std::fill(scratch_.begin(), scratch_.end(), 0);
   }
   for (Bytes& bytes : neurons) ByteWriter(bytes).varint(0);
 }
 
-void PendingInput::load(Step step, std::uint32_t index, ByteReader& in) {
+void PendingInput::load(std::uint32_t index, ByteReader& in) {
   while (const std::uint64_t key = in.varint()) {
     const std::uint64_t ahead = key >> ahead_shift_;
     const std::size_t plane = (key - (ahead << ahead_shift_)) >> 1;
@@ -234,24 +249,26 @@ void PendingInput::load(Step step, std::uint32_t index, ByteReader& in) {
       throw FormatError("a neuron's pending input does not fit the model");
     }
     const Cell sign = (key & inhibitory_bit) != 0 ? geometry_.sign_cells : 0;
-    add_sum(geometry_.cell_of(static_cast<Step>(step + ahead), index) + sign, plane, in.get<double>());
+    add_sum(geometry_.cell_of(static_cast<Step>(now_ + ahead), index) + sign, plane, in.get<double>());
   }
 }
 
 void PendingInput::add_sum(Cell cell, std::size_t plane, double sum) {
-  // As up to three deliveries where that is exact, so that the ring need not take memory.
-  while (form_ == Form::queued && planes_ == 1 && sum != 0 && std::isnormal(leading_part(sum))) {
-    add({cell, leading_part(sum)});
+  // As up to three deliveries where that is exact, so that the folded blocks need not take memory.
+  while (planes_ == 1 && sum != 0 && std::isnormal(leading_part(sum))) {
+    queue({cell, leading_part(sum)});
     sum -= leading_part(sum);
   }
   if (sum == 0) return;
-  ring_[plane * geometry_.ring_cells() + cell] += sum;
-  in_ring_[cell / geometry_.block_cells()] = InRing::now;
+  folded_[plane * geometry_.ring_cells() + cell] += sum;
+  folded_state_[cell / geometry_.block_cells()] = Folded::now;
 }
 
 std::size_t PendingInput::bytes() const {
-  const std::size_t touched = in_ring_.size() - std::count(in_ring_.begin(), in_ring_.end(), InRing::never);
-  return touched * planes_ * geometry_.block_cells() * sizeof(double) + scratch_.bytes() + queues_.bytes();
+  const std::size_t touched =
+      folded_state_.size() - std::count(folded_state_.begin(), folded_state_.end(), Folded::never);
+  return touched * planes_ * geometry_.block_cells() * sizeof(double) + ring_.bytes() + scratch_.bytes() +
+         queues_.bytes();
 }
 
 }  // namespace spikemux::sim

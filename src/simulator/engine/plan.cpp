@@ -7,6 +7,7 @@
 #include "simulator/engine/learned_weights.hpp"
 #include "simulator/engine/pending_input.hpp"
 #include "simulator/engine/source_traces.hpp"
+#include "simulator/engine/spikes_in_flight.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -99,27 +100,60 @@ struct Census {
   }
 };
 
+/// By row type. `settings` name a sharing.
+std::vector<TypeSize> sizes_by_type(const Model& model, const Census& census, const ExchangeOptions& settings,
+                                    Worker workers) {
+  std::map<SynapseType, std::vector<FanOut>> by_type;
+  for (std::size_t i = 0; i < census.fan_outs.size(); ++i)
+    by_type[census.types[i]].push_back(census.fan_outs[i]);
+  std::vector<TypeSize> sizes(model.synapse_types.size());
+  for (const auto& [type, fan_outs] : by_type) {
+    for (const FanOut& fan_out : fan_outs) sizes[type].synapses += fan_out.connections;
+    sizes[type].rows = Exchange::predict(settings, workers, fan_outs, 0).rows;
+  }
+  return sizes;
+}
+
 /// The synapses' arrays, as used and with the rest of their last huge pages.
 struct StoreBytes {
   double used = 0;
   double held = 0;
 
-  /// `settings` name a sharing.
-  StoreBytes(const Model& model, const Census& census, const ExchangeOptions& settings, Worker workers,
-             unsigned address_bytes) {
-    const InputGrid grid(model);
-    std::map<SynapseType, std::vector<FanOut>> by_type;
-    for (std::size_t i = 0; i < census.fan_outs.size(); ++i)
-      by_type[census.types[i]].push_back(census.fan_outs[i]);
-    for (const auto& [type, fan_outs] : by_type) {
-      double slots = 0;
-      for (const FanOut& fan_out : fan_outs) slots += fan_out.connections;
-      const double rows = Exchange::predict(settings, workers, fan_outs, 0).rows;
-      for (const double bytes : SynapseStore::predict_bytes(model.synapse_types[type], slots, rows,
-                                                            address_bytes, grid.has_doubles(type))) {
+  StoreBytes(const Model& model, const InputGrid& grid, const InputGeometry& geometry,
+             std::span<const TypeBounds> bounds, std::span<const TypeSize> sizes) {
+    for (SynapseType type = 0; type < sizes.size(); ++type) {
+      const SynapseTypeSpec& spec = model.synapse_types[type];
+      for (const double bytes :
+           SynapseStore::predict_bytes(spec, RecordFormat(spec, bounds[type], grid, geometry),
+                                       sizes[type].synapses, sizes[type].rows, grid.has_doubles(type))) {
         used += bytes;
         held += static_cast<double>(large_array_footprint(static_cast<std::size_t>(std::min(bytes, 1e19))));
       }
+    }
+  }
+};
+
+/// The input that lies neither in the ring nor in a cache: queued deliveries, and rows kept for later.
+struct LaterInput {
+  double queued = 0;
+  double row_bytes = 0;
+
+  LaterInput(const DeliveryPlan& delivery, std::span<const TypeBounds> bounds,
+             std::span<const TypeSize> sizes, const Census& census, const InputGeometry& geometry,
+             double spikes_per_step) {
+    const double mean_delay = census.synapses > 0 ? census.delay_steps / census.synapses : 0;
+    for (SynapseType type = 0; type < sizes.size(); ++type) {
+      const double longest = std::min(bounds[type].max_delay, geometry.max_delay);
+      const double pieces =
+          1 + (longest - delivery.first_piece_steps) / std::max<Step>(delivery.ring.steps, 1);
+      const bool stays_in_rows = delivery.by_pieces[type] && delivery.ring.steps > 0 &&
+                                 sizes[type].synapses >= delivery.shortest_piece * pieces * sizes[type].rows;
+      if (delivery.by_pieces[type]) {
+        const double kept_steps = (stays_in_rows ? longest : geometry.min_delay) + geometry.min_delay;
+        row_bytes += sizes[type].rows * spikes_per_step * kept_steps * sizeof(RowSpike);
+      }
+      if (!stays_in_rows && longest > delivery.ring.steps)
+        queued += sizes[type].synapses * spikes_per_step * mean_delay;
     }
   }
 };
@@ -140,7 +174,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double parts = options.shares.empty() ? processes : static_cast<double>(model.neurons()) / neurons;
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
-  const Census census(model, parts, RowTypes(model, options.compression));
+  const RowTypes row_types(model, options.compression);
+  const Census census(model, parts, row_types);
   ExchangeOptions settings = exchange_options(model, placement, options);
   const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   const double burst_exchange_bytes =
@@ -151,11 +186,17 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
                                exchange.sharing == Sharing::by_source ? workers : 1, model.interval_steps,
                                delay_bound(model));
   const InputGrid grid(model);
-  const auto input_bytes = [&](double deliveries) {
-    return workers * PendingInput::predict_bytes(geometry, grid, deliveries / workers);
+  const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
+  const std::vector<TypeSize> sizes = sizes_by_type(model, census, settings, workers);
+  const DeliveryPlan delivery(model, grid, geometry, processes, workers, bounds, sizes, options.delivery);
+  const auto input_bytes = [&](double queued) {
+    return workers * PendingInput::predict_bytes(geometry, grid, delivery.ring, queued / workers);
   };
   const double pending = census.delay_steps * spikes_per_step;
-  const StoreBytes stores(model, census, settings, workers, geometry.address_bytes);
+  const LaterInput later(delivery, bounds, sizes, census, geometry, spikes_per_step);
+  const double most_later_bytes =
+      2.0 * sizeof(RowSpike) * workers * static_cast<double>(delivery.most_later_rows);
+  const StoreBytes stores(model, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
   Plan result{.synapses = census.synapses * parts,
@@ -164,9 +205,12 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
               .buffer_bytes = exchange.buffer_bytes};
   const double histories = census.learning > 0 ? neurons : 0;
   result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
-                        input_bytes(pending) + histories * SpikeHistory::predict_bytes(rate_hz * history_s);
+                        input_bytes(later.queued) + later.row_bytes +
+                        histories * SpikeHistory::predict_bytes(rate_hz * history_s);
   result.burst_buffer_bytes =
-      burst_exchange_bytes + input_bytes(census.synapses + pending) - input_bytes(pending);
+      burst_exchange_bytes + (later.row_bytes > 0 ? most_later_bytes : 0) +
+      input_bytes(delivery.ring.steps < geometry.max_delay ? census.synapses + pending : 0) -
+      input_bytes(later.queued);
 
   const double while_running = result.buffer_bytes + result.neuron_bytes +
                                SourceTraces::predict_bytes(traces) +
@@ -178,7 +222,10 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const double cells = 2 * neurons * geometry.max_delay;
   const double stored_sums = cells * -std::expm1(-pending / cells);
-  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_sums * (sizeof(double) + 2) +
+  const double stored_input = spikes_give_input(model)
+                                  ? neurons * (2 + 2 * spikes_per_step * geometry.max_delay)
+                                  : stored_sums * (sizeof(double) + 2);
+  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_input +
                             census.learning * sizeof(double) + traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
 

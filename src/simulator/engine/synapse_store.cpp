@@ -21,28 +21,33 @@ void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
 }  // namespace
 
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
-                       std::span<const float> weights, SynapseType model_type) {
-  const auto record_of = [records = records_.data(), size = record_bytes_](Slot slot) {
-    return records + slot * size;
+                       std::span<const float> weights, SynapseType model_type,
+                       std::vector<std::uint32_t>& scratch) {
+  scratch.resize(std::max(scratch.size(), slots.size()));
+  format_.encode(weights, scratch.data());
+  const std::size_t bytes = format_.bytes;
+  const auto record_of = [records = records_.data(), bytes](Slot slot) { return records + slot * bytes; };
+  // Two overlapping halves cover a record of up to twice their size without a branch.
+  const auto write_in = [&](auto half) {
+    scatter(slots, record_of,
+            [addresses, codes = scratch.data(), offset = format_.address_offset, bytes](std::byte* at,
+                                                                                        std::size_t i) {
+              const std::uint64_t record =
+                  (addresses[i] - offset) | std::uint64_t{codes[i]} << 32 >> (64 - 8 * bytes);
+              const std::uint64_t end = record >> 8 * (bytes - sizeof half);
+              std::memcpy(at, &record, sizeof half);
+              std::memcpy(at + bytes - sizeof half, &end, sizeof half);
+            });
   };
-  // Two overlapping halves cover an address of 2, 3 or 4 bytes without a branch.
-  const auto write_address = [addresses, skip = record_bytes_ - address_at_ - 2](std::byte* at,
-                                                                                 std::size_t i) {
-    const std::uint32_t low = addresses[i];
-    const std::uint32_t high = low >> (8 * skip);
-    std::memcpy(at, &low, 2);
-    std::memcpy(at + skip, &high, 2);
-  };
+  if (bytes >= sizeof(std::uint32_t)) {
+    write_in(std::uint32_t());
+  } else {
+    write_in(std::uint16_t());
+  }
   if (learns(type_)) {
-    scatter(slots, record_of, write_address);
     scatter(
         slots, [all = learned_.data()](Slot slot) { return all + slot; },
         [weights](double* weight, std::size_t i) { *weight = weights[i]; });
-  } else {
-    scatter(slots, record_of, [weights, write_address](std::byte* record, std::size_t i) {
-      std::memcpy(record, &weights[i], sizeof(float));
-      write_address(record + sizeof(float), i);
-    });
   }
   static_assert(max_synapse_types <= UINT16_MAX);
   if (model_types_.size() == 0) return;

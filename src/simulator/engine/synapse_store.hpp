@@ -4,6 +4,8 @@
 #include <array>
 
 #include "simulator/dynamics/synapses.hpp"
+#include "simulator/engine/delay_shares.hpp"
+#include "simulator/engine/record_format.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"
 
@@ -14,27 +16,24 @@ inline bool has_trace(const SynapseTypeSpec& type) {
   return !std::holds_alternative<StaticSynapse>(type.model);
 }
 
-/// A synapse is a packed record: a float32 weight, then 2 to 4 address bytes (see InputGeometry). A weight
-/// that learns is a double in an array of its own instead. A static weight is stored as its effective value.
+/// A synapse is a packed record; see RecordFormat. A weight that learns is a double in an array of its own.
 class SynapseStore {
  public:
   /// `lists_types` is for an audit of rows that mix the model's types.
-  SynapseStore(const SynapseTypeSpec& type, Slot slots, std::uint32_t rows, unsigned address_bytes,
-               bool lists_types, bool has_doubles = false)
+  SynapseStore(const SynapseTypeSpec& type, RecordFormat format, Slot slots, std::uint32_t rows,
+               bool lists_types, bool has_doubles)
       : type_(type),
-        address_at_(learns(type) ? 0 : sizeof(float)),
-        record_bytes_(address_at_ + address_bytes),
-        records_(slots * record_bytes_ + slack_bytes),
+        format_(std::move(format)),
+        records_(slots * format_.bytes + slack_bytes),
         learned_(learns(type) ? slots : 0),
         doubles_(has_doubles ? slots : 0),
         traces_(has_trace(type) ? rows : 0),
         model_types_(lists_types ? slots : 0) {}
 
   /// Of each array.
-  static std::array<double, 4> predict_bytes(const SynapseTypeSpec& type, double slots, double rows,
-                                             unsigned address_bytes, bool has_doubles) {
-    return {has_doubles ? slots * sizeof(double) : 0,
-            slots * static_cast<double>(address_bytes + (learns(type) ? 0 : sizeof(float))),
+  static std::array<double, 4> predict_bytes(const SynapseTypeSpec& type, const RecordFormat& format,
+                                             double slots, double rows, bool has_doubles) {
+    return {has_doubles ? slots * sizeof(double) : 0, slots * format.bytes,
             learns(type) ? slots * sizeof(double) : 0, has_trace(type) ? rows * sizeof(SourceTrace) : 0};
   }
 
@@ -43,8 +42,13 @@ class SynapseStore {
     return records_.bytes() + learned_.bytes() + doubles_.bytes() + traces_.bytes() + model_types_.bytes();
   }
 
-  std::size_t record_bytes() const { return record_bytes_; }
-  const std::byte* record(Slot slot) const { return records_.data() + slot * record_bytes_; }
+  const RecordFormat& format() const { return format_; }
+  std::size_t record_bytes() const { return format_.bytes; }
+  const std::byte* record(Slot slot) const { return records_.data() + slot * format_.bytes; }
+  std::byte* record(Slot slot) { return records_.data() + slot * format_.bytes; }
+  /// Known only if the rows are sorted by delay.
+  const DelayShares& delays() const { return delays_; }
+  void set_delays(DelayShares delays) { delays_ = std::move(delays); }
 
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
@@ -52,11 +56,11 @@ class SynapseStore {
   std::span<const double> doubles() const { return doubles_; }
   std::span<SourceTrace> traces() { return traces_; }
   /// By slot. Empty unless they are listed.
-  std::span<const std::uint16_t> model_types() const { return model_types_; }
+  std::span<std::uint16_t> model_types() { return model_types_; }
 
   /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
   void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
-           std::span<const float> weights, SynapseType model_type);
+           std::span<const float> weights, SynapseType model_type, std::vector<std::uint32_t>& scratch);
   /// After put(), with ConnectionBatch::doubles.
   void put_doubles(std::span<const Slot> slots, std::span<const double> doubles);
 
@@ -65,8 +69,8 @@ class SynapseStore {
   static constexpr std::size_t slack_bytes = 256;
 
   const SynapseTypeSpec& type_;
-  std::size_t address_at_;
-  std::size_t record_bytes_;
+  RecordFormat format_;
+  DelayShares delays_;
   LargeArray<std::byte> records_;
   LargeArray<double> learned_;
   LargeArray<double> doubles_;

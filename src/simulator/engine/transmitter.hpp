@@ -6,6 +6,7 @@
 
 #include "simulator/engine/double_weights.hpp"
 #include "simulator/engine/learner.hpp"
+#include "simulator/engine/row_reader.hpp"
 
 namespace spikemux::sim {
 
@@ -16,17 +17,18 @@ class Transmitter {
   Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit);
 
   /// Calls `deliver` with batches whose weights are what the targets are to add: the effective ones, or 1 for
-  /// a parrot.
-  void transmit(SynapseType type, std::span<const RowSpike> rows,
-                const std::function<void(const DeliveryBatch&)>& deliver);
+  /// a parrot. `arrivals` and the result are those of RowReader::read; rows with state are read whole.
+  std::span<const RowSpike> transmit(SynapseType type, std::span<const RowSpike> rows, Interval arrivals,
+                                     const std::function<void(DeliveryBatch&)>& deliver);
 
-  /// The audit's digest of the deliveries since clear_digest().
+  /// The audit's digest of the deliveries since set_digest(0).
   Digest digest() const { return digest_; }
-  void clear_digest() { digest_ = 0; }
+  void set_digest(Digest digest) { digest_ = digest; }
 
  private:
   /// Returns each row's release.
-  std::span<const double> apply_release(SynapseStore& store, std::span<const RowSpike> batch);
+  std::span<const double> apply_release(SynapseStore& store, std::span<const RowSpike> rows,
+                                        DeliveryBatch& batch);
   void audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch);
   void count_for_parrots(DeliveryBatch& batch);
 
@@ -34,12 +36,11 @@ class Transmitter {
   Worker worker_;
   bool audit_;
   Digest digest_ = 0;
-  std::vector<std::uint8_t> reaches_parrots_;  // by type
-  std::vector<NeuronRange> parrots_;           // ascending
+  std::vector<NeuronRange> parrots_;  // ascending
   std::optional<Learner> learner_;
   TraceBatch traces_;
 
-  DeliveryBatch batch_;
+  RowReader reader_;
   WeightParts parts_;
   std::vector<std::uint32_t> positions_;
   std::vector<Step> delays_;

@@ -1,7 +1,6 @@
 #include "simulator/engine/worker_state.hpp"
 
 #include "simulator/engine/connection_lists.hpp"
-#include "simulator/engine/delivery_visitor.hpp"
 #include "simulator/engine/learned_weights.hpp"
 
 namespace spikemux::sim {
@@ -15,8 +14,11 @@ WorkerState::WorkerState(Network& network, Worker worker, SpikeHistory* history,
       history_(history),
       traces_(traces),
       trace_batch_(network.model().step_ms),
-      input_(network.geometry(), network.grid(), PendingInput::form_for(network.geometry(), network.grid())),
-      transmitter_(network, worker, history, audit) {
+      input_(network.geometry(), network.grid(), network.plan().ring),
+      transmitter_(network, worker, history, audit),
+      deliverer_(network, worker, transmitter_, input_),
+      audit_(audit),
+      keeps_spikes_(spikes_give_input(network.model())) {
   const std::span<const SourceId> neurons = network.share().of_worker(worker);
   const std::size_t tile_size = network.geometry().tile_size();
   for (std::size_t first = 0; first < neurons.size(); first += tile_size) {
@@ -26,8 +28,7 @@ WorkerState::WorkerState(Network& network, Worker worker, SpikeHistory* history,
 
 void WorkerState::deliver() {
   const TimePoint start = Clock::now();
-  DeliveryVisitor visitor(network_.geometry(), transmitter_, input_);
-  const Duration in_exchange = network_.exchange().deliver(worker_, visitor);
+  const Duration in_exchange = network_.exchange().deliver(worker_, deliverer_);
   deliver_time_ += Clock::now() - start - in_exchange;
 }
 
@@ -43,6 +44,8 @@ void WorkerState::update(Interval interval) {
       overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input, fired_));
     }
   }
+  input_.advance_to(interval.last);
+  if (keeps_spikes_) in_flight_.add(fired_, arrived());
   if (traces_.any()) remember_spikes();
   update_time_ += Clock::now() - start;
 }
@@ -61,39 +64,66 @@ bool WorkerState::draw_ahead(Interval interval) {
   return true;
 }
 
-void WorkerState::save(Step step, std::uint32_t index, std::span<const double> weights, ItemWriter& items) {
+void WorkerState::complete_audit() {
+  if (audit_) deliverer_.finish_rows();
+}
+
+void WorkerState::begin_save() {
+  complete_audit();
+  if (saves_spikes()) {
+    saved_volleys_ = spikes_in_flight();
+  } else {
+    deliverer_.finish_rows();
+  }
+}
+
+void WorkerState::save(std::uint32_t index, std::span<const double> weights, ItemWriter& items) {
   const std::uint32_t position = position_of(index);
   item_.clear();
   ByteWriter out(item_);
   out.array(weights);
   tile_of(index).save(in_tile(index), out);
-  if (in_tile(index) == 0) input_.save(step, index >> network_.geometry().tile_bits, tile_input_);
-  out.raw(tile_input_[in_tile(index)]);
+  if (saves_spikes()) {
+    PendingInput::save_nothing(out);
+  } else {
+    if (in_tile(index) == 0) input_.save(index >> network_.geometry().tile_bits, tile_input_);
+    out.raw(tile_input_[in_tile(index)]);
+  }
   traces_.save(position, out);
   if (!weights.empty()) history_->save(position, out);
-  items.add(network_.share().neurons()[position], item_);
+  const SourceId neuron = network_.share().neurons()[position];
+  if (saves_spikes()) SpikesInFlight::save(saved_volleys_, neuron, input_.now(), out);
+  items.add(neuron, item_);
   if (index + 1 == network_.share().of_worker(worker_).size()) tile_input_.clear();
 }
 
-void WorkerState::clear_input() {
-  input_.clear();
-  transmitter_.clear_digest();
+void WorkerState::clear_input(Step step) {
+  input_.restart_at(step);
+  deliverer_.clear();
+  transmitter_.set_digest(0);
+  in_flight_.clear();
+  first_kept_after_ = 0;
 }
 
-void WorkerState::load(Step step, std::uint32_t index, std::span<double> weights, ItemReader& items) {
+void WorkerState::load(std::uint32_t index, std::span<double> weights, ItemReader& items) {
   const std::uint32_t position = position_of(index);
   items.read(network_.share().neurons()[position], item_);
   ByteReader in(item_);
   read_weight_list(in, weights);
   tile_of(index).load(in_tile(index), in);
-  input_.load(step, index, in);
+  input_.load(index, in);
   traces_.load(position, in);
   if (!weights.empty()) history_->load(position, in);
+  if (keeps_spikes_ && !in.empty()) {
+    in_flight_.load(network_.share().neurons()[position], input_.now(), in);
+  } else {
+    first_kept_after_ = input_.now();
+  }
   if (!in.empty()) throw FormatError("a neuron's stored state is too long");
 }
 
 void WorkerState::reset_neurons() {
-  clear_input();
+  clear_input(0);
   for (NeuronGroup& tile : tiles_) tile.reset();
 }
 
@@ -109,7 +139,7 @@ void WorkerState::reset_synapses(std::uint32_t index, std::span<double> weights)
 }
 
 std::size_t WorkerState::bytes() const {
-  std::size_t sum = input_.bytes();
+  std::size_t sum = input_.bytes() + deliverer_.bytes();
   for (const NeuronGroup& tile : tiles_) sum += tile.bytes();
   return sum;
 }

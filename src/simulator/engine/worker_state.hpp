@@ -3,9 +3,8 @@
 
 #include <deque>
 
-#include "simulator/engine/pending_input.hpp"
+#include "simulator/engine/deliverer.hpp"
 #include "simulator/engine/source_traces.hpp"
-#include "simulator/engine/transmitter.hpp"
 
 namespace spikemux::sim {
 
@@ -25,12 +24,21 @@ class alignas(64) WorkerState {
   std::span<const Spike> fired() const { return fired_; }
   Spike overflow() const { return overflow_; }
 
-  /// A neuron's item is its learning weights, its state, its pending input, its traces and its history.
-  /// Neurons are saved in the order of their indices.
-  void save(Step step, std::uint32_t index, std::span<const double> weights, ItemWriter& items);
+  /// Once all spikes are delivered: makes the audit's digest cover the rows that were kept for later.
+  void complete_audit();
+
+  /// Once all spikes are delivered, before the first save().
+  void begin_save();
+  /// A neuron's item is its learning weights, its state, its pending sums, its traces and its history. If its
+  /// spikes in flight follow, they stand for all pending input, and there are no sums. Neurons are saved in
+  /// the order of their indices.
+  void save(std::uint32_t index, std::span<const double> weights, ItemWriter& items);
   /// Before the first load().
-  void clear_input();
-  void load(Step step, std::uint32_t index, std::span<double> weights, ItemReader& items);
+  void clear_input(Step step);
+  void load(std::uint32_t index, std::span<double> weights, ItemReader& items);
+  /// After the last load(): this worker's spikes in flight, and then the input that all processes' bring.
+  std::vector<Volley> spikes_in_flight() const { return in_flight_.list(arrived()); }
+  void pass_again(std::span<const Volley> volleys) { deliverer_.pass_again(volleys); }
   /// Both go back to step 0.
   void reset_neurons();
   void reset_synapses(std::uint32_t index, std::span<double> weights);
@@ -42,6 +50,9 @@ class alignas(64) WorkerState {
 
  private:
   void remember_spikes();
+  /// All input of the spikes up to this step has arrived, in every process.
+  Step arrived() const { return input_.now() - std::min(input_.now(), network_.longest_delay()); }
+  bool saves_spikes() const { return keeps_spikes_ && arrived() >= first_kept_after_; }
   std::uint32_t position_of(std::uint32_t index) const {
     return network_.share().first_position(worker_) + index;
   }
@@ -56,8 +67,14 @@ class alignas(64) WorkerState {
   std::deque<NeuronGroup> tiles_;
   PendingInput input_;
   Transmitter transmitter_;
+  Deliverer deliverer_;
+  bool audit_;
+  bool keeps_spikes_;
+  SpikesInFlight in_flight_;
+  Step first_kept_after_ = 0;  // the step of a loaded checkpoint that had sums, not spikes
   std::size_t drawing_tile_ = 0;
   Bytes item_;
+  std::vector<Volley> saved_volleys_;
   std::vector<Bytes> tile_input_;  // of the tile that is being saved
 
   // On a cache line of their own, since worker 0 reads them every interval.

@@ -1,0 +1,77 @@
+#include "simulator/engine/delivery_plan.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace spikemux::sim {
+namespace {
+
+/// The largest weight is below 2^29 units, so at most one in eight deliveries makes a 32-bit sum carry.
+constexpr int weight_digits = 29;
+constexpr int float_digits = 24;
+/// Learning weights may fall to this share of the small ones before they have digits below the unit.
+constexpr double learning_room = 0.5;
+
+/// The unit in which nearly all weights are whole numbers, or 0 if there is none.
+double unit_for(const Model& model, const InputGrid& grid, std::span<const TypeBounds> bounds) {
+  double small = std::numeric_limits<double>::infinity();
+  double largest = 0;
+  for (SynapseType type = 0; type < bounds.size(); ++type) {
+    if (bounds[type].synapses == 0) continue;
+    const SynapseTypeSpec& spec = model.synapse_types[type];
+    if (grid.has_doubles(type) || (has_trace(spec) && !learns(spec))) return 0;
+    if (learns(spec) && bounds[type].largest_weight == 0) return 0;
+    small = std::min(small, bounds[type].small_weight * (learns(spec) ? learning_room : 1));
+    largest = std::max(largest, bounds[type].largest_weight);
+    if (!bounds[type].reaches_parrots) continue;
+    small = std::min(small, 1.0);
+    largest = std::max(largest, 1.0);
+  }
+  if (largest == 0 || !std::isfinite(small)) return 0;
+  const double unit = std::max(grid.quantum(), std::ldexp(1.0, std::ilogb(largest) + 1 - weight_digits));
+  const double finest_digit = std::max(grid.quantum(), std::ldexp(1.0, std::ilogb(small) + 1 - float_digits));
+  return unit <= finest_digit && unit <= 0x1p90 ? unit : 0;
+}
+
+}  // namespace
+
+DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const InputGeometry& geometry,
+                           Rank processes, Worker workers, std::span<const TypeBounds> bounds,
+                           std::span<const TypeSize> sizes, const DeliveryLimits& limits)
+    : by_pieces(sizes.size()), shortest_piece(limits.shortest_piece) {
+  const Step interval = geometry.min_delay;
+  const bool hands_over = geometry.owner_bits > 0;
+  double within_an_interval = 0;  // synapses that a ring of one interval can serve
+  double rows = 0;
+  for (SynapseType type = 0; type < sizes.size(); ++type) {
+    const TypeSize size = sizes[type];
+    // Handed-over rows are not their target's worker's to keep, and the others have state for each spike.
+    by_pieces[type] = !hands_over && !has_trace(model.synapse_types[type]) && !grid.has_doubles(type) &&
+                      bounds[type].max_delay > interval &&
+                      size.synapses > limits.shortest_cut_row * size.rows;
+    if (by_pieces[type]) rows += size.rows;
+    if (by_pieces[type] || bounds[type].max_delay <= interval) within_an_interval += size.synapses;
+  }
+
+  if (grid.planes() == 1) {
+    ring.unit = hands_over ? 0 : unit_for(model, grid, bounds);
+    const std::size_t step_bytes = ring.step_bytes(geometry.neurons);
+    const std::size_t cached_steps = limits.cached_ring_bytes / step_bytes;
+    if (cached_steps >= geometry.max_delay) {
+      ring.steps = geometry.max_delay;
+    } else if (!hands_over && interval * step_bytes <= limits.largest_ring_bytes &&
+               within_an_interval >= limits.fewest_synapses_per_neuron * workers * geometry.neurons) {
+      ring.steps = static_cast<Step>(std::max<std::size_t>(interval, cached_steps));
+    }
+  }
+
+  // Without other processes there is no wait to fill.
+  first_piece_steps = processes > 1 ? interval : ring.steps;
+  for (SynapseType type = 0; type < sizes.size(); ++type) {
+    if (first_piece_steps == 0 || std::min(bounds[type].max_delay, geometry.max_delay) <= first_piece_steps)
+      by_pieces[type] = false;
+  }
+  most_later_rows = std::max(limits.later_rows, static_cast<std::size_t>(rows / workers / 16));
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,167 @@
+// The ways to deliver: packed records, 32-bit sums, rows read by deadline, and spikes as pending input.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "engine/harness.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+constexpr std::string_view drawn_weight = R"({ distribution = "normal", mean = 12.0, std = 1.2, min = 0.0 })";
+constexpr std::string_view drawn_delay = R"({ distribution = "uniform", min = 1.5, max = 7.5 })";
+
+std::string population(std::string_view name, int size) {
+  return fmt::format(R"(
+    [[population]]
+    name = "{0}"
+    size = {1}
+    model = "iaf_psc_exp"
+    params = {{ V_m = {{ distribution = "normal", mean = -60.0, std = 3.0 }} }}
+    [[stimulus]]
+    model = "poisson_generator"
+    target = "{0}"
+    rate = 3000
+    weight = 62.0
+  )",
+                     name, size);
+}
+
+std::string projection(std::string_view source, int indegree, std::string_view weight,
+                       std::string_view delay = drawn_delay, std::string_view type = "static_synapse") {
+  return fmt::format(R"(
+    [[projection]]
+    source = "{}"
+    target = "n"
+    rule = "fixed_indegree"
+    indegree = {}
+    weight = {}
+    delay = {}
+    synapse_type = "{}"
+  )",
+                     source, indegree, weight, delay, type);
+}
+
+std::string balanced_network(std::string_view excitatory_weight = drawn_weight) {
+  return population("n", 300) + projection("n", 80, excitatory_weight) +
+         projection("n", 20, R"({ distribution = "normal", mean = -60.0, std = 6.0, max = 0.0 })");
+}
+
+Layout layout_with(DeliveryLimits limits, Rank processes = 2) {
+  limits.fewest_synapses_per_neuron = 0;
+  return {.processes = processes, .threads = 2, .workers = 1, .delivery = limits, .saves_at = 195};
+}
+
+/// Each leaves rows for later in another way.
+const std::vector<Layout> deadline_layouts = {
+    layout_with({}),                                                 // the rest in one piece
+    layout_with({.cached_ring_bytes = 0, .shortest_piece = 0}),      // a piece for each interval
+    layout_with({.cached_ring_bytes = 0, .shortest_piece = 1e9}),    // the rest queued
+    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 0}),  // all queued
+    layout_with({.cached_ring_bytes = 60 << 10}, 1),                 // pieces that span intervals
+    layout_with({.cached_ring_bytes = 0, .later_rows = 5})};         // too many to keep
+
+void expect_reference_in_every_way(const Model& model) {
+  for (const bool audit : {false, true}) {
+    const Outcome expected = reference_outcome(model, audit);
+    ASSERT_GT(expected.record.size(), 300);
+    for (const Layout& layout : deadline_layouts) {
+      EXPECT_EQ(Trial(model, audit).run_to(310, layout).run_to(model.last_step, layout, 100).outcome,
+                expected)
+          << layout;
+    }
+  }
+}
+
+TEST(Deadlines, ChangeNoSpikeThroughSavesAndRollbacks) {
+  expect_reference_in_every_way(model_from(balanced_network(), 60));
+}
+
+TEST(Deadlines, ChangeNoSpikeWithWeightsThatNeedDoubles) {
+  expect_reference_in_every_way(
+      model_from(balanced_network(R"({ distribution = "lognormal", mean = 2.0, std = 1.0 })"), 60));
+}
+
+TEST(Deadlines, ChangeNoSpikeBesideSynapsesWithState) {
+  const std::string learning = "[[synapse_type]]\nname = \"stdp\"\nmodel = \"stdp_pl_synapse_hom\"\n";
+  expect_reference_in_every_way(
+      model_from(learning + balanced_network() + projection("n", 20, drawn_weight, drawn_delay, "stdp"), 60));
+}
+
+// Volleys of 400 equal weights make every 32-bit sum carry many times, in both signs.
+TEST(SumRing, KeepsCarries) {
+  const std::string volleys = R"(
+    [[population]]
+    name = "choir"
+    size = 400
+    model = "parrot_neuron"
+    [[stimulus]]
+    model = "spike_generator"
+    target = "choir"
+    spike_times = [3.0, 18.5, 30.1]
+  )";
+  expect_reference_in_every_way(model_from(balanced_network() + volleys +
+                                               projection("choir", 400, "61.3", "4.0") +
+                                               projection("choir", 400, "-60.9", "4.0"),
+                                           60));
+}
+
+double bytes_per_synapse(const std::string& network) {
+  const Model model = model_from(network, 20);
+  Trial trial(model);
+  EXPECT_EQ(trial.run_to(model.last_step, {}).outcome, reference_outcome(model));
+  return static_cast<double>(trial.stats[0].synapse_bytes) / static_cast<double>(trial.stats[0].synapses);
+}
+
+TEST(Records, HoldOnlyWhatVaries) {
+  const std::string neurons = population("n", 1500);
+  EXPECT_NEAR(
+      bytes_per_synapse(neurons + projection("n", 40, "12.1", "1.5") + projection("n", 10, "-60.3", "1.5")),
+      2, 0.02);
+  EXPECT_NEAR(bytes_per_synapse(neurons + projection("n", 40, "12.1")), 3, 0.02);
+  EXPECT_NEAR(bytes_per_synapse(neurons + projection("n", 40, drawn_weight, "1.5")), 5, 0.02);
+  EXPECT_NEAR(bytes_per_synapse(neurons + projection("n", 40, drawn_weight)), 6, 0.02);
+}
+
+TEST(Records, TellManyGivenWeightsApart) {
+  for (const int weights : {3, 9, 17, 70}) {
+    std::string network = population("n", 200);
+    for (int i = 0; i < weights; ++i) network += projection("n", 4, fmt::format("{}", 0.7 * i - 20.1), "1.5");
+    EXPECT_LT(bytes_per_synapse(network), 2.2) << weights;
+  }
+}
+
+TEST(SpikesInFlight, StandForThePendingSumsOfAStaticModel) {
+  const Model model = model_from(balanced_network(), 60);
+  Trial one(model);
+  Trial many(model);
+  one.run_to(450, {});
+  many.run_to(450, {3, 4, 2, Compression::on, Sharing::by_source});
+  std::size_t bytes = 0;
+  for (SourceId neuron = 0; neuron < 300; ++neuron) {
+    EXPECT_EQ(one.item(neuron), many.item(neuron));
+    bytes += one.item(neuron).size();
+  }
+  EXPECT_LT(bytes, 300 * 40);
+}
+
+TEST(Deadlines, KeepAFullBurstWithLongDelaysInBoundedMemory) {
+  const auto peak_bytes = [](int repeats) {
+    std::string times = "1.0";
+    while (--repeats > 0) times += ", 1.0";
+    const Model model = model_from(
+        population("n", 100) +
+            fmt::format("[[population]]\nname = \"choir\"\nsize = 100\nmodel = \"parrot_neuron\"\n"
+                        "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"choir\"\nspike_times = [{}]\n",
+                        times) +
+            projection("choir", 100, "0.01", R"({ distribution = "uniform", min = 1.5, max = 20.0 })"),
+        25);
+    Trial trial(model, false);
+    trial.run_to(model.last_step, layout_with({.cached_ring_bytes = 0, .later_rows = 1000}));
+    EXPECT_EQ(trial.outcome, reference_outcome(model, false));
+    return static_cast<double>(trial.stats[0].neuron_bytes);
+  };
+  EXPECT_LT(peak_bytes(400), 1.1 * peak_bytes(100));
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test
