@@ -14,8 +14,11 @@
 
 #include "base/spin.hpp"
 #include "spikemux/errors.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux {
+
+constexpr std::chrono::milliseconds longest_spin(2);
 
 void Gate::advance() {
   value_.fetch_add(1);
@@ -23,7 +26,7 @@ void Gate::advance() {
 }
 
 void Gate::wait_while(std::uint32_t value) {
-  if (spin_until(std::chrono::milliseconds(2), [&] { return this->value() != value; })) return;
+  if (spin_until(longest_spin, [&] { return this->value() != value; })) return;
   sleepers_.fetch_add(1);
   while (value_.load() == value) syscall(SYS_futex, &value_, FUTEX_WAIT_PRIVATE, value, nullptr, nullptr, 0);
   sleepers_.fetch_sub(1);
@@ -43,6 +46,20 @@ void Barrier::arrive_and_wait() {
 
 namespace {
 
+using Job = std::function<void(Worker)>;
+using Idle = std::function<bool(Worker)>;
+
+/// Keeps the first error.
+template <class Work>
+void attempt(std::exception_ptr& error, Work work) {
+  try {
+    work();
+  } catch (...) {
+    if (!error) error = std::current_exception();
+  }
+}
+
+// Each worker tells of its end on a cache line of its own, so that none waits for another's write.
 class ThreadPool final : public Workers {
  public:
   explicit ThreadPool(Worker size) : done_(size) {
@@ -62,13 +79,32 @@ class ThreadPool final : public Workers {
   }
 
   Worker size() const override { return static_cast<Worker>(errors_.size()); }
+  void run(const Job& job) override { run_round(job, nullptr); }
+  void run_and_idle(const Job& job, const Idle& idle) override { run_round(job, &idle); }
 
-  void run(const std::function<void(Worker)>& job) override {
+ private:
+  void run_round(const Job& job, const Idle* idle) {
     if (threads_.empty()) return job(0);
-    if (job_ != &job) job_ = &job;  // a write would take the line out of every worker's cache
+    // A write would take the line out of every worker's cache.
+    if (job_ != &job) job_ = &job;
+    if (idle_ != idle) idle_ = idle;
+    const std::uint32_t round = start_.value();
     start_.advance();
-    work(0);
-    done_.arrive_and_wait();
+    attempt(errors_[0], [&] { job(0); });
+
+    Worker busy = 1;  // All before it are done.
+    const auto all_done = [&] {
+      for (Worker worker = busy; worker < size(); ++worker) prefetch(&done_[worker]);
+      while (busy < size() && done_[busy].value() != round) ++busy;
+      return busy == size();
+    };
+    attempt(errors_[0], [&] {
+      while (idle != nullptr && !errors_[0] && !all_done() && (*idle)(0)) continue;
+    });
+    if (!spin_until(longest_spin, all_done)) {
+      for (; busy < size(); ++busy) done_[busy].wait_while(round);
+    }
+
     std::exception_ptr first;
     for (std::exception_ptr& error : errors_) {
       if (error && !first) first = error;
@@ -77,27 +113,25 @@ class ThreadPool final : public Workers {
     if (first) std::rethrow_exception(first);
   }
 
- private:
   void serve(Worker worker) {
+    std::exception_ptr error;  // One from idling waits here for the end of the next job.
     for (std::uint32_t round = 0;; ++round) {
       start_.wait_while(round);
       if (job_ == nullptr) return;
-      work(worker);
-      done_.arrive();
-    }
-  }
-
-  void work(Worker worker) {
-    try {
-      (*job_)(worker);
-    } catch (...) {
-      errors_[worker] = std::current_exception();
+      attempt(error, [&] { (*job_)(worker); });
+      const Idle* idle = error ? nullptr : idle_;
+      if (error) errors_[worker] = std::exchange(error, nullptr);
+      done_[worker].advance();
+      attempt(error, [&] {
+        while (idle != nullptr && start_.value() == round + 1 && (*idle)(worker)) continue;
+      });
     }
   }
 
   Gate start_;
-  Barrier done_;
-  alignas(64) const std::function<void(Worker)>* job_ = nullptr;
+  std::vector<Gate> done_;  // by worker
+  const Job* job_ = nullptr;
+  const Idle* idle_ = nullptr;
   std::vector<std::exception_ptr> errors_;
   std::vector<std::jthread> threads_;  // last, so that they end first
 };

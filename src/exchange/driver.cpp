@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/spin.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux {
 
@@ -31,6 +32,16 @@ class Driver::Waiting {
 
 Driver::Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers)
     : router_(router), inbox_(inbox), workers_(workers) {}
+
+void Driver::prefetch_for_begin() const {
+  prefetch_to_write(&begun_);
+  inbox_.prefetch_for_begin();
+}
+
+void Driver::prefetch_for_delivery(Worker worker) const {
+  prefetch(&begun_);
+  inbox_.prefetch_for_gather(worker);
+}
 
 void Driver::reset() {
   completed_ = begun();

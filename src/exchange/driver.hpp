@@ -18,6 +18,10 @@ class Driver {
  public:
   Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers);
 
+  /// See Inbox::prefetch_for_begin.
+  void prefetch_for_begin() const;
+  void prefetch_for_delivery(Worker worker) const;
+
   /// Forgets the exchange under way, and any failure.
   void reset();
   /// By one thread, while no worker reads the inbox.
@@ -66,14 +70,14 @@ class Driver {
   SpikeRouter& router_;
   tables::Inbox& inbox_;
   std::vector<PerWorker> workers_;
-  Duration waiting_alone_{};
-  Ballot tally_;
+  alignas(64) Duration waiting_alone_{};
   mutable std::mutex failure_mutex_;
   std::exception_ptr failure_;
 
   alignas(64) std::atomic<std::uint64_t> begun_ = 0;
   std::atomic<std::uint64_t> completed_ = 0;
   std::atomic<bool> failed_ = false;
+  Ballot tally_;
   alignas(64) std::atomic<bool> driving_ = false;  // guards the router, and admitting to the inbox
   std::atomic<Worker> waiting_workers_ = 0;
   Gate news_;  // opens when a waiting worker should look again

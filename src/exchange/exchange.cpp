@@ -78,7 +78,9 @@ struct alignas(64) Reader {
   bool has_read_all = false;
   Duration time_before{};         ///< The driver's for this worker, when its delivery began.
   std::uint64_t contributed = 0;  ///< The exchange to which it did last.
-  std::uint64_t delivered = 0;
+  /// The thread that begins an exchange reads from here on, so this is apart from what delivering keeps
+  /// writing.
+  alignas(64) std::uint64_t delivered = 0;
   std::vector<Spike> fired;  ///< Its contribution.
   Interval interval;
   Ballot ballot;
@@ -139,6 +141,7 @@ class Exchange::Impl {
   }
 
   void begin(Interval its_interval, std::span<const Spike> fired, Ballot ballot) {
+    driver->prefetch_for_begin();
     require(driver->is_over(driver->begun()), "an exchange must end before the next begins");
     interval = its_interval;
     is_known_empty = false;
@@ -329,6 +332,7 @@ Interval Exchange::interval() const { return impl_->interval; }
 detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
   Impl& self = *impl_;
   const std::uint64_t exchange = self.exchange_of(worker);
+  self.driver->prefetch_for_delivery(worker);
   Reader& reader = self.readers[worker];
   self.require(reader.delivered != exchange, "a worker must deliver() only once after each exchange()");
   reader.delivered = exchange;

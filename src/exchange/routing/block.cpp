@@ -36,13 +36,26 @@ class BitWriter {
   unsigned used_ = 0;
 };
 
+constexpr std::size_t few = 48;
+
+/// Counts the keys that come before each. That is quadratic, but has no branch to mispredict.
+void sort_few(std::span<Key> keys) {
+  static_assert(few <= 64);
+  std::array<Key, few> tagged;  // With its position in the lowest bits, every key differs.
+  for (std::size_t i = 0; i < keys.size(); ++i) tagged[i] = keys[i] << 6 | i;
+  for (const Key key : std::span(tagged).first(keys.size())) {
+    std::size_t before = 0;
+    for (const Key other : std::span(tagged).first(keys.size())) before += (other - key) >> 63;
+    keys[before] = key >> 6;
+  }
+}
+
 }  // namespace
 
 void sort_keys(std::vector<Key>& keys, Key limit, std::vector<Key>& scratch) {
-  constexpr std::size_t few = 48;
   constexpr unsigned most_digit_bits = 11;
   scratch.clear();
-  if (keys.size() <= few) return std::sort(keys.begin(), keys.end());
+  if (keys.size() <= few && limit >> 57 == 0) return sort_few(keys);
   if (std::is_sorted(keys.begin(), keys.end())) return;
 
   const unsigned key_bits = std::bit_width(limit);

@@ -27,9 +27,9 @@ class BroadcastInbox final : public CompressedInbox {
 
   /// The host's input for a few steps then stays in the cache, instead of the whole interval's.
   void sort_by_step(std::vector<Spike>& list, Reader& reader) const {
-    if (list.size() < 4 * std::size_t{interval_.steps()}) return;
-    sort(list, reader, interval_.steps(),
-         [first = interval_.first](Spike spike) { return spike.step - first; });
+    if (list.size() < 4 * std::size_t{interval().steps()}) return;
+    sort(list, reader, interval().steps(),
+         [first = interval().first](Spike spike) { return spike.step - first; });
   }
 
   /// Roughly. Rows are then read in the order of their addresses, which makes finding their pages cheap.

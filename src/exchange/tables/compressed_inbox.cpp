@@ -4,6 +4,7 @@
 
 #include "base/spin.hpp"
 #include "exchange/group/buffers.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 namespace {
@@ -105,6 +106,7 @@ bool CompressedInbox::next_slice(Part& part, Reader& reader) {
     make_lists(part, reader);
     while (!spin_until(std::chrono::milliseconds(2), is_ready)) continue;
   }
+  if (reader.part == 0 && reader.slice == 0) reader.first_lines = lines_of(part);
   const std::size_t slices = lists == 1 ? 1 : part.spikes / lists / spikes_per_slice;
   if (reader.slice == slices * lists) return false;
   const std::vector<Spike>& list = part.lists[reader.slice % lists];
@@ -120,6 +122,24 @@ void CompressedInbox::unpack(std::size_t first, std::size_t end, std::vector<Spi
   for (std::size_t block = first; block < end; ++block) router_.unpack(block, spikes);
   reader.entries += spikes.size();
   group::shrink_after_burst(spikes);
+}
+
+CompressedInbox::Lines CompressedInbox::lines_of(const Part& part) {
+  const std::vector<Spike>& list = part.lists.front();
+  const auto line = [&](std::size_t nth) {
+    return list.data() + std::min(list.size(), nth * 64 / sizeof(Spike));
+  };
+  return {&part, &part.ready_lists, &list, line(0), line(1), line(2), line(3)};
+}
+
+void CompressedInbox::prefetch_for_begin() const {
+  prefetch_to_write(&admitted_);
+  for (const void* line : readers_[0].first_lines) prefetch_to_write(line);
+}
+
+void CompressedInbox::prefetch_for_gather(Worker worker) const {
+  prefetch(&admitted_);
+  for (const void* line : readers_[worker].first_lines) prefetch(line);
 }
 
 void CompressedInbox::rewind(Worker worker) {

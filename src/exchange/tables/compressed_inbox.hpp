@@ -1,6 +1,7 @@
 // Compression::on and automatic. An entry names its source, and the receiver looks up the rows.
 #pragma once
 
+#include <array>
 #include <atomic>
 
 #include "exchange/tables/inbox.hpp"
@@ -19,6 +20,8 @@ class CompressedInbox : public Inbox {
   void admit() override;
   std::size_t parts() const override { return admitted_.load(); }
   bool comes_in_parts() const override { return comes_in_parts_.load(std::memory_order_relaxed); }
+  void prefetch_for_begin() const override;
+  void prefetch_for_gather(Worker worker) const override;
   void rewind(Worker worker) override;
   bool has_unread(Worker worker) const override { return readers_[worker].part < admitted_.load(); }
   bool gather(Worker worker, Batcher& batcher) override;
@@ -40,6 +43,9 @@ class CompressedInbox : public Inbox {
     std::atomic<std::size_t> ready_lists = 0;
   };
 
+  /// The cache lines that lead to a part's first spikes, and some with those.
+  using Lines = std::array<const void*, 7>;
+
   struct alignas(64) Reader {
     std::size_t part = 0;
     std::size_t claims = 0;  ///< That it has made in this part.
@@ -49,6 +55,7 @@ class CompressedInbox : public Inbox {
     std::vector<Spike> scratch;
     std::vector<std::size_t> bucket_starts;
     std::uint64_t entries = 0;  ///< That it unpacked itself.
+    Lines first_lines{};        ///< Of the first part, when it last read its lists.
   };
 
   /// Prepares a part for claim(), before any worker sees it.
@@ -72,9 +79,12 @@ class CompressedInbox : public Inbox {
   const Tables& tables_;
   SpikeRouter& router_;
   std::vector<Reader> readers_;  // by worker
-  Interval interval_;
+
+  Interval interval() const { return interval_; }
 
  private:
+  /// For a part with lists.
+  static Lines lines_of(const Part& part);
   void make_lists(Part& part, Reader& reader);
 
   std::size_t spikes_per_lookup_;
@@ -85,6 +95,7 @@ class CompressedInbox : public Inbox {
 
   alignas(64) std::atomic<std::size_t> admitted_ = 0;  // of `parts_`
   std::atomic<bool> comes_in_parts_;
+  Interval interval_;
   Reader admitter_;  // for the thread that admits
   std::size_t admitted_blocks_ = 0;
   std::size_t counted_blocks_ = 0;

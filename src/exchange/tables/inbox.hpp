@@ -26,6 +26,11 @@ class Inbox {
   /// Whether intervals like the last complete one have enough spikes to admit some early.
   virtual bool comes_in_parts() const = 0;
 
+  /// With one step an interval, much of it goes into cache lines passing between the thread that begins the
+  /// exchange and the workers. These two ask for all of those lines at once, instead of one after the other.
+  virtual void prefetch_for_begin() const {}
+  virtual void prefetch_for_gather(Worker /*worker*/) const {}
+
   /// Makes the next gather() of this worker its first of the interval.
   virtual void rewind(Worker worker) = 0;
   virtual bool has_unread(Worker worker) const = 0;
@@ -49,7 +54,7 @@ class Inbox {
   }
 
  private:
-  Duration busy_{};
+  alignas(64) Duration busy_{};  // It changes in every interval, and the workers read the lines around it.
 };
 
 /// One entry for each spike and process. It names the source.

@@ -38,6 +38,13 @@ class Engine::Impl {
     traces_.reset_rows(workers);
   }
 
+  ~Impl() {
+    try {
+      stop_idling();
+    } catch (...) {  // No later interval needs what failed.
+    }
+  }
+
   Digest connect() {
     network_.connect(communicator_);
     const Digest wiring = all_reduce(communicator_, Channel::main, {network_.digest()}, Reduction::sum)[0];
@@ -84,26 +91,19 @@ class Engine::Impl {
     interval_ = interval;
     ballot_ = ballot;
     const bool overlaps = network_.exchange().overlap_pays();
-    workers_.run(overlaps ? update_and_exchange_ : deliver_and_update_);
+    workers_.run_and_idle(overlaps ? update_and_exchange_ : deliver_and_update_, idle_);
     undelivered_ = false;
     if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
       trim_history(network_, workers_, interval.first, *history_);
     step_ = interval.last;
 
-    fired_.clear();
-    // Each list is in another core's cache. Asking for all first lets the waits overlap.
-    for (const auto& state : states_) prefetch(state->fired().data());
-    Spike overflow;
-    for (const auto& state : states_) {
-      fired_.insert(fired_.end(), state->fired().begin(), state->fired().end());
-      overflow = first_overflow(overflow, state->overflow());
-    }
+    const Spike overflow = gather_spikes();
     if (overflow.step != 0) {
       ballot.any |= overflow_vote;
       fired_.clear();
     }
     std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
-                 [&](Spike spike) { return is_recorded(model_, spike.source); });
+                 [&](Spike spike) { return records_all_ || is_recorded(model_, spike.source); });
 
     Exchange& exchange = network_.exchange();
     const Ballot tally =
@@ -138,6 +138,7 @@ class Engine::Impl {
   }
 
   EngineStats stats() const {
+    stop_idling();
     EngineStats stats{.synapses = network_.synapses(),
                       .synapse_bytes = network_.bytes(),
                       .neuron_bytes = history_ ? history_->bytes() : 0,
@@ -153,6 +154,26 @@ class Engine::Impl {
 
  private:
   ExchangeStats exchange_stats() const { return network_.exchange().stats(); }
+
+  void stop_idling() const {
+    workers_.run([](Worker) {});
+  }
+
+  /// Fills fired_, and returns the first overflow.
+  Spike gather_spikes() {
+    // Each list is in another core's cache. Asking for all at once, where they were last, lets the waits
+    // overlap.
+    for (const Spike* list : fired_lists_) prefetch(list);
+    for (std::size_t worker = 0; worker < states_.size(); ++worker)
+      fired_lists_[worker] = states_[worker]->fired().data();
+    fired_.clear();
+    Spike overflow;
+    for (const auto& state : states_) {
+      fired_.insert(fired_.end(), state->fired().begin(), state->fired().end());
+      overflow = first_overflow(overflow, state->overflow());
+    }
+    return overflow;
+  }
 
   void start_at(Step step) {
     first_step_ = step_ = step;
@@ -186,8 +207,7 @@ class Engine::Impl {
     } else {
       exchange.contribute(worker, interval_, {}, {.any = overflow_vote});
     }
-    const Interval next{interval_.last + 1, interval_.last + model_.interval_steps};
-    while (!exchange.progress(worker) && state.draw_ahead(next)) continue;
+    while (!exchange.progress(worker) && state.draw_ahead()) continue;
     state.deliver();
   }
 
@@ -203,10 +223,14 @@ class Engine::Impl {
   Communicator& communicator_;
   Workers& workers_;
   bool audit_;
+  bool records_all_ = std::ranges::all_of(model_.populations, [](const Population& population) {
+    return population.recorded == population.neurons.size;
+  });
   Network network_;
   SourceTraces traces_;
   std::unique_ptr<SpikeHistory> history_;
   std::vector<std::unique_ptr<WorkerState>> states_;
+  std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(states_.size());
   // Made once: a new one each interval would cost the workers a chain of cache misses.
   const std::function<void(Worker)> deliver_ = [this](Worker worker) { states_[worker]->deliver(); };
   const std::function<void(Worker)> update_and_exchange_ = [this](Worker worker) {
@@ -216,20 +240,18 @@ class Engine::Impl {
     if (undelivered_) states_[worker]->deliver();
     states_[worker]->update(interval_);
   };
+  const std::function<bool(Worker)> idle_ = [this](Worker worker) { return states_[worker]->draw_ahead(); };
+  const std::function<bool()> draw_ahead_ = [this] { return idle_(0); };
 
   // Worker 0 changes these every interval, so they keep clear of what the others only read.
   alignas(64) Interval interval_;
   Ballot ballot_;
   bool undelivered_ = false;
-  std::vector<Spike> fired_;
+  alignas(64) std::vector<Spike> fired_;
   Step step_ = 0;
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
   std::uint64_t deliveries_at_start_ = 0;
-  // With more workers, the others would only wait for worker 0's share to be drawn.
-  std::function<bool()> draw_ahead_ = [this] {
-    return states_.size() == 1 && states_[0]->draw_ahead({step_ + 1, step_ + model_.interval_steps});
-  };
 };
 
 Engine::Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)

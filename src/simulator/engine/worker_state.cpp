@@ -36,6 +36,7 @@ void WorkerState::update(Interval interval) {
   const TimePoint start = Clock::now();
   fired_.clear();
   overflow_ = {};
+  next_ = {interval.last + 1, interval.last + interval.steps()};
   drawing_tile_ = 0;
   for (std::uint32_t tile = 0; tile < tiles_.size(); ++tile) {
     for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
@@ -58,9 +59,9 @@ void WorkerState::remember_spikes() {
   }
 }
 
-bool WorkerState::draw_ahead(Interval interval) {
+bool WorkerState::draw_ahead() {
   if (drawing_tile_ == tiles_.size()) return false;
-  if (!tiles_[drawing_tile_].draw_ahead(interval)) ++drawing_tile_;
+  if (!tiles_[drawing_tile_].draw_ahead(next_)) ++drawing_tile_;
   return true;
 }
 

@@ -17,8 +17,8 @@ class alignas(64) WorkerState {
   /// Together with all other workers: delivers what the last exchange brought.
   void deliver();
   void update(Interval interval);
-  /// See NeuronGroup::draw_ahead.
-  bool draw_ahead(Interval interval);
+  /// For the interval after the last update. See NeuronGroup::draw_ahead.
+  bool draw_ahead();
 
   /// Of the last update. The overflow's step is 0 if there was none.
   std::span<const Spike> fired() const { return fired_; }
@@ -72,6 +72,7 @@ class alignas(64) WorkerState {
   bool keeps_spikes_;
   SpikesInFlight in_flight_;
   Step first_kept_after_ = 0;  // the step of a loaded checkpoint that had sums, not spikes
+  Interval next_;
   std::size_t drawing_tile_ = 0;
   Bytes item_;
   std::vector<Volley> saved_volleys_;
