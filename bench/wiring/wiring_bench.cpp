@@ -27,6 +27,7 @@ Model model_of(const Case& what) {
   for (std::uint32_t target = 0; target < what.populations; ++target) {
     for (std::uint32_t source = 0; source < std::min(what.populations, 20U); ++source) {
       Projection& projection = model.projections.emplace_back();
+      projection.stream = model.projections.size() - 1;
       projection.rule = what.rule;
       projection.sources = {source * size, size};
       projection.targets = {target * size, size};

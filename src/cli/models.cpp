@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "launch/status/outcome.hpp"
 #include "simulator/neurons/neuron_model.hpp"
+#include "simulator/stimuli/stimulus_model.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -23,12 +24,20 @@ Json describe(const sim::NeuronModel& model) {
   return {{"parameters", parameters}, {"recordables", recordables}};
 }
 
+Json describe(const sim::StimulusModel& model) {
+  Json parameters = Json::array();
+  for (const sim::StimulusParameter& parameter : model.parameters) parameters.push_back(parameter.name);
+  return {{"parameters", parameters}};
+}
+
 }  // namespace
 
 int models(const Arguments& /*arguments*/) {
   Json all;
   for (const sim::NeuronModel& model : sim::neuron_models())
     all["neurons"][std::string(model.name)] = describe(model);
+  for (const sim::StimulusModel& model : sim::stimulus_models())
+    all["stimuli"][std::string(model.name)] = describe(model);
   fmt::print("{}\n", all.dump(2));
   return launch::exit_finished;
 }

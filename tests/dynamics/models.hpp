@@ -31,6 +31,10 @@ inline std::string generator(std::string_view target, std::string_view times, st
                      target, times, more);
 }
 
+inline std::string stimulus(std::string_view model, std::string_view target, std::string_view more) {
+  return fmt::format("[[stimulus]]\nmodel = '{}'\ntarget = '{}'\n{}\n", model, target, more);
+}
+
 inline std::string all_to_all(std::string_view source, std::string_view target, std::string_view weight,
                               std::string_view more = "") {
   return fmt::format("[[projection]]\nrule = 'all_to_all'\nsource = '{}'\ntarget = '{}'\nweight = {}\n{}\n",

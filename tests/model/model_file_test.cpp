@@ -28,7 +28,7 @@ TEST(ModelFile, FillsInDefaults) {
   EXPECT_EQ(model.projections[0].type, 0U);
   EXPECT_EQ(model.projections[0].weight.mean, 1);
   EXPECT_EQ(model.stimuli[0].delay_ms.mean, 0.1);
-  EXPECT_EQ(model.stimuli[0].stop, max_step);
+  EXPECT_EQ(model.stimuli[0].settings.stop, max_step);
 }
 
 TEST(ModelFile, ACopyStartsFromItsParentAndSharesNothing) {
@@ -66,7 +66,7 @@ TEST(ModelFile, KeepsRepeatedAndLateSpikeTimes) {
   const Model model = model_with(
       "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'P'\nspike_times = [0.3, 0.3, 50.1004, 200]\nstop = "
       "inf");
-  EXPECT_THAT(model.stimuli[0].spike_steps, ElementsAre(3, 3, 501, 2000));
+  EXPECT_THAT(model.stimuli[0].settings.values.at("spike_times"), ElementsAre(3, 3, 501, 2000));
 }
 
 TEST(ModelFile, SpellingDurationAndNamesDoNotChangeTheDigest) {
@@ -94,6 +94,7 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
   const std::string neurons = "[[population]]\nname = 'X'\nsize = 2\nmodel = 'iaf_psc_delta'\n";
   const std::string pair = "[[projection]]\nsource = 'E'\ntarget = 'E'\n";
   const std::string type = "[[synapse_type]]\nname = 'a'\n";
+  const std::string steps = "[[stimulus]]\nmodel = 'step_current_generator'\ntarget = 'E'\n";
   const std::string spikes = "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'E'\n";
   const std::pair<std::string, const char*> mistakes[] = {
       {"recrod = true", "m.toml:11: unknown key 'recrod'; did you mean 'record'?"},
@@ -149,6 +150,16 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {spikes + "spike_times = [1e12]", "14: spike_times must be at most"},
       {spikes + "start = 2\nstop = 1", "15: stop must be at least start"},
       {spikes + "rate = 1", "14: unknown key 'rate'"},
+      {spikes + "neurons = [1, 11]", "14: neuron 11 is not in the population 'E', whose ids are 1 to 10"},
+      {spikes + "neurons = [3, 1, 3]", "14: neurons lists neuron 3 more than once"},
+      {spikes + "neurons = 11", "14: neurons must be a whole number from 0 to 10"},
+      {spikes + "stream = 1\n" + spikes, "15: the stimulus at m.toml:11 has stream 1 too"},
+      {steps + "amplitude_times = [1, 1]", "14: amplitude_times must increase, but 1 follows 1"},
+      {steps + "amplitude_times = [0]", "14: amplitude_times must be above 0"},
+      {steps + "amplitude_times = [1]", "11: amplitude_values must have a value for each of the 1"},
+      {steps + "amplitude = 1", "14: unknown key 'amplitude'"},
+      {"[[stimulus]]\nmodel = 'noise_generator'\ntarget = 'E'\ndt = 0.15", "14: dt must be a multiple"},
+      {"[[stimulus]]\nmodel = 'dc_generator'\ntarget = 'P'", "13: a parrot_neuron takes no current"},
       {"[[stimulus]]\nmodel = 'poisson_generator'\ntarget = 'E'\nrate = -1", "14: rate must be from 0"}};
   for (const auto& mistake : mistakes) {
     EXPECT_THAT(refusal_of([&] { model_with(mistake.first); }), HasSubstr(mistake.second)) << mistake.first;

@@ -34,8 +34,8 @@ TEST(Overrides, ReachValuesByNameOrPosition) {
   EXPECT_EQ(parameter(model, 0, CommonParameters::I_e).mean, 10);
   EXPECT_EQ(parameter(model, 2, CommonParameters::V_m).std, 2.5);
   EXPECT_EQ(model.populations[0].model->name, "iaf_psc_delta");
-  EXPECT_EQ(model.stimuli[0].rate_hz, 8000);
-  EXPECT_EQ(model.stimuli[0].targets.first, 10U);
+  EXPECT_EQ(model.stimuli[0].settings.values.at("rate")[0], 8000);
+  EXPECT_EQ(model.stimuli[0].targets.range.first, 10U);
   EXPECT_EQ(model.stimuli[0].weight.max, 2);
 }
 

@@ -133,9 +133,73 @@ def test_poisson_input_has_the_same_window_and_rate(tmp_path):
     assert len(own) == pytest.approx(len(expected), rel=0.06)
 
 
+def test_changing_poisson_input_has_the_same_steps_and_rates(tmp_path):
+    parrots = nest.Create("parrot_neuron", 1000)
+    rates = {"rate_times": [0.5, 2.0, 2.1, 4.0, 6.0], "rate_values": [4e3, 9e3, 0.0, 1e3, 7e3]}
+    window = {"origin": 0.3, "start": 0.4, "stop": 7.0}
+    recorder = nest.Create("spike_recorder")
+    nest.Connect(nest.Create("inhomogeneous_poisson_generator", params=rates | window), parrots)
+    nest.Connect(parrots, recorder)
+    own = own_spikes(spikemux.from_nest(duration_ms=10), tmp_path / "run")
+    counts = [np.bincount([int(step) for step, _ in spikes]) for spikes in (own, nest_spikes(recorder, 10))]
+    assert (np.abs(counts[0] - counts[1]) <= 5 * np.sqrt(counts[0] + counts[1])).all()
+
+
+def test_noise_has_the_same_window_and_changes_in_the_same_steps(tmp_path):
+    """These neurons fire in every step with a current above 1 pA."""
+    params = {"tau_m": 0.001, "C_m": 0.001, "t_ref": 0.0, "V_th": -69.0}
+    neurons, recorder = nest.Create("iaf_psc_delta", 2000, params), nest.Create("spike_recorder")
+    for half, start in ((neurons[:1000], 0.0), (neurons[1000:], 0.7)):
+        noise = {"mean": -1.0, "std": 2.0, "dt": 0.3, "start": start, "stop": 3.0}
+        nest.Connect(nest.Create("noise_generator", params=noise), half)
+    nest.Connect(neurons, recorder)
+    own = own_spikes(spikemux.from_nest(duration_ms=5), tmp_path / "run")
+    expected = nest_spikes(recorder, 5)
+
+    def onsets(spikes):
+        return {
+            (step, node > 1000) for step, node in set(spikes) - {(step + 1, node) for step, node in spikes}
+        }
+
+    assert onsets(own) == onsets(expected)
+    assert own[-1][0] == expected[-1][0]
+    assert len(own) == pytest.approx(len(expected), rel=0.1)
+
+
+def test_currents_onto_some_neurons_give_the_spikes_that_nest_gives(tmp_path):
+    models = ["iaf_psc_exp", "iaf_psc_alpha", "iaf_psc_delta", "iaf_cond_exp"]
+    groups = {name: nest.Create(name, 12, {"I_e": nest.random.uniform(100, 300)}) for name in models}
+    steps = {"amplitude_times": [0.1, 20.0, 20.1, 60.0], "amplitude_values": [300.0, 9e4, -50.0, 400.0]}
+    generators = [
+        nest.Create("dc_generator", params={"amplitude": 250.0}),
+        nest.Create("dc_generator", params={"amplitude": 300.0, "start": 30.0, "stop": 55.5}),
+        nest.Create("step_current_generator", params={**steps, "origin": 2.0, "stop": 90.0}),
+    ]
+    recorder = nest.Create("spike_recorder")
+    for neurons in groups.values():
+        nest.Connect(generators[0], neurons[:8], syn_spec={"delay": 0.1})
+        nest.Connect(generators[1], neurons[::2], syn_spec={"weight": 0.7})
+        nest.Connect(generators[1], neurons[::3], syn_spec={"weight": 0.7})
+        nest.Connect(generators[2], neurons[3:], syn_spec={"delay": nest.random.uniform(0.1, 4)})
+        nest.Connect(neurons[:11], recorder)
+    model = spikemux.from_nest(duration_ms=120, populations=groups)
+    assert [population["name"] for population in model.document["population"]] == models
+    expected = nest_spikes(recorder, 120)
+    assert len(expected) > 300
+    assert own_spikes(model, tmp_path / "run") == expected
+
+
+def test_what_a_run_would_refuse_is_refused():
+    neurons = nest.Create("iaf_psc_exp", 2)
+    nest.Connect(neurons, neurons, syn_spec={"weight": 1e60})
+    with pytest.raises(spikemux.UnsupportedError, match="does not fit in float32"):
+        spikemux.from_nest()
+
+
 def test_all_that_cannot_be_expressed_is_named():
     neurons = nest.Create("iaf_psc_exp", 2, {"delta": [0.0, 0.5]})
-    nest.Connect(nest.Create("dc_generator"), neurons)
+    nest.Connect(nest.Create("ac_generator"), neurons)
+    nest.Connect(nest.Create("noise_generator", params={"std": 2.0, "std_mod": 1.0}), neurons)
     nest.Connect(nest.Create("voltmeter"), neurons)
     nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_synapse")
     nest.Connect(neurons, nest.Create("parrot_neuron"), syn_spec={"receptor_type": 1})
@@ -143,7 +207,8 @@ def test_all_that_cannot_be_expressed_is_named():
         spikemux.from_nest()
     for name in [
         "delta of iaf_psc_exp (node 2)",
-        "dc_generator",
+        "ac_generator",
+        "std_mod of noise_generator",
         "voltmeter",
         "iaf_psc_exp_ps",
         "stdp_synapse",

@@ -28,6 +28,8 @@ inline Model model_of(std::uint32_t neurons, std::vector<Projection> projections
   model.populations.emplace_back().neurons = {0, neurons};
   model.populations.back().model = neuron_models().data();
   model.projections = std::move(projections);
+  for (Stream stream = 0; stream < model.projections.size(); ++stream)
+    model.projections[stream].stream = stream;
   return model;
 }
 

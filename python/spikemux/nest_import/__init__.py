@@ -1,6 +1,6 @@
 """Turns the network in a live PyNEST kernel into a model."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 from itertools import groupby
 from typing import Any
@@ -8,9 +8,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ..errors import UnsupportedError
+from ..errors import InputError, UnsupportedError
 from ..model import Model, Table
 from ..program import PathLike
+from ..runs import plan
 from .connections import Connections, read_connections
 from .nodes import Nodes, read_nodes
 from .refusals import Refusals
@@ -48,6 +49,10 @@ def from_nest(
     names = {node: name for name, members in (populations or {}).items() for node in members.tolist()}
     _add_populations(model, nodes, connections, names)
     _add_synapses(model, connections)
+    try:
+        plan(model)
+    except InputError as error:
+        raise UnsupportedError(f"a run would refuse this network: {error}") from None
     if file is not None:
         model.save(file)
     return model
@@ -72,21 +77,41 @@ def _has_simulated(nest: Any) -> bool:
 
 
 def _add_populations(model: Model, nodes: Nodes, connections: Connections, names: dict[int, str]) -> None:
-    """A stimulus reaches a whole population alike, so neurons that differ in their stimuli are kept apart."""
+    """A population records its first neurons, so one without a name ends where recording begins or ends."""
 
-    def traits(node: int) -> tuple[Any, ...]:
+    def is_recorded(node: int) -> bool:
+        return node in connections.recorded or not nodes.spike_recorders
+
+    def traits(node: int) -> tuple[str, str, bool]:
         neuron = nodes.neurons[node]
-        recorded = node in connections.recorded or not nodes.spike_recorders
-        return names.get(node, neuron.name), neuron.model, recorded, sorted(connections.drives.get(node, []))
+        return names.get(node, neuron.name), neuron.model, node in names or is_recorded(node)
 
     groups = [(key, list(members)) for key, members in groupby(nodes.neurons, traits)]
     uses = Counter(key[0] for key, _ in groups)
-    for (label, neuron_model, recorded, drives), members in groups:
+    first_id = 1
+    for (label, neuron_model, _), members in groups:
         name = label if uses[label] == 1 else f"{label} {members[0]}-{members[-1]}"
         params = _merged([nodes.neurons[node].params for node in members])
-        model.add_population(name, len(members), neuron_model, record=recorded, params=params)
-        for generator, weight, delay in drives:
-            model.add_stimulus(target=name, weight=weight, delay=delay, **nodes.generators[generator])
+        recorded = max((nth for nth, node in enumerate(members, 1) if is_recorded(node)), default=0)
+        record = {0: False, len(members): True}.get(recorded, recorded)
+        model.add_population(name, len(members), neuron_model, record=record, params=params)
+        for (generator, weight, delay, _), ids in _targets_by_drive(connections, members, first_id).items():
+            neurons = None if len(ids) == len(members) else ids
+            keys = nodes.generators[generator]
+            model.add_stimulus(target=name, neurons=neurons, weight=weight, delay=delay, **keys)
+        first_id += len(members)
+
+
+def _targets_by_drive(
+    connections: Connections, members: list[int], first_id: int
+) -> dict[tuple[int, float, float, int], list[int]]:
+    """The model's ids, by generator, weight, delay, and how many such connections the neuron had before."""
+    targets = defaultdict(list)
+    for neuron, node in enumerate(members, first_id):
+        for drive, count in Counter(connections.drives.get(node, [])).items():
+            for repeat in range(count):
+                targets[*drive, repeat].append(neuron)
+    return dict(sorted(targets.items()))
 
 
 def _merged(neurons: list[Table]) -> Table:

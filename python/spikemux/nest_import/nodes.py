@@ -12,9 +12,16 @@ from ..model import Table
 from ..program import known_models
 from .refusals import Refusals
 
-GENERATORS = ["poisson_generator", "spike_generator"]
 # Each changes what a node does unless it is zero, false or empty.
-SWITCHES = ["frozen", "delta", "ignore_and_spike", "synaptic_elements", "precise_times", "spike_weights"]
+SWITCHES = [
+    "frozen",
+    "delta",
+    "ignore_and_spike",
+    "synaptic_elements",
+    "precise_times",
+    "spike_weights",
+    "std_mod",
+]
 UNLIMITED = sys.float_info.max  # How NEST spells infinity.
 
 
@@ -36,7 +43,8 @@ class Nodes:
 
 def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
     nodes = Nodes()
-    neuron_models = known_models()["neurons"]
+    known = known_models()
+    neuron_models, stimulus_models = known["neurons"], known["stimuli"]
     original_of = cache(lambda name: str(nest.GetDefaults(name)["type_id"]))
     for node in range(1, nest.network_size + 1):
         status = nest.NodeCollection([node]).get()
@@ -44,8 +52,8 @@ def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
         if model in neuron_models:
             params = {key: _with_infinity(status[key]) for key in neuron_models[model]["parameters"]}
             nodes.neurons[node] = Neuron(status["model"], model, params)
-        elif model in GENERATORS:
-            nodes.generators[node] = _stimulus(model, status)
+        elif model in stimulus_models:
+            nodes.generators[node] = _stimulus(model, stimulus_models[model]["parameters"], status)
         elif model == "spike_recorder":
             nodes.spike_recorders.append(node)
             if status["origin"] + status["start"] > 0 or status["stop"] < UNLIMITED:
@@ -70,14 +78,16 @@ def _with_infinity(value: float) -> float:
     return math.copysign(math.inf, value) if abs(value) >= UNLIMITED else value
 
 
-def _stimulus(model: str, status: Table) -> Table:
-    """A model file has no `origin`, so the times are moved by it."""
+def _stimulus(model: str, parameters: list[str], status: Table) -> Table:
+    """A model file has no `origin`. In NEST it moves the window and spike times, but no other times."""
     origin = status["origin"]
     stimulus = {"model": model, "start": round(origin + status["start"], 3)}
     if status["stop"] < UNLIMITED:
         stimulus["stop"] = round(origin + status["stop"], 3)
-    if model == "poisson_generator":
-        return {**stimulus, "rate": status["rate"]}
+    for key in parameters:
+        stimulus[key] = np.atleast_1d(status[key]) if key.endswith(("_times", "_values")) else status[key]
+    if "spike_times" not in parameters:
+        return stimulus
     times = np.round(origin + np.atleast_1d(status["spike_times"]), 3)
     repeats = np.atleast_1d(status["spike_multiplicities"]).astype(int)
     return {**stimulus, "spike_times": np.repeat(times, repeats) if len(repeats) else times}

@@ -66,10 +66,11 @@ struct Drive::Counts {
   std::uint32_t& at(std::size_t row, std::size_t neuron) { return cells[row * stride + neuron]; }
 };
 
-Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, bool parrots)
-    : stride_(padded(neurons.size()) + max_doubles), neurons_(neurons.begin(), neurons.end()) {
-  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index)
-    add_feed(model, tables, index, parrots);
+Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons)
+    : stride_(padded(neurons.size()) + max_doubles),
+      currents_(model, neurons.size()),
+      neurons_(neurons.begin(), neurons.end()) {
+  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) add_feed(model, tables, index);
   single_out_background(neurons.size(), model.interval_steps);
   feeds_.shrink_to_fit();
   wakes_.resize(feeds_.size());
@@ -77,32 +78,38 @@ Drive::Drive(const Model& model, PoissonTables& tables, std::span<const SourceId
   neurons_.shrink_to_fit();
 }
 
-void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t index, bool parrots) {
+void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t index) {
   const Stimulus& stimulus = model.stimuli[index];
-  const NeuronRange range = stimulus.targets;
+  const NeuronRange range = stimulus.targets.range;
   const std::span<const SourceId> targets =
       between(neurons_, range.first, std::int64_t{range.first} + range.size - 1);
   if (targets.empty()) return;
   Feed feed{static_cast<std::uint32_t>(targets.data() - neurons_.data()),
             static_cast<std::uint32_t>(targets.size())};
 
-  if (stimulus.kind == Stimulus::Kind::poisson_generator) {
-    if (stimulus.rate_hz == 0) return;
-    if (!tables.contains(index)) tables.emplace(index, stimulus_counts(model, index));
-    feed.poisson = &tables.at(index);
-    feed.first_sent = std::int64_t{stimulus.start} + 2;
-    feed.last_sent = std::int64_t{stimulus.stop} + 1;
-  } else {
-    feed.spikes = between(stimulus.spike_steps, std::int64_t{stimulus.start} + 1, stimulus.stop);
-  }
+  StimulusSynapses synapses(model, stimulus, targets);
+  if (std::ranges::all_of(synapses.weights, [](double weight) { return weight == 0; })) return;
 
-  std::vector<Step> delays = stimulus_delays(model, index, targets);
-  feed.min_delay = *std::min_element(delays.begin(), delays.end());
-  feed.max_delay = *std::max_element(delays.begin(), delays.end());
-  if (feed.min_delay != feed.max_delay) feed.delays = std::move(delays);
+  std::visit(Cases{[&](const ListedSpikes& spikes) {
+                     feed.spikes = spikes.steps;
+                     add_spikes(std::move(feed), std::move(synapses));
+                   },
+                   [&](const PoissonSpikes& spikes) {
+                     if (spikes.rate_hz.empty()) return;
+                     feed.poisson = &tables.try_emplace(index, model, stimulus).first->second;
+                     add_spikes(std::move(feed), std::move(synapses));
+                   },
+                   [&](const Current& /*current*/) {
+                     currents_.add(stimulus, targets, feed.first, std::move(synapses));
+                   }},
+             stimulus.signal);
+}
 
-  const auto weights =
-      parrots ? std::vector<double>(targets.size(), 1) : stimulus_weights(model, index, targets);
+void Drive::add_spikes(Feed feed, StimulusSynapses synapses) {
+  feed.min_delay = synapses.min_delay;
+  feed.max_delay = synapses.max_delay;
+  if (feed.min_delay != feed.max_delay) feed.delays = std::move(synapses.delays);
+  const std::vector<double>& weights = synapses.weights;
   feed.weights = {with_sign(weights, 1), with_sign(weights, -1)};
   for (std::size_t sign = 0; sign < 2; ++sign) {
     if (!feed.weights[sign].empty() && sums_[sign].size() == 0)
@@ -113,7 +120,6 @@ void Drive::add_feed(const Model& model, PoissonTables& tables, std::uint32_t in
     for (std::uint32_t i = 0; i < feed.size; ++i) {
       if (weights[i] != 0) feed.by_delay.push_back({feed.delays[i], feed.first + i, weights[i]});
     }
-    if (feed.by_delay.empty()) return;
     std::ranges::sort(feed.by_delay, {}, &Target::delay);
     feed.delays = std::vector<Step>();
     feed.weights = {};
@@ -140,7 +146,9 @@ Drive::Rows Drive::rows(Interval steps) {
   const auto end_before = [&](std::uint64_t end_block) {
     last = std::min<std::uint64_t>(last, end_block * block_steps - 1);
   };
-  Rows rows{.stride = stride_};
+  const Currents::Row current = currents_.at(steps.first);
+  last = std::min<std::int64_t>(last, current.last);
+  Rows rows{.stride = stride_, .current = current.values};
   if (!feeds_.empty()) {
     prepare_sums(steps.first);
     end_before(active_ ? block + 1 : wake_);
@@ -176,22 +184,42 @@ bool Drive::draw_background(std::uint32_t first_block, std::uint32_t last_block)
 /// Nothing arrives from `step` on before the step returned.
 std::int64_t Drive::next_arrival(const Feed& feed, std::int64_t step) {
   const std::int64_t earliest_sent = step - feed.max_delay;
-  if (feed.poisson != nullptr)
-    return earliest_sent > feed.last_sent ? never : feed.first_sent + feed.min_delay;
+  if (feed.poisson != nullptr) {
+    const std::span<const Stretch> rest = from_step(feed.poisson->rates(), earliest_sent);
+    return rest.empty() ? never : rest.front().first + feed.min_delay;
+  }
   const auto next = std::lower_bound(feed.spikes.begin(), feed.spikes.end(), earliest_sent);
   return next == feed.spikes.end() ? never : std::int64_t{*next} + feed.min_delay;
 }
 
 template <class Count>
 void Drive::count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const {
-  feed.poisson->draw({&neurons_[feed.first], feed.size}, block, counts, stride);
   const std::int64_t first_step = std::int64_t{block} * block_steps;
-  const std::int64_t last_step = first_step + block_steps - 1;
-  if (first_step - feed.max_delay >= feed.first_sent && last_step - feed.min_delay <= feed.last_sent) return;
-  for (std::size_t i = 0; i < feed.size; ++i) {
+  const Stretch* rate = stretch_at(feed.poisson->rates(), first_step - feed.max_delay);
+  if (rate == nullptr || rate->last < first_step + block_steps - 1 - feed.min_delay)
+    return count_changing(feed, block, counts, stride);
+  feed.poisson->counts_at(rate->value).draw({&neurons_[feed.first], feed.size}, block, counts, stride);
+}
+
+/// For a block whose spikes were not all sent at one rate. It is drawn for each of them.
+template <class Count>
+void Drive::count_changing(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const {
+  const std::int64_t first_step = std::int64_t{block} * block_steps;
+  for (Step row = 0; row < block_steps; ++row) std::fill_n(counts + row * stride, padded(feed.size), 0);
+  Counts drawn;
+  for (const Stretch& rate : from_step(feed.poisson->rates(), first_step - feed.max_delay)) {
+    if (rate.first > first_step + block_steps - 1 - feed.min_delay) break;
+    feed.poisson->counts_at(rate.value)
+        .draw({&neurons_[feed.first], feed.size}, block, drawn.cells.data(), Counts::stride);
     for (Step row = 0; row < block_steps; ++row) {
-      const std::int64_t sent = first_step + row - (feed.delays.empty() ? feed.min_delay : feed.delays[i]);
-      if (sent < feed.first_sent || sent > feed.last_sent) counts[row * stride + i] = 0;
+      const auto holds = [&](Step delay) {
+        return rate.first <= first_step + row - delay && first_step + row - delay <= rate.last;
+      };
+      if (feed.delays.empty() && holds(feed.min_delay))
+        std::copy_n(&drawn.at(row, 0), feed.size, counts + row * stride);
+      for (std::size_t i = 0; i < feed.delays.size(); ++i) {
+        if (holds(feed.delays[i])) counts[row * stride + i] = drawn.at(row, i);
+      }
     }
   }
 }
@@ -266,10 +294,34 @@ std::size_t Drive::bytes() const {
            feed.by_delay.size() * sizeof(Target) + feed.weights[0].bytes() + feed.weights[1].bytes();
   };
   for (const Feed& feed : feeds_) bytes += bytes_of(feed);
-  return bytes + background_counts_.bytes() + (background_ ? bytes_of(*background_) : 0);
+  return bytes + currents_.bytes() + background_counts_.bytes() + (background_ ? bytes_of(*background_) : 0);
 }
 
-std::size_t Drive::bytes_per_stimulus() { return sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double); }
+double Drive::predict_bytes(const Model& model, double share) {
+  const auto varies = [](const Distribution& value) { return value.kind != Distribution::Kind::constant; };
+  double bytes = 0;
+  std::map<std::pair<SourceId, bool>, double> sums;  // bytes, by targets and sign
+  for (const Stimulus& stimulus : model.stimuli) {
+    const double targets = share * stimulus.targets.range.size;
+    bytes += (targets / max_tile_size + std::min(1.0, targets)) *
+             (sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double));
+    if (std::holds_alternative<Current>(stimulus.signal)) {
+      bytes += targets * Currents::target_bytes;
+      continue;
+    }
+    const bool poisson = std::holds_alternative<PoissonSpikes>(stimulus.signal);
+    const bool inhibits = stimulus.weight.mean * stimulus.weight.scale < 0;
+    double& sum_bytes = sums[{stimulus.targets.range.first, inhibits}];
+    const bool background = sum_bytes == 0 && !inhibits && poisson;
+    sum_bytes = targets * block_steps *
+                (background ? background_blocks(model.interval_steps) : double{sizeof(double)});
+    const bool by_delay = varies(stimulus.delay_ms) && !poisson;
+    if (varies(stimulus.weight) || by_delay) bytes += targets * sizeof(double);
+    if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step) * (by_delay ? 2 : 1);
+  }
+  for (const auto& entry : sums) bytes += entry.second;
+  return bytes;
+}
 
 }  // namespace spikemux::sim
 #endif

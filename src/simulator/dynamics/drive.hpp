@@ -1,24 +1,21 @@
 // The stimuli's input to a tile of neurons. It is a function of the step alone, so it needs no saving.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "simulator/dynamics/count_rows.hpp"
-#include "simulator/dynamics/poisson.hpp"
+#include "simulator/dynamics/currents.hpp"
+#include "simulator/dynamics/poisson_train.hpp"
 #include "simulator/dynamics/tile_values.hpp"
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
 
-/// By the stimulus's number. The tiles of a group share them.
-using PoissonTables = std::map<std::uint32_t, PoissonCounts>;
-
 /// Sums count * weight over the stimuli in the model's order, by sign, for one block of steps at a time.
 ///
-/// Most tiles have one excitatory stimulus, a poisson_generator. That *background* needs no sum, so its
+/// Most tiles have one excitatory stimulus, of Poisson spikes. That *background* needs no sum, so its
 /// counts are handed over as they are, and can be drawn for a whole interval ahead.
 class Drive {
  public:
@@ -33,11 +30,10 @@ class Drive {
     TileValues::View weights = {};         ///< The background's.
     const double* excitatory = nullptr;
     const double* inhibitory = nullptr;
-    const double* current = nullptr;  ///< In pA. It acts throughout the step.
+    const double* current = nullptr;  ///< In pA. This one row acts throughout all the steps.
   };
 
-  /// For parrots, every weight is 1.
-  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons, bool parrots);
+  Drive(const Model& model, PoissonTables& tables, std::span<const SourceId> neurons);
 
   /// For the first of `steps` and as many more as it can, up to most_steps. Valid until the next call.
   Rows rows(Interval steps);
@@ -45,16 +41,11 @@ class Drive {
   bool draw_ahead(Step step);
 
   std::size_t bytes() const;
-  /// The part of bytes() that each stimulus adds if its weights and delays are constant.
-  static std::size_t bytes_per_stimulus();
-  /// For each neuron, of a background and of one sign's sums.
-  static std::size_t background_bytes(Step interval_steps) {
-    return background_blocks(interval_steps) * block_steps;
-  }
-  static constexpr std::size_t sum_bytes = block_steps * sizeof(double);
+  /// bytes() of all tiles that have this share (0 ... 1) of every population.
+  static double predict_bytes(const Model& model, double share);
 
  private:
-  /// A neuron of a spike_generator whose delays differ.
+  /// A target of listed spikes whose delays differ.
   struct Target {
     Step delay = 0;
     std::uint32_t neuron = 0;
@@ -65,10 +56,8 @@ class Drive {
   struct Feed {
     std::uint32_t first = 0;
     std::uint32_t size = 0;
-    const PoissonCounts* poisson = nullptr;
-    std::span<const Step> spikes = {};  ///< A spike_generator's, within its window.
-    std::int64_t first_sent = 0;
-    std::int64_t last_sent = 0;
+    PoissonTrain* poisson = nullptr;
+    std::span<const Step> spikes = {};  ///< Unless they are Poisson.
     Step min_delay = 0;
     Step max_delay = 0;
     std::vector<Step> delays = {};           ///< Empty if all are equal.
@@ -83,7 +72,8 @@ class Drive {
     return CountRows::blocks_for(std::clamp<Step>(interval_steps, 2, most_steps));
   }
 
-  void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index, bool parrots);
+  void add_feed(const Model& model, PoissonTables& tables, std::uint32_t index);
+  void add_spikes(Feed feed, StimulusSynapses synapses);
   void single_out_background(std::size_t neurons, Step interval_steps);
   bool draw_background(std::uint32_t first_block, std::uint32_t last_block);
   bool prepare_sums(Step step) { return step / block_steps != block_ && fill(step / block_steps); }
@@ -92,6 +82,8 @@ class Drive {
   void add_by_delay(const Feed& feed, std::int64_t first_step);
   template <class Count>
   void count_poisson(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
+  template <class Count>
+  void count_changing(const Feed& feed, std::uint32_t block, Count* counts, std::size_t stride) const;
   static void count_listed(const Feed& feed, std::int64_t first_step, Counts& counts);
   static std::int64_t next_arrival(const Feed& feed, std::int64_t step);
 
@@ -107,6 +99,7 @@ class Drive {
   std::vector<Feed> feeds_;           ///< But for the background.
   std::optional<Feed> background_;
   CountRows background_counts_;
+  Currents currents_;
   std::vector<SourceId> neurons_;  ///< Padded for vectors.
 };
 

@@ -59,8 +59,7 @@ class NeuronGroup::Impl {
       const NeuronModel& model = *population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
       parts_.push_back(
-          {first, Tile(model, setups),
-           Drive(model_, poisson_tables_, {&neurons_[first], setups.size()}, model.counts_spikes)});
+          {first, Tile(model, setups), Drive(model_, poisson_tables_, {&neurons_[first], setups.size()})});
     }
     parts_.shrink_to_fit();
   }
@@ -189,20 +188,7 @@ double NeuronGroup::predict_bytes(const Model& model, double share) {
     bytes +=
         share * population.neurons.size * doubles * sizeof(double) + tiles(population.neurons) * per_tile;
   }
-  std::map<std::pair<SourceId, bool>, double> sums;  // bytes, by targets and sign
-  for (const Stimulus& stimulus : model.stimuli) {
-    const double targets = share * stimulus.targets.size;
-    const bool inhibits = stimulus.weight.mean * stimulus.weight.scale < 0;
-    double& sum_bytes = sums[{stimulus.targets.first, inhibits}];
-    const bool background = sum_bytes == 0 && !inhibits && stimulus.kind == Stimulus::Kind::poisson_generator;
-    sum_bytes = targets * (background ? Drive::background_bytes(model.interval_steps) : Drive::sum_bytes);
-    bytes += tiles(stimulus.targets) * Drive::bytes_per_stimulus();
-    const bool by_delay = varies(stimulus.delay_ms) && stimulus.kind == Stimulus::Kind::spike_generator;
-    if (varies(stimulus.weight) || by_delay) bytes += targets * sizeof(double);
-    if (varies(stimulus.delay_ms)) bytes += targets * sizeof(Step) * (by_delay ? 2 : 1);
-  }
-  for (const auto& entry : sums) bytes += entry.second;
-  return bytes;
+  return bytes + Drive::predict_bytes(model, share);
 }
 
 }  // namespace spikemux::sim

@@ -24,9 +24,15 @@ std::vector<double> values_of(const Model& model, const Population& population,
   if (const auto* list = std::get_if<std::vector<double>>(&value)) {
     for (std::size_t i = 0; i < neurons.size(); ++i)
       values[i] = (*list)[neurons[i] - population.neurons.first];
+  } else if (population.stream == find_population(model.populations, population.neurons.first)) {
+    draw(std::get<Distribution>(value), {model.seed, Purpose::neuron_parameter, parameter.key}, neurons,
+         values);
   } else {
-    const RandomKey key{model.seed, Purpose::neuron_parameter, parameter.key};
-    draw(std::get<Distribution>(value), key, neurons, values);
+    // By the place in the population and not by id, so that the draws move with it.
+    std::vector<SourceId> places(neurons.begin(), neurons.end());
+    for (SourceId& place : places) place -= population.neurons.first;
+    const std::uint64_t seed = mix(mix(model.seed) + population.stream);
+    draw(std::get<Distribution>(value), {seed, Purpose::neuron_parameter, parameter.key}, places, values);
   }
   return values;
 }

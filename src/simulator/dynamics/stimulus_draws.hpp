@@ -1,4 +1,4 @@
-// What is random about the model's stimulus number `index`.
+// What is random about a stimulus.
 #pragma once
 
 #include <span>
@@ -9,11 +9,29 @@
 
 namespace spikemux::sim {
 
-std::vector<double> stimulus_weights(const Model& model, std::uint32_t index,
-                                     std::span<const SourceId> targets);
-std::vector<Step> stimulus_delays(const Model& model, std::uint32_t index, std::span<const SourceId> targets);
+/// Some ascending neurons within a stimulus's range, and their synapses from it.
+struct StimulusSynapses {
+  StimulusSynapses(const Model& model, const Stimulus& stimulus, std::span<const SourceId> targets);
 
-/// A poisson_generator's counts. They go by the step of arrival, so a delay only shifts their window.
-PoissonCounts stimulus_counts(const Model& model, std::uint32_t index);
+  std::vector<double> weights;  ///< 0 for a neuron that is not selected; else 1 for a parrot.
+  std::vector<Step> delays;
+  Step min_delay = max_step;
+  Step max_delay = 0;
+};
+
+/// The counts at one rate. They go by the step of arrival, so a delay only shifts their window.
+PoissonCounts stimulus_counts(const Model& model, const Stimulus& stimulus, double rate_hz);
+
+/// What a current sends from one step on.
+struct CurrentLevel {
+  CurrentLevel(const Current& current, std::int64_t sent);
+
+  double mean = 0;
+  std::uint32_t noise_draw = 0;  ///< The step in which the noise was drawn; 0 if there is none.
+  std::int64_t last = max_step;  ///< It holds at least until this step.
+};
+
+/// Standard normal numbers, one for each neuron and its CurrentLevel::noise_draw.
+void draw_noise(const Model& model, const Stimulus& stimulus, const Sites& sites, Column<double>& values);
 
 }  // namespace spikemux::sim

@@ -162,7 +162,7 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
       const V bias = any_drive && input.drive.current != nullptr
-                         ? bias_with(c, hn::Load(d, input.drive.current + row * input.drive.stride + first))
+                         ? bias_with(c, hn::Load(d, input.drive.current + first))
                          : c[coefficient::bias];
       const Mask fires = advance_neuron<Model>(d, c, x[vector], step, excitatory, inhibitory, bias);
       // One comparison rules out both overflows.

@@ -13,6 +13,7 @@
 
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
+#include "simulator/stimuli/stimulus_model.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
 
@@ -29,6 +30,19 @@ struct NeuronRange {
   bool contains(SourceId neuron) const { return neuron - first < size; }
 };
 
+/// Some neurons of one population.
+struct NeuronSet {
+  NeuronRange range;                  ///< The smallest that holds them.
+  std::vector<SourceId> listed = {};  ///< Ascending. Empty if they fill the range.
+
+  bool contains(SourceId neuron) const {
+    return range.contains(neuron) && (listed.empty() || std::ranges::binary_search(listed, neuron));
+  }
+};
+
+/// Keys a section's random draws. By default it is the section's position among those of its kind.
+using Stream = std::uint32_t;
+
 struct Population {
   std::string name;
   NeuronRange neurons;
@@ -36,6 +50,7 @@ struct Population {
   std::uint32_t recorded = 0;  ///< The first so many neurons.
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
   std::map<std::uint32_t, NeuronValue> parameters;
+  Stream stream = 0;
   std::string origin;  ///< FILE:LINE, for messages.
 };
 
@@ -93,6 +108,7 @@ struct Projection {
   NeuronRange sources;  ///< For from_file, the smallest ranges that cover the rows.
   NeuronRange targets;
   SynapseType type = 0;
+  Stream stream = 0;
   std::uint64_t count = 0;  ///< `indegree` or `N`.
   double probability = 0;
   bool allow_autapses = true;
@@ -106,13 +122,11 @@ struct Projection {
 };
 
 struct Stimulus {
-  enum class Kind { poisson_generator, spike_generator };
-  Kind kind = Kind::poisson_generator;
-  NeuronRange targets;
-  double rate_hz = 0;
-  std::vector<Step> spike_steps;
-  Step start = 0;
-  Step stop = max_step;
+  const StimulusModel* model = nullptr;
+  NeuronSet targets;
+  StimulusSettings settings;
+  Signal signal;  ///< What the model makes of the settings.
+  Stream stream = 0;
   Distribution weight = Distribution::constant(1);
   Distribution delay_ms;
   std::string origin;

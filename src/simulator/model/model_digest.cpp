@@ -1,5 +1,7 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/sections.hpp"
+#include "simulator/stimuli/poisson_generator.hpp"
+#include "simulator/stimuli/spike_generator.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -13,6 +15,7 @@ bool is_later_default(const NeuronModel& model, std::uint32_t key, const NeuronV
              std::ranges::find(model.parameters, key, &NeuronParameter::key)->default_value;
 }
 
+/// A key that came after release 0.2.1 is added with its name, and only where it is used.
 class Digester {
  public:
   template <class... Values>
@@ -27,6 +30,8 @@ class Digester {
   void add(T value) { digest_ = mix(digest_ ^ static_cast<std::uint64_t>(value)); }
   void add(double value) { add(std::bit_cast<std::uint64_t>(value + 0.0)); }  // -0 is a spelling of 0.
 
+  void add(std::string_view key) { add(checksum(std::as_bytes(std::span(key)))); }
+
   template <class... Ts>
   void add(const std::variant<Ts...>& value) {
     std::visit([&](const auto& alternative) { (*this)(value.index(), alternative); }, value);
@@ -34,7 +39,12 @@ class Digester {
   template <class T>
   void add(const std::vector<T>& values) {
     add(values.size());
-    for (const T& value : values) add(value);
+    for (std::size_t position = 0; position < values.size(); ++position) {
+      add(values[position]);
+      if constexpr (requires(T value) { value.stream; }) {
+        if (values[position].stream != position) (*this)(std::string_view("stream"), values[position].stream);
+      }
+    }
   }
 
   void add(const NeuronRange& range) { (*this)(range.first, range.size); }
@@ -55,7 +65,15 @@ class Digester {
     if (has_doubles(p)) add(true);
   }
   void add(const Stimulus& s) {
-    (*this)(s.kind, s.targets, s.rate_hz, s.spike_steps, s.start, s.stop, s.weight, s.delay_ms);
+    constexpr StimulusParameter rate = PoissonGenerator::rate;
+    constexpr StimulusParameter spike_times = SpikeGenerator::spike_times;
+    const std::span<const double> steps = s.settings.list(spike_times);
+    (*this)(s.model->number, s.targets.range, s.settings[rate], std::vector<Step>(steps.begin(), steps.end()),
+            s.settings.start, s.settings.stop, s.weight, s.delay_ms);
+    for (const auto& [name, values] : s.settings.values) {
+      if (name != rate.name && name != spike_times.name) (*this)(name, values);
+    }
+    if (!s.targets.listed.empty()) (*this)(std::string_view("neurons"), s.targets.listed);
   }
 
   Digest digest_ = 0;

@@ -19,12 +19,12 @@ constexpr std::string_view unsupported_names =
     " stdp_synapse stdp_synapse_hom stdp_triplet_synapse stdp_dopamine_synapse stdp_pl_synapse_hom_hpc"
     " static_synapse_hpc static_synapse_hom_w tsodyks_synapse tsodyks_synapse_hom quantal_stp_synapse"
     " bernoulli_synapse clopath_synapse cont_delay_synapse vogels_sprekeler_synapse gap_junction"
-    " dc_generator ac_generator noise_generator step_current_generator sinusoidal_poisson_generator"
-    " inhomogeneous_poisson_generator poisson_generator_ps pulsepacket_generator mip_generator"
+    " ac_generator sinusoidal_poisson_generator"
+    " poisson_generator_ps pulsepacket_generator mip_generator"
     " multimeter voltmeter spike_recorder weight_recorder"
     " fixed_outdegree symmetric_pairwise_bernoulli pairwise_poisson exponential"
     " receptor_type make_symmetric mask positions delta rho frozen"
-    " origin precise_times allow_offgrid_times spike_weights spike_multiplicities ";
+    " std_mod frequency phase origin precise_times allow_offgrid_times spike_weights spike_multiplicities ";
 constexpr std::string_view unsupported_families[] = {"iaf_cond_", "iaf_psc_exp_", "iaf_psc_alpha_", "aeif_",
                                                      "hh_",       "glif_",        "iaf_psc_delta_", "gif_"};
 

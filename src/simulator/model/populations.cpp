@@ -116,12 +116,14 @@ NeuronRange read_range(const Field& size, std::uint64_t first) {
 }  // namespace
 
 void read_populations(const Table& document, ModelDraft& draft) {
+  Streams streams;
   for (const Table& table : document.tables("population")) {
-    table.allow_only({"name", "size", "model", "record", "params"});
+    table.allow_only({"name", "size", "model", "record", "params", "stream"});
     draft.populations.declare(table.get("name"));
     Population population;
     population.name = table.get("name").text();
     population.origin = table.origin();
+    population.stream = streams.read(table);
     population.neurons = read_range(table.get("size"), draft.model.neurons());
     population.model = read_neuron_model(table.get("model"));
     population.recorded = read_recorded(table.find("record"), population.neurons.size);

@@ -27,7 +27,7 @@ constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
 constexpr std::uint64_t max_total_number = std::uint64_t{1} << 48;
 
 Rule read_rule(const Table& table) {
-  Names keys = {"name", "rule", "synapse_type", "allow_autapses", "allow_multapses"};
+  Names keys = {"name", "rule", "synapse_type", "allow_autapses", "allow_multapses", "stream"};
   keys.insert(keys.end(), std::begin(keys_of_drawn_rules), std::end(keys_of_drawn_rules));
   for (const auto& [key, rule] : rule_keys) keys.push_back(key);
   if (!table.find("rule")) table.allow_only(keys);  // It may be the mistyped one.
@@ -151,8 +151,10 @@ void take_survey(const Projection& equal, Projection& projection) {
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft) {
   Model& model = draft.model;
   NameIndex names("projection");
+  Streams streams;
   for (const Table& table : document.tables("projection")) {
     model.projections.push_back(read_projection(table, draft));
+    model.projections.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
   }
   // Last, so that a mistake in the model file does not wait for large edge files.

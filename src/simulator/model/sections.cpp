@@ -26,4 +26,14 @@ std::size_t NameIndex::position_of(const Field& name) const {
   return entry->second;
 }
 
+Stream Streams::read(const Table& section) {
+  const auto field = section.find("stream");
+  const auto stream = static_cast<Stream>(field ? field->whole_number(0, UINT32_MAX) : origins_.size());
+  const auto [entry, is_free] = origins_.emplace(stream, section.origin());
+  if (is_free) return stream;
+  field.value_or(section).refuse(fmt::format("the {} at {} has stream {} too{}; give one of them another",
+                                             section.key(), entry->second, stream,
+                                             field ? "" : ", which is this one's position"));
+}
+
 }  // namespace spikemux::sim

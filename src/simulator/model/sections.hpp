@@ -27,6 +27,16 @@ class NameIndex {
   std::unordered_map<std::string_view, std::size_t> positions_;
 };
 
+/// Reads the `stream` of each section of one kind, in their order.
+class Streams {
+ public:
+  /// Refuses one that is taken, since both sections would get the same random numbers.
+  Stream read(const Table& section);
+
+ private:
+  std::unordered_map<Stream, std::string> origins_;
+};
+
 struct ModelDraft {
   Model model;
   std::filesystem::path folder;  ///< Edge files are relative to it.

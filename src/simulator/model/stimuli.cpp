@@ -1,68 +1,119 @@
 #include <fmt/format.h>
 
-#include "simulator/model/sections.hpp"
+#include "simulator/model/neuron_set.hpp"
 #include "simulator/model/values.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-using Kind = Stimulus::Kind;
-
-constexpr Named<Kind> kinds[] = {{"poisson_generator", Kind::poisson_generator},
-                                 {"spike_generator", Kind::spike_generator}};
+using Form = StimulusParameter::Form;
 
 constexpr double most_spikes_per_step = 1e6;
+constexpr double largest_number = 1e100;
 
-double read_rate(const Field& field, double step_ms) {
-  const double highest_hz = most_spikes_per_step * 1000 / step_ms;
-  const double rate_hz = field.number();
-  if (rate_hz < 0 || rate_hz > highest_hz) field.must_be(fmt::format("from 0 to {:.6g} Hz", highest_hz));
-  return rate_hz;
-}
-
-std::vector<Step> read_spike_times(const Field& field, double step_ms) {
-  std::vector<Step> steps;
-  double previous_ms = 0;
-  for (const Field& time : field.elements()) {
-    const Step step = read_time(time, step_ms);
-    if (step == 0) time.must_be("above 0");
-    if (!steps.empty() && step < steps.back()) {
-      time.refuse(
-          fmt::format("spike_times must not decrease, but {} follows {}", time.number(), previous_ms));
-    }
-    steps.push_back(step);
-    previous_ms = time.number();
+/// One number, also of a list.
+double read_number(const Field& field, Form form, double step_ms) {
+  switch (form) {
+    case Form::rate:
+    case Form::rates:
+      if (const double highest_hz = most_spikes_per_step * 1000 / step_ms;
+          field.number() < 0 || field.number() > highest_hz)
+        field.must_be(fmt::format("from 0 to {:.6g} Hz", highest_hz));
+      break;
+    case Form::period:
+    case Form::spike_times:
+    case Form::change_times:
+      if (read_time(field, step_ms) == 0) field.must_be("above 0");
+      return read_time(field, step_ms);
+    case Form::not_negative:
+      if (field.number() < 0) field.must_be("at least 0");
+      [[fallthrough]];
+    case Form::number:
+    case Form::numbers:
+      if (std::abs(field.number()) > largest_number)
+        field.must_be(fmt::format("at most {} in size", largest_number));
   }
-  return steps;
+  return field.number();
 }
 
-void read_window(const Table& table, Stimulus& stimulus, double step_ms) {
-  if (const auto start = table.find("start")) stimulus.start = read_time(*start, step_ms);
+std::vector<double> read_list(const Field& field, Form form, double step_ms) {
+  const std::vector<Field> elements = field.elements();
+  std::vector<double> values;
+  for (const Field& element : elements) {
+    const double value = read_number(element, form, step_ms);
+    if (!values.empty() && ((form == Form::spike_times && value < values.back()) ||
+                            (form == Form::change_times && value <= values.back()))) {
+      element.refuse(fmt::format("{} must {}, but {} follows {}", field.key(),
+                                 form == Form::spike_times ? "not decrease" : "increase", element.number(),
+                                 elements[values.size() - 1].number()));
+    }
+    values.push_back(value);
+  }
+  return values;
+}
+
+void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
+  StimulusSettings& settings = stimulus.settings;
+  const StimulusParameter* times = nullptr;
+  for (const StimulusParameter& parameter : stimulus.model->parameters) {
+    const auto field = table.find(parameter.name);
+    if (field && parameter.is_list()) {
+      if (auto list = read_list(*field, parameter.form, step_ms); !list.empty())
+        settings.values[parameter.name] = std::move(list);
+    } else if (field) {
+      const double value = read_number(*field, parameter.form, step_ms);
+      if (value != parameter.default_value) settings.values[parameter.name] = {value};
+    }
+    if (parameter.form == Form::change_times) times = &parameter;
+    if (times != nullptr && parameter.is_list() &&
+        settings.list(parameter).size() != settings.list(*times).size()) {
+      field.value_or(table).refuse(fmt::format("{} must have a value for each of the {} {}, but has {}",
+                                               parameter.name, settings.list(*times).size(), times->name,
+                                               settings.list(parameter).size()));
+    }
+  }
+}
+
+void read_window(const Table& table, StimulusSettings& settings, double step_ms) {
+  if (const auto start = table.find("start")) settings.start = read_time(*start, step_ms);
   const auto stop = table.find("stop");
   if (!stop || stop->number_or(infinity) >= max_step * step_ms) return;  // No run gets that far.
-  stimulus.stop = read_time(*stop, step_ms);
-  if (stimulus.stop < stimulus.start) stop->must_be("at least start");
+  settings.stop = read_time(*stop, step_ms);
+  if (settings.stop < settings.start) stop->must_be("at least start");
+}
+
+/// Also refuses unknown keys. Without a model any model's are allowed, since `model` may be the mistyped one.
+const StimulusModel* read_model(const Table& table) {
+  std::vector<Named<const StimulusModel*>> models;
+  for (const StimulusModel& model : stimulus_models()) models.emplace_back(model.name, &model);
+  const auto field = table.find("model");
+  const StimulusModel* chosen = field ? field->choice("stimulus model", models) : nullptr;
+  Names keys = {"name", "model", "target", "neurons", "weight", "delay", "start", "stop", "stream"};
+  for (const StimulusModel& model : chosen != nullptr ? std::span(chosen, 1) : stimulus_models()) {
+    for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
+  }
+  table.allow_only(keys);
+  table.get("model");
+  return chosen;
 }
 
 Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   const double step_ms = draft.model.step_ms;
   Stimulus stimulus;
   stimulus.origin = table.origin();
-  Names keys = {"name", "model", "target", "weight", "delay", "start", "stop"};
-  const auto model = table.find("model");
-  if (model) stimulus.kind = model->choice("stimulus model", kinds);
-  if (!model || stimulus.kind == Kind::poisson_generator) keys.emplace_back("rate");
-  if (!model || stimulus.kind == Kind::spike_generator) keys.emplace_back("spike_times");
-  table.allow_only(keys);
-  table.get("model");
-
-  stimulus.targets = draft.neurons_of(table.get("target"));
-  if (const auto rate = table.find("rate")) stimulus.rate_hz = read_rate(*rate, step_ms);
-  if (const auto times = table.find("spike_times")) stimulus.spike_steps = read_spike_times(*times, step_ms);
+  stimulus.model = read_model(table);
+  const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
+  stimulus.targets = read_neuron_set(table.find("neurons"), population);
+  read_parameters(table, stimulus, step_ms);
   if (const auto weight = table.find("weight")) stimulus.weight = read_weight(*weight);
   const auto delay = table.find("delay");
   stimulus.delay_ms = delay ? read_delay(*delay, step_ms) : Distribution::constant(step_ms);
-  read_window(table, stimulus, step_ms);
+  read_window(table, stimulus.settings, step_ms);
+
+  stimulus.signal = stimulus.model->signal(stimulus.settings);
+  if (std::holds_alternative<Current>(stimulus.signal) && population.model->counts_spikes)
+    table.get("target").refuse(
+        fmt::format("a {} takes no current from a {}", population.model->name, stimulus.model->name));
   return stimulus;
 }
 
@@ -70,8 +121,10 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
 
 void read_stimuli(const Table& document, ModelDraft& draft) {
   NameIndex names("stimulus");
+  Streams streams;
   for (const Table& table : document.tables("stimulus")) {
     draft.model.stimuli.push_back(read_stimulus(table, draft));
+    draft.model.stimuli.back().stream = streams.read(table);
     if (const auto name = table.find("name")) names.declare(*name);
   }
 }

@@ -11,14 +11,15 @@ namespace spikemux::sim {
 /// What is drawn, and what the key's index then is. The values key the draws, so they never change.
 enum class Purpose : std::uint32_t {
   neuron_parameter,  ///< The NeuronParameter's key; the neuron implies its population.
-  stimulus_weight,   ///< The stimulus, as for the next two.
+  stimulus_weight,   ///< The stimulus's stream, as for the next two.
   stimulus_delay,
   stimulus_spikes,
-  connection,  ///< The projection, as for all that follow.
+  connection,  ///< The projection's stream, as for the next four.
   connection_source,
   connection_weight,
   connection_delay,
   connection_count,
+  stimulus_noise,  ///< The stimulus's stream.
 };
 
 /// Seven rounds are the fewest with which Philox4x32 passes BigCrush (Salmon et al., SC 2011).

@@ -3,17 +3,13 @@
 #include <algorithm>
 #include <numeric>
 
-#include "simulator/dynamics/stimulus_draws.hpp"
-
 namespace spikemux::sim::reference {
 namespace {
 
-/// How many spikes a spike_generator sends at the steps first ... last.
-std::size_t listed_spikes(const Stimulus& stimulus, std::int64_t first, std::int64_t last) {
-  const std::vector<Step>& steps = stimulus.spike_steps;
-  const auto begin =
-      std::lower_bound(steps.begin(), steps.end(), std::max<std::int64_t>(first, stimulus.start + 1));
-  return std::upper_bound(begin, steps.end(), std::min<std::int64_t>(last, stimulus.stop)) - begin;
+/// How many spikes are sent in the steps first ... last.
+std::size_t spikes_within(const ListedSpikes& spikes, std::int64_t first, std::int64_t last) {
+  const auto begin = std::lower_bound(spikes.steps.begin(), spikes.steps.end(), first);
+  return std::upper_bound(begin, spikes.steps.end(), last) - begin;
 }
 
 }  // namespace
@@ -24,47 +20,69 @@ std::vector<SourceId> all_of(NeuronRange range) {
   return neurons;
 }
 
-Stimuli::Stimuli(const Model& model) : stimulated_(model.neurons()) {
-  for (const Population& population : model.populations)
-    is_parrot_.insert(is_parrot_.end(), population.neurons.size, population.model->counts_spikes);
-  for (std::uint32_t index = 0; index < model.stimuli.size(); ++index) {
-    const std::vector<SourceId> targets = all_of(model.stimuli[index].targets);
-    const std::vector<Step> delays = stimulus_delays(model, index, targets);
-    generators_.push_back({model.stimuli[index],
-                           stimulus_weights(model, index, targets),
-                           delays,
-                           *std::max_element(delays.begin(), delays.end()),
-                           stimulus_counts(model, index),
-                           {}});
+Stimuli::Stimuli(const Model& model) : model_(model), stimulated_(model.neurons()) {
+  for (const Stimulus& stimulus : model.stimuli)
+    generators_.push_back({stimulus, {model, stimulus, all_of(stimulus.targets.range)}});
+}
+
+void Stimuli::add_spikes(const Generator& generator, std::uint32_t nth, double count) {
+  const double weight = generator.synapses.weights[nth];
+  Input& input = stimulated_[generator.stimulus.targets.range.first + nth];
+  (weight > 0 ? input.excitatory : input.inhibitory) += count * weight;
+}
+
+void Stimuli::add(Generator& generator, const ListedSpikes& spikes, Step step) {
+  if (spikes_within(spikes, std::int64_t{step} - generator.synapses.max_delay, step) == 0) return;
+  for (std::uint32_t nth = 0; nth < generator.stimulus.targets.range.size; ++nth) {
+    const std::int64_t sent = std::int64_t{step} - generator.synapses.delays[nth];
+    add_spikes(generator, nth, static_cast<double>(spikes_within(spikes, sent, sent)));
   }
 }
 
-void Stimuli::add_stimulus(Generator& generator, Step step) {
-  const Stimulus& stimulus = generator.stimulus;
-  const bool random = stimulus.kind == Stimulus::Kind::poisson_generator;
-  if (!random && listed_spikes(stimulus, std::int64_t{step} - generator.max_delay, step) == 0) return;
-  if (random && (step == 1 || step % block_steps == 0)) {
-    generator.drawn.resize(stimulus.targets.size);
-    for (std::uint32_t i = 0; i < stimulus.targets.size; ++i) {
-      generator.drawn[i] = generator.poisson.draw(stimulus.targets.first + i, step / block_steps);
+void Stimuli::add(Generator& generator, const PoissonSpikes& spikes, Step step) {
+  const NeuronRange range = generator.stimulus.targets.range;
+  generator.drawn.resize(range.size);
+  for (std::uint32_t nth = 0; nth < range.size; ++nth) {
+    const Stretch* rate = stretch_at(spikes.rate_hz, std::int64_t{step} - generator.synapses.delays[nth]);
+    if (rate == nullptr) continue;
+    Drawn& drawn = generator.drawn[nth];
+    if (drawn.rate != rate || step % block_steps == 0) {
+      auto table = generator.tables.find(rate->value);
+      if (table == generator.tables.end())
+        table =
+            generator.tables.emplace(rate->value, stimulus_counts(model_, generator.stimulus, rate->value))
+                .first;
+      drawn = {rate, table->second.draw(range.first + nth, step / block_steps)};
     }
+    add_spikes(generator, nth, drawn.counts[step % block_steps]);
   }
-  std::size_t listed = 0;
-  for (std::uint32_t i = 0; i < stimulus.targets.size; ++i) {
-    const std::int64_t sent = std::int64_t{step} - generator.delays[i];
-    if (random && (sent - 1 <= stimulus.start || sent - 1 > stimulus.stop)) continue;
-    if (!random && (i == 0 || generator.delays[i] != generator.delays[i - 1]))
-      listed = listed_spikes(stimulus, sent, sent);
-    const auto count = static_cast<double>(random ? generator.drawn[i][step % block_steps] : listed);
-    const SourceId target = stimulus.targets.first + i;
-    const double weight = is_parrot_[target] ? 1 : generator.weights[i];
-    (weight > 0 ? stimulated_[target].excitatory : stimulated_[target].inhibitory) += count * weight;
+}
+
+void Stimuli::add(Generator& generator, const Current& current, Step step) {
+  const NeuronRange range = generator.stimulus.targets.range;
+  generator.noise.resize(range.size);
+  for (std::uint32_t nth = 0; nth < range.size; ++nth) {
+    const CurrentLevel level(current, std::int64_t{step} - generator.synapses.delays[nth] - 1);
+    Noise& noise = generator.noise[nth];
+    if (level.noise_draw != 0 && level.noise_draw != noise.draw) {
+      Sites site;
+      site.size = 1;
+      site.neurons[0] = range.first + nth;
+      site.counters[0] = level.noise_draw;
+      site.pad();
+      Column<double> value;
+      draw_noise(model_, generator.stimulus, site, value);
+      noise = {level.noise_draw, value[0]};
+    }
+    const double amplitude = level.mean + (level.noise_draw != 0 ? current.std * noise.value : 0);
+    stimulated_[range.first + nth].current += amplitude * generator.synapses.weights[nth];
   }
 }
 
 std::span<const StimulusInput> Stimuli::input_at(Step step) {
   std::fill(stimulated_.begin(), stimulated_.end(), StimulusInput{});
-  for (Generator& generator : generators_) add_stimulus(generator, step);
+  for (Generator& generator : generators_)
+    std::visit([&](const auto& signal) { add(generator, signal, step); }, generator.stimulus.signal);
   return stimulated_;
 }
 

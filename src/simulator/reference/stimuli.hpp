@@ -1,10 +1,10 @@
 // The reference's stimuli, for one target at a time.
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "simulator/dynamics/poisson.hpp"
-#include "simulator/model/model.hpp"
+#include "simulator/dynamics/stimulus_draws.hpp"
 
 namespace spikemux::sim::reference {
 
@@ -27,19 +27,31 @@ class Stimuli {
   std::span<const StimulusInput> input_at(Step step);
 
  private:
-  struct Generator {
-    const Stimulus& stimulus;
-    std::vector<double> weights;
-    std::vector<Step> delays;
-    Step max_delay;
-    PoissonCounts poisson;
-    std::vector<std::array<std::uint32_t, block_steps>>
-        drawn;  ///< Each target's counts in the present block.
+  /// A target's counts in the present block.
+  struct Drawn {
+    const Stretch* rate = nullptr;
+    std::array<std::uint32_t, block_steps> counts{};
   };
 
-  void add_stimulus(Generator& generator, Step step);
+  struct Noise {
+    std::uint32_t draw = 0;
+    double value = 0;
+  };
 
-  std::vector<bool> is_parrot_;
+  struct Generator {
+    const Stimulus& stimulus;
+    StimulusSynapses synapses;
+    std::map<double, PoissonCounts> tables = {};  ///< By rate.
+    std::vector<Drawn> drawn = {};
+    std::vector<Noise> noise = {};
+  };
+
+  void add(Generator& generator, const ListedSpikes& spikes, Step step);
+  void add(Generator& generator, const PoissonSpikes& spikes, Step step);
+  void add(Generator& generator, const Current& current, Step step);
+  void add_spikes(const Generator& generator, std::uint32_t nth, double count);
+
+  const Model& model_;
   std::vector<Generator> generators_;
   std::vector<StimulusInput> stimulated_;  ///< In the present step.
 };

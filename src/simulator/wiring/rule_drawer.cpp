@@ -27,8 +27,7 @@ std::uint32_t gaps_to_draw(std::uint32_t sources, double probability) {
 }  // namespace
 
 void RuleDrawer::draw(std::uint32_t projection_index, const TargetSlice& slice) {
-  index_ = projection_index;
-  projection_ = &model_.projections[index_];
+  projection_ = &model_.projections[projection_index];
   const Rule rule = projection_->rule;
   if (rule == Rule::one_to_one) {
     draw_one_to_one(slice);

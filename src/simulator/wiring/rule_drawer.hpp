@@ -40,7 +40,7 @@ class RuleDrawer {
   void draw_values(const Distribution& distribution, Purpose purpose, std::size_t word);
   const Words& words();
 
-  RandomKey key(Purpose purpose) const { return {model_.seed, purpose, index_}; }
+  RandomKey key(Purpose purpose) const { return {model_.seed, purpose, projection_->stream}; }
   std::span<TargetRun> queue() { return {queue_.data(), queued_runs_}; }
 
   Sites sites_;
@@ -56,7 +56,6 @@ class RuleDrawer {
   const Model& model_;
   BatchWriter& out_;
   const Projection* projection_ = nullptr;
-  std::uint32_t index_ = 0;
   Ranks ranks_from_ = Ranks::counted;
   RankSet taken_;
   std::vector<std::uint64_t> indegrees_;

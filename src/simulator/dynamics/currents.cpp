@@ -1,0 +1,64 @@
+#include "simulator/dynamics/currents.hpp"
+
+#include "simulator/dynamics/tile_values.hpp"
+
+namespace spikemux::sim {
+
+static_assert(max_tile_size <= column_capacity);
+
+void Currents::add(const Stimulus& stimulus, std::span<const SourceId> targets, std::size_t first,
+                   StimulusSynapses synapses) {
+  if (feeds_.empty()) sums_ = LargeArray<double>(padded(neurons_) + max_doubles);
+  feeds_.push_back({&stimulus,
+                    {targets.begin(), targets.end()},
+                    first,
+                    std::move(synapses),
+                    std::vector<double>(targets.size())});
+}
+
+void Currents::renew(Feed& feed, Step step) const {
+  const auto& current = std::get<Current>(feed.stimulus->signal);
+  const StimulusSynapses& synapses = feed.synapses;
+  const std::size_t size = feed.targets.size();
+  Sites sites;
+  feed.holds = {step, max_step};
+  // Runs of equal delays share a level. Most often there is one run.
+  for (std::size_t first = 0, end = 0; first < size; first = end) {
+    const std::int64_t lag = std::int64_t{synapses.delays[first]} + 1;
+    end = synapses.min_delay == synapses.max_delay ? size : first + 1;
+    const CurrentLevel level(current, step - lag);
+    feed.holds.last = std::min(feed.holds.last, level.last + lag);
+    std::fill_n(&feed.currents[first], end - first, level.mean);
+    std::fill_n(&sites.counters[first], end - first, level.noise_draw);
+  }
+  if (current.std != 0) {
+    sites.size = size;
+    std::ranges::copy(feed.targets, sites.neurons.begin());
+    sites.pad();
+    Column<double> noise;
+    draw_noise(*model_, *feed.stimulus, sites, noise);
+    for (std::size_t i = 0; i < size; ++i)
+      feed.currents[i] += (sites.counters[i] != 0 ? current.std : 0) * noise[i];
+  }
+  for (std::size_t i = 0; i < size; ++i) feed.currents[i] *= synapses.weights[i];
+}
+
+void Currents::sum_at(Step step) {
+  std::fill(sums_.begin(), sums_.end(), 0);
+  holds_ = {step, max_step};
+  for (Feed& feed : feeds_) {
+    if (!feed.holds.contains(step)) renew(feed, step);
+    holds_.last = std::min(holds_.last, feed.holds.last);
+    for (std::size_t i = 0; i < feed.currents.size(); ++i) sums_[feed.first + i] += feed.currents[i];
+  }
+  any_ = std::any_of(sums_.begin(), sums_.end(), [](double sum) { return sum != 0; });
+}
+
+std::size_t Currents::bytes() const {
+  std::size_t bytes = sums_.bytes();
+  for (const Feed& feed : feeds_)
+    bytes += sizeof feed + feed.targets.size() * (target_bytes - sizeof(double));
+  return bytes;
+}
+
+}  // namespace spikemux::sim

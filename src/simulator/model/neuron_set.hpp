@@ -1,0 +1,11 @@
+// Reads which neurons of a population a section means.
+#pragma once
+
+#include "simulator/model/sections.hpp"
+
+namespace spikemux::sim {
+
+/// `neurons` is an array of ids, or a number n for the population's first n. Without it, all.
+NeuronSet read_neuron_set(const std::optional<Field>& neurons, const Population& population);
+
+}  // namespace spikemux::sim

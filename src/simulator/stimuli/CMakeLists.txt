@@ -1,0 +1,1 @@
+spikemux_add_library(stimuli PUBLIC spikemux::base)

@@ -1,0 +1,135 @@
+// Currents, changing rates, chosen neurons and streams, in the engine and the reference.
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "dynamics/models.hpp"
+#include "engine/harness.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+using testing::ElementsAre;
+
+/// These fire in every step in which their current is above 1 pA.
+std::string detectors(int size) {
+  return population("n", size, "iaf_psc_delta", "tau_m = 0.001, C_m = 0.001, t_ref = 0, V_th = -69");
+}
+
+/// The engine must agree, also across a checkpoint onto another layout.
+std::vector<Spike> record_of(const std::string& text, double duration_ms) {
+  const Model model = model_from(text, duration_ms);
+  const Outcome reference = reference_outcome(model);
+  EXPECT_EQ(simulate(model, {}), reference);
+  EXPECT_EQ(Trial(model).run_to(13, {2, 3, 2}, 30).run_to(model.last_step, {3, 1, 1}).outcome, reference);
+  return reference.record;
+}
+
+std::vector<Step> steps_of(const std::vector<Spike>& record) {
+  std::vector<Step> steps;
+  for (const Spike spike : record) steps.push_back(spike.step);
+  return steps;
+}
+
+TEST(Stimuli, ACurrentActsInTheStepsInWhichNestsDoes) {
+  const auto steps = [](const char* model, const std::string& keys) {
+    return steps_of(record_of(detectors(1) + stimulus(model, "n", keys), 3));
+  };
+  EXPECT_THAT(steps("dc_generator", "amplitude = 2\nstop = 0.4"), ElementsAre(3, 4, 5));
+  EXPECT_THAT(steps("dc_generator", "amplitude = -1\nweight = -2\nstart = 1\nstop = 1.2\ndelay = 0.5"),
+              ElementsAre(16, 17));
+  EXPECT_THAT(steps("step_current_generator",
+                    "amplitude_times = [0.5, 0.7, 2]\namplitude_values = [2, 0.5, 2]\nstop = 2.1"),
+              ElementsAre(7, 8, 22));
+}
+
+TEST(Stimuli, NoiseIsNormalAndHoldsForItsPeriod) {
+  const auto record =
+      record_of(detectors(2000) +
+                    stimulus("noise_generator", "n", "mean = -1\nstd = 2\ndt = 0.3\nstart = 1\nstop = 1.6"),
+                3);
+  std::map<Step, std::set<SourceId>> fired;
+  for (const Spike spike : record) fired[spike.step].insert(spike.source);
+  ASSERT_EQ(fired.size(), 6U);
+  EXPECT_EQ(fired.at(12), fired.at(14));
+  EXPECT_EQ(fired.at(15), fired.at(17));
+  // 15.9% of the draws are a standard deviation above the mean, and 2.5% of the neurons get two of them.
+  for (const Step step : {12, 15}) EXPECT_NEAR(fired.at(step).size(), 317, 65);
+  EXPECT_NEAR(std::ranges::count_if(fired.at(12), [&](SourceId id) { return fired.at(15).contains(id); }), 50,
+              30);
+}
+
+TEST(Stimuli, AChangingRateHoldsFromItsStepOn) {
+  const auto record =
+      record_of(population("n", 1000, "parrot_neuron") +
+                    stimulus("inhomogeneous_poisson_generator", "n",
+                             "rate_times = [0.5, 0.6, 0.7, 2]\nrate_values = [3e4, 1e4, 0, 2e4]\nstop = 2"),
+                3);
+  std::map<Step, double> counts;
+  for (const Spike spike : record) ++counts[spike.step];
+  using testing::DoubleNear, testing::Pair;
+  EXPECT_THAT(counts, ElementsAre(Pair(6, DoubleNear(3000, 250)), Pair(7, DoubleNear(1000, 150)),
+                                  Pair(21, DoubleNear(2000, 200)), Pair(22, DoubleNear(2000, 200))));
+}
+
+TEST(Stimuli, ChosenNeuronsGetWhatTheyWouldGetAmongAll) {
+  const std::string synapses = "\nweight = " + uniform(1, 3) + "\ndelay = " + uniform(0.1, 2) + "\n";
+  const std::pair<const char*, const char*> stimuli[] = {
+      {"poisson_generator", "rate = 3000"},
+      {"spike_generator", "spike_times = [1, 1, 2]"},
+      {"inhomogeneous_poisson_generator", "rate_times = [0.1, 1, 1.2]\nrate_values = [2e3, 9e3, 1e3]"},
+      {"dc_generator", "amplitude = 0.7\nstart = 1\nstop = 2"},
+      {"step_current_generator", "amplitude_times = [1, 2]\namplitude_values = [2, 0.6]"},
+      {"noise_generator", "std = 3\ndt = 0.2"}};
+  for (const auto& [model, keys] : stimuli) {
+    const std::string text =
+        population("first", 5, "parrot_neuron") + detectors(300) + stimulus(model, "n", keys + synapses);
+    const std::vector<Spike> all = record_of(text, 5);
+    const auto only = [&](const std::set<SourceId>& chosen) {
+      std::vector<Spike> kept;
+      std::ranges::copy_if(all, std::back_inserter(kept),
+                           [&](Spike spike) { return chosen.contains(spike.source); });
+      EXPECT_FALSE(kept.empty()) << model;
+      return kept;
+    };
+    EXPECT_EQ(record_of(text + "neurons = [305, 7, 10]", 5), only({6, 9, 304})) << model;
+    EXPECT_EQ(record_of(text + "neurons = 4", 5), only({5, 6, 7, 8})) << model;
+    EXPECT_THAT(record_of(text + "neurons = []", 5), ElementsAre()) << model;
+  }
+}
+
+TEST(Streams, KeepTheDrawsOfSectionsThatMove) {
+  const std::string neurons = population("n", 50, "iaf_psc_exp", "V_m = " + uniform(-70, -56));
+  const std::string wiring =
+      "[[projection]]\nsource = 'n'\ntarget = 'n'\nrule = 'fixed_indegree'\nindegree = 9\n"
+      "weight = " +
+      uniform(10, 90) + "\n";
+  const std::string drive = poisson("n", 9000, "weight = 25");
+  const std::string idle = all_to_all("n", "n", "0") + poisson("n", 0);
+  const std::vector<Spike> record = record_of(neurons + idle + wiring + drive, 50);
+  ASSERT_GT(record.size(), 50U);
+  EXPECT_EQ(record_of(neurons + wiring + "stream = 1\n" + drive + "stream = 1\n", 50), record);
+  EXPECT_NE(record_of(neurons + wiring + drive + "stream = 1\n", 50), record);
+  EXPECT_NE(record_of(neurons + wiring + "stream = 1\n" + drive, 50), record);
+  EXPECT_NE(record_of(neurons + "stream = 5\n" + idle + wiring + drive, 50), record);
+
+  const std::string pacers =
+      population("p", 20, "iaf_psc_exp", "I_e = " + uniform(400, 600)) + "stream = 100\n";
+  std::vector<Spike> moved = record_of(population("q", 3, "parrot_neuron") + pacers, 50);
+  for (Spike& spike : moved) spike.source -= 3;
+  EXPECT_EQ(moved, record_of(pacers, 50));
+}
+
+TEST(Streams, AndOtherNewKeysChangeADigestOnlyWhereTheyChangeTheModel) {
+  const auto digest = [](const std::string& more) {
+    return model_from(population("n", 3, "iaf_psc_exp") + generator("n", "1, 2") + poisson("n", 10, more), 10)
+        .digest;
+  };
+  EXPECT_EQ(digest(""), 0xe910dd51ec9b8c86U) << "as in release 0.2.1";
+  EXPECT_EQ(digest("stream = 1\nneurons = [3, 1, 2]"), digest(""));
+  EXPECT_NE(digest("stream = 2"), digest(""));
+  EXPECT_NE(digest("neurons = [1, 3]"), digest(""));
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test
