@@ -11,6 +11,7 @@
 #include "spikemux/communicator.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
+#include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
 #include "spikemux/sample.hpp"
 
@@ -98,6 +99,9 @@ struct RunOptions {
   Step interval_steps = 1;
   Step last_step = 0;
   CheckpointPolicy checkpoints = {};
+  /// For a branch, in every call. It begins with the origin's state, record and totals, whatever connect()
+  /// gives: the host must know that it can load those items. It never goes back behind that step.
+  std::optional<Origin> origin = {};
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

@@ -9,7 +9,7 @@ namespace spikemux {
 
 struct StoredCheckpoint {
   Step step = 0;
-  Digest model = 0;                   ///< What Simulation::connect gave.
+  Digest model = 0;                   ///< What Simulation::connect gave; in a branch, mixed with its origin.
   std::unique_ptr<ItemReader> items;  ///< Reads any source's. Throws FormatError on damage.
 };
 

@@ -3,7 +3,7 @@
 from .errors import InputError, RunStopped, SpikemuxError, UnsupportedError
 from .model import Model, lognormal, normal, uniform
 from .nest_import import NestModel, from_nest
-from .runs import Comparison, Run, Status, compare, plan, reference, resume, run
+from .runs import Comparison, Run, Status, branch, compare, plan, reference, resume, run
 from .spikes import Population, Spikes
 
 __all__ = [
@@ -18,6 +18,7 @@ __all__ = [
     "Spikes",
     "Status",
     "UnsupportedError",
+    "branch",
     "compare",
     "from_nest",
     "lognormal",

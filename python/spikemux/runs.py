@@ -136,6 +136,23 @@ def resume(folder: PathLike, *, progress: Progress = True, **options: object) ->
     return _simulate(["resume", Run(folder)], folder, progress, options)
 
 
+def branch(
+    origin: PathLike,
+    out: PathLike,
+    *,
+    model: Model | PathLike | None = None,
+    set: Mapping[str, object] | None = None,
+    progress: Progress = True,
+    **options: object,
+) -> Run:
+    """A new run from the origin's last saved step, with other stimuli or parameters but the same wiring."""
+    command: list[PathLike] = ["branch", Run(origin), "--out", Run(out), *_assignments(set)]
+    if model is None:
+        return _simulate(command, out, progress, options)
+    with _model_file(model) as file:
+        return _simulate([*command, "--model", file], out, progress, options)
+
+
 def reference(
     model: Model | PathLike, out: PathLike, *, set: Mapping[str, object] | None = None, **options: object
 ) -> Run:

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "checkpoint/names.hpp"
+#include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
 
 namespace spikemux::checkpoint {
@@ -21,8 +22,9 @@ struct Context {
   Path folder;
   Placement placement;
   Epoch epoch = 0;
-  Digest model = 0;  ///< From Simulation::connect.
+  Digest model = 0;  ///< From Simulation::connect, and from the origin if there is one.
   Machines sites;
+  std::optional<Origin> origin = {};
 
   Rank rank() const { return communicator.rank(); }
   Machine site() const { return sites.of(rank()); }
@@ -38,6 +40,9 @@ struct Context {
   std::optional<Rank> copy_holder() const;
   /// The processes whose copy_holder() this one is.
   std::vector<Rank> copied_ranks() const;
+
+  /// A branch cannot compute the steps up to this one, so it keeps that step's checkpoint for good.
+  Step origin_step() const { return origin ? origin->step : 0; }
 
   Path folder_of(const CheckpointId& id) const { return checkpoints_in(folder) / id.name(); }
 };

@@ -108,15 +108,6 @@ std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder) {
   return found;
 }
 
-std::vector<CheckpointId> checkpoints_at(Disk& disk, const Path& run_folder) {
-  std::vector<CheckpointId> ids;
-  for (const Path& folder : run_folders_in(disk, run_folder)) {
-    for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(folder)))) ids.push_back(id);
-  }
-  sort_newest_first(ids);
-  return ids;
-}
-
 void sort_newest_first(std::vector<CheckpointId>& ids) {
   std::sort(ids.begin(), ids.end(), [](const CheckpointId& a, const CheckpointId& b) {
     return std::tie(a.step, a.epoch, a.parts) > std::tie(b.step, b.epoch, b.parts);

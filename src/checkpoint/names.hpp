@@ -94,8 +94,6 @@ std::vector<T> parse_all(const std::vector<std::string>& names) {
 /// The run's folder, and then the folders up to two levels below it that look like copies of one.
 std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder);
 
-/// The checkpoints that have a folder in any of those, newest first.
-std::vector<CheckpointId> checkpoints_at(Disk& disk, const Path& run_folder);
 /// Also drops repeats.
 void sort_newest_first(std::vector<CheckpointId>& ids);
 

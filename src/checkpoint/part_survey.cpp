@@ -12,9 +12,11 @@ namespace {
 
 struct PartFile {
   Rank part = 0;
-  bool adopted = false;  ///< From a subfolder, which the user may take away again.
+  SearchedFolder folder;
   Path path = {};
   PartHeader header = {};
+
+  bool is_adopted() const { return !folder.is_own(); }
 };
 
 /// What all disks together hold of one part.
@@ -40,17 +42,19 @@ Rank examiner_of(const Context& context, Rank part) {
   return ranks[part % ranks.size()];
 }
 
-std::vector<Parcel> list_for_examiners(const Context& context, const CheckpointId& id) {
+std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
+                                       const CheckpointId& id) {
   std::map<Rank, Bytes> lists;
-  for (const Path& run_folder : run_folders_in(context.disk, context.folder)) {
-    const Path folder = checkpoints_in(run_folder) / id.name();
-    for (const PartName& name : parse_all<PartName>(context.disk.list(folder))) {
+  for (const SearchedFolder& folder : folders) {
+    if (folder.of_origin && id.step != context.origin_step()) continue;
+    for (const auto& name :
+         parse_all<PartName>(context.disk.list(checkpoints_in(folder.path(context)) / id.name()))) {
       if (name.part >= id.parts) continue;
       ByteWriter output(lists[examiner_of(context, name.part)]);
       output.put(name.part);
-      output.varint(run_folder != context.folder ? 1 : 0);
-      // Relative, since machines may have mounted a shared folder in different places.
-      output.array((folder / name.name()).lexically_relative(context.folder).string());
+      output.array(folder.below_root.string());
+      output.varint(folder.of_origin ? 1 : 0);
+      output.array(name.name());
     }
   }
   std::vector<Parcel> parcels;
@@ -60,12 +64,15 @@ std::vector<Parcel> list_for_examiners(const Context& context, const CheckpointI
 }
 
 /// One process of each site lists the files, and shares them out.
-std::vector<PartFile> files_to_examine(const Context& context, const CheckpointId& id) {
-  std::vector<Parcel> lists = context.leads() ? list_for_examiners(context, id) : std::vector<Parcel>();
+std::vector<PartFile> files_to_examine(const Context& context, const SearchPath& folders,
+                                       const CheckpointId& id) {
+  std::vector<Parcel> lists = list_for_examiners(context, folders, id);
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
-      files.push_back({input.get<Rank>(), input.varint() != 0, context.folder / input.text()});
+      PartFile file{input.get<Rank>(), {input.text(), input.varint() != 0}};
+      file.path = checkpoints_in(file.folder.path(context)) / id.name() / input.text();
+      files.push_back(std::move(file));
     }
   }
   return files;
@@ -77,15 +84,16 @@ bool read_header(const Context& context, const CheckpointId& id, PartFile& file)
   if (file.header.checkpoint != id || file.header.part != file.part) {
     throw Damage(file.path, "it holds another part than its name says");
   }
-  const bool fits = file.header.model == context.model && file.header.sources == context.placement.sources();
-  if (!fits && !file.adopted) refuse_other_model(file.path);
+  const bool fits =
+      file.header.model == file.folder.model(context) && file.header.sources == context.placement.sources();
+  if (!fits && !file.is_adopted()) refuse_other_model(file.path);
   return fits;
 }
 
 bool verify_and_sync(const Context& context, const PartFile& file) {
   const PartReader part(context.disk, file.path);
   part.verify();
-  if (!file.adopted) {
+  if (!file.is_adopted()) {
     part.file().sync();
     context.disk.sync_folder(file.path.parent_path());
   }
@@ -106,12 +114,12 @@ void keep_passing(std::vector<PartFile>& files, RunObserver& observer, const Che
 }
 
 Holding holding_of(const Context& context, const PartFile& file) {
-  const bool at_hand = !file.adopted && file.part == context.rank() &&
+  const bool at_hand = !file.is_adopted() && file.part == context.rank() &&
                        file.header.checkpoint.parts == context.communicator.size() &&
                        file.header.placement == context.placement.digest();
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
-          .first_site = file.adopted ? Holding::none : context.site(),
-          .last_site = file.adopted ? 0 : context.site(),
+          .first_site = file.is_adopted() ? Holding::none : context.site(),
+          .last_site = file.is_adopted() ? 0 : context.site(),
           .tail_after = file.header.tail_after};
 }
 
@@ -142,22 +150,24 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
 
 }  // namespace
 
-std::vector<CheckpointId> list_checkpoints(const Context& context) {
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders) {
   std::vector<CheckpointId> ids;
-  if (context.leads()) {
-    ids = checkpoints_at(context.disk, context.folder);
-    std::erase_if(ids, [&](const CheckpointId& id) { return id.epoch >= context.epoch; });
-    context.disk.sync_folder(checkpoints_in(context.folder));
+  for (const SearchedFolder& folder : folders) {
+    for (const auto& id : parse_all<CheckpointId>(context.disk.list(checkpoints_in(folder.path(context))))) {
+      if (folder.of_origin ? id.step == context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
+    }
   }
+  sort_newest_first(ids);
+  if (context.leads()) context.disk.sync_folder(checkpoints_in(context.folder));
   return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
     total.insert(total.end(), other.begin(), other.end());
     sort_newest_first(total);
   });
 }
 
-PartSurvey survey_parts(const Context& context, const CheckpointId& id, const std::set<Path>& distrusted,
-                        RunObserver& observer) {
-  std::vector<PartFile> files = files_to_examine(context, id);
+PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                        const std::set<Path>& distrusted, RunObserver& observer) {
+  std::vector<PartFile> files = files_to_examine(context, folders, id);
   // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
   keep_passing(files, observer, [&](PartFile& file) {
     return !distrusted.contains(file.path) && read_header(context, id, file);

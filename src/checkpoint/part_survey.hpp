@@ -3,13 +3,13 @@
 
 #include <set>
 
-#include "checkpoint/context.hpp"
+#include "checkpoint/search_path.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
 
 /// Collective. Those that have a folder on any disk, newest first.
-std::vector<CheckpointId> list_checkpoints(const Context& context);
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders);
 
 /// Equal on all processes, but for `supplied`.
 struct PartSurvey {
@@ -21,7 +21,7 @@ struct PartSurvey {
 };
 
 /// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
-PartSurvey survey_parts(const Context& context, const CheckpointId& id, const std::set<Path>& distrusted,
-                        RunObserver& observer);
+PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
+                        const std::set<Path>& distrusted, RunObserver& observer);
 
 }  // namespace spikemux::checkpoint

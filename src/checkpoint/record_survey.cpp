@@ -9,23 +9,26 @@
 
 namespace spikemux::checkpoint {
 
-RecordSurvey::RecordSurvey(const Context& context, RunObserver& observer) : context_(context) {
-  if (context.leads()) run_folders_ = run_folders_in(context.disk, context.folder);
-  for (std::uint32_t i = 0; i < run_folders_.size(); ++i) examine_folder(i, observer);
+RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer)
+    : context_(context), folders_(std::move(folders)) {
+  for (std::uint32_t i = 0; i < folders_.size(); ++i) examine_folder(i, observer);
   found_ = concatenate_all(context.communicator, found_);
   std::sort(found_.begin(), found_.end());
-  for (const Found& found : found_) ids_.push_back(found.id);
+  for (const Found& found : found_) ids_.push_back({{found.id.range.after, found.last_step}, found.id.epoch});
 }
 
 void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observer) {
-  const Path folder = record_in(run_folders_[run_folder]);
+  const Path folder = record_folder(run_folder);
+  const bool of_origin = folders_[run_folder].of_origin;
   std::set<SegmentId> seen;
   // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
   for (bool vanished = true; std::exchange(vanished, false);) {
     for (const SegmentId& id : parse_all<SegmentId>(context_.disk.list(folder))) {
-      if (id.epoch >= context_.epoch || !seen.insert(id).second) continue;
+      const bool counts = of_origin ? id.range.after < context_.origin_step() : id.epoch < context_.epoch;
+      if (!counts || !seen.insert(id).second) continue;
       try {
-        examine({id, run_folder, context_.site()});
+        examine({id, run_folder, context_.site(),
+                 std::min(id.range.last, of_origin ? context_.origin_step() : max_step)});
       } catch (const Damage& damage) {
         if (!context_.disk.open(damage.file)) {
           vanished = true;
@@ -40,8 +43,8 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observe
 
 void RecordSurvey::examine(const Found& segment) {
   const bool own = segment.run_folder == 0;
-  SegmentReader reader(context_.disk, record_in(run_folders_[segment.run_folder]), segment.id);
-  if (reader.model() != context_.model) {
+  SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id);
+  if (reader.model() != folders_[segment.run_folder].model(context_)) {
     if (own) refuse_other_model(reader.file().path());
     return;
   }
@@ -77,7 +80,7 @@ void RecordSurvey::copy_piece(const Archive& archive, const Piece& piece, Rank k
   const Rank supplier = context_.leader_of(source.site);
   std::optional<PieceReader> reader;
   if (context_.rank() == supplier) {
-    reader.emplace(context_.disk, record_in(run_folders_[source.run_folder]), source.id, piece.range);
+    reader.emplace(context_.disk, record_folder(source.run_folder), source.id, piece.range);
   }
   const auto next_chunk = [&](Bytes& chunk) { chunk = reader->next(stream_chunk_bytes); };
   if (context_.rank() != keeper) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/archive.hpp"
+#include "checkpoint/search_path.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
@@ -9,7 +10,7 @@ namespace spikemux::checkpoint {
 class RecordSurvey {
  public:
   /// Collective. Reads every segment, and changes nothing.
-  RecordSurvey(const Context& context, RunObserver& observer);
+  RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer);
 
   /// All steps up to this one are on some disk.
   Step whole_through() const { return covered_through(ids_, {0, max_step}); }
@@ -20,21 +21,26 @@ class RecordSurvey {
  private:
   struct Found {
     SegmentId id;
-    std::uint32_t run_folder = 0;  ///< An index into the site's run_folders_.
+    std::uint32_t run_folder = 0;  ///< An index into the site's folders_.
     Machine site = 0;
+    Step last_step = 0;         ///< That counts: an origin may have gone on.
+    std::uint32_t padding = 0;  ///< It is sent as its bytes.
     friend auto operator<=>(const Found&, const Found&) = default;
   };
 
+  Path record_folder(std::uint32_t run_folder) const {
+    return record_in(folders_[run_folder].path(context_));
+  }
   void examine_folder(std::uint32_t run_folder, RunObserver& observer);
   void examine(const Found& segment);
   std::vector<StepRange> gaps_on(Machine site, Step through) const;
   void copy_piece(const Archive& archive, const Piece& piece, Rank keeper) const;
 
   const Context& context_;
-  std::vector<Path> run_folders_;
+  SearchPath folders_;
   std::vector<Path> damaged_;
   std::vector<Found> found_;
-  std::vector<SegmentId> ids_;  // of found_
+  std::vector<SegmentId> ids_;  // of found_, with the steps that count
 };
 
 }  // namespace spikemux::checkpoint

@@ -75,18 +75,18 @@ struct Choice {
   Step step() const { return id ? id->step : 0; }
 };
 
-Choice choose_checkpoint(const Context& context, const RecoveryOptions& options, Step saved, Step record_end,
-                         RunObserver& observer) {
+Choice choose_checkpoint(const Context& context, const SearchPath& folders, const RecoveryOptions& options,
+                         Step saved, Step record_end, RunObserver& observer) {
   Choice choice;
-  for (const CheckpointId& id : list_checkpoints(context)) {
+  for (const CheckpointId& id : list_checkpoints(context, folders)) {
     if (id.step > options.last_step) continue;
-    PartSurvey parts = survey_parts(context, id, options.distrusted, observer);
+    PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
     if (parts.missing.empty() && parts.needs_record_through <= record_end) {
       choice.id = id;
       choice.parts = std::move(parts);
       break;
     }
-    if (id.step != saved) continue;
+    if (id.step != std::max(saved, context.origin_step())) continue;
     choice.loss = parts.missing.empty()
                       ? fmt::format("no disk holds the intact record after step {}", record_end)
                       : describe_missing(id, parts.missing);
@@ -134,13 +134,41 @@ Counts load(const Context& context, Simulation& simulation, const Choice& choice
   return part.counts();
 }
 
+/// What the folders hold.
+struct Findings {
+  RecordSurvey record;
+  std::optional<Counts> summary;  ///< If the run has finished without a checkpoint.
+  Choice choice;
+};
+
+Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, Step saved,
+                RunObserver& observer) {
+  const SearchPath folders = search_path(context, with_origin);
+  RecordSurvey record(context, folders, observer);
+  const bool may_have_finished = !options.needs_final_state && record.whole_through() >= options.last_step;
+  std::optional<Counts> summary = may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
+  Choice choice = choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
+  return {std::move(record), std::move(summary), std::move(choice)};
+}
+
+/// A branch turns to its origin only for what its own folders lack.
+Findings search_as_needed(const Context& context, const RecoveryOptions& options, Step saved,
+                          RunObserver& observer) {
+  Findings own = search(context, false, options, saved, observer);
+  if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
+  Findings all = search(context, true, options, saved, observer);
+  if (all.summary || all.choice.step() >= context.origin->step) return all;
+  throw InputError(
+      fmt::format("the checkpoint of step {} cannot be loaded: {}; this run is a branch, and cannot compute "
+                  "the steps up to "
+                  "{} without {}",
+                  std::max(saved, context.origin->step), all.choice.loss, context.origin->step,
+                  context.origin->folder.string()));
+}
+
 StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                          Step saved, Step held, RunObserver& observer) {
-  const RecordSurvey record(context, observer);
-  const bool may_have_finished = !options.needs_final_state && record.whole_through() >= options.last_step;
-  const std::optional<Counts> summary =
-      may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
-  const Choice choice = choose_checkpoint(context, options, saved, record.whole_through(), observer);
+  const auto [record, summary, choice] = search_as_needed(context, options, saved, observer);
   if (choice.step() < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }
@@ -160,12 +188,13 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
 }
 
 /// The newest that is whole, or else the newest, whose files the user may yet bring back.
-std::optional<CheckpointId> best_of(const Context& context, const std::vector<CheckpointId>& newest_first,
+std::optional<CheckpointId> best_of(const Context& context, const SearchPath& folders,
+                                    const std::vector<CheckpointId>& newest_first,
                                     const RecoveryOptions& options, RunObserver& observer) {
   if (newest_first.empty()) return std::nullopt;
   if (newest_first.size() == 1) return newest_first.front();
   for (const CheckpointId& id : newest_first) {
-    if (survey_parts(context, id, options.distrusted, observer).missing.empty()) return id;
+    if (survey_parts(context, folders, id, options.distrusted, observer).missing.empty()) return id;
   }
   return newest_first.front();
 }
@@ -174,11 +203,16 @@ std::optional<CheckpointId> best_of(const Context& context, const std::vector<Ch
 /// or if a crash came between a save and its clean-up.
 void remove_outdated(const Context& context, const CheckpointId& newest, const RecoveryOptions& options,
                      RunObserver& observer) {
-  std::vector<CheckpointId> older = list_checkpoints(context);
-  std::erase_if(older, [&](const CheckpointId& id) { return id.step >= newest.step; });
-  const std::optional<CheckpointId> kept = best_of(context, older, options, observer);
-  remove_earlier_checkpoints(
-      context, [&](const CheckpointId& id) { return id.step <= newest.step && id != newest && id != kept; });
+  const SearchPath folders = search_path(context, false);
+  const auto is_origins = [&](const CheckpointId& id) {
+    return id.step == context.origin_step() && id.step < newest.step;
+  };
+  std::vector<CheckpointId> older = list_checkpoints(context, folders);
+  std::erase_if(older, [&](const CheckpointId& id) { return id.step >= newest.step || is_origins(id); });
+  const std::optional<CheckpointId> kept = best_of(context, folders, older, options, observer);
+  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+    return id.step <= newest.step && id != newest && id != kept && !is_origins(id);
+  });
 }
 
 }  // namespace

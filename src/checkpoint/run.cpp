@@ -21,6 +21,10 @@ void check_options(const RunOptions& options, const Communicator& communicator) 
     throw UsageError(fmt::format("the placement is for {} processes, and the run has {}",
                                  options.placement.processes(), communicator.size()));
   }
+  if (options.origin && options.origin->step > options.last_step) {
+    throw InputError(
+        fmt::format("a branch from step {} cannot end at step {}", options.origin->step, options.last_step));
+  }
   if (options.last_step > max_step) {
     throw InputError(fmt::format("{} steps are more than {}", options.last_step, max_step));
   }
@@ -96,14 +100,17 @@ class Runner {
     const StoredEpochs stored = lists ? newest_epochs_in(disk_, options_.folder) : StoredEpochs();
     const LastEpoch last = lists ? last_epoch_in(disk_, options_.folder, stored.begun) : LastEpoch();
     const Epoch epoch = communicator_.join(stored.named, last.epoch, last.attendance);
-    const Digest model = simulation_.connect();
+    Digest model = simulation_.connect();
+    // Runs of one model with other pasts must not take each other's files.
+    if (options_.origin) model = mix(model + mix(options_.origin->model + options_.origin->step));
     return {communicator_,
             disk_,
             options_.folder,
             simulation_.placement().value_or(options_.placement),
             epoch,
             model,
-            find_sites(communicator_, disk_, options_.folder, epoch)};
+            find_sites(communicator_, disk_, options_.folder, epoch),
+            options_.origin};
   }
 
   void announce(const StartingPoint& start) {

@@ -66,7 +66,7 @@ Saver::Saver(const Context& context, const StartingPoint& start)
       packed_counts_(start.counts),
       packed_step_(start.step),
       collected_step_(start.step) {
-  if (start.checkpoint) kept_.push_back(*start.checkpoint);
+  if (start.checkpoint && start.checkpoint->step != context.origin_step()) kept_.push_back(*start.checkpoint);
   for (auto& signal : signals_) signal = context.communicator.scheduler().make_signal();
 }
 
@@ -227,8 +227,9 @@ void Saver::keep_two_newest(const CheckpointId& newest) {
     if (kept_.front().epoch == context_.epoch) remove_own_files(context_, kept_.front());
     kept_.pop_front();
   }
-  remove_earlier_checkpoints(
-      context_, [&](const CheckpointId& id) { return id.step <= newest.step && id != kept_.front(); });
+  remove_earlier_checkpoints(context_, [&](const CheckpointId& id) {
+    return id.step <= newest.step && id != kept_.front() && id.step != context_.origin_step();
+  });
 }
 
 }  // namespace spikemux::checkpoint

@@ -108,4 +108,18 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
   }
 }
 
+Origin origin_in(Disk& disk, const Path& folder) {
+  const Step saved = last_saved_step(disk, folder);
+  for (const CheckpointId& id : candidates(disk, folder, saved)) {
+    const Path parts = checkpoints_in(folder) / id.name();
+    for (const PartName& name : parse_all<PartName>(disk.list(parts))) {
+      try {
+        return {folder, saved, PartReader(disk, parts / name.name()).header().model};
+      } catch (const Damage&) {  // another part will do
+      }
+    }
+  }
+  throw InputError(fmt::format("{} holds no intact saved checkpoint", folder.string()));
+}
+
 }  // namespace spikemux

@@ -85,6 +85,19 @@ class CommandLine {
     add_options(resume);
     add_hosts(resume);
 
+    CLI::App& branch = add_command(
+        "branch", "Start a new run from another's last saved step, with other stimuli or parameters",
+        simulate);
+    add_text(branch, "DIR", "", "The run to start from, which stays as it is",
+             [this](const std::string& text) { request_.origin = text; })
+        ->required();
+    add_out(branch);
+    add_text(branch, "--model", "FILE", "With the same wiring (default: that of DIR)",
+             [this](const std::string& text) { request_.model_file = text; });
+    add_overrides(branch);
+    add_options(branch);
+    add_hosts(branch);
+
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",
                     [](const Arguments& arguments) { return launch::simulate_reference(arguments.request); });
@@ -155,6 +168,10 @@ class CommandLine {
     add_text(app, "MODEL", "", "A model file", [this](const std::string& text) {
       request_.model_file = text;
     })->required();
+    add_overrides(app);
+  }
+
+  void add_overrides(CLI::App& app) {
     add_text(app, "--seed", "N", "In place of the model's", [this](const std::string& text) {
       request_.overrides.seed = whole_number<std::uint64_t>("--seed", text);
     });

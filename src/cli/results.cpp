@@ -61,17 +61,6 @@ class Recorded {
   std::optional<launch::Ending> ending_;
 };
 
-/// Learned weights are those of the last saved step, so a run that has reached its end must have saved there.
-void require_current_checkpoint(const Path& folder, const launch::Manifest& manifest, Step last_step) {
-  if (manifest.reference) throw InputError(folder.string() + ": a reference keeps no learned weights");
-  const Step ended = launch::read_ending(folder).value_or(launch::Ending()).last_step;
-  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-  if (stored.saved >= ended && (stored.saved == last_step || stored.recorded < last_step)) return;
-  throw InputError(fmt::format(
-      "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
-      folder.string()));
-}
-
 }  // namespace
 
 int compare(const Arguments& arguments) {
@@ -104,7 +93,7 @@ int weights(const Arguments& arguments) {
   const launch::StoredModel stored(folder, manifest);
   const sim::Model& model = stored.model();
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
-  if (sim::needs_checkpoint(model, type)) require_current_checkpoint(folder, manifest, model.last_step);
+  if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
   Step step = 0;
   sim::export_weights(model.step_ms, arguments.output,
                       [&](const sim::WeightRow& row) { step = sim::read_weights(model, folder, type, row); });

@@ -15,6 +15,7 @@ struct ToyModel {
   std::size_t largest_item_words = 40;
   Step interval_steps = 5;
   Step first_sampled_step = 1;
+  Step kicked_from = max_step;  ///< From this step on it behaves otherwise. It changes the digest.
 };
 
 class Toy final : public Simulation {
@@ -29,7 +30,7 @@ class Toy final : public Simulation {
 
   std::function<void()> before_load = [] {};
 
-  Digest connect() override { return mix(model_.seed); }
+  Digest connect() override { return mix(model_.seed + (max_step - model_.kicked_from)); }
 
   void reset() override {
     for (std::uint32_t i = 0; i < states_.size(); ++i) states_[i] = mix(model_.seed + source(i));
@@ -55,7 +56,7 @@ class Toy final : public Simulation {
     samples_.clear();
     for (std::uint32_t i = 0; i < states_.size(); ++i) {
       for (Step step = interval.first; step <= interval.last; ++step) {
-        states_[i] = mix(states_[i] + step);
+        states_[i] = mix(states_[i] + step + (step >= model_.kicked_from ? 1 : 0));
         if (step % 3 == 1 && step >= model_.first_sampled_step && source(i) % 50 == 0) {
           for (const std::uint32_t recorder : {0xfffffff0U, 7U}) {
             samples_.push_back(

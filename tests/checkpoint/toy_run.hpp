@@ -90,6 +90,7 @@ class ToyRun : public testing::Test {
   std::function<Placement(Rank)> placement_for = [this](Rank processes) {
     return Placement::round_robin(model.sources, processes);
   };
+  std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
@@ -132,8 +133,12 @@ class ToyRun : public testing::Test {
   void run_rank(Transport& transport, Step last_step, Outcome& outcome) {
     Communicator communicator(transport, scheduler, {});
     const Rank rank = communicator.rank();
-    const RunOptions options{folder(communicator.machines().of(rank)), placement_for(communicator.size()),
-                             model.interval_steps, last_step, policy};
+    const RunOptions options{folder(communicator.machines().of(rank)),
+                             placement_for(communicator.size()),
+                             model.interval_steps,
+                             last_step,
+                             policy,
+                             origin_on(communicator.machines().of(rank))};
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

@@ -20,6 +20,18 @@ def test_a_described_model_runs_on_several_processes_and_equals_the_reference(ne
     assert "differ at spike" in spikemux.compare(run, other).summary
 
 
+def test_a_branch_with_a_later_stimulus_equals_a_run_from_the_start(network, tmp_path):
+    warm = spikemux.run(network, tmp_path / "warm", duration=50)
+    same = spikemux.branch(warm, tmp_path / "same", duration=120)
+    driven = spikemux.branch(warm, tmp_path / "driven", duration=120, set={"population.I.params.I_e": 900})
+    network.add_stimulus("poisson_generator", "I", rate=9000, weight=100, start=50)
+    branch = spikemux.branch(warm, tmp_path / "branch", model=network, duration=120, processes=2)
+    assert spikemux.compare(branch, spikemux.reference(network, tmp_path / "reference", duration=120))
+    assert not spikemux.compare(same, branch) and not spikemux.compare(same, driven)
+    with pytest.raises(spikemux.InputError, match="seed"):
+        spikemux.branch(warm, tmp_path / "refused", seed=12345)
+
+
 def test_a_loaded_model_keeps_its_edge_files(tmp_path):
     saved = spikemux.Model.load(CASES / "net_exp" / "model.toml").save(tmp_path / "a" / "m.toml")
     spikes = spikemux.run(saved, tmp_path / "run").spikes()

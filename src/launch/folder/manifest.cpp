@@ -27,10 +27,14 @@ std::string to_text(const Manifest& manifest) {
   for (const StoredFile& file : manifest.files) {
     files.push_back({{"name", file.name}, {"size", file.size}, {"checksum", hex(file.checksum)}});
   }
-  const Json json = {{"format", format_version},       {"run", hex(manifest.run)},
-                     {"revision", manifest.revision},  {"model_digest", hex(manifest.model)},
-                     {"options", manifest.options},    {"model_files", files},
-                     {"reference", manifest.reference}};
+  Json json = {{"format", format_version},       {"run", hex(manifest.run)},
+               {"revision", manifest.revision},  {"model_digest", hex(manifest.model)},
+               {"options", manifest.options},    {"model_files", files},
+               {"reference", manifest.reference}};
+  if (const auto& origin = manifest.origin) {
+    json["origin"] = {
+        {"folder", origin->folder.string()}, {"step", origin->step}, {"digest", hex(origin->model)}};
+  }
   return checked_text(json);
 }
 
@@ -43,6 +47,10 @@ Manifest manifest_from(std::string_view text) try {
                     {},
                     json.at("reference")};
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
+  if (const auto origin = json.find("origin"); origin != json.end()) {
+    manifest.origin = {origin->at("folder").get<std::string>(), origin->at("step"),
+                       from_hex(origin->at("digest"))};
+  }
   return manifest;
 } catch (const LaterFormat&) {
   throw;

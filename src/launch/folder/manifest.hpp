@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "launch/folder/options.hpp"
+#include "spikemux/origin.hpp"
 
 namespace spikemux::launch {
 
@@ -24,6 +25,7 @@ struct Manifest {
   std::vector<StoredFile> files =
       {};  ///< This folder's: another machine may spell the same model differently.
   bool reference = false;
+  std::optional<Origin> origin = {};  ///< Of a branch. Its folder may differ between machines.
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 

@@ -108,7 +108,9 @@ std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) 
 
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
-  return load_or_migrate(folder, manifest, surveyed, model_folder(folder));
+  sim::Model model = load_or_migrate(folder, manifest, surveyed, model_folder(folder));
+  model.is_branch = manifest.origin.has_value();
+  return model;
 }
 
 bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model) {

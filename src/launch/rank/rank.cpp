@@ -57,9 +57,12 @@ class RankRun {
   /// False after a stop for a move, or if a process was replaced during the last steps. Its successor starts
   /// with run(), so all must.
   bool simulate_and_leave() try {
-    const RunOptions options{job_.folder, job_.settings.engine.placement(job_.model, communicator_.size()),
-                             job_.model.interval_steps, job_.model.last_step,
-                             checkpoint_policy(job_.settings, job_.model.step_ms)};
+    const RunOptions options{job_.folder,
+                             job_.settings.engine.placement(job_.model, communicator_.size()),
+                             job_.model.interval_steps,
+                             job_.model.last_step,
+                             checkpoint_policy(job_.settings, job_.model.step_ms),
+                             job_.manifest.origin};
     RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;

@@ -17,8 +17,8 @@ namespace {
 
 /// With hosts only if there are several.
 Seat checked_seat(const Request& request) {
-  const bool resumes = !request.model_file;
-  Seat seat = resumes ? recall_seat(request.folder, request.seat) : request.seat;
+  const bool goes_on = request.origin || !request.model_file;
+  Seat seat = goes_on ? recall_seat(request.origin.value_or(request.folder), request.seat) : request.seat;
   const Machine hosts = Hosts(seat.hosts).count();
   if (seat.index >= hosts) {
     throw InputError(

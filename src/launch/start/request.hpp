@@ -12,8 +12,9 @@ enum class TransportChoice { automatic, tcp, mpi };
 struct Request {
   std::string program = "spikemux";  ///< As the user would type it again.
   Path folder;
-  std::optional<Path> model_file;  ///< Empty to resume.
+  std::optional<Path> model_file;  ///< Empty to resume, or to branch with the same model.
   sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
+  std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   bool resume_if_started = false;
   Options options;
   Seat seat;

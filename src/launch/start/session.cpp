@@ -26,10 +26,18 @@ Session::Session(Request request, Group group, bool reference)
   job_.folder = request_.folder;
   if (job_.folder.empty()) throw InputError("the run's folder needs a name");
   request_.options = normalised(request_.options);
+  if (request_.origin) open_origin();
   new_run_ = request_.model_file && !(request_.resume_if_started && has_manifest(job_.folder));
   new_run_ ? check_new_run() : check_resumption();
   lock_.emplace(job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); });
+  branch_point_.reset();
   inspect_folder();
+}
+
+void Session::open_origin() {
+  branch_point_ = BranchPoint::open(*request_.origin, group_.members);
+  if (branch_point_) return branch_point_->complete(request_, group_.members);
+  request_.model_file.reset();  // it joins like a machine that has lost its disk
 }
 
 sim::Model Session::load_requested_model() {
@@ -44,6 +52,7 @@ sim::Model Session::load_requested_model() {
 void Session::check_new_run() {
   refuse_if_taken(group_.members == 1);
   const sim::Model model = load_requested_model();
+  if (branch_point_) branch_point_->check(model);
   Options& options = request_.options;
   options.emplace("processes", std::to_string(group_.members));
   options = completed(options);
@@ -94,10 +103,14 @@ void Session::enter(bool alone) {
 
 void Session::create_run() {
   ModelDraft draft(job_.folder, group_.member);
-  const Manifest manifest{.model = *requested_model_,
+  const std::optional<Origin> origin = branch_point_ ? branch_point_->origin() : std::nullopt;
+  // The highest revision wins, and with it the latest step that any machine knows to be saved.
+  const Manifest manifest{.revision = origin ? origin->step : 0,
+                          .model = *requested_model_,
                           .options = changed(defaults_, request_.options),
                           .files = draft.copy_from(*request_.model_file, request_.overrides),
-                          .reference = reference_};
+                          .reference = reference_,
+                          .origin = origin};
   draft.install();
   write_manifest(job_.folder, manifest);
 }
@@ -245,6 +258,9 @@ void Session::adopt(Manifest agreed) {
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
   agreed.files = stored_->files;
+  if (agreed.origin && stored_->origin) {
+    agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
+  }
   job_.manifest = agreed;
   job_.settings = settings_from(agreed.options);
   if (requested_model_ != agreed.model) requested_projections_.clear();
@@ -252,7 +268,7 @@ void Session::adopt(Manifest agreed) {
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const StoredSteps stored = stored_steps(*make_system_disk(), job_.folder);
-  const Step saved = std::max(stored.saved, stored.recorded);
+  const Step saved = std::max({stored.saved, stored.recorded, agreed.origin.value_or(Origin()).step});
   if (saved > job_.model.last_step) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));

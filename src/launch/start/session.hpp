@@ -4,6 +4,7 @@
 #include "launch/folder/folder_lock.hpp"
 #include "launch/folder/lock_probe.hpp"
 #include "launch/rank/rank.hpp"
+#include "launch/start/branch.hpp"
 #include "launch/start/group.hpp"
 #include "launch/start/meeting.hpp"
 #include "launch/start/request.hpp"
@@ -30,6 +31,7 @@ class Session {
   void tell(const Outcome& outcome) const;
 
  private:
+  void open_origin();
   sim::Model load_requested_model();
   void check_new_run();
   void check_resumption();
@@ -53,6 +55,7 @@ class Session {
   bool reference_;
   bool new_run_ = false;
   Job job_;
+  std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
   std::optional<Digest> requested_model_;
   std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
   Options defaults_;                ///< For a new run: what the machines need not have chosen alike.

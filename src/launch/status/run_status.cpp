@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "launch/folder/manifest.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/files.hpp"
 #include "spikemux/record.hpp"
@@ -140,6 +139,17 @@ RunStatus read_run_status(const Path& folder) {
     run.state = any_in(all, State::stopped) ? State::stopped : State::failed;
   }
   return run;
+}
+
+void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step) {
+  if (manifest.reference)
+    throw InputError(folder.string() + ": a reference keeps no state or learned weights");
+  const Step ended = read_ending(folder).value_or(Ending()).last_step;
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  if (stored.saved >= ended && (stored.saved == last_step || stored.recorded < last_step)) return;
+  throw InputError(fmt::format(
+      "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
+      folder.string()));
 }
 
 }  // namespace spikemux::launch

@@ -1,6 +1,7 @@
 // The state of a run, put together from what its folder shows. Reading it never disturbs the run.
 #pragma once
 
+#include "launch/folder/manifest.hpp"
 #include "launch/status/status_file.hpp"
 
 namespace spikemux::launch {
@@ -15,5 +16,8 @@ struct RunStatus {
 
 /// Throws InputError if the folder holds no run.
 RunStatus read_run_status(const Path& folder);
+
+/// For a reader of the last saved state. Throws InputError if the run reached `last_step` without saving it.
+void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step);
 
 }  // namespace spikemux::launch

@@ -22,7 +22,9 @@ std::vector<SynapseType> first_equals(const Model& model) {
       parameters = {U, u, x, tau_rec, tau_fac};
     }
     parameters.push_back(grid.has_doubles(type) ? 1 : 0);
-    firsts.push_back(learns(spec) ? type : by_parameters.try_emplace(parameters, type).first->second);
+    // In a branch, types that are equal now may have been unequal, and so have unequal traces.
+    const bool stays_apart = learns(spec) || (model.is_branch && has_trace(spec));
+    firsts.push_back(stays_apart ? type : by_parameters.try_emplace(parameters, type).first->second);
   }
   return firsts;
 }

@@ -133,6 +133,7 @@ struct Stimulus {
 };
 
 struct Model {
+  std::filesystem::path file;  ///< That it was read from.
   std::uint64_t seed = 0;
   double step_ms = 0.1;
   Step last_step = 0;
@@ -141,7 +142,8 @@ struct Model {
   std::vector<Population> populations;
   std::vector<Projection> projections;
   std::vector<Stimulus> stimuli;
-  Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
+  bool is_branch = false;  ///< Then its state may come from steps with other parameters.
+  Digest digest = 0;       ///< Of all that a result depends on but the duration: not of spelling or paths.
 
   std::uint64_t neurons() const {
     return populations.empty()

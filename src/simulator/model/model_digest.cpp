@@ -87,4 +87,10 @@ Digest model_digest(const Model& model) {
   return add.result();
 }
 
+Digest projection_digest(const Projection& projection) {
+  Digester add;
+  add(projection);
+  return add.result();
+}
+
 }  // namespace spikemux::sim

@@ -40,6 +40,7 @@ Model read_model(const toml::table& root, const Path& file, std::span<const Proj
   read_populations(document, draft);
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);
+  draft.model.file = file;
   draft.model.digest = model_digest(draft.model);
   return std::move(draft.model);
 }

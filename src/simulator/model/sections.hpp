@@ -59,5 +59,6 @@ std::string_view synapse_model_name(const SynapseTypeSpec& type);
 std::optional<double> synapse_parameter(SynapseTypeSpec type, std::string_view name);
 
 Digest model_digest(const Model& model);
+Digest projection_digest(const Projection& projection);
 
 }  // namespace spikemux::sim

@@ -1,0 +1,90 @@
+// Runs that begin with another run's state and record.
+#include "checkpoint/toy_run.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+
+class Branch : public ToyRun {
+ protected:
+  /// The origin keeps the folders 0, 1, ..., and the branch gets 10, 11, ...
+  void branch_off() {
+    const Origin origin = origin_in(disk, folder());
+    origin_on = [this, origin](Machine machine) {
+      return Origin{origins_folder(machine), origin.step, origin.model};
+    };
+    folder_of = [](Machine machine) { return 10 + machine; };
+    model.kicked_from = origin.step + 1;
+  }
+
+  Path origins_folder(Machine machine) const { return scratch.path() / std::to_string(machine); }
+};
+
+TEST_F(Branch, EqualsARunFromTheStartOnAnyLayoutAndWithADiskOfTheOriginLost) {
+  finish(6, 3, 53);
+  branch_off();
+  std::filesystem::remove_all(origins_folder(0));
+  before_disk = [&](std::string_view, const Path& path) {
+    EXPECT_THAT(path.string(), testing::Not(HasSubstr((origins_folder(1) / "").string())));
+  };
+  const Outcome outcome = finish(5, 4, 130);
+  EXPECT_EQ(outcome.result.first_step, 53U);
+  EXPECT_EQ(outcome.notices, "");
+  EXPECT_THAT(checkpoints(), SizeIs(3));
+
+  for (const Machine machine : {1, 2}) std::filesystem::remove_all(origins_folder(machine));
+  std::filesystem::remove_all(folder(1));
+  EXPECT_EQ(finish(4, 4, 190).result.first_step, 130U);
+  EXPECT_THAT(checkpoints(), SizeIs(3));
+}
+
+TEST_F(Branch, TakesItsRecordFromAnOriginThatHasGoneOn) {
+  finish(2, 1, 40);
+  const Origin origin = origin_in(disk, folder());
+  branch_off();
+  finish(3, 1, 100);
+  const auto branch = std::tuple(folder_of, origin_on, model);
+  folder_of = [](Machine) { return 0; };
+  origin_on = [](Machine) { return std::nullopt; };
+  model = {};
+  policy.period = 1;
+  finish(2, 1, 200);  // which merges its segments across the branch's first step
+
+  std::tie(folder_of, origin_on, model) = branch;
+  for (const Path& segment : files_in(folder(), ".spikes")) spoil(segment);
+  EXPECT_EQ(finish(2, 1, 120).result.first_step, origin.step);
+}
+
+TEST_F(Branch, NeverRecomputesFromTheStart) {
+  finish(2, 1, 40);
+  branch_off();
+  finish(2, 1, 100);
+  std::filesystem::rename(origins_folder(0), scratch.path() / "away");
+  std::filesystem::remove_all(folder() / "checkpoints");
+  for (const Outcome& outcome : run_all(2, 1, 120)) {
+    EXPECT_EQ(outcome.status, 2);
+    EXPECT_THAT(outcome.error, HasSubstr("cannot compute the steps up to 40"));
+  }
+  std::filesystem::rename(scratch.path() / "away", origins_folder(0));
+  EXPECT_EQ(finish(2, 1, 120).result.first_step, 40U);
+}
+
+TEST_F(Branch, MayLoseItsEpochAtAnyDiskOperation) {
+  finish(3, 2, 25);
+  branch_off();
+  std::atomic<Communicator*> some_rank = nullptr;
+  before_run = [&](Communicator& communicator) { some_rank = &communicator; };
+  for (int last = 1; last < 160; last += 5) {
+    folder_of = [last](Machine machine) { return 10 * last + machine; };
+    std::atomic<int> operations = 0;
+    before_disk = [&](std::string_view, const Path&) {
+      if (++operations == last) some_rank.load()->end_epoch();
+    };
+    EXPECT_GE(finish(2, 2, 45).starts.front(), 25U);
+  }
+}
+
+}  // namespace
+}  // namespace spikemux::test
