@@ -59,6 +59,8 @@ struct Liveness {
   bool datagrams_blocked = false;
 };
 
+class Trace;
+
 struct CommunicatorOptions {
   std::uint64_t run = 0;  ///< Carried by every frame.
   Routing routing = Routing::automatic;
@@ -67,6 +69,7 @@ struct CommunicatorOptions {
   /// When this process was started, or the launcher that restarts it. Of two living processes with one rank,
   /// the later keeps it.
   std::chrono::system_clock::time_point started = std::chrono::system_clock::now();
+  Trace* trace = nullptr;  ///< Optional: records the exchanges. See trace.hpp.
 };
 
 /// Spike frames only, with headers and relaying.

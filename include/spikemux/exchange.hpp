@@ -192,7 +192,7 @@ class Exchange {
   detail::RowBatch next_batch(Worker worker);
   bool has_read_all(Worker worker) const;
   void await_spikes(Worker worker);
-  Duration end_delivery(Worker worker) const;
+  Duration end_delivery(Worker worker);
 
   class Impl;
   std::unique_ptr<Impl> impl_;

@@ -14,24 +14,31 @@ using namespace std::chrono_literals;
 class Driver::Waiting {
  public:
   Waiting(Driver& driver, Worker worker)
-      : driver_(driver), own_(driver.workers_[worker]), start_(driver.router_.now() - own_.relaying) {
+      : driver_(driver),
+        worker_(worker),
+        own_(driver.workers_[worker]),
+        start_(driver.router_.now() - own_.relaying),
+        phase_before_(driver.enter(worker, Trace::Kind::wait)) {
     ++driver_.waiting_workers_;
   }
   Waiting(const Waiting&) = delete;
   Waiting& operator=(const Waiting&) = delete;
   ~Waiting() {
     --driver_.waiting_workers_;
+    driver_.enter(worker_, phase_before_);
     own_.waiting += driver_.router_.now() - own_.relaying - start_;
   }
 
  private:
   Driver& driver_;
+  Worker worker_;
   PerWorker& own_;
   TimePoint start_;  // on a clock that stands still while the worker relays
+  Trace::Kind phase_before_;
 };
 
-Driver::Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers)
-    : router_(router), inbox_(inbox), workers_(workers) {}
+Driver::Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers, Trace* trace)
+    : router_(router), inbox_(inbox), trace_(trace), workers_(workers) {}
 
 void Driver::prefetch_for_begin() const {
   prefetch_to_write(&begun_);
@@ -52,6 +59,7 @@ void Driver::reset() {
 void Driver::begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {
   const std::uint64_t exchange = begun() + 1;
   try {
+    if (trace_ != nullptr) trace_->add(Trace::Kind::begin, interval.last);
     inbox_.clear();
     inbox_.begin(interval, fired, ballot);
     if (router_.is_complete()) complete(exchange);

@@ -11,12 +11,13 @@
 #include <vector>
 
 #include "exchange/tables/inbox.hpp"
+#include "spikemux/trace.hpp"
 
 namespace spikemux {
 
 class Driver {
  public:
-  Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers);
+  Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers, Trace* trace);
 
   /// See Inbox::prefetch_for_begin.
   void prefetch_for_begin() const;
@@ -47,6 +48,10 @@ class Driver {
   /// The same while no other worker is in the exchange, so that the time counts for all of them.
   void await_end_alone();
 
+  /// Tells the trace, if there is one. Returns the phase that ends.
+  Trace::Kind enter(Worker worker, Trace::Kind phase) {
+    return trace_ != nullptr && worker == 0 ? trace_->enter(phase) : phase;
+  }
   /// The time that the worker has spent in the calls above.
   Duration time_of(Worker worker) const { return workers_[worker].relaying + workers_[worker].waiting; }
   /// That of the worker that waited least.
@@ -69,6 +74,7 @@ class Driver {
 
   SpikeRouter& router_;
   tables::Inbox& inbox_;
+  Trace* trace_;
   std::vector<PerWorker> workers_;
   alignas(64) Duration waiting_alone_{};
   mutable std::mutex failure_mutex_;

@@ -8,6 +8,7 @@
 
 #include "exchange/driver.hpp"
 #include "exchange/group/buffers.hpp"
+#include "exchange/group/member.hpp"
 #include "exchange/tables/builder.hpp"
 #include "exchange/tables/check_id.hpp"
 #include "exchange/tables/inbox.hpp"
@@ -236,7 +237,7 @@ void Exchange::finish() {
   if (self.tables.hands_over()) self.handover.emplace(workers, self.tables.slots());
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
-  self.driver.emplace(self.router, *self.inbox, workers);
+  self.driver.emplace(self.router, *self.inbox, workers, self.communicator.impl().member.options().trace);
   self.phase = Phase::finished;
 }
 
@@ -336,6 +337,7 @@ detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
   Reader& reader = self.readers[worker];
   self.require(reader.delivered != exchange, "a worker must deliver() only once after each exchange()");
   reader.delivered = exchange;
+  self.driver->enter(worker, Trace::Kind::deliver);
   reader.time_before = self.driver->time_of(worker);
   reader.batcher.restart();
   reader.batch = {};
@@ -383,7 +385,8 @@ void Exchange::await_spikes(Worker worker) {
                             self.handover ? &*self.handover : nullptr);
 }
 
-Duration Exchange::end_delivery(Worker worker) const {
+Duration Exchange::end_delivery(Worker worker) {
+  impl_->driver->enter(worker, Trace::Kind::compute);
   return impl_->driver->time_of(worker) - impl_->readers[worker].time_before;
 }
 

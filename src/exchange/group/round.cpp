@@ -1,8 +1,14 @@
 #include "exchange/group/round.hpp"
 
+#include "spikemux/trace.hpp"
+
 namespace spikemux::group {
 
-Round::Round(Member& member, Lane lane, const Plan& plan) : member_(member), lane_(lane) {
+Round::Round(Member& member, Lane lane, const Plan& plan)
+    : member_(member),
+      lane_(lane),
+      plan_(plan),
+      trace_(lane == spike_lane ? member.options().trace : nullptr) {
   for (const Stage& stage : plan) {
     receives_.insert(receives_.end(), stage.receives.begin(), stage.receives.end());
     stage_sizes_.push_back(stage.receives.size());
@@ -20,6 +26,10 @@ void Round::begin(Content& content) {
 
 void Round::send_due() {
   while (sent_stages_ < lacking_.size() && (sent_stages_ == 0 || lacking_[sent_stages_ - 1] == 0)) {
+    if (trace_ != nullptr) {
+      for (const Transfer& transfer : plan_[sent_stages_].sends)
+        trace_->add(Trace::Kind::sent, transfer.peer);
+    }
     content_->send(sent_stages_++);
   }
 }
@@ -36,6 +46,7 @@ void Round::relay() {
     std::size_t stage = 0;
     for (std::size_t end = lacking_[0]; end <= index;) end += lacking_[++stage];
     --lacking_[stage];
+    if (trace_ != nullptr) trace_->add(Trace::Kind::received, transfer.peer);
     content_->read(transfer, message);
     send_due();
   }

@@ -19,7 +19,7 @@ class Round {
     virtual void read(const Transfer& transfer, ByteView message) = 0;
   };
 
-  /// Only the plan's receives matter here.
+  /// Keeps the reference to `plan`.
   Round(Member& member, Lane lane, const Plan& plan);
 
   /// Sends what depends on no message.
@@ -37,6 +37,8 @@ class Round {
 
   Member& member_;
   Lane lane_;
+  const Plan& plan_;
+  Trace* trace_;                    // or null
   std::vector<Transfer> receives_;  // by stage
   std::vector<std::size_t> stage_sizes_;
   std::vector<Bytes> messages_;       // filled from the end, as they come

@@ -12,13 +12,16 @@
 namespace spikemux::launch {
 namespace {
 
-constexpr std::array<OptionSpec, 12> specs{{
+constexpr std::uint32_t most_traced_intervals = 10'000;
+
+constexpr std::array<OptionSpec, 13> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
     {"duration", "MS", nullptr, "Model time to simulate, counted from step 0"},
     {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
     {"audit", nullptr, "off", "Compute a digest of every delivery"},
+    {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
     {"routing", "auto|direct|routed", "auto",
      "Send frames straight to each process, or forward them in stages"},
     {"sharing", "auto|by-target|by-source", "auto", "Which worker reads a synapse when its source fires"},
@@ -105,6 +108,7 @@ Settings settings_from(const Options& options) {
   settings.engine.compression = value("compression").choice<Compression>({"auto", "on", "off"});
   settings.engine.sharing = value("sharing").choice<Sharing>({"auto", "by-target", "by-source"});
   settings.engine.audit = value("audit").choice<bool>({"off", "on"});
+  if (!value("trace").is("off")) settings.traced_intervals = value("trace").count(most_traced_intervals);
   settings.routing = value("routing").choice<Routing>({"auto", "direct", "routed"});
   if (const Value every = value("checkpoint-every"); every.is("never")) {
     settings.checkpoint_when = CheckpointPolicy::When::never;

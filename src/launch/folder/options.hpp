@@ -28,6 +28,7 @@ struct Settings {
   sim::EngineOptions engine;
   bool balances = false;  ///< --shares auto. The engine's shares are then empty.
   Routing routing = Routing::automatic;
+  std::uint32_t traced_intervals = 0;
   std::optional<double> duration_ms;
   CheckpointPolicy::When checkpoint_when = CheckpointPolicy::When::automatic;
   double checkpoint_every_ms = 0;

@@ -3,6 +3,8 @@
 #include "launch/folder/finish.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/report.hpp"
+#include "launch/system/files.hpp"
+#include "spikemux/trace.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -30,7 +32,8 @@ class RankRun {
         context_(context),
         communicator_(context.transport, *scheduler_,
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
-                       job.settings.progress_timeout, context.started}),
+                       job.settings.progress_timeout, context.started,
+                       job.settings.traced_intervals > 0 ? &trace_ : nullptr}),
         monitor_(communicator_, job.folder, context.status, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now) {}
@@ -73,6 +76,7 @@ class RankRun {
         gather_report(communicator_, job_.model, job_.manifest.options,
                       {*result_, *engine_, monitor_.interval_times(), workers_->size(), binding_.holds()});
     report["transport"] = context_.transport.name();
+    if (job_.settings.traced_intervals > 0) write_trace();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
@@ -90,6 +94,12 @@ class RankRun {
                       Reduction::max)[0] != 0;
   }
 
+  /// Collective.
+  void write_trace() {
+    const std::string json = trace_.gather(communicator_);
+    if (communicator_.rank() == 0) replace_file(job_.folder / "trace.json", json);
+  }
+
   Outcome fail(const std::exception& error) {
     Outcome outcome = outcome_of(error);
     if (outcome.first_hand) communicator_.abort(outcome.exit_status, outcome.message);
@@ -103,6 +113,7 @@ class RankRun {
   const RankContext& context_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
   std::unique_ptr<Disk> disk_ = make_system_disk();
+  Trace trace_{*scheduler_, job_.settings.traced_intervals};
   Communicator communicator_;  // before the build, so that it answers peers meanwhile
   Binding binding_{context_.cores.of(context_.core_share)};
   Monitor monitor_;
