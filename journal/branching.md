@@ -31,8 +31,11 @@ by the rule that already picks the newest options.
 It names the keys that it knows, and ends with each projection's digest. A key that is added later and forgotten here is then
 still refused, only with a vaguer message.
 
-## Wrong guess
+## Wrong guesses
 
 The engine seemed to load any item under any parameters. But equal `tsodyks2_synapse` types share a row and its state, and a
 branch can make two types equal whose states differ. The result then depended on `--compression`. In a branch those types
 now keep their own rows, which slows only a model with many copies of one such type.
+
+The input grid seemed to follow from the wiring alone. It also takes `x`, and `lambda` where additive learning starts from 0. Freezing
+such a rule would have rounded its learned weights to whole numbers. A branch with another grid is now refused.

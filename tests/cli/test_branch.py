@@ -85,6 +85,7 @@ def test_a_learning_rate_of_0_freezes_the_weights(lab):
         "synapse_type.learning.params.lambda=0.9",
         "synapse_type.depressing.params.tau_rec=20",
         "stimulus.0.weight=400",
+        "stimulus.0.stream=5",
     ],
 )
 def test_other_parameters_act_from_the_branch_on_and_on_every_layout(lab, change):
@@ -106,6 +107,8 @@ def test_other_wiring_is_refused_by_name(lab):
         ("projection.2.weight=-61", "projection 2 differs in its weight"),
         ("projection.3.delay=2", "projection 3 differs in its delay"),
         ("projection.1.synapse_type=learning", "synapse_type"),
+        ("projection.0.stream=9", "has stream 9 instead of 0"),
+        ("synapse_type.depressing.params.x=1000", "range of its weights"),
         ("population.relay.size=13", "has the size 13 instead of 12"),
         ("population.clock.model=iaf_psc_exp", "iaf_psc_exp instead of iaf_psc_delta"),
         ("synapse_type.depressing.model=stdp_pl_synapse_hom", "differs in its model"),

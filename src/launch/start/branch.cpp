@@ -4,6 +4,7 @@
 
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
+#include "simulator/dynamics/input_grid.hpp"
 #include "simulator/model/wiring_difference.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
@@ -19,6 +20,14 @@ auto unless_left_to_others(Rank members, const Read& read) -> std::optional<decl
   if (members == 1) throw InputError(error.what());
   say(fmt::format("{}; relying on the other machines", error.what()));
   return {};
+}
+
+/// The saved input and the learned weights are exact only on the origin's grid.
+bool have_one_grid(const sim::Model& origin, const sim::Model& branch) {
+  const auto shape = [](const sim::InputGrid& grid) {
+    return std::tuple(grid.planes(), grid.quantum(), grid.limit());
+  };
+  return shape(sim::InputGrid(origin)) == shape(sim::InputGrid(branch));
 }
 
 bool sets_duration(const Request& request) {
@@ -64,6 +73,12 @@ void BranchPoint::complete(Request& request, Rank members) const {
 void BranchPoint::check(const sim::Model& model) const {
   if (const std::string difference = sim::wiring_difference(stored_.model(), model); !difference.empty()) {
     throw InputError(difference + "; a branch keeps the neurons and the wiring of its origin");
+  }
+  if (!have_one_grid(stored_.model(), model)) {
+    throw InputError(
+        "a branch cannot change the range of its weights, as this one does by a synapse type's x, or by "
+        "lambda "
+        "or mu where additive learning starts from weights of 0");
   }
   if (!origin_ || origin_->step <= model.last_step) return;
   throw InputError(
