@@ -20,6 +20,8 @@ class MpiSession {
 
   Rank rank() const { return rank_; }
   Rank size() const { return size_; }
+  /// Collective: every process's value, by rank.
+  std::vector<std::uint64_t> gather(std::uint64_t own) const;
   /// Collective: make_mpi_transport for all processes of the job.
   std::unique_ptr<Transport> make_transport() const;
   /// Ends all processes of the job at once: the way out when a peer does not answer. Safe from any

@@ -1,12 +1,15 @@
 """Tasks with the variables that Slurm gives them, on "nodes" that are all this machine."""
 
+import ctypes
 import os
 import pty
+import struct
 import subprocess
 
 import pytest
 from lab import MODEL, Command, Lab, until
 
+IN_OPEN, IN_CLOSE = 0x20, 0x18  # inotify merges two opens of a file unless it also reports the close between
 RUN = ("run", MODEL, "--out", "run", "--audit", "--threads", 1, "--duration", 50)
 
 
@@ -42,6 +45,24 @@ def test_the_interface_is_the_users_choice(lab: Lab) -> None:
     assert "2 ranks, over TCP on lo (127.0.0.1)" in runs[0].log.splitlines()[0]
     assert (lab.path / "run/rendezvous/table").read_bytes().count(b"127.0.0.1") == 2
     lab.check()
+
+
+def test_no_rank_opens_the_files_of_all(lab: Lab) -> None:
+    tasks = 12
+    runs = [start_task(lab, i, tasks, *RUN) for i in range(1, tasks)]
+    until(lambda: len(list(lab.path.glob("run/rendezvous/notes/[0-9]*"))) >= tasks - 1)
+    libc = ctypes.CDLL(None)
+    watcher = libc.inotify_init()
+    lab.callback(os.close, watcher)
+    for folder in ("status", "rendezvous/notes"):
+        assert libc.inotify_add_watch(watcher, bytes(lab.path / "run" / folder), IN_OPEN | IN_CLOSE) > 0
+    runs.append(start_task(lab, 0, tasks, *RUN))
+    assert [run.end() for run in runs] == [0] * tasks
+    events, opens = os.read(watcher, 1 << 20), 0
+    while events:
+        _, mask, _, name_size = struct.unpack_from("iIII", events)
+        events, opens = events[16 + name_size :], opens + (mask == IN_OPEN)
+    assert tasks <= opens < 4 * tasks
 
 
 def test_locks_that_stay_on_their_node_are_named(lab: Lab) -> None:

@@ -28,7 +28,7 @@ void write_bytes(const Path& file, ByteView bytes) {
   replace_file(file, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
-void leave_note(const Path& folder, const TaskEnvironment& task, const std::string& address,
+void leave_note(const Path& folder, const TaskEnvironment& task, const std::string& address, Digest binding,
                 std::span<const Listener> listeners) {
   const Path file = note_of(folder, task.rank);
   for (const Path& made : {rendezvous_folder(folder), file.parent_path()}) {
@@ -38,6 +38,7 @@ void leave_note(const Path& folder, const TaskEnvironment& task, const std::stri
   ByteWriter writer(note);
   writer.array(task.host);
   writer.array(address);
+  writer.put(binding);
   for (const Listener& listener : listeners) writer.put(listener.port);
   write_bytes(file, note);
 }
@@ -74,11 +75,11 @@ void write_table(const Path& folder, Rank ranks, Duration timeout) {
 void clear_rendezvous(const Path& folder) { std::filesystem::remove_all(rendezvous_folder(folder)); }
 
 Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address,
-                       Duration timeout)
+                       Digest binding, Duration timeout)
     : rank_(task.rank) {
   for (Listener& listener : listeners_)
     listener = listen_on_free_port(task.one_machine ? Reach::loopback : Reach::network);
-  leave_note(folder, task, address, listeners_);
+  leave_note(folder, task, address, binding, listeners_);
   if (task.rank == 0) write_table(folder, task.size, timeout);
   const std::string table =
       await_file(table_of(folder), "rank 0 to find all ranks in " + folder.string(), timeout);
@@ -87,6 +88,7 @@ Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const st
   for (Rank rank = 0; rank < task.size; ++rank) {
     const std::string host = reader.text();
     const std::string its_address = reader.text();
+    bindings_.push_back(reader.get<Digest>());
     const auto known = std::find(host_names_.begin(), host_names_.end(), host);
     machine_of_rank_.push_back(static_cast<Machine>(known - host_names_.begin()));
     if (known == host_names_.end()) host_names_.push_back(host);

@@ -16,8 +16,11 @@ void clear_rendezvous(const Path& folder);
 /// table, with a random secret, so that every other rank reads one file however many there are.
 class Rendezvous {
  public:
-  /// Returns when all ranks have come.
-  Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address, Duration timeout);
+  /// Returns when all ranks have come. Each learns every rank's `binding`.
+  Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address, Digest binding,
+             Duration timeout);
+
+  const std::vector<Digest>& bindings() const { return bindings_; }
 
   /// Each stage has its own ports, since one rank may be in the run while another still agrees on it.
   enum Stage : std::size_t { agreeing, running, stages };
@@ -30,6 +33,7 @@ class Rendezvous {
   std::vector<std::string> host_names_;
   std::vector<Machine> machine_of_rank_;
   std::array<std::vector<Endpoint>, stages> endpoints_;
+  std::vector<Digest> bindings_;
   Bytes secret_;
 };
 

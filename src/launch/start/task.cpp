@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
+#include "launch/start/hosts.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/start/session.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/limits.hpp"
 #include "spikemux/mpi_session.hpp"
 
 namespace spikemux::launch {
@@ -23,12 +26,19 @@ struct Mpi {
   Rank rank() const { return 0; }
   Rank size() const { return 0; }
   std::unique_ptr<Transport> make_transport() const { return nullptr; }
+  std::vector<Digest> gather(Digest /*own*/) const { return {}; }
   void abort(int /*exit_status*/) const {}
 };
 #endif
 
 /// mpirun ends the whole job as soon as one rank fails, so those with nothing to say let the others speak.
 void let_others_speak() { std::this_thread::sleep_for(std::chrono::seconds(1)); }
+
+/// Equal for the processes that were given the same cores of one machine.
+Digest own_binding() {
+  const std::vector<unsigned> cores = allowed_cores();
+  return checksum(std::as_bytes(std::span(cores)), checksum(text_bytes(this_host_name()), this_boot()));
+}
 
 class StartedRank {
  public:
@@ -60,14 +70,11 @@ class StartedRank {
     if (task_.rank == 0)
       say(fmt::format("{} rank{}, over {}", task_.size, task_.size == 1 ? "" : "s",
                       describe_transport(address)));
-    if (!mpi_) rendezvous_.emplace(request_.folder, task_, address, session_->timeout());
-    session_->agree([this] {
-      auto transport = connect(Rendezvous::agreeing, 0, false);
-      const Machines& machines = transport->machines();
-      const auto& ranks = machines.ranks_on(machines.of(task_.rank));
-      ranks_here_.assign(ranks.begin(), ranks.end());
-      return transport;
-    });
+    if (!mpi_) {
+      rendezvous_.emplace(request_.folder, task_, address, own_binding(), session_->timeout());
+      bindings_ = rendezvous_->bindings();
+    }
+    session_->agree([this] { return connect(Rendezvous::agreeing, 0, false); });
   }
 
   /// Where the other ranks find this one over TCP.
@@ -94,7 +101,8 @@ class StartedRank {
     }
     task_.rank = mpi_->rank();
     task_.size = mpi_->size();
-    // Now, while all have just met: making one waits for a missing rank without a limit or a word.
+    // Now, while all have just met: these calls wait for a missing rank without a limit or a word.
+    bindings_ = mpi_->gather(own_binding());
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
   }
 
@@ -127,18 +135,10 @@ class StartedRank {
     return mpi_ ? std::move(mpi_transports_[stage]) : rendezvous_->connect(stage, run, spin);
   }
 
-  /// The ranks on this machine that were given the same cores. By now all have written their status.
-  CoreSharers core_sharers() {
-    const ProcessStatus& own = session_->status().status();
-    CoreSharers sharers;
-    for (const Rank rank : ranks_here_) {
-      if (rank == own.index) continue;
-      const auto other = read_process_status(request_.folder, Role::rank, rank);
-      if (!other || !other->alive || other->boot != own.boot || other->binding != own.binding) continue;
-      ++sharers.total;
-      if (rank < own.index) ++sharers.first;
-    }
-    return sharers;
+  CoreSharers core_sharers() const {
+    const auto own = bindings_.begin() + task_.rank;
+    return {.first = static_cast<Rank>(std::count(bindings_.begin(), own, *own)),
+            .total = static_cast<Rank>(std::count(bindings_.begin(), bindings_.end(), *own))};
   }
 
   Outcome simulate() try {
@@ -166,7 +166,7 @@ class StartedRank {
 
   Request request_;
   TaskEnvironment task_;
-  std::vector<Rank> ranks_here_;
+  std::vector<Digest> bindings_;  ///< By rank.
   std::optional<Mpi> mpi_;
   std::array<std::unique_ptr<Transport>, Rendezvous::stages> mpi_transports_;
   std::optional<Session> session_;

@@ -9,14 +9,13 @@
 
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
-#include "launch/system/limits.hpp"
 
 namespace spikemux::launch {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t format_version = 1;
+constexpr std::uint32_t format_version = 2;
 constexpr LockRange sign_of_life{0, 1};
 
 Path status_folder(const Path& folder) { return folder / "status"; }
@@ -30,7 +29,7 @@ template <class Status, class Visit>
 void for_each_field(Status& status, Visit visit) {
   const auto each = [&](auto&... field) { (visit(field), ...); };
   each(status.role, status.index, status.launcher, status.state, status.epoch, status.done_step,
-       status.last_saved_step, status.pid, status.boot, status.binding, status.written);
+       status.last_saved_step, status.pid, status.boot, status.written);
 }
 
 Bytes encode(const ProcessStatus& status) {
@@ -88,8 +87,6 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status)
   const Path path = path_of(folder, status_.role, status_.index);
   status_.pid = getpid();
   status_.boot = this_boot();
-  const std::vector<unsigned> cores = allowed_cores();
-  status_.binding = checksum(std::as_bytes(std::span(cores)));
   make_system_disk()->make_folder(status_folder(folder));
   file_ = open_or_create(path);
   publish();  // before the lock, or the last process's words would pass for this one's

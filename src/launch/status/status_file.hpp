@@ -31,7 +31,6 @@ struct ProcessStatus {
   // Filled in by StatusFile.
   std::int32_t pid = 0;
   Digest boot = 0;     ///< Which machine the pid is valid on, and since when.
-  Digest binding = 0;  ///< Of the cores that it was started on.
   Duration written{};  ///< By the system's calendar clock.
   bool alive = false;
 };

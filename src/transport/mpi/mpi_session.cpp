@@ -26,6 +26,14 @@ MpiSession::~MpiSession() {
   if (std::uncaught_exceptions() == 0) MPI_Finalize();
 }
 
+std::vector<std::uint64_t> MpiSession::gather(std::uint64_t own) const {
+  std::vector<std::uint64_t> all(size_);
+  const std::lock_guard lock(*calls_);
+  check_mpi(MPI_Allgather(&own, 1, MPI_UINT64_T, all.data(), 1, MPI_UINT64_T, MPI_COMM_WORLD),
+            "MPI_Allgather");
+  return all;
+}
+
 std::unique_ptr<Transport> MpiSession::make_transport() const {
   return make_mpi_transport(MPI_COMM_WORLD, calls_);
 }
