@@ -1,0 +1,3 @@
+repo:
+  namespace: spikemux
+  api: v2.0
