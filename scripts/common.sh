@@ -16,15 +16,20 @@ require_among() {
   done
 }
 
-# Unless it is set: one for each core, but no more than the memory holds: a compiler takes up to 1.5 GB.
+# How many compilers a build may run, beside so many builds in all (default 1). Unless CMAKE_BUILD_PARALLEL_LEVEL
+# says: one for each core, but no more than the memory holds, since a compiler takes up to 1.5 GB.
+# shellcheck disable=SC2120
 compile_jobs() {
   if [[ -n ${CMAKE_BUILD_PARALLEL_LEVEL:-} ]]; then
     echo "$CMAKE_BUILD_PARALLEL_LEVEL"
     return
   fi
-  awk -v cores="$(nproc)" '/^MemAvailable/ { fit = int($2 / 1500000)
-                                             print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo
+  awk -v cores="$(nproc)" -v builds="${1:-1}" '/^MemAvailable/ { fit = int($2 / 1500000 / builds)
+                                    print (fit < 1 ? 1 : fit < cores ? fit : cores) }' /proc/meminfo
 }
+
+# Prints nothing if there is none.
+find_conda() { command -v micromamba || command -v mamba || command -v "${CONDA_EXE:-conda}" || true; }
 
 # Installs what is missing of the named groups of packages.txt.
 install_packages() {
@@ -55,10 +60,7 @@ system_python() { if [[ -x /usr/bin/python3 ]]; then /usr/bin/python3 "$@"; else
 
 # Configures the folder named first with tests and warnings as errors, and any further options.
 configure_checked_build() {
-  local launcher=
-  if command -v ccache >/dev/null; then launcher=ccache; fi
-  cmake -S . -G Ninja --log-level=WARNING -DSPIKEMUX_TESTS=ON -DSPIKEMUX_WERROR=ON \
-    -DCMAKE_CXX_COMPILER_LAUNCHER="$launcher" -B "$@"
+  cmake -S . -G Ninja --log-level=WARNING -DSPIKEMUX_TESTS=ON -DSPIKEMUX_WERROR=ON -B "$@"
 }
 
 # Installs Python packages that Debian lacks into a folder of their own.

@@ -10,7 +10,7 @@ if(TARGET spikemux::mpi)
   list(APPEND environment SPIKEMUX_MPIEXEC=${MPIEXEC_EXECUTABLE})
 endif()
 
-# One test for each test function, so that ctest can run them side by side.
+# One test for each test function, so that ctest can run them side by side. Their cost starts them before the short tests.
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
 foreach(file ${files})
@@ -21,6 +21,7 @@ foreach(file ${files})
     string(REGEX MATCH "^def test_([a-z0-9_]+)" matched ${definition})
     add_test(NAME ${group}.${CMAKE_MATCH_1}
              COMMAND ${SPIKEMUX_TEST_PYTHON} -m pytest -q -p no:cacheprovider ${file}::test_${CMAKE_MATCH_1})
-    set_tests_properties(${group}.${CMAKE_MATCH_1} PROPERTIES LABELS cli TIMEOUT 900 ENVIRONMENT "${environment}")
+    set_tests_properties(${group}.${CMAKE_MATCH_1} PROPERTIES LABELS cli TIMEOUT 900 COST 10
+                                                               ENVIRONMENT "${environment}")
   endforeach()
 endforeach()

@@ -5,7 +5,7 @@ endif()
 
 set(host_tools ${CMAKE_COMMAND} ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR})
 add_test(NAME embedding.subdirectory COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/subdirectory.sh ${host_tools})
-set_tests_properties(embedding.subdirectory PROPERTIES LABELS embedding TIMEOUT 600)
+set_tests_properties(embedding.subdirectory PROPERTIES LABELS embedding TIMEOUT 600 COST 100)
 
 find_package(OpenMP QUIET COMPONENTS CXX)
 if(SPIKEMUX_MPI AND OpenMP_CXX_FOUND)
@@ -16,5 +16,5 @@ if(SPIKEMUX_MPI AND OpenMP_CXX_FOUND)
                                                    OpenMP::OpenMP_CXX)
   add_test(NAME embedding.installed
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed.sh ${host_tools} ${PROJECT_BINARY_DIR} ${MPIEXEC_EXECUTABLE})
-  set_tests_properties(embedding.installed PROPERTIES LABELS embedding TIMEOUT 600)
+  set_tests_properties(embedding.installed PROPERTIES LABELS embedding TIMEOUT 600 COST 100)
 endif()

@@ -13,6 +13,12 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
 unset PYTHONPATH SPIKEMUX_PROGRAM
+# With CMAKE_CXX_COMPILER_LAUNCHER=ccache, the second build finds the first one's objects: both sources lie side by
+# side in the scratch folder, and each is built inside itself.
+export TMPDIR=$scratch CCACHE_BASEDIR=$scratch SKBUILD_BUILD_DIR=build-wheel
+mkdir checkout
+git -C "$repository" ls-files -z --cached --others --exclude-standard |
+  tar -C "$repository" --null --files-from - --ignore-failed-read -c | tar -C checkout -x
 offline=(--quiet --no-index --no-build-isolation)
 
 install_and_run() {
@@ -41,6 +47,6 @@ PYTHON
   "$environment/bin/spikemux" compare "$environment/run" "$environment/reference"
 }
 
-"$python" -m pip wheel "${offline[@]}" --no-deps --wheel-dir wheels "$repository"
+"$python" -m pip wheel "${offline[@]}" --no-deps --wheel-dir wheels ./checkout
 install_and_run from-wheel wheels/spikemux-*.whl
 install_and_run from-git "git+file://$repository"
