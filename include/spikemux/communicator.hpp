@@ -61,15 +61,19 @@ struct Liveness {
 
 class Trace;
 
+/// For runs in which a machine can be replaced while its processes live: by machine, the number of the
+/// launcher that starts them, or 0 if that is not known. A number must be above those of the machine's
+/// earlier launchers, whose processes are then turned away. Without numbers, the last process to claim a rank
+/// has it.
+using Launchers = std::vector<std::uint64_t>;
+
 struct CommunicatorOptions {
   std::uint64_t run = 0;  ///< Carried by every frame.
   Routing routing = Routing::automatic;
   Duration timeout = std::chrono::seconds(300);       ///< For a peer that completes no round trip.
   Duration progress_timeout = std::chrono::hours(1);  ///< For one that answers but does not advance.
-  /// When this process was started, or the launcher that restarts it. Of two living processes with one rank,
-  /// the later keeps it.
-  std::chrono::system_clock::time_point started = std::chrono::system_clock::now();
-  Trace* trace = nullptr;  ///< Optional: records the exchanges. See trace.hpp.
+  Launchers launchers = {};                           ///< As this process's launcher knows them.
+  Trace* trace = nullptr;                             ///< Optional: records the exchanges. See trace.hpp.
 };
 
 /// Spike frames only, with headers and relaying.

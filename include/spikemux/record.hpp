@@ -59,5 +59,7 @@ struct StoredSteps {
 StoredSteps stored_steps(Disk& disk, const Path& folder);
 /// Short for stored_steps().saved.
 Step last_saved_step(Disk& disk, const Path& folder);
+/// No less than the number of any launcher that has worked on the folder; see Launchers.
+std::uint64_t newest_epoch(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

@@ -129,4 +129,8 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }
 
+Epoch newest_epoch(Disk& disk, const Path& folder) {
+  return checkpoint::newest_epochs_in(disk, folder).named;
+}
+
 }  // namespace spikemux

@@ -68,8 +68,8 @@ TEST(Epochs, AReplacedProcessThatWakesFailsAlone) {
 }
 
 TEST(Epochs, AProcessThatWasReplacedBeforeItJoinedFailsAlone) {
-  const CommunicatorOptions earlier{.started = std::chrono::system_clock::now() - 1s};
-  LiveRun run({8, 4});
+  const CommunicatorOptions earlier{.launchers = {5, 4, 5, 5}};
+  LiveRun run({8, 4}, {.launchers = {5, 5, 5, 5}});
   ASSERT_TRUE(run.advances());
   const Epoch epoch = run[0].epoch;
   LiveProcess sleeper(run.network, 2, earlier);
@@ -80,8 +80,8 @@ TEST(Epochs, AProcessThatWasReplacedBeforeItJoinedFailsAlone) {
 }
 
 TEST(Epochs, AReplacedLeaderTakesTheOthersOfItsLauncherWithIt) {
-  const CommunicatorOptions earlier{.timeout = 5s, .started = std::chrono::system_clock::now() - 1s};
-  LiveRun run({4, 2}, {}, {3});
+  const CommunicatorOptions earlier{.timeout = 5s, .launchers = {5, 4}};
+  LiveRun run({4, 2}, {.launchers = {5, 5}}, {3});
   const auto is_remote = [](Rank from, Rank to) { return from / 2 != to / 2; };
   ASSERT_TRUE(eventually([&] { return !run[0].group.liveness().waiting_for.empty(); }));
   run.network.cut(is_remote);
@@ -96,12 +96,13 @@ TEST(Epochs, AReplacedLeaderTakesTheOthersOfItsLauncherWithIt) {
 }
 
 TEST(Epochs, TheTimeoutOfAProcessThatNeverJoinedDoesNotEndALaterCommand) {
-  LiveRun run({2, 2}, {}, {0, 1});
-  LiveProcess sleeper(run.network, 1, {.timeout = 300ms, .started = {}});
+  LiveRun run({2, 2}, {.launchers = {5, 0}}, {0, 1});
+  LiveProcess sleeper(run.network, 1, {.timeout = 300ms, .launchers = {4, 4}});
   EXPECT_THROW(sleeper.finish(), PeerTimeout);
   run.start(0);
   std::this_thread::sleep_for(600ms);
   ASSERT_FALSE(run[0].group.liveness().failed);
+  run.options.launchers = {5, 5};
   run.start(1);
   EXPECT_TRUE(run.advances());
   run.finish();
@@ -125,19 +126,19 @@ TEST(Epochs, ADiskTellsASleeperThatItWasReplacedThoughNoProcessKnows) {
   run.finish();
 }
 
-/// The last of the many epochs of a job that was launched a minute ago.
+/// The last of the many epochs of a job with an earlier launcher.
 Epoch epoch_of_an_earlier_job() {
   FaultyNetwork network(make_machines(1, 1));
   FaultyNetwork::Port port(network, 0);
   const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
-  Communicator group(port, *scheduler, {.started = std::chrono::system_clock::now() - 1min});
+  Communicator group(port, *scheduler, {.launchers = {Epoch{1} << 40}});
   for (int recovery = 0; recovery < 20; ++recovery) group.join();
   return group.join();
 }
 
 TEST(Epochs, ADiskThatReturnsWithAnEpochThatAllOthersHadLostDismissesNobody) {
   const Epoch lost = epoch_of_an_earlier_job();
-  LiveRun run({2, 2});
+  LiveRun run({2, 2}, {.launchers = {Epoch{1} << 41, 1}});
   ASSERT_TRUE(run.advances());
   const Epoch first = run[1].epoch;
   run.start(0, lost);
@@ -147,13 +148,13 @@ TEST(Epochs, ADiskThatReturnsWithAnEpochThatAllOthersHadLostDismissesNobody) {
   run.finish();
 }
 
-TEST(Epochs, ASuccessorWhoseClockIsBehindTakesOverBeforeTheTimeout) {
-  LiveRun run({4, 4}, {.timeout = 3s});
+TEST(Epochs, ALaterLauncherTakesOverFromALivingOneAtOnce) {
+  LiveRun run({4, 4}, {.launchers = {5, 5, 5, 5}});
   ASSERT_TRUE(run.advances());
   const Epoch epoch = run[0].epoch;
-  run[2].port.set_isolated(true);
-  LiveProcess successor(run.network, 2, {.started = {}});
-  EXPECT_TRUE(eventually([&] { return successor.received_step > 0 || run[0].group.liveness().failed; }));
+  LiveProcess successor(run.network, 2, {.launchers = {0, 0, 6, 0}});
+  EXPECT_THAT([&] { run[2].finish(); }, ThrowsMessage<Fault>(HasSubstr("taken over rank 2")));
+  EXPECT_TRUE(eventually([&] { return successor.received_step > 0; }));
   EXPECT_GT(successor.epoch, epoch);
 }
 

@@ -104,8 +104,10 @@ class LiveRun {
   using Ranks = std::vector<Rank>;
 
   /// Starts all processes but the `absent`.
-  explicit LiveRun(Size size, const CommunicatorOptions& options = {}, const Ranks& absent = {})
-      : network(make_machines(size.processes, size.machines)), options_(options), processes_(size.processes) {
+  explicit LiveRun(Size size, const CommunicatorOptions& its_options = {}, const Ranks& absent = {})
+      : network(make_machines(size.processes, size.machines)),
+        options(its_options),
+        processes_(size.processes) {
     for (const Rank rank : all_but(absent)) start(rank);
   }
 
@@ -128,8 +130,7 @@ class LiveRun {
       old->port.set_isolated(true);
       processes_.push_back(std::move(processes_[rank]));
     }
-    options_.started = std::chrono::system_clock::now();
-    processes_[rank] = std::make_unique<LiveProcess>(network, rank, options_, newest_on_disk);
+    processes_[rank] = std::make_unique<LiveProcess>(network, rank, options, newest_on_disk);
     return old;
   }
 
@@ -171,9 +172,9 @@ class LiveRun {
   }
 
   FaultyNetwork network;
+  CommunicatorOptions options;  ///< For the next start.
 
  private:
-  CommunicatorOptions options_;
   std::vector<std::unique_ptr<LiveProcess>> processes_;  // by rank, then the replaced ones
 };
 

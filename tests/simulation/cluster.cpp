@@ -63,8 +63,8 @@ Plan Cluster::draw_plan() {
 }
 
 Cluster::Place Cluster::new_place() {
-  return {computers_++, has_shared_disk_ && !places_.empty() ? places_[0].volume : std::make_shared<Volume>(),
-          timeline_.now()};
+  return {computers_++,
+          has_shared_disk_ && !places_.empty() ? places_[0].volume : std::make_shared<Volume>()};
 }
 
 void Cluster::move_to(Machine machines) {
@@ -96,8 +96,18 @@ void Cluster::start_job(Duration delay) {
   current_.assign(machines().processes(), nullptr);
   starts_.assign(machines().processes(), 0);
   is_excused_ = false;
-  for (Place& where : places_) where.launched = timeline_.now();
+  for (Place& where : places_) where.launchers.assign(machines().count(), launcher_number(timeline_.now()));
   for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
+}
+
+// A launcher that comes alone hears of the others only from those that happen to answer.
+void Cluster::relaunch(Machine machine) {
+  Launchers known(machines().count());
+  for (Machine other = 0; other < known.size(); ++other) {
+    if (other != machine && chance_.one_in(2)) known[other] = place(other).launchers[other];
+  }
+  known[machine] = launcher_number(timeline_.now());
+  places_[machine].launchers = std::move(known);
 }
 
 void Cluster::start(Rank rank, Duration delay) {
@@ -107,7 +117,7 @@ void Cluster::start(Rank rank, Duration delay) {
     if (rank >= starts_.size() || starts_[rank] != number) return;
     const Place& where = place(machines().of(rank));
     current_[rank] = &all_processes_.emplace_back(around_, plans_.back(), last_step_, rank, where.computer,
-                                                  where.volume, where.launched);
+                                                  where.volume, where.launchers);
   });
 }
 
@@ -156,7 +166,7 @@ void Cluster::lose_power(Machine machine, Duration downtime) {
     start(rank, downtime);
   }
   Place& where = places_[machine];
-  where.launched = timeline_.now();
+  relaunch(machine);
   if (has_shared_disk_) return where.volume->lose_client(where.computer, chance_);
   where.volume->lose_power(&chance_);
 }
@@ -197,6 +207,7 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
   }
   around_.network.retire(place(machine).computer);
   places_[machine] = new_place();
+  relaunch(machine);
   if (!has_shared_disk_) change_disk(machine, {});
   for (const Rank rank : machines().ranks_on(machine)) start(rank, downtime);
 }
@@ -218,17 +229,19 @@ void Cluster::on_stage(Process& process, Stage stage) {
 }
 
 void Cluster::check_nothing_betrays(const Process& sleeper) {
-  if (sleeper.earlier_epochs.empty()) return;  // like any process with an old disk
+  const Epoch slept_after = sleeper.earlier_epochs.empty() ? 0 : sleeper.earlier_epochs.back();
+  const auto later = std::ranges::find_if(all_processes_, [&](const Process& it) { return &it == &sleeper; });
   const auto was_with_successor = [&](Epoch epoch) {
-    return epoch > sleeper.earlier_epochs.back() &&
-           std::any_of(all_processes_.begin(), all_processes_.end(), [&](const Process& other) {
+    return epoch > slept_after && std::any_of(later, all_processes_.end(), [&](const Process& other) {
              return other.rank == sleeper.rank && other.computer > sleeper.computer &&
                     (other.epoch == epoch || std::ranges::count(other.earlier_epochs, epoch) > 0);
            });
   };
   for (const Process& peer : all_processes_) {
     if (peer.epoch != sleeper.epoch) continue;
-    if ((peer.mark && was_with_successor(peer.mark->epoch)) ||
+    // A damaged mark has only its name, which tells nothing to a process that has never joined.
+    const bool mark_tells = peer.mark && (slept_after != 0 || !peer.volume->is_spoilt);
+    if ((mark_tells && was_with_successor(peer.mark->epoch)) ||
         (!peer.earlier_epochs.empty() && was_with_successor(peer.earlier_epochs.back()))) {
       timeline_.fail(fmt::format("resume: {} takes part, though {} or its disk knows its successor's epoch",
                                  sleeper.name, peer.name));

@@ -10,7 +10,7 @@ class Cluster {
   struct Place {
     Computer computer;
     std::shared_ptr<Volume> volume;
-    Duration launched{};  ///< When its present launcher was started.
+    Launchers launchers = {};  ///< As its present launcher knows them.
   };
 
   /// `on_stage` may strike with any of the calls below.
@@ -54,6 +54,7 @@ class Cluster {
   void move_to(Machine machines);
   Place new_place();
   void start_job(Duration delay);
+  void relaunch(Machine machine);
   void start(Rank rank, Duration delay);
   bool is_replaced(const Process& process) const;
   const Process* replaced_member_of(Epoch epoch) const;

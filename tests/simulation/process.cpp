@@ -16,7 +16,7 @@ Stage stage_of(DiskStep step) {
 }  // namespace
 
 Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank its_rank, Computer its_computer,
-                 std::shared_ptr<Volume> its_volume, Duration launched)
+                 std::shared_ptr<Volume> its_volume, Launchers launchers)
     : rank(its_rank),
       computer(its_computer),
       volume(std::move(its_volume)),
@@ -24,7 +24,7 @@ Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank it
       timeline_(around.timeline),
       plan_(plan),
       last_step_(last_step),
-      launched_(launched) {
+      launchers_(std::move(launchers)) {
   name = fmt::format("r{}@c{}", rank, computer);
   timeline_.start(*this, [this] { main(); });
 }
@@ -42,7 +42,7 @@ void Process::main() {
                                .routing = plan_.routing,
                                .timeout = peer_timeout,
                                .progress_timeout = progress_timeout,
-                               .started = std::chrono::system_clock::time_point(launched_)});
+                               .launchers = launchers_});
     try {
       simulate(communicator, *disk);
       status = result->finished ? 0 : 3;

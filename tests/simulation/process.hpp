@@ -39,6 +39,9 @@ struct Plan {
   Duration longest_compute;
 };
 
+/// That of a launcher which starts at this time.
+inline std::uint64_t launcher_number(Duration now) { return now.count() + 1; }
+
 class Process;
 
 /// All that is outside a process.
@@ -55,7 +58,7 @@ struct Surroundings {
 class Process final : public Actor, HostWitness, RunObserver {
  public:
   Process(Surroundings& around, const Plan& plan, Step last_step, Rank rank, Computer computer,
-          std::shared_ptr<Volume> volume, Duration launched);
+          std::shared_ptr<Volume> volume, Launchers launchers);
 
   void kill(bool lost_power);
   bool is_alive() const { return !is_dead && !exit_status; }
@@ -113,7 +116,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   Timeline& timeline_;
   const Plan& plan_;
   Step last_step_;
-  Duration launched_;
+  Launchers launchers_;
   const Communicator* in_run_ = nullptr;
   Step received_before_last_ = 0;
   Step received_ = 0;

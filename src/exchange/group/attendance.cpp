@@ -5,54 +5,35 @@
 #include "spikemux/digest.hpp"
 
 namespace spikemux::group {
-namespace {
 
-Bytes encode(const RollCall& roll) {
+Bytes seal_attendance(Epoch epoch, const Launchers& launchers) {
   Bytes bytes;
   ByteWriter output(bytes);
-  for (const Attendance* attendance : {&roll.present, &roll.newest}) {
-    output.put(attendance->epoch);
-    output.array(attendance->started);
-  }
-  return bytes;
-}
-
-RollCall decode(ByteView bytes) {
-  ByteReader input(bytes);
-  const auto next = [&] { return Attendance{input.get<Epoch>(), input.array<std::int64_t>()}; };
-  return {next(), next()};
-}
-
-}  // namespace
-
-Bytes Attendance::seal() const {
-  Bytes bytes;
-  ByteWriter output(bytes);
-  for (const std::int64_t time : started) output.put(time);
+  for (const std::uint64_t number : launchers) output.put(number);
   output.put(checksum(bytes, epoch));
   return bytes;
 }
 
-Attendance Attendance::unseal(Epoch epoch, Machine machines, ByteView sealed) {
-  if (sealed.size() != machines * sizeof(std::int64_t) + sizeof(Digest)) return {epoch};
-  Attendance attendance{epoch};
+Launchers unseal_attendance(Epoch epoch, Machine machines, ByteView sealed) {
+  if (sealed.size() != machines * sizeof(std::uint64_t) + sizeof(Digest)) return {};
+  Launchers launchers;
   ByteReader input(sealed);
-  while (attendance.started.size() < machines) attendance.started.push_back(input.get<std::int64_t>());
-  return std::ranges::equal(attendance.seal(), sealed) ? attendance : Attendance{epoch};
+  while (launchers.size() < machines) launchers.push_back(input.get<std::uint64_t>());
+  return std::ranges::equal(seal_attendance(epoch, launchers), sealed) ? launchers : Launchers();
 }
 
-RollCall call_roll(Communicator& communicator, Epoch epoch, std::int64_t started, const Attendance& known) {
-  const Machines& machines = communicator.machines();
-  RollCall own{{epoch, std::vector<std::int64_t>(machines.count())}, known};
-  own.present.started[machines.of(communicator.rank())] = std::max<std::int64_t>(started, 0);
-  return decode(communicator.all_reduce(Channel::main, encode(own), [](Bytes& total, ByteView part) {
-    RollCall sum = decode(total);
-    const RollCall other = decode(part);
-    std::vector<std::int64_t>& times = sum.present.started;
-    for (std::size_t i = 0; i < times.size(); ++i) times[i] = std::max(times[i], other.present.started.at(i));
-    sum.newest = std::max(sum.newest, other.newest);
-    total = encode(sum);
-  }));
+RollCall call_roll(Communicator& communicator, const RollCall& remembered, const RollCall& stored) {
+  const Machine machines = communicator.machines().count();
+  std::vector<std::uint64_t> highest(machines + 2);  // the launchers, the newest epoch, the newest attended
+  const auto raise = [&](std::size_t i, std::uint64_t value) { highest[i] = std::max(highest[i], value); };
+  for (const RollCall* known : {&remembered, &stored}) {
+    for (std::size_t i = 0; i < known->launchers.size(); ++i) raise(i, known->launchers[i]);
+    raise(machines, known->newest);
+    raise(machines + 1, known->is_attended ? known->newest : 0);
+  }
+  highest = all_reduce(communicator, Channel::main, highest, Reduction::max);
+  return {
+      {highest.begin(), highest.begin() + machines}, highest[machines], highest[machines] == highest.back()};
 }
 
 }  // namespace spikemux::group

@@ -1,36 +1,25 @@
-// Whose launchers took part in an epoch. That tells a replaced process from one for which another stood in.
+// Whose launchers took part in an epoch. Processes and disks keep that, so that a replaced one is known.
 #pragma once
 
-#include <optional>
-#include <tuple>
 #include <vector>
 
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::group {
 
-struct Attendance {
-  Epoch epoch = 0;
-  std::vector<std::int64_t> started = {};  ///< By machine, in nanoseconds. Empty if not known.
+/// With a checksum, for a disk.
+Bytes seal_attendance(Epoch epoch, const Launchers& launchers);
+/// Empty if `sealed` is damaged, or not of this epoch and number of machines.
+Launchers unseal_attendance(Epoch epoch, Machine machines, ByteView sealed);
 
-  std::optional<std::int64_t> launcher_of(Machine machine) const {
-    return machine < started.size() ? std::optional(started[machine]) : std::nullopt;
-  }
-  /// With a checksum, for a disk.
-  Bytes seal() const;
-  /// Without launchers if `sealed` is damaged, or not of this epoch and number of machines.
-  static Attendance unseal(Epoch epoch, Machine machines, ByteView sealed);
-  friend bool operator<(const Attendance& a, const Attendance& b) {
-    return std::tie(a.epoch, a.started) < std::tie(b.epoch, b.started);
-  }
-};
-
+/// All that any process or disk knows.
 struct RollCall {
-  Attendance present;
-  Attendance newest;  ///< Of the epochs that any process or disk knows.
+  Launchers launchers;
+  Epoch newest = 0;          ///< Of the epochs that all ranks have worked in.
+  bool is_attended = false;  ///< Whether `launchers` covers that one.
 };
 
-/// Collective, in the entered `epoch`.
-RollCall call_roll(Communicator& communicator, Epoch epoch, std::int64_t started, const Attendance& known);
+/// Collective. Each process gives what it remembers, and what its disk shows.
+RollCall call_roll(Communicator& communicator, const RollCall& remembered, const RollCall& stored);
 
 }  // namespace spikemux::group

@@ -26,31 +26,32 @@ Scheduler& Communicator::scheduler() const { return impl_->member.scheduler(); }
 Liveness Communicator::liveness() const { return impl_->member.liveness(); }
 Traffic Communicator::traffic() const { return impl_->member.traffic(); }
 void Communicator::share_saved_step(Step step) { impl_->member.share_saved_step(step); }
-Bytes Communicator::attendance() const { return impl_->last_joined.seal(); }
+Bytes Communicator::attendance() const { return impl_->attendance; }
 void Communicator::end_epoch() { impl_->member.end_epoch(); }
 void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
 Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView its_attendance) {
   group::Member& member = impl_->member;
-  const std::int64_t started = Duration(member.options().started.time_since_epoch()).count();
-  const group::Attendance known = std::max(
-      impl_->last_joined, group::Attendance::unseal(newest_begun, machines().count(), its_attendance));
+  group::RollCall stored{group::unseal_attendance(newest_begun, machines().count(), its_attendance),
+                         newest_begun};
+  stored.is_attended = !stored.launchers.empty();
   for (Epoch floor = newest_on_disk;;) {
     try {
-      const auto [present, newest] = group::call_roll(*this, member.enter(floor), started, known);
-      member.consent(newest.epoch, newest.launcher_of(machines().of(rank())));
-      // The disks may have lost later epochs, and one that returns must not seem a successor's. Only rank 0
-      // proposes for this, and only now, or each machine that starts late would flood an epoch of its own.
-      const auto last_start = static_cast<Epoch>(std::ranges::max(present.started));
-      if (rank() == 0 && present.epoch <= last_start) {
-        floor = last_start;
+      const Epoch epoch = member.enter(floor);
+      const group::RollCall roll = group::call_roll(*this, member.remembered(), stored);
+      member.consent(roll);
+      // So a launcher can take its number from any epoch, and epochs that all disks have lost stay earlier
+      // ones. Only rank 0 proposes for this, and only now, or each machine that starts late would flood its
+      // own.
+      if (rank() == 0 && epoch <= std::ranges::max(roll.launchers)) {
+        floor = std::ranges::max(roll.launchers);
         continue;
       }
       barrier(Channel::main);  // all have consented
-      member.confirm_joined();
-      impl_->last_joined = present;
-      return present.epoch;
+      member.confirm_joined(roll.launchers);
+      impl_->attendance = group::seal_attendance(epoch, roll.launchers);
+      return epoch;
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.
     }

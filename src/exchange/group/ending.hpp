@@ -10,16 +10,13 @@ namespace spikemux::group {
 
 class Ending {
  public:
-  Ending(Roster& roster, Scheduler& scheduler, Duration timeout)
-      : roster_(roster), scheduler_(scheduler), timeout_(timeout) {}
+  explicit Ending(Roster& roster) : roster_(roster) {}
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   /// Tells `others` once, and the neighbours until they confirm it, unless they are `silent`.
   void declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent);
-  /// Whether to take over a peer's verdict now. It may come from a process that slept and was replaced.
-  bool believes(Rank from, const Verdict& verdict);
-  /// A verdict that was in doubt and no longer is.
-  std::optional<Verdict> on_tick(Duration elapsed);
+  /// Whether to take over a peer's verdict. It may be that of an earlier command, or of a replaced process.
+  bool believes(Rank from, const Verdict& verdict) const;
   /// After declare(): `from` has a verdict too.
   void on_verdict(Rank from, bool wants_reply);
   void tell(Rank to, bool wants_reply = true);
@@ -28,20 +25,8 @@ class Ending {
   const std::set<Rank>& unconfirmed() const { return unconfirmed_; }
 
  private:
-  struct Doubt {
-    Rank from;
-    Incarnation incarnation;
-    Verdict verdict;
-    Duration until;  // this process is that old
-  };
-
   Roster& roster_;
-  Scheduler& scheduler_;
-  Duration timeout_;
-  Duration age_{};
-  std::optional<Doubt> doubt_;
   std::optional<Verdict> verdict_;
-  TimePoint made_;  // the verdict
   std::set<Rank> unconfirmed_;
 };
 

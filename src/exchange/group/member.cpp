@@ -32,7 +32,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, scheduler, transport.machines(), options),
-      ending_(roster_, scheduler, options.timeout),
+      ending_(roster_),
       pump_(transport, scheduler, *this) {
   roster_.repeat_greetings();
   if (layout_.size() > 1) pump_.start();
@@ -50,17 +50,22 @@ Epoch Member::enter(Epoch floor) {
   return roster_.entered();
 }
 
-void Member::consent(Epoch newest_known, std::optional<std::int64_t> its_launcher) {
+RollCall Member::remembered() const {
   const Pump::Lock lock = pump_.lock();
-  if (roster_.has_missed(newest_known, its_launcher)) return give_way("an epoch that began without this one");
+  return {roster_.launchers(), roster_.joined(), true};
+}
+
+void Member::consent(const RollCall& roll) {
+  const Pump::Lock lock = pump_.lock();
+  if (roster_.is_replaced(roll)) return give_way("an epoch that began without this one");
   roster_.consent();
 }
 
-void Member::confirm_joined() {
+void Member::confirm_joined(const Launchers& launchers) {
   const Pump::Lock lock = pump_.lock();
   if (roster_.epoch() != roster_.entered()) throw EpochEnded("the epoch ended as it began");
   if (failure_) std::rethrow_exception(failure_);
-  roster_.confirm_joined();
+  roster_.confirm_joined(launchers);
 }
 
 void Member::end_epoch() {
@@ -297,11 +302,9 @@ void Member::time_out(const Watch::Expiry& expiry) {
 
 void Member::on_tick(Duration elapsed) {
   if (failure_) return;
-  if (std::optional<Verdict> verdict = ending_.on_tick(elapsed)) declare(std::move(*verdict));
   since_repeat_ += elapsed;
   if (since_repeat_ >= Watch::probe_period) {
     since_repeat_ = {};
-    roster_.age_claims(Watch::probe_period);
     roster_.repeat_greetings();
     ending_.repeat();
     if (!ending_.verdict()) streams_.query_overdue(watch_.is_suspicious() ? 0 : ack_patience);

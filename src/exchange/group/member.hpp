@@ -3,7 +3,6 @@
 
 #include <span>
 
-#include "exchange/group/attendance.hpp"
 #include "exchange/group/ending.hpp"
 #include "exchange/group/plan.hpp"
 #include "exchange/group/pump.hpp"
@@ -28,10 +27,11 @@ class Member final : Pump::Client, Roster::Listener {
   /// Makes all calls belong to an epoch that is later than `floor` and that this process has not joined.
   /// Returns it.
   Epoch enter(Epoch floor);
-  /// After a collective in the entered epoch. Fails this process instead if it slept through `newest_known`.
-  void consent(Epoch newest_known, std::optional<std::int64_t> its_launcher);
-  /// After another, which showed that all have consented.
-  void confirm_joined();
+  RollCall remembered() const;
+  /// After the entered epoch's roll call. Fails this process instead if that shows it to have been replaced.
+  void consent(const RollCall& roll);
+  /// After a barrier, which showed that all have consented.
+  void confirm_joined(const Launchers& launchers);
   void end_epoch();
   void allow_departures();
   /// After a barrier that showed that all are leaving. Returns when the neighbours know, or seem gone.
@@ -120,7 +120,7 @@ class Communicator::Impl {
   Impl(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
       : member(transport, scheduler, options) {}
   group::Member member;
-  group::Attendance last_joined;
+  Bytes attendance;  // of the last join
 };
 
 }  // namespace spikemux

@@ -7,20 +7,12 @@
 namespace spikemux::group {
 namespace {
 
-/// An epoch is a counter above this many random bits. Read as a time in nanoseconds, each count is 17 ms.
+/// An epoch is a counter above this many random bits.
 constexpr unsigned epoch_random_bits = 24;
 /// A greeting, a challenge, its answer and the confirmation.
 constexpr std::uint64_t handshake_replies = 3;
-constexpr std::size_t outcasts_per_rank = 16;
-constexpr Duration longest_claim_wait = std::chrono::seconds(30);
 /// Above all that streams leave with the transport, so only a peer that has long read nothing reaches it.
 constexpr std::size_t hopeless_backlog_bytes = 4 << 20;
-
-Header header_of(Kind kind) {
-  Header header;
-  header.kind = kind;
-  return header;
-}
 
 }  // namespace
 
@@ -30,12 +22,13 @@ Roster::Roster(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       scheduler_(scheduler),
       listener_(listener),
       run_(options.run),
-      started_(Duration(options.started.time_since_epoch()).count()),
-      claims_wait_(std::min(options.timeout / 2, longest_claim_wait)),
+      launchers_(options.launchers),
       rank_(transport.rank()),
       incarnation_(std::max<Incarnation>(1, static_cast<Incarnation>(mix(scheduler.random())))),
       neighbours_(std::move(neighbours)),
       peers_(transport.machines().processes()) {
+  if (launchers_.empty()) launchers_.resize(transport.machines().count());
+  if (launchers_.size() != transport.machines().count()) throw UsageError("each machine has one launcher");
   for (const Rank neighbour : neighbours_) peers_[neighbour].is_neighbour = true;
 }
 
@@ -59,15 +52,21 @@ void Roster::enter(Epoch floor) {
   entered_ = epoch_;
 }
 
-bool Roster::has_missed(Epoch epoch, std::optional<std::int64_t> its_launcher) const {
-  if (joined_ == 0 || epoch <= joined_ || std::ranges::count(consents_, epoch) > 0) return false;
-  // An earlier launcher was a sleeper that stood in for this one.
-  if (its_launcher) return *its_launcher > started_;
-  // A successor's epoch has a higher counter. One with the same was on a disk that the last join did not see.
-  return epoch >> epoch_random_bits > joined_ >> epoch_random_bits;
+bool Roster::is_among(const Launchers& launchers) const {
+  return machine() < launchers.size() && launchers[machine()] >= launcher();
 }
 
-void Roster::confirm_joined() {
+bool Roster::is_replaced(const RollCall& roll) const {
+  if (launcher() != 0 && roll.launchers[machine()] > launcher()) return true;
+  if (launcher() != 0 && roll.is_attended) return false;
+  // Without numbers, only an epoch that this process has missed shows a successor. One with the same counter
+  // as its own last was on a disk that the last join did not see.
+  return joined_ != 0 && roll.newest >> epoch_random_bits > joined_ >> epoch_random_bits &&
+         std::ranges::count(consents_, roll.newest) == 0;
+}
+
+void Roster::confirm_joined(const Launchers& launchers) {
+  if (launcher() != 0) launchers_ = launchers;
   joined_ = epoch_;
   consents_.clear();
   for (Rank rank = 0; rank < peers_.size(); ++rank) {  // those that asked too early
@@ -80,19 +79,18 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
   const std::optional<Message> message = unseal(bytes, run_, from, rank_);
   if (!message) return std::nullopt;
   const Header& header = message->header;
-  if (header.kind == Kind::knock) transmit(from, 0, header_of(Kind::answer), {});
+  if (header.kind == Kind::knock) transmit(from, 0, Header{.kind = Kind::answer}, {});
   if (header.kind >= Kind::knock) return header.kind == Kind::answer ? message : std::nullopt;
   const bool from_known = header.from == peers_[from].incarnation;
-  if (from_known) refute_claim(from);
 
-  if (!from_known && is_outcast(from, header.from)) {
-    if (header.kind != Kind::dismissal) transmit(from, header.from, header_of(Kind::dismissal), {});
+  if (is_outdated(from, *message)) {
+    if (header.kind != Kind::dismissal) transmit(from, header.from, Header{.kind = Kind::dismissal}, {});
+  } else if (header.kind == Kind::dismissal) {
+    if (header.to == incarnation_) listener_.on_dismissal(from);
   } else if (header.kind == Kind::hello) {
     on_hello(from, header, ByteReader(message->payload).get<Hello>());
   } else if (!from_known || header.to != incarnation_) {
     greet_once(from, header.from);
-  } else if (header.kind == Kind::dismissal) {
-    if (is_neighbour(from)) listener_.on_dismissal(from);
   } else {
     hear(from, header.epoch);
     if (header.epoch != epoch_) greet_once(from, header.from);
@@ -103,6 +101,14 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
     return message;
   }
   return std::nullopt;
+}
+
+bool Roster::is_outdated(Rank from, const Message& message) const {
+  const Peer& holder = peers_[from];
+  const std::uint64_t newest = std::max(holder.launcher, launchers_[transport_.machines().of(from)]);
+  if (message.header.from == holder.incarnation) return holder.launcher < newest;
+  if (outcasts_.contains({from, message.header.from})) return true;
+  return message.header.kind == Kind::hello && ByteReader(message.payload).get<Hello>().launcher < newest;
 }
 
 void Roster::hear(Rank from, Epoch epoch) {
@@ -140,60 +146,24 @@ void Roster::on_hello(Rank from, const Header& header, const Hello& hello) {
 void Roster::consider(Rank from, const Header& header, const Hello& hello) {
   const Peer& holder = peers_[from];
   if (!knows(from)) return admit(from, header, hello);
-  const bool is_older = hello.started < holder.started;
   // By naming the holder, a stranger shows that it was alive after that one was admitted.
   const bool names_holder = hello.replaces == holder.incarnation;
   if (!holder.is_neighbour) {
-    const auto is_member = [&](Epoch joined) { return joined != 0 && joined == epoch_; };
     // A member's neighbours would end the epoch for its successor, but they may all be missing.
-    const bool is_successor = names_holder && !is_older && hello.joined == 0;
-    if (is_member(holder.joined) ? is_successor : !is_older || is_member(hello.joined))
-      admit(from, header, hello);
-    return;
+    const bool is_member = holder.joined != 0 && holder.joined == epoch_;
+    if (!is_member || (names_holder && hello.joined == 0)) admit(from, header, hello);
+  } else if (names_holder) {
+    outcasts_.emplace(from, holder.incarnation);
+    admit(from, header, hello);
+    propose(header.epoch);
   }
-  // A successor whose clock is behind has joined nothing yet.
-  if (is_older && hello.joined != 0) return cast_out(from, header.from);
-  if (is_older && !has_outwaited_holder(from, header.from)) return;
-  if (!names_holder) return;
-  cast_out(from, holder.incarnation);
-  admit(from, header, hello);
-  propose(header.epoch);
-}
-
-// One that seems older has slept while it was replaced, or else its machine's clock is behind. So it gets the
-// rank only if the holder stays silent for long.
-bool Roster::has_outwaited_holder(Rank from, Incarnation claimant) {
-  Claim& claim = claims_[from];
-  if (claim.by != claimant) claim = {claimant};
-  peers_[from].heard = false;  // so it is greeted until it answers
-  return claim.age >= claims_wait_;
-}
-
-void Roster::age_claims(Duration elapsed) {
-  for (auto& [rank, claim] : claims_) claim.age += elapsed;
-}
-
-void Roster::refute_claim(Rank rank) {
-  if (const auto claim = claims_.extract(rank)) cast_out(rank, claim.mapped().by);
 }
 
 void Roster::admit(Rank from, const Header& header, const Hello& hello) {
   peers_[from] = {.incarnation = header.from,
                   .is_neighbour = is_neighbour(from),
                   .joined = hello.joined,
-                  .started = hello.started};
-  claims_.erase(from);
-}
-
-void Roster::cast_out(Rank rank, Incarnation incarnation) {
-  std::vector<Incarnation>& outcasts = outcasts_[rank];
-  if (outcasts.size() == outcasts_per_rank) outcasts.erase(outcasts.begin());
-  outcasts.push_back(incarnation);
-}
-
-bool Roster::is_outcast(Rank from, Incarnation incarnation) const {
-  const auto found = outcasts_.find(from);
-  return found != outcasts_.end() && std::count(found->second.begin(), found->second.end(), incarnation) > 0;
+                  .launcher = hello.launcher};
 }
 
 void Roster::post(Rank to, Header header, ByteView payload) {
@@ -204,15 +174,14 @@ void Roster::post(Rank to, Header header, ByteView payload) {
   }
 }
 
-void Roster::post(Rank to, Kind kind, ByteView payload) { post(to, header_of(kind), payload); }
+void Roster::post(Rank to, Kind kind, ByteView payload) { post(to, Header{.kind = kind}, payload); }
 
-bool Roster::shares_machine(Rank rank) const {
-  return transport_.machines().of(rank) == transport_.machines().of(rank_);
-}
+bool Roster::shares_machine(Rank rank) const { return transport_.machines().of(rank) == machine(); }
 
 void Roster::dismiss_siblings() {
   for (const Rank rank : neighbours_) {
-    if (shares_machine(rank) && peers_[rank].started == started_) post(rank, Kind::dismissal, {});
+    if (shares_machine(rank) && launcher() != 0 && peers_[rank].launcher == launcher())
+      post(rank, Kind::dismissal, {});
   }
 }
 
@@ -234,8 +203,8 @@ void Roster::greet_once(Rank to, Incarnation incarnation) {
 }
 
 void Roster::greet(Rank to, Incarnation incarnation, std::uint64_t replies, Incarnation replaces) {
-  const Hello hello{joined_, started_, peers_[to].incarnation, replaces, replies};
-  transmit(to, incarnation, header_of(Kind::hello), bytes_of(hello));
+  const Hello hello{joined_, launcher(), peers_[to].incarnation, replaces, replies};
+  transmit(to, incarnation, Header{.kind = Kind::hello}, bytes_of(hello));
 }
 
 void Roster::transmit(Rank to, Incarnation incarnation, Header header, ByteView payload) {

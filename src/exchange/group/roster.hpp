@@ -1,14 +1,16 @@
 // Which start of each rank's process counts, and which epoch the group is in or trying to begin.
 //
-// The largest epoch that anyone has proposed floods along the neighbours, so there is no master. A process
-// proposes a new one when a neighbour is replaced. Joining takes a message over every link between
+// Nothing else decides who has a rank: of two processes, the one with the later launcher, or else the
+// newcomer. The largest epoch that anyone has proposed floods along the neighbours, so there is no master. A
+// process proposes a new one when a neighbour is replaced. Joining takes a message over every link between
 // neighbours, so they know each other for certain. Any other peer counts only once it says that it has joined
 // the epoch.
 #pragma once
 
-#include <map>
+#include <set>
 #include <vector>
 
+#include "exchange/group/attendance.hpp"
 #include "exchange/group/wire.hpp"
 
 namespace spikemux::group {
@@ -33,7 +35,10 @@ class Roster {
   Epoch entered() const { return entered_; }
   /// The last epoch that all processes, this one among them, were known to have entered. 0 at first.
   Epoch joined() const { return joined_; }
-  Incarnation incarnation_of(Rank peer) const { return peers_[peer].incarnation; }
+  /// Those that this process was started with, or that it last joined with.
+  const Launchers& launchers() const { return launchers_; }
+  /// Whether this process's launcher is one of these, or earlier.
+  bool is_among(const Launchers& launchers) const;
   bool shares_machine(Rank rank) const;
   bool is_neighbour(Rank peer) const { return peers_[peer].is_neighbour; }
   bool is_vacant(Rank peer) const { return transport_.is_vacant(peer); }
@@ -50,10 +55,8 @@ class Roster {
   /// From here on others may join the entered epoch. Entering is not enough: a sleeper that wakes can still
   /// hear of its successor's epoch.
   void consent() { consents_.push_back(entered_); }
-  /// Whether a successor had this rank in `epoch`, to which all ranks consented. `its_launcher` is when that
-  /// epoch's launcher of this machine was started, if that is known.
-  bool has_missed(Epoch epoch, std::optional<std::int64_t> its_launcher) const;
-  void confirm_joined();
+  bool is_replaced(const RollCall& roll) const;
+  void confirm_joined(const Launchers& launchers);
 
   /// Handles greetings, and returns any other message if it is whole, and from and for the right process.
   std::optional<Message> screen(Rank from, ByteView bytes);
@@ -68,7 +71,6 @@ class Roster {
   void on_link(Rank peer);
   /// Greets again the neighbours that have not been heard in this epoch.
   void repeat_greetings();
-  void age_claims(Duration elapsed);
 
  private:
   struct Peer {
@@ -77,24 +79,16 @@ class Roster {
     bool heard = false;    // in this epoch
     bool greeted = false;  // since the last repeat_greetings(), which bounds unprompted greetings
     Epoch joined = 0;
-    std::int64_t started = 0;
+    std::uint64_t launcher = 0;
   };
 
-  /// To a neighbour's rank, by a process that seems older than the one that holds it.
-  struct Claim {
-    Incarnation by = 0;
-    Duration age{};
-  };
-
+  Machine machine() const { return transport_.machines().of(rank_); }
+  std::uint64_t launcher() const { return launchers_[machine()]; }
   bool knows(Rank peer) const { return peers_[peer].incarnation != 0; }
   void on_hello(Rank from, const Header& header, const Hello& hello);
   void consider(Rank from, const Header& header, const Hello& hello);
-  bool has_outwaited_holder(Rank from, Incarnation claimant);
-  void refute_claim(Rank rank);
   void admit(Rank from, const Header& header, const Hello& hello);
-
-  void cast_out(Rank rank, Incarnation incarnation);
-  bool is_outcast(Rank from, Incarnation incarnation) const;
+  bool is_outdated(Rank from, const Message& message) const;
   void hear(Rank from, Epoch epoch);
   void adopt(Epoch epoch);
   void greet_once(Rank to, Incarnation incarnation);
@@ -105,14 +99,12 @@ class Roster {
   Scheduler& scheduler_;
   Listener& listener_;
   std::uint64_t run_;
-  std::int64_t started_;
-  Duration claims_wait_;
+  Launchers launchers_;
   Rank rank_;
   Incarnation incarnation_;
   std::vector<Rank> neighbours_;
   std::vector<Peer> peers_;
-  std::map<Rank, std::vector<Incarnation>> outcasts_;
-  std::map<Rank, Claim> claims_;
+  std::set<std::pair<Rank, Incarnation>> outcasts_;  // neighbours that were replaced
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;

@@ -69,9 +69,9 @@ Bytes encode(const Verdict& verdict) {
   writer.put(verdict.code);
   writer.array(verdict.missing);
   writer.array(verdict.reason);
+  writer.array(verdict.launchers);
   writer.put(verdict.joined);
   writer.varint(verdict.wants_reply);
-  writer.put(static_cast<std::uint32_t>(verdict.age / std::chrono::milliseconds(1)));
   return bytes;
 }
 
@@ -83,12 +83,12 @@ Verdict decode_verdict(ByteView bytes, Rank size) {
   verdict.code = reader.get<std::int32_t>();
   verdict.missing = reader.array<Rank>();
   verdict.reason = reader.text();
+  verdict.launchers = reader.array<std::uint64_t>();
   verdict.joined = reader.get<Epoch>();
   verdict.wants_reply = reader.varint() != 0;
   if (verdict.cause > Verdict::Cause::timed_out) throw FormatError("a verdict has an unknown cause");
   check_rank(verdict.origin, size);
   for (const Rank rank : verdict.missing) check_rank(rank, size);
-  verdict.age = std::chrono::milliseconds(reader.get<std::uint32_t>());
   return verdict;
 }
 

@@ -73,8 +73,8 @@ ByteView seal(Header& header, ByteView payload, Rank from, Rank to);
 std::optional<Message> unseal(ByteView bytes, std::uint64_t run, Rank from, Rank to);
 
 struct Hello {
-  Epoch joined = 0;          ///< The last epoch that the sender was a member of.
-  std::int64_t started = 0;  ///< CommunicatorOptions::started, in nanoseconds.
+  Epoch joined = 0;  ///< The last epoch that the sender was a member of.
+  std::uint64_t launcher = 0;
   Incarnation holds = 0;     ///< Whom the sender takes for the receiver's rank.
   Incarnation replaces = 0;  ///< The `holds` of the hello that this one answers.
   std::uint64_t replies_left = 0;
@@ -99,10 +99,10 @@ struct Verdict {
   std::int32_t code = 0;
   std::vector<Rank> missing;
   std::string reason;
+  Launchers launchers = {};  ///< Those that its origin had started or run with.
   // Of the process that passes it on.
   Epoch joined = 0;
   bool wants_reply = false;
-  Duration age{};  ///< Since its origin made it.
 };
 
 Bytes encode(const Status& status);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/folder/manifest.hpp"
+#include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {
 
@@ -11,6 +12,7 @@ struct Job {
   Settings settings;
   sim::Model model;
   double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
+  Launchers launchers = {};
 };
 
 }  // namespace spikemux::launch

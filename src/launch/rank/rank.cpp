@@ -32,7 +32,7 @@ class RankRun {
         context_(context),
         communicator_(context.transport, *scheduler_,
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
-                       job.settings.progress_timeout, context.started,
+                       job.settings.progress_timeout, job.launchers,
                        job.settings.traced_intervals > 0 ? &trace_ : nullptr}),
         monitor_(communicator_, job.folder, context.status, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),

@@ -14,8 +14,6 @@ struct RankContext {
   Rank core_share = 0;  ///< Which of the ranks that `cores` provides for this is.
   bool shows_progress = false;
   Monitor::EndNow end_now;
-  std::chrono::system_clock::time_point started =
-      std::chrono::system_clock::now();  ///< See CommunicatorOptions.
 };
 
 /// An error ends the run on all processes, and becomes the outcome.

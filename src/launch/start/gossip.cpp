@@ -55,6 +55,18 @@ Gossip::Gossip(Transport& transport, Path folder, std::optional<Manifest> held, 
   view_.newest = without_files(held);
   view_.origin = transport.rank();
   view_.held = std::move(held);
+  view_.launchers.resize(transport.machines().processes());
+  known_since_.assign(view_.launchers.size(), began_);
+}
+
+void Gossip::outnumber_predecessors(Epoch newest_on_disk) {
+  view_.newest_epoch = std::max(view_.newest_epoch, newest_on_disk);
+  std::uint64_t& highest = view_.launchers[transport_.rank()];
+  if (has_successor_) highest = number_;  // and the ranks will be turned away
+  if (has_successor_ || (number_ == highest && number_ > view_.newest_epoch)) return;
+  const std::uint64_t now = Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+  number_ = highest = std::max({now, highest + 1, view_.newest_epoch + 1});
+  changed_ = true;
 }
 
 bool Gossip::turn(Duration limit) {
@@ -143,6 +155,9 @@ void Gossip::tell(Rank peer) {
   writer.varint(view_.stop ? 1 : 0);
   put_manifest(writer, view_.held);
   writer.array(view_.objection);
+  writer.array(view_.launchers);
+  writer.put(view_.newest_epoch);
+  writer.put(Duration(std::chrono::steady_clock::now() - known_since_[peer]));
   send(peer, view_message, message);
 }
 
@@ -164,9 +179,17 @@ void Gossip::tell_neighbours_if_changed() {
 }
 
 void Gossip::hear(Rank from, ByteReader message) {
-  View theirs{
-      message.array<std::uint8_t>(), get_manifest(message), message.get<Rank>(), message.varint() != 0,
-      message.varint() != 0,         get_manifest(message), message.text()};
+  View theirs{message.array<std::uint8_t>(),
+              get_manifest(message),
+              message.get<Rank>(),
+              message.varint() != 0,
+              message.varint() != 0,
+              get_manifest(message),
+              message.text(),
+              message.array<std::uint64_t>(),
+              message.get<Epoch>(),
+              message.get<Duration>()};
+  if (theirs.launchers.size() != view_.launchers.size()) return;
   if (theirs.heard.size() != view_.heard.size() || theirs.origin >= transport_.machines().processes()) return;
   if (theirs.objection.empty()) {
     merge(theirs);
@@ -179,6 +202,15 @@ void Gossip::hear(Rank from, ByteReader message) {
 }
 
 void Gossip::merge(const View& theirs) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  // A predecessor was known before this member began. One that slept through its replacement is older.
+  has_successor_ |= theirs.settled && theirs.launchers[transport_.rank()] > number_ &&
+                    theirs.knows_receiver_for < now - began_;
+  for (std::size_t i = 0; i < view_.launchers.size(); ++i) {
+    if (theirs.launchers[i] > view_.launchers[i]) known_since_[i] = now;
+    view_.launchers[i] = std::max(view_.launchers[i], theirs.launchers[i]);
+  }
+  view_.newest_epoch = std::max(view_.newest_epoch, theirs.newest_epoch);
   if (view_.settled) return;
   for (std::size_t i = 0; i < view_.heard.size(); ++i) {
     has_grown_ |= (theirs.heard[i] & ~view_.heard[i]) != 0;

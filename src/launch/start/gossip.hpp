@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "launch/folder/manifest.hpp"
-#include "spikemux/transport.hpp"
+#include "spikemux/communicator.hpp"
 
 namespace spikemux::launch {
 
@@ -35,6 +35,12 @@ class Gossip final : private Receiver {
   /// The neighbours that are not yet settled with a copy of the model.
   std::vector<Rank> unready_neighbours() const;
 
+  const Launchers& launchers() const { return view_.launchers; }
+  /// For a member that has been through the gossip before.
+  void recall(Launchers launchers) { view_.launchers = std::move(launchers); }
+  /// Gives this member a number above its predecessors', as far as is known. The clock is only a hint.
+  void outnumber_predecessors(Epoch newest_on_disk = 0);
+
   void settle(Manifest manifest);
   void hold(Manifest manifest);
   void request_stop();
@@ -56,6 +62,9 @@ class Gossip final : private Receiver {
     bool stop = false;
     std::optional<Manifest> held;
     std::string objection;
+    Launchers launchers;
+    Epoch newest_epoch = 0;         ///< On any disk.
+    Duration knows_receiver_for{};  ///< The number that it holds for the receiver's machine.
   };
 
   void on_message(Rank from, ByteView message) override;
@@ -72,6 +81,10 @@ class Gossip final : private Receiver {
   Path folder_;
   std::vector<Rank> neighbours_;
   View view_;
+  std::uint64_t number_ = 0;
+  bool has_successor_ = false;
+  TimePoint began_ = std::chrono::steady_clock::now();
+  std::vector<TimePoint> known_since_;  // each launcher's number
   Duration pace_;
   bool changed_ = true;     // in a way that cannot wait
   bool has_grown_ = false;  // in this turn, by members or a newer manifest

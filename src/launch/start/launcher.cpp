@@ -122,7 +122,7 @@ class Launcher {
     session_.status().close();
     StatusFile status(job.folder, {.index = rank, .launcher = launcher.launcher});
     const auto transport = connect_rank(rank);
-    return run_rank(job, {*transport, status, *cores_, position, position == 0, end_now, started_});
+    return run_rank(job, {*transport, status, *cores_, position, position == 0, end_now});
   }
 
   std::unique_ptr<Transport> connect_rank(Rank rank) {
@@ -145,6 +145,7 @@ class Launcher {
     const Job& job = session_.job();
     const auto transport = connect_launchers();
     Gossip gossip(*transport, job.folder, job.manifest);
+    gossip.recall(job.launchers);
     gossip.settle(job.manifest);
     for (SignalQueue signals;;) {
       gossip.turn(std::chrono::milliseconds(500));
@@ -154,7 +155,6 @@ class Launcher {
   }
 
   const pid_t pid_ = getpid();
-  const std::chrono::system_clock::time_point started_ = std::chrono::system_clock::now();
   Hosts hosts_;
   Machine machine_;
   Bytes secret_;

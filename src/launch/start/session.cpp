@@ -182,6 +182,8 @@ std::optional<Ending> Session::meet(Transport& transport) {
   Meeting meeting(transport, job_.folder, damage_.empty() ? stored_ : std::nullopt, *status_, timeout(),
                   [this](const auto& members, const auto& manifest) { return ranks_of(members, manifest); });
   Gossip& gossip = meeting.gossip();
+  const bool is_launcher = group_.role == Role::launcher;
+  if (is_launcher) gossip.outnumber_predecessors(newest_epoch(*make_system_disk(), job_.folder));
   // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
   if (auto ending = meeting.finds_company(timeout() / 5) ? std::nullopt : own_finish()) {
     say("no other machine answers, and the run in this folder needs none");
@@ -189,6 +191,10 @@ std::optional<Ending> Session::meet(Transport& transport) {
   }
   meeting.wait_for_all();
   lock_probe_.reset();
+  if (is_launcher) {
+    gossip.outnumber_predecessors();
+    job_.launchers = gossip.launchers();
+  }
   if (!gossip.newest()) {
     meeting.linger();
     throw InputError(damage_ + ", and no other machine has an intact copy of the model");

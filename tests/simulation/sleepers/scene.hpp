@@ -12,7 +12,7 @@ struct Box {
   Machine machine = 0;
   Computer computer = 0;
   std::shared_ptr<Volume> volume = std::make_shared<Volume>();
-  Duration launched{};
+  Launchers launchers = {};  ///< It knows only its own, which is the hardest case.
   std::vector<Process*> processes = {};
 
   Process& leader() const { return *processes.front(); }
@@ -74,7 +74,8 @@ class Scene {
     box.volume->lose_power(nullptr);
   }
   void launch(Box& box) {
-    box.launched = timeline_.now();
+    box.launchers.assign(machines().count(), 0);
+    box.launchers[box.machine] = launcher_number(timeline_.now());
     box.processes.resize(machines().ranks_on(box.machine).size());
     for (std::size_t position = 0; position < box.processes.size(); ++position) restart(box, position);
   }
@@ -89,7 +90,7 @@ class Scene {
     if (process != nullptr) process->kill(false);
     process =
         &processes_.emplace_back(around_, plan_, model_.last_step, machines().ranks_on(box.machine)[position],
-                                 box.computer, box.volume, box.launched);
+                                 box.computer, box.volume, box.launchers);
   }
   static void empty_disk(Box& box) { *box.volume = {}; }
 

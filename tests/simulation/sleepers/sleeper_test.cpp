@@ -185,42 +185,34 @@ TEST(Sleeper, ThatTookPartDoesNotMakeItsLivingSuccessorGiveWay) {
   }
 }
 
-TEST(Sleeper, WhoseProcessesAreNewIsAnOldDiskAndTheRunSaysWhatIsLost) {
+TEST(Sleeper, IsTurnedAwayThoughItsProcessesAreNew) {
   Scene::play(3, 1, [](Scene& scene) {
     const Past past = replace_and_go_on(scene, 1);
     scene.switch_off(scene[1]);
     reboot_neighbours(scene, 1);
     scene.restart(past.sleeper, 0);
-    EXPECT_LT(scene.await_start(past.sleeper), past.saved);
-    EXPECT_THAT(past.sleeper.leader().notices, HasSubstr("is lost"));
-    scene.pause(past.sleeper);
+    scene.wait(3s);
+    EXPECT_THAT(past.sleeper.leader().failure, HasSubstr("taken over rank"));
     expect_successor_restores(scene, 1, past.saved);
   });
 }
 
-TEST(Sleeper, DoesNotPassAnOldFailureToALaterJob) {
-  for (const Duration pause : {0ms, 2500ms}) {
-    Scene::play(3, 1, [pause](Scene& scene) {
+TEST(Sleeper, DoesNotPassAnOldFailureToALaterJobHoweverLateItsSuccessorIs) {
+  for (const Duration late : {0s, 3s, 7s}) {
+    Scene::play(3, 1, [late](Scene& scene) {
       const Step saved = scene.advance();
-      for (const Machine machine : {1, 2}) scene.switch_off(scene[machine]);
+      scene.pause(scene[1]);
+      scene.wait(peer_timeout + 4s);
+      ASSERT_THAT(scene[0].leader().failure, HasSubstr("no answer"));
+      Box& sleeper = scene[1];
+      for (const Machine machine : {0, 2}) scene.launch(scene[machine]);
       scene.wait(300ms);
-      scene.on_stage = [&survivor = scene[0].leader()](Process& process, Stage stage) {
-        if (&process == &survivor && stage == Stage::rollback) process.fails_next_write = true;
-      };
-      scene.launch(scene[1]);
-      scene.wait(1s);
-      ASSERT_THAT(scene[0].leader().failure, HasSubstr("a simulated failure"));
-      ASSERT_EQ(scene[1].leader().failure, "");  // it has heard, and doubts
-      Box& sleeper = scene.replace(1);
-      for (const Machine machine : {0, 1}) scene.switch_off(scene[machine]);
-      scene.wait(pause);
-      scene.launch(scene[2]);
-      scene.wait(2500ms - pause);
       scene.wake(sleeper);
-      scene.wait(2s);
-      ASSERT_THAT(sleeper.leader().failure, HasSubstr("a simulated failure"));
-      scene.launch(scene[0]);
-      expect_successor_restores(scene, 1, saved);
+      scene.wait(late + 100ms);
+      ASSERT_THAT(sleeper.leader().failure, HasSubstr("no answer"));
+      scene.replace(1);
+      EXPECT_GE(scene.await_start(scene[1]), saved);
+      scene.advance();
     });
   }
 }
