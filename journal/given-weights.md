@@ -13,7 +13,8 @@ the near ones was refused.
 | A second kind of delivery that carries a double, with its own accumulator | Not built. Hand-over, queues and checkpoints would each exist twice. |
 | The float32 is an index into a table of doubles | Not built. It cannot carry a weight that learns or depresses. |
 | Three synapses for one | Not built. The same, and every count in the report would need correcting. |
-| A double is delivered as up to three float32 parts, into as many planes as its digits need | **Chosen.** Everything after the synapse stays as it is. |
+| A double is delivered as up to three float32 parts, into as many planes as its digits need | **Chosen** for hand-over and for very long delays. Everything after the synapse stays as it is. |
+| The double is dealt out to the planes of its sum at once | **Chosen** otherwise. |
 | Deliver the float32, and recover the count from the sum | **Chosen** where a population has one double of each sign. |
 
 Brunel's network (12,500 neurons, 1,250 synapses each, 1 s, one thread, three alternating runs on a loaded machine):
@@ -23,7 +24,9 @@ Brunel's network (12,500 neurons, 1,250 synapses each, 1 s, one thread, three al
 | One weight of each sign: counted | 1.63, 1.74, 1.65 | 1.71, 1.72, 1.70 |
 | With a third weight: delivered in parts | 1.67, 1.79, 2.43 | 10.9, 10.8, 13.3 |
 
-The second row is why counting exists. Both ways give the exact sum of both signs, rounded once, and a test compares
+The parts took 44% of that in the queues and in splitting them there. Adding each double straight to its planes, with
+vector instructions, brought the second row to 3.57 and 3.81 s, beside the release's 2.16 and 1.99. By then delivery by
+deadline had brought the first row to 0.98 and 1.27, so counting stays. All ways give the exact sum of both signs, rounded once, and a test compares
 them with 128-bit integers. The float32 weights keep their old quantum, and further planes only lie below it, so
 drawn weights and currents keep their bits.
 

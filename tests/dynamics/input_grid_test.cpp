@@ -121,6 +121,26 @@ TEST(InputGrid, JumpsAreSummedExactlyWhetherCountedOrSplit) {
   });
 }
 
+TEST(InputGrid, TreatsArraysOfDoublesAsSingleOnes) {
+  const InputGrid grid = grid_for({"1e5", "0.1", "1.1e-15"}, "iaf_psc_delta");
+  std::vector<double> given;
+  std::vector<std::uint32_t> cells;
+  for (int i = 0; i < 701; ++i) {
+    given.push_back(i % 9 == 0 ? 0 : std::pow(-1.17, i - 630));
+    cells.push_back(i % 2);
+  }
+  const std::vector<float> effective(given.size(), 0);
+  std::vector<double> expected(2 * grid.planes());
+  for (std::size_t i = 0; i < given.size(); ++i)
+    grid.add(grid.effective_double(given[i] * 0.3), &expected[cells[i]], 2);
+  for_every_vector_target([&] {
+    std::vector<double> weights(given.size()), sums(expected.size());
+    grid.round_doubles(given, given.data(), 0.3, effective.data(), weights.data());
+    grid.add(weights, cells.data(), sums.data(), 2);
+    EXPECT_EQ(sums, expected);
+  });
+}
+
 TEST(InputGrid, RoundsToTheNearestQuantumButNeverToZero) {
   const InputGrid grid = grid_for({"0.1"});
   const double q = grid.quantum();

@@ -64,6 +64,11 @@ TEST(GivenWeights, ThatArriveTogetherAreSummedExactly) {
   expect_first_of_each_pair(relays("relays", 15.7) + through({"15.7", "4", "-4"}));
 }
 
+TEST(GivenWeights, AlsoArriveWhereLongDelaysMakeTheSumsLarge) {
+  expect_first_of_each_pair(relays("relays", 15.7) + all_to_all("input", "relays", "15.7") +
+                            all_to_all("relays", "relays", "1.1e-20", "delay = 6553"));
+}
+
 TEST(GivenWeights, LeaveDrawnOnesAndCurrentsAsTheyAre) {
   const std::string network = population("a", 40, "iaf_psc_exp", "I_e = " + uniform(380, 500)) +
                               population("b", 40, "iaf_psc_delta", "I_e = " + uniform(380, 500)) +

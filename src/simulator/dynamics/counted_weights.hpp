@@ -22,10 +22,6 @@ struct CountedWeights {
     double fine = 0;
   };
 
-  /// Replaces each excitatory sum by the exact total of both signs, rounded once, and zeroes the inhibitory
-  /// one. Sums at or past `limit` stay as they are.
-  void add_up(std::size_t count, double* excitatory, double* inhibitory, double limit) const;
-
   std::array<Sign, 2> signs;  ///< Excitatory, inhibitory.
 };
 

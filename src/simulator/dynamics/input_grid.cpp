@@ -202,6 +202,7 @@ void InputGrid::provide_for_doubles(const Model& model, int widest) {
   if (counts) return;
   for (ExactTarget& target : exact_targets_) target.counted = {};
   make_planes(first, last, widest);
+  has_any_doubles_ = true;
   for (const Projection& projection : model.projections) {
     if (sim::has_doubles(projection)) has_doubles_[projection.type] = true;
   }

@@ -40,6 +40,7 @@ class InputGrid {
   /// Whether the type's synapses deliver the weights that stay doubles (see given_weights.hpp) as such. If
   /// not, they deliver effective weights, and add_up() makes up for the difference.
   bool has_doubles(SynapseType type) const { return has_doubles_[type]; }
+  bool has_doubles() const { return has_any_doubles_; }
   /// What effective() is for the others: rounds to the last plane's quantum, which is fine enough for the
   /// given ones.
   double effective_double(double weight) const {
@@ -47,6 +48,11 @@ class InputGrid {
     const double quanta = weight * inverse_quanta_.back();
     return std::abs(quanta) < 0x1p52 ? std::nearbyint(quanta) * quanta_.back() : weight;
   }
+
+  /// For synapses whose `given` double is not 0, effective_double() of factor * value; for the others,
+  /// `effective`.
+  void round_doubles(std::span<const double> given, const double* values, double factor,
+                     const float* effective, double* weights) const;
 
   /// Adds an effective weight, or some of its digits, to a sum whose planes lie `stride` apart.
   void add(double weight, double* sum, std::size_t stride) const {
@@ -60,6 +66,9 @@ class InputGrid {
     }
     *sum += weight;
   }
+
+  /// The same for many, each into its cell of `sums`. It overwrites the weights.
+  void add(std::span<double> weights, const std::uint32_t* cells, double* sums, std::size_t stride) const;
 
   /// False if the sums are what the neurons get as they stand.
   bool needs_adding_up() const { return planes() > 1 || !exact_targets_.empty(); }
@@ -77,12 +86,11 @@ class InputGrid {
 
   void make_planes(int first, int last, int widest);
   void provide_for_doubles(const Model& model, int widest);
-  void add_planes(std::size_t count, double* sums, std::size_t stride) const;
-  void cancel_signs(std::size_t count, double* excitatory, double* inhibitory, std::size_t stride) const;
 
   double float_quantum_ = 1;
   std::vector<double> quanta_;  // by plane
   std::vector<double> inverse_quanta_;
+  bool has_any_doubles_ = false;
   std::vector<bool> has_doubles_;           // by type
   std::vector<ExactTarget> exact_targets_;  // ascending
 };

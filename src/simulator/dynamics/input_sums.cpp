@@ -1,55 +1,129 @@
-// InputGrid's adding up of the planes.
+// InputGrid's work on doubles and planes, with vector instructions.
 #include <algorithm>
-#include <utility>
 
 #include "simulator/dynamics/input_grid.hpp"
 
-namespace spikemux::sim {
-namespace {
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/dynamics/input_sums.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr double not_exact = std::numeric_limits<double>::quiet_NaN();
 
-/// A sum that keeps what each addition rounds away, so that it is rounded only at the end.
-class CarefulSum {
- public:
-  explicit CarefulSum(double first) : sum_(first) {}
-
-  void add(double term) {
-    const double sum = sum_ + term;
-    const double taken = sum - sum_;
-    lost_ += (sum_ - (sum - taken)) + (term - taken);
-    sum_ = sum;
-  }
-  double value() const { return sum_ + lost_; }
-
- private:
-  double sum_;
-  double lost_ = 0;
-};
-
-}  // namespace
-
-// The parts in a plane have the sum's sign, so there, too, the last value shows whether it stayed exact.
-void InputGrid::add_planes(std::size_t count, double* sums, std::size_t stride) const {
-  for (std::size_t i = 0; i < count; ++i) {
-    CarefulSum total(sums[i]);
-    bool exact = true;
-    for (std::size_t plane = 1; plane < planes(); ++plane) {
-      const double part = std::exchange(sums[plane * stride + i], 0);
-      exact &= std::abs(part) < quanta_[plane] * 0x1p53;
-      total.add(part);
-    }
-    sums[i] = exact ? total.value() : not_exact;
-  }
+/// Calls work(d, first) for whole vectors, and then for the single lanes that are left.
+template <class Work>
+HWY_INLINE void for_all_lanes(std::size_t count, Work work) {
+  const hn::ScalableTag<double> d;
+  std::size_t i = 0;
+  for (; i + hn::Lanes(d) <= count; i += hn::Lanes(d)) work(d, i);
+  for (; i < count; ++i) work(hn::CappedTag<double, 1>(), i);
 }
 
-void InputGrid::cancel_signs(std::size_t count, double* excitatory, double* inhibitory,
-                             std::size_t stride) const {
-  for (std::size_t plane = 0; plane < planes(); ++plane, excitatory += stride, inhibitory += stride) {
-    const double most = quanta_[plane] * 0x1p53;
-    for (std::size_t i = 0; i < count; ++i) {
-      const double down = std::exchange(inhibitory[i], 0);
-      excitatory[i] = std::max(excitatory[i], -down) < most ? excitatory[i] + down : not_exact;
+void round_to_last_plane(std::span<const double> given, const double* values, double factor,
+                         const float* effective, double quantum, double limit, double* weights) {
+  const double inverse = 1 / quantum;
+  for_all_lanes(given.size(), [=](auto d, std::size_t i) HWY_ATTR {
+    const auto value = hn::LoadU(d, values + i) * hn::Set(d, factor);
+    const auto rounded =
+        hn::IfThenElse(hn::Lt(hn::Abs(value), hn::Set(d, limit)),
+                       hn::Round(value * hn::Set(d, inverse)) * hn::Set(d, quantum), hn::Inf(d));
+    const auto plain = hn::PromoteTo(d, hn::LoadU(hn::Rebind<float, decltype(d)>(), effective + i));
+    hn::StoreU(hn::IfThenElse(hn::Eq(hn::LoadU(d, &given[i]), hn::Zero(d)), plain, rounded), d, weights + i);
+  });
+}
+
+/// Moves the digits from `quantum` up out of the weights.
+void take_parts(std::span<double> weights, double quantum, double* parts) {
+  const double inverse = 1 / quantum;
+  for_all_lanes(weights.size(), [=](auto d, std::size_t i) HWY_ATTR {
+    const auto weight = hn::LoadU(d, &weights[i]);
+    const auto part = hn::Trunc(weight * hn::Set(d, inverse)) * hn::Set(d, quantum);
+    hn::StoreU(part, d, parts + i);
+    hn::StoreU(weight - part, d, &weights[i]);
+  });
+}
+
+/// The parts in a plane have the sum's sign, so there, too, the last value shows whether it stayed exact.
+void add_planes(std::span<const double> quanta, std::size_t count, double* sums, std::size_t stride) {
+  for_all_lanes(count, [=](auto d, std::size_t i) HWY_ATTR {
+    auto total = hn::LoadU(d, sums + i);
+    auto lost = hn::Zero(d);  // what the additions round away, so that the total is rounded only at the end
+    for (std::size_t plane = 1; plane < quanta.size(); ++plane) {
+      const auto part = hn::LoadU(d, sums + plane * stride + i);
+      hn::StoreU(hn::Zero(d), d, sums + plane * stride + i);
+      const auto sum = total + part;
+      const auto taken = sum - total;
+      lost = lost + ((total - (sum - taken)) + (part - taken));
+      total = hn::IfThenElse(hn::Lt(hn::Abs(part), hn::Set(d, quanta[plane] * 0x1p53)), sum,
+                             hn::Set(d, not_exact));
+    }
+    hn::StoreU(total + lost, d, sums + i);
+  });
+}
+
+/// Within a plane, sums of opposite sign add exactly.
+void cancel_signs(double quantum, std::size_t count, double* excitatory, double* inhibitory) {
+  for_all_lanes(count, [=](auto d, std::size_t i) HWY_ATTR {
+    const auto up = hn::LoadU(d, excitatory + i);
+    const auto down = hn::LoadU(d, inhibitory + i);
+    const auto exact =
+        hn::And(hn::Lt(up, hn::Set(d, quantum * 0x1p53)), hn::Gt(down, hn::Set(d, quantum * -0x1p53)));
+    hn::StoreU(hn::IfThenElse(exact, up + down, hn::Set(d, not_exact)), d, excitatory + i);
+    hn::StoreU(hn::Zero(d), d, inhibitory + i);
+  });
+}
+
+/// Replaces each excitatory sum by the exact total of both signs. Sums at or past `limit` stay as they are.
+void add_counted(const CountedWeights& weights, double limit, std::size_t count, double* excitatory,
+                 double* inhibitory) {
+  for_all_lanes(count, [=, signs = weights.signs](auto d, std::size_t i) HWY_ATTR {
+    const auto up = hn::LoadU(d, excitatory + i);
+    const auto down = hn::LoadU(d, inhibitory + i);
+    const auto ups = hn::Round(up * hn::Set(d, signs[0].per_effective));
+    const auto downs = hn::Round(down * hn::Set(d, signs[1].per_effective));
+    const auto coarse =
+        (up + down) + (ups * hn::Set(d, signs[0].coarse) + downs * hn::Set(d, signs[1].coarse));
+    const auto fine = ups * hn::Set(d, signs[0].fine) + downs * hn::Set(d, signs[1].fine);
+    const auto exact = hn::And(hn::Lt(up, hn::Set(d, limit)), hn::Gt(down, hn::Set(d, -limit)));
+    hn::StoreU(hn::IfThenElse(exact, coarse + fine, up), d, excitatory + i);
+    hn::StoreU(hn::IfThenZeroElse(exact, down), d, inhibitory + i);
+  });
+}
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace spikemux::sim {
+
+HWY_EXPORT(round_to_last_plane);
+HWY_EXPORT(take_parts);
+HWY_EXPORT(add_planes);
+HWY_EXPORT(cancel_signs);
+HWY_EXPORT(add_counted);
+
+void InputGrid::round_doubles(std::span<const double> given, const double* values, double factor,
+                              const float* effective, double* weights) const {
+  HWY_DYNAMIC_DISPATCH(round_to_last_plane)
+  (given, values, factor, effective, quanta_.back(), limit(), weights);
+}
+
+void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, double* sums,
+                    std::size_t stride) const {
+  std::array<double, 256> parts;
+  for (std::size_t first = 0; first < weights.size(); first += parts.size()) {
+    const std::span<double> some = weights.subspan(first, std::min(parts.size(), weights.size() - first));
+    for (std::size_t plane = 0; plane < planes(); ++plane) {
+      const bool is_last = plane + 1 == planes();
+      if (!is_last) HWY_DYNAMIC_DISPATCH(take_parts)(some, quanta_[plane], parts.data());
+      const double* terms = is_last ? some.data() : parts.data();
+      double* plane_sums = sums + plane * stride;
+      for (std::size_t i = 0; i < some.size(); ++i) plane_sums[cells[first + i]] += terms[i];
     }
   }
 }
@@ -63,16 +137,20 @@ void InputGrid::add_up(std::span<const SourceId> neurons, double* excitatory, do
   for (; target != exact_targets_.end() && target->neurons.first <= neurons.back(); ++target) {
     const auto first = std::ranges::lower_bound(neurons, target->neurons.first);
     const auto end = std::lower_bound(first, neurons.end(), target->neurons.first + target->neurons.size);
-    const std::ptrdiff_t at = first - neurons.begin();
+    const std::size_t count = end - first;
+    double* up = excitatory + (first - neurons.begin());
+    double* down = inhibitory + (first - neurons.begin());
     if (planes() == 1) {
-      target->counted.add_up(end - first, excitatory + at, inhibitory + at, limit());
-    } else {
-      cancel_signs(end - first, excitatory + at, inhibitory + at, stride);
+      HWY_DYNAMIC_DISPATCH(add_counted)(target->counted, limit(), count, up, down);
+      continue;
     }
+    for (std::size_t plane = 0; plane < planes(); ++plane)
+      HWY_DYNAMIC_DISPATCH(cancel_signs)(quanta_[plane], count, up + plane * stride, down + plane * stride);
   }
   if (planes() == 1) return;
-  add_planes(neurons.size(), excitatory, stride);
-  add_planes(neurons.size(), inhibitory, stride);
+  for (double* sums : {excitatory, inhibitory})
+    HWY_DYNAMIC_DISPATCH(add_planes)(quanta_, neurons.size(), sums, stride);
 }
 
 }  // namespace spikemux::sim
+#endif

@@ -60,12 +60,14 @@ void Deliverer::pass_again(std::span<const Volley> volleys) {
   const Worker owner = network_.hands_over() ? worker_ : 0;
   const Digest digest = transmitter_.digest();
   const auto add_pending = [&](DeliveryBatch& batch) {
-    for (std::size_t i = 0; i < batch.size; ++i) {
-      const std::uint32_t address = batch.addresses[i];
-      const Step arrival = batch.sent[i] + geometry.delay(address);
-      if (arrival > input_.now() && geometry.owner(address) == owner)
-        input_.queue(arrival, geometry.index(address), batch.weights[i]);
-    }
+    deliver_as_floats(batch, [&] {
+      for (std::size_t i = 0; i < batch.size; ++i) {
+        const std::uint32_t address = batch.addresses[i];
+        const Step arrival = batch.sent[i] + geometry.delay(address);
+        if (arrival > input_.now() && geometry.owner(address) == owner)
+          input_.queue(arrival, geometry.index(address), batch.weights[i]);
+      }
+    });
   };
   constexpr std::size_t rows_at_once = 256;
   std::vector<RowSpike> rows;

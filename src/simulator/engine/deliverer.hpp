@@ -4,6 +4,7 @@
 // LaterRows, and catch_up() reads it while the next exchange is under way.
 #pragma once
 
+#include "simulator/engine/double_weights.hpp"
 #include "simulator/engine/pending_input.hpp"
 #include "simulator/engine/spikes_in_flight.hpp"
 #include "simulator/engine/transmitter.hpp"
@@ -26,8 +27,10 @@ class Deliverer {
         const std::uint32_t* addresses = batch.addresses.data();
         const Cell* cells = batch.cells.data();
         const float* weights = batch.weights.data();
-        for (std::size_t i = 0, size = batch.size; i < size; ++i)
-          out.send(addresses[i] >> owner_shift, Delivery{cells[i], weights[i]});
+        deliver_as_floats(batch, [=, size = batch.size, &out] {
+          for (std::size_t i = 0; i < size; ++i)
+            out.send(addresses[i] >> owner_shift, Delivery{cells[i], weights[i]});
+        });
       });
     } else {
       read_own(type, rows);

@@ -34,7 +34,8 @@ struct DeliveryBatch {
   std::size_t size = 0;
   std::vector<std::uint32_t> addresses;
   std::vector<float> weights;
-  std::vector<Step> sent;  ///< The step of each synapse's spike.
+  std::vector<double> doubles;  ///< If not empty, these are the weights, and `weights` only their signs.
+  std::vector<Step> sent;       ///< The step of each synapse's spike.
   std::vector<Cell> cells;
   std::vector<std::uint32_t> blocks;
 

@@ -1,27 +1,26 @@
-// A delivery carries a float32. A weight that is a double goes as up to three deliveries, each with a part of
-// its digits, which the input grid's planes put together again.
+// The weights of a type that has doubles: see InputGrid::has_doubles().
 #pragma once
 
-#include <span>
-#include <vector>
-
 #include "simulator/dynamics/input_grid.hpp"
-#include "simulator/engine/synapse_store.hpp"
+#include "simulator/engine/delivery_batch.hpp"
 
 namespace spikemux::sim {
 
-/// What is left to deliver of a batch's weights.
-class WeightParts {
- public:
-  /// For rows of a store with doubles, after they have passed their spikes. `releases` has a factor for each
-  /// row, or is empty. `effective` stands for the synapses that have no double.
-  void start(const InputGrid& grid, const SynapseStore& store, std::span<const RowSpike> rows,
-             std::span<const double> releases, const float* effective);
-  /// Writes each weight's next part. False if nothing was left.
-  bool take(float* parts);
+/// Fills the batch's `doubles`, after its rows have passed their spikes. `releases` has a factor for each
+/// row, or is empty.
+void find_doubles(const InputGrid& grid, const SynapseStore& store, std::span<const RowSpike> rows,
+                  std::span<const double> releases, DeliveryBatch& batch);
 
- private:
-  std::vector<double> rests_;
-};
+/// Replaces each of the batch's `weights` by the leading digits of its double, which loses those. False if no
+/// digits were left.
+bool take_leading_parts(DeliveryBatch& batch);
+
+/// For a `deliver` that knows only float32: calls it once, or up to three times with the parts of the
+/// doubles. The input grid's planes put those together again.
+template <class Deliver>
+void deliver_as_floats(DeliveryBatch& batch, Deliver deliver) {
+  if (batch.doubles.empty()) return deliver();
+  while (take_leading_parts(batch)) deliver();
+}
 
 }  // namespace spikemux::sim

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/engine/double_weights.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -14,6 +16,13 @@ constexpr std::size_t queue_allowance = 3;
 constexpr std::uint64_t inhibitory_bit = 1;
 
 std::size_t plane_bytes(const InputGeometry& geometry) { return geometry.ring_cells() * sizeof(double); }
+
+/// Doubles are added straight to the folded blocks if those are small enough. That beats queueing their parts
+/// (journal/given-weights.md).
+bool folds_doubles(const InputGeometry& geometry, const InputGrid& grid) {
+  constexpr std::size_t most_bytes = 64 << 20;
+  return grid.has_doubles() && grid.planes() * plane_bytes(geometry) <= most_bytes;
+}
 
 /// A row of a block's sums, with the key that is stored before each.
 struct KeyedRow {
@@ -54,9 +63,11 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const double planes = static_cast<double>(grid.planes());
   const double scratch = planes * sizeof(double) * geometry.block_cells();
   const double started_chunks = std::min<double>(queued / 2, geometry.blocks()) / 2;
-  const double queues = queued * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
+  const double parts = grid.has_doubles() ? 3 : 1;
+  const double queues = parts * queued * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
   return static_cast<double>(large_array_footprint(ring.steps * ring.step_bytes(geometry.neurons))) +
-         scratch + (queues < queue_allowance * plane ? queues : (queue_allowance + planes) * plane);
+         scratch + std::min(queues, queue_allowance * plane) +
+         (queues >= queue_allowance * plane || folds_doubles(geometry, grid) ? planes * plane : 0);
 }
 
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, RingShape ring)
@@ -85,6 +96,15 @@ PendingInput::Sums PendingInput::folded_block(std::uint32_t block) {
 PendingInput::Sums PendingInput::scratch() { return {scratch_.data(), geometry_.block_cells()}; }
 
 void PendingInput::add(DeliveryBatch& batch, Step last_arrival) {
+  if (batch.doubles.empty() || !folds_doubles(geometry_, grid_))
+    return deliver_as_floats(batch, [&] { add_floats(batch, last_arrival); });
+  batch.locate(geometry_, now_);
+  Folded* states = folded_state_.data();
+  for (const std::uint32_t block : std::span(batch.blocks).first(batch.size)) states[block] = Folded::now;
+  grid_.add(batch.doubles, batch.cells.data(), folded_.data(), geometry_.ring_cells());
+}
+
+void PendingInput::add_floats(DeliveryBatch& batch, Step last_arrival) {
   if (last_arrival - now_ <= ring_.steps()) {
     for (const auto [synapse, weight] : ring_.add(batch, now_)) {
       const std::uint32_t address = batch.addresses[synapse];

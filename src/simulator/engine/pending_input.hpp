@@ -62,6 +62,7 @@ class PendingInput {
   };
   enum class Folded : std::uint8_t { never, once, now };
 
+  void add_floats(DeliveryBatch& batch, Step last_arrival);
   Sums folded_block(std::uint32_t block);
   Sums scratch();
   void add_queue(std::uint32_t block, Sums sums) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "simulator/engine/double_weights.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -36,9 +37,9 @@ std::span<const RowSpike> Transmitter::transmit(SynapseType type, std::span<cons
     if (audit_ || reaches_parrots) network_.find_targets(worker_, batch, positions_, delays_);
     if (audit_) audit(type, pieces, batch);
     if (reaches_parrots) count_for_parrots(batch);
-    if (store.doubles().empty()) return deliver(batch);
-    parts_.start(network_.grid(), store, pieces, releases, batch.weights.data());
-    while (parts_.take(batch.weights.data())) deliver(batch);
+    if (!store.doubles().empty()) find_doubles(network_.grid(), store, pieces, releases, batch);
+    deliver(batch);
+    batch.doubles.clear();
   };
   if (learns(store.type())) {
     learner_->transmit(store, rows, std::ref(finish));

@@ -4,7 +4,6 @@
 #include <optional>
 #include <vector>
 
-#include "simulator/engine/double_weights.hpp"
 #include "simulator/engine/learner.hpp"
 #include "simulator/engine/row_reader.hpp"
 
@@ -41,7 +40,6 @@ class Transmitter {
   TraceBatch traces_;
 
   RowReader reader_;
-  WeightParts parts_;
   std::vector<std::uint32_t> positions_;
   std::vector<Step> delays_;
 };
