@@ -9,7 +9,7 @@ large weights.
 
 ## Options
 
-The largest error in mV over 60 ms of the neurons in `tests/data/conductances`, at a step of 0.1 ms. The yardstick is
+The largest error in mV over 60 ms of the neurons in `tests/data/potentials`, at a step of 0.1 ms. The yardstick is
 classical Runge-Kutta with 200 substeps. The two losers were scalar prototypes in Python, and were not timed.
 
 | Neuron | NEST 3.10 | One Runge-Kutta step | One exact stage, mean conductances | Two exact stages (chosen) |

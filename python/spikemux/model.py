@@ -109,6 +109,9 @@ class Model:
     def add_stimulus(self, model: str, target: str, **keys: Any) -> Table:
         return self._add("stimulus", {"model": model, "target": target, **keys})
 
+    def add_recorder(self, name: str, model: str, target: str, **keys: Any) -> Table:
+        return self._add("recorder", {"name": name, "model": model, "target": target, **keys})
+
     def save(self, file: PathLike) -> Path:
         """Writes the model file, and beside it an edge file for each call of `add_edges`."""
         path = Path(file)

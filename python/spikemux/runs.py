@@ -3,9 +3,10 @@
 import json
 import re
 import tempfile
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
+from io import BufferedReader
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +19,7 @@ from .program import PathLike, as_options, attempt, call, stream, supervise
 from .spikes import Spikes, read_spikes
 from .toml_text import format_value
 
+ID_COLUMNS = ("id", "source", "target")
 WEIGHT_COLUMNS = [("source", np.int64), ("target", np.int64), ("weight", np.float64), ("delay", np.float64)]
 
 
@@ -109,9 +111,28 @@ class Run:
         """A structured array with the fields source, target, weight and delay."""
         with stream("weights", self, "--synapse-type", synapse_type) as rows:
             rows.readline()
-            if rows.peek(1):
-                return np.loadtxt(rows, dtype=WEIGHT_COLUMNS, delimiter=",", ndmin=1)
-        return np.empty(0, WEIGHT_COLUMNS)
+            return _read_rows(rows, WEIGHT_COLUMNS)
+
+    def traces(
+        self, recorder: str, from_ms: float | None = None, to_ms: float | None = None
+    ) -> NDArray[np.void]:
+        """A structured array: id, time_ms and the recorded names, or source, target, time_ms and weight."""
+        with stream("traces", self, "--recorder", recorder, *_filter(None, from_ms, to_ms)) as rows:
+            names = rows.readline().decode().strip().split(",")
+            columns = [(name, np.int64 if name in ID_COLUMNS else np.float64) for name in names]
+            return _read_rows(rows, columns)
+
+    def export_traces(
+        self,
+        recorder: str,
+        file: PathLike,
+        format: str = "csv",
+        from_ms: float | None = None,
+        to_ms: float | None = None,
+    ) -> None:
+        """`format` is csv, nest or sonata."""
+        options = as_options({"recorder": recorder, "format": format, "output": file})
+        call("traces", self, *options, *_filter(None, from_ms, to_ms))
 
     def _read_spikes(self, filter: list[str], batch_size: int | None) -> Iterator[Spikes]:
         with stream("spikes", self, "--format", "binary", *filter) as export:
@@ -182,6 +203,11 @@ def compare(first: PathLike, second: PathLike) -> Comparison:
     if not result.stdout:  # A failure has status 1 too, but gives no verdict.
         raise error_for(result.returncode, result.stderr)
     return Comparison(result.returncode == 0, result.stdout.strip())
+
+
+def _read_rows(rows: BufferedReader, columns: Sequence[tuple[str, type]]) -> NDArray[np.void]:
+    dtype = np.dtype(list(columns))
+    return np.loadtxt(rows, dtype=dtype, delimiter=",", ndmin=1) if rows.peek(1) else np.empty(0, dtype)
 
 
 def _filter(population: str | None, from_ms: float | None, to_ms: float | None) -> list[str]:

@@ -14,6 +14,8 @@ struct Arguments {
   sim::SpikeFormat format = sim::SpikeFormat::text;
   sim::SpikeFilter filter;
   std::string synapse_type;
+  std::string recorder;
+  sim::TraceFormat trace_format = sim::TraceFormat::csv;
   double rate_hz = 5;
   bool json = false;
 };
@@ -22,6 +24,7 @@ using Command = int (*)(const Arguments&);
 
 int compare(const Arguments& arguments);
 int spikes(const Arguments& arguments);
+int traces(const Arguments& arguments);
 int weights(const Arguments& arguments);
 int plot(const Arguments& arguments);
 int status(const Arguments& arguments);

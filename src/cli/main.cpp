@@ -120,6 +120,17 @@ class CommandLine {
     add_path(exporting, "--output", "FILE", arguments_.output, "Default: standard output");
     add_filter(exporting);
 
+    CLI::App& tracing = add_command("traces", "Print or export a recorder's samples", traces);
+    add_folder(tracing);
+    tracing.add_option("--recorder", arguments_.recorder)->type_name("NAME")->required();
+    add_choice(tracing, "--format", arguments_.trace_format,
+               {{"csv", sim::TraceFormat::csv},
+                {"nest", sim::TraceFormat::nest},
+                {"sonata", sim::TraceFormat::sonata}},
+               "Default: csv");
+    add_path(tracing, "--output", "FILE", arguments_.output, "Default: standard output");
+    add_window(tracing);
+
     CLI::App& weighing =
         add_command("weights", "Export one synapse type's weights at the last saved step, as CSV", weights);
     add_folder(weighing);
@@ -218,6 +229,11 @@ class CommandLine {
     sim::SpikeFilter& filter = arguments_.filter;
     add_text(app, "--population", "NAME", "Only this one",
              [&filter](const std::string& text) { filter.population = text; });
+    add_window(app);
+  }
+
+  void add_window(CLI::App& app) {
+    sim::SpikeFilter& filter = arguments_.filter;
     app.add_option("--from", filter.from_ms, "The first time to include")->type_name("MS");
     app.add_option("--to", filter.to_ms, "The last time to include")->type_name("MS");
   }

@@ -10,6 +10,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
+#include "simulator/engine/connection_lists.hpp"
 #include "simulator/engine/weights.hpp"
 #include "simulator/model/names.hpp"
 #include "spikemux/record.hpp"
@@ -78,6 +79,27 @@ int spikes(const Arguments& arguments) {
   const Recorded run(arguments.request.folder);
   run.note_if_unfinished(
       sim::export_spikes(run.folder(), arguments.format, arguments.filter, arguments.output));
+  return launch::exit_finished;
+}
+
+int traces(const Arguments& arguments) {
+  const Recorded run(arguments.request.folder);
+  std::optional<launch::StoredModel>
+      stored;  // Only weights need the wiring, which may be in long edge files.
+  const auto find_synapses = [&](SynapseType type, std::span<const SourceId> targets) {
+    if (!stored) stored.emplace(run.folder(), launch::read_manifest(run.folder()).value());
+    const sim::Wiring wiring(
+        stored->model(), [&](SourceId target) { return std::ranges::binary_search(targets, target); },
+        [&](SynapseType each) { return each == type; });
+    std::vector<std::vector<sim::SampledSynapse>> lists;
+    for (const std::vector<sim::Connection>& connections : sim::connections_onto(wiring, targets)) {
+      lists.emplace_back();
+      for (const sim::Connection& each : connections) lists.back().push_back({each.source, each.weight});
+    }
+    return lists;
+  };
+  run.note_if_unfinished(sim::export_traces(run.folder(), arguments.recorder, arguments.trace_format,
+                                            arguments.filter, find_synapses, arguments.output));
   return launch::exit_finished;
 }
 

@@ -43,12 +43,13 @@ Report reference_report(const Job& job, StatusFile& status) {
   ReferenceWatch watch(job.model, status);
   RunResult result;
   const bool audit = job.settings.engine.audit;
-  const auto reference = sim::run_reference(job.model, audit, [&](Step step, std::span<const Spike> spikes) {
-    record.add(spikes);
-    result.recorded_spikes += spikes.size();
-    for (const Spike spike : spikes) result.record_digest += digest_of(spike);
-    watch.on_step(step);
-  });
+  const auto reference = sim::run_reference(
+      job.model, audit, [&](Step step, std::span<const Spike> spikes, std::span<const Sample> samples) {
+        record.add(spikes, samples);
+        result.recorded_spikes += spikes.size();
+        for (const Spike spike : spikes) result.record_digest += digest_of(spike);
+        watch.on_step(step);
+      });
   record.finish(job.model.last_step);
 
   result.finished = true;

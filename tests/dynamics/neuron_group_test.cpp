@@ -36,8 +36,8 @@ class Bench {
   }
 
   Spike update(Interval interval) {
-    const Spike overflow =
-        group.update(interval, {cells_.data(), &cells_[rows * stride_], stride_, rows, limit}, fired);
+    const Spike overflow = group.update(
+        interval, {cells_.data(), &cells_[rows * stride_], stride_, rows, limit}, fired, samples);
     EXPECT_TRUE(cells_ == empty_);
     std::sort(fired.begin(), fired.end());
     return overflow;
@@ -58,6 +58,7 @@ class Bench {
   std::vector<SourceId> neurons;
   NeuronGroup group;
   std::vector<Spike> fired;
+  std::vector<Sample> samples;
 
  private:
   std::size_t stride_;
@@ -150,8 +151,6 @@ void expect_as_reference(Model model, SourceId pitch, Step interval_steps) {
     for (std::uint32_t i = 0; i < neurons.size(); ++i) {
       ASSERT_EQ(bench.saved(i), as_saved(population_of(model, neurons[i]).model, reference.state(neurons[i])))
           << i;
-      for (const Recordable& what : population_of(model, neurons[i]).model->recordables)
-        ASSERT_EQ(bench.group.read(i, what), reference.read(neurons[i], what)) << i << what.name;
     }
   });
 }
@@ -162,12 +161,16 @@ TEST(NeuronGroup, HasThemWithFewNeuronsOfEachPopulation) { expect_as_reference(v
 
 TEST(NeuronGroup, HasThemInLongIntervals) { expect_as_reference(varied_model(), 2, 42); }
 
-TEST(NeuronGroup, ReadsAbsolutePotentials) {
-  const Model model = model_of(population("a", 2, "iaf_psc_exp", "E_L = [-65, -60], V_m = [-58, -61]"));
-  const Bench bench(model, {0, 1});
-  const Recordable& potential = model.populations[0].model->recordables.front();
-  EXPECT_EQ(bench.group.read(0, potential), -58);
-  EXPECT_EQ(bench.group.read(1, potential), -61);
+TEST(NeuronGroup, SamplesAbsolutePotentialsAfterStartUpToStop) {
+  const Model model =
+      model_of(population("a", 3, "iaf_psc_exp", "E_L = [-65, -60, -58], V_m = [-65, -60, -58]") +
+               "[[recorder]]\nname = 'v'\nmodel = 'multimeter'\ntarget = 'a'\nneurons = [3, 1]\n"
+               "record_from = ['V_m']\ninterval = 0.7\nstart = 0.7\nstop = 2.1");
+  Bench bench(model, {0, 1, 2});
+  bench.run(1, 50);
+  const std::uint32_t id = model.recorders[0].id;
+  EXPECT_THAT(bench.samples, ElementsAre(Sample{14, id, 0, 0, -65}, Sample{14, id, 2, 0, -58},
+                                         Sample{21, id, 0, 0, -65}, Sample{21, id, 2, 0, -58}));
 }
 
 TEST(NeuronGroup, InfiniteThresholdsAndResetsSilenceNeurons) {

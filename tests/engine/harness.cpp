@@ -11,14 +11,13 @@
 namespace spikemux::sim::test {
 namespace {
 
-std::vector<Spike> advance(Engine& engine, Step interval_steps, Step after, Step last) {
-  std::vector<Spike> record;
+void advance(Engine& engine, Step interval_steps, Step after, Step last, Outcome& outcome) {
   while (after < last) {
     const Interval interval{after + 1, std::min(last, (after / interval_steps + 1) * interval_steps)};
-    engine.advance(interval, {}, record);
+    engine.advance(interval, {}, outcome.record);
+    engine.take_samples(outcome.samples);
     after = interval.last;
   }
-  return record;
 }
 
 void rejoin(Communicator& communicator) {
@@ -44,8 +43,9 @@ std::ostream& operator<<(std::ostream& out, const Layout& layout) {
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
-  return out << fmt::format("{} spikes, {} synapses, {} events, digest {:x}", outcome.record.size(),
-                            outcome.synapses, outcome.synaptic_events, outcome.delivery_digest);
+  return out << fmt::format("{} spikes, {} samples, {} synapses, {} events, digest {:x}",
+                            outcome.record.size(), outcome.samples.size(), outcome.synapses,
+                            outcome.synaptic_events, outcome.delivery_digest);
 }
 
 Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
@@ -63,7 +63,8 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
     if (detour > 0) {
       engine.connect();
       engine.reset();
-      advance(engine, model_.interval_steps, 0, detour);
+      Outcome lost;
+      advance(engine, model_.interval_steps, 0, detour, lost);
       rejoin(communicator);
     }
     const Digest digest = engine.connect();
@@ -73,9 +74,10 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
       engine.reset();
     }
     const Step pause = layout.saves_at > step_ && layout.saves_at < last ? layout.saves_at : step_;
-    std::vector<Spike> record = advance(engine, model_.interval_steps, step_, pause);
+    Outcome own;
+    advance(engine, model_.interval_steps, step_, pause, own);
     if (Items unused; pause > step_) engine.save(unused);
-    std::ranges::copy(advance(engine, model_.interval_steps, pause, last), std::back_inserter(record));
+    advance(engine, model_.interval_steps, pause, last, own);
     engine.close();
     engine.save(*saved);
     communicator.leave();
@@ -85,11 +87,13 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
     stats.push_back(engine.stats());
     entries += stats.back().exchange.entries;
     outcome.synapses += stats.back().synapses;
-    outcome.record.insert(outcome.record.end(), record.begin(), record.end());
+    outcome.record.insert(outcome.record.end(), own.record.begin(), own.record.end());
+    outcome.samples.insert(outcome.samples.end(), own.samples.begin(), own.samples.end());
     outcome.synaptic_events += engine.totals()[total_synaptic_events];
     outcome.delivery_digest += engine.totals()[total_delivery_digest];
   });
   std::sort(outcome.record.begin(), outcome.record.end());
+  std::sort(outcome.samples.begin(), outcome.samples.end());
   saved_ = std::move(saved);
   step_ = last;
   return *this;
@@ -101,9 +105,11 @@ Outcome simulate(const Model& model, const Layout& layout, bool audit) {
 
 Outcome reference_outcome(const Model& model, bool audit) {
   Outcome outcome;
-  const ReferenceResult result = run_reference(model, audit, [&](Step, std::span<const Spike> spikes) {
-    outcome.record.insert(outcome.record.end(), spikes.begin(), spikes.end());
-  });
+  const ReferenceResult result =
+      run_reference(model, audit, [&](Step, std::span<const Spike> spikes, std::span<const Sample> samples) {
+        outcome.samples.insert(outcome.samples.end(), samples.begin(), samples.end());
+        outcome.record.insert(outcome.record.end(), spikes.begin(), spikes.end());
+      });
   outcome.synapses = result.synapses;
   outcome.synaptic_events = result.synaptic_events;
   outcome.delivery_digest = result.delivery_digest;

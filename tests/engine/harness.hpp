@@ -24,6 +24,7 @@ std::ostream& operator<<(std::ostream& out, const Layout& layout);
 /// All that no layout may change.
 struct Outcome {
   std::vector<Spike> record;
+  std::vector<Sample> samples;
   std::uint64_t synapses = 0;
   std::uint64_t synaptic_events = 0;
   Digest delivery_digest = 0;

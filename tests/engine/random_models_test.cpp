@@ -64,6 +64,7 @@ class Generator {
     )";
     for (int left = between(1, 4); left > 0; --left) text += population();
     for (int left = between(0, 7); left > 0; --left) text += projection();
+    for (int left = between(0, 3); left > 0; --left) text += recorder(left);
     return model_from(text, between(300, one_of({600, 2600})) / 10.0, seed_ >> 1);
   }
 
@@ -117,6 +118,21 @@ class Generator {
     return fmt::format(
         "[[projection]]\nsource = \"p{}\"\ntarget = \"p{}\"\nsynapse_type = \"{}\"\n{}\n{}\n{}\n", source,
         target, type, rule(groups_[source], to), weight(unit, may_inhibit), delay());
+  }
+
+  std::string recorder(int name) {
+    const int target = between(0, static_cast<int>(groups_.size()) - 1);
+    const Group& group = groups_[target];
+    const std::string common =
+        fmt::format("[[recorder]]\nname = 'r{}'\ntarget = 'p{}'\nneurons = {}\nstart = {}\nstop = {}\n", name,
+                    target, between(1, group.size), one_of({0.0, 3.3}), one_of({"25.0", "inf"}));
+    if (group.parrot() || between(0, 1) == 0) {
+      return common + fmt::format("model = 'weight_sampler'\nsynapse_type = '{}'\ninterval = {}\n",
+                                  one_of({"learning", "primed"}), one_of({0.7, 10.0}));
+    }
+    const bool has_currents = group.model == "iaf_psc_exp" || group.model == "iaf_psc_alpha";
+    return common + fmt::format("model = 'multimeter'\nrecord_from = [{}'V_m']\ninterval = {}\n",
+                                has_currents ? "'I_syn_in', " : "", one_of({0.1, 1.0, 6.4}));
   }
 
   std::string rule(const Group& from, const Group& to) {

@@ -96,6 +96,9 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
   const std::string type = "[[synapse_type]]\nname = 'a'\n";
   const std::string steps = "[[stimulus]]\nmodel = 'step_current_generator'\ntarget = 'E'\n";
   const std::string spikes = "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'E'\n";
+  const std::string meter = "[[recorder]]\nname = 'v'\nmodel = 'multimeter'\ntarget = 'E'\n";
+  const std::string potentials = meter + "record_from = ['V_m']\n";
+  const std::string sampler = "[[recorder]]\nname = 'w'\nmodel = 'weight_sampler'\ntarget = 'E'\n";
   const std::pair<std::string, const char*> mistakes[] = {
       {"recrod = true", "m.toml:11: unknown key 'recrod'; did you mean 'record'?"},
       {"record = 6", "11: record must be a whole number from 0 to 5, not 6"},
@@ -117,6 +120,17 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {neurons + "params = { t_ref = [1,\n-1] }", "16: t_ref must be from 0"},
       {neurons + "params = { V_th = [0, -70] }", "below V_th (-70 mV) for the population's neuron 2"},
       {neurons + "params = { tau_m = { distribution = 'uniform', min = -2, max = -1 } }", "not be negative"},
+      {meter, "11: recorder lacks the key 'record_from'"},
+      {meter + "record_from = ['g_ex']", "15: unknown recordable of iaf_psc_"},
+      {meter + "record_from = ['V_m', 'V_m']", "15: record_from has 'V_m' twice"},
+      {meter + "record_from = []", "15: record_from must be one or more names"},
+      {potentials + "interval = 0.25", "16: interval must be a multiple of the step"},
+      {potentials + "interval = 0", "16: interval must be above 0"},
+      {potentials + "neurons = [11]", "16: neuron 11 is not in the population 'E'"},
+      {potentials + "synapse_type = 'a'", "16: unknown key 'synapse_type'"},
+      {potentials + potentials, "17: there is already a recorder 'v'"},
+      {sampler + "synapse_type = 'static_synapse'", "11: recorder lacks the key 'interval'"},
+      {sampler + "synapse_type = 'stdp'\ninterval = 1", "15: unknown synapse type 'stdp'"},
       {type, "11: a synapse type needs either model or copy_of"},
       {type + "copy_of = 'a'", "13: copy_of must name a synapse type declared above"},
       {type + "model = 'stdp_synapse'", "13: NEST's 'stdp_synapse' is not supported"},

@@ -200,7 +200,7 @@ def test_all_that_cannot_be_expressed_is_named():
     neurons = nest.Create("iaf_psc_exp", 2, {"delta": [0.0, 0.5]})
     nest.Connect(nest.Create("ac_generator"), neurons)
     nest.Connect(nest.Create("noise_generator", params={"std": 2.0, "std_mod": 1.0}), neurons)
-    nest.Connect(nest.Create("voltmeter"), neurons)
+    nest.Connect(nest.Create("voltmeter", params={"offset": 0.5}), neurons)
     nest.Connect(neurons, nest.Create("iaf_psc_exp_ps"), syn_spec="stdp_synapse")
     nest.Connect(neurons, nest.Create("parrot_neuron"), syn_spec={"receptor_type": 1})
     with pytest.raises(spikemux.UnsupportedError) as refusal:
@@ -259,3 +259,28 @@ def test_conductances_and_infinite_thresholds_give_the_spikes_that_nest_gives(tm
     expected = nest_spikes(recorder, 100)
     assert len(expected) > 100
     assert own_spikes(model, tmp_path / "run") == expected
+
+
+def test_multimeters_give_the_samples_that_nest_gives(tmp_path):
+    drawn = {"I_e": nest.random.uniform(300, 450), "E_L": nest.random.uniform(-72, -68)}
+    meter = nest.Create(
+        "multimeter", params={"record_from": ["V_m", "I_syn_in"], "interval": 0.3, "label": "m"}
+    )
+    exp, alpha, delta = (nest.Create(f"iaf_psc_{shape}", 8, drawn) for shape in ("exp", "alpha", "delta"))
+    voltmeter = nest.Create("voltmeter", params={"origin": 2.0, "start": 3.0, "stop": 70.0})
+    nest.Connect(nest.Create("dc_generator", params={"amplitude": 80.0, "start": 20.0}), exp + alpha + delta)
+    nest.Connect(exp + delta, exp + alpha, syn_spec={"weight": -8.0, "delay": 1.5})
+    nest.Connect(alpha, delta, syn_spec={"weight": 0.25})
+    nest.Connect(meter, exp[2:] + alpha[:3])
+    nest.Connect(voltmeter, delta)
+    model = spikemux.from_nest(duration_ms=90)
+    run = spikemux.run(model, tmp_path / "run", processes=2, threads=2)
+    nest.Simulate(92)
+    for device, names in (meter, ["m iaf_psc_exp", "m iaf_psc_alpha"]), (voltmeter, ["voltmeter 26"]):
+        own = np.sort(np.concatenate([run.traces(name) for name in names]), order=["time_ms", "id"])
+        events = {key: np.asarray(values) for key, values in device.events.items()}
+        order = np.lexsort([events["senders"], events["times"]])[: np.sum(events["times"] < 90.01)]
+        assert np.array_equal(model.nest_ids[own["id"] - 1], events["senders"][order])
+        assert own["time_ms"] == pytest.approx(events["times"][order], abs=1e-9)
+        for key in device.record_from:
+            assert own[key] == pytest.approx(events[key][order], abs=1e-9, rel=0)

@@ -32,7 +32,7 @@ TEST_P(NestCase, GivesTheSameRecord) {
 
   std::vector<Spike> record;
   run_reference(load_model(cases / GetParam() / "model.toml"), false,
-                [&](Step, std::span<const Spike> spikes) {
+                [&](Step, std::span<const Spike> spikes, std::span<const Sample>) {
                   record.insert(record.end(), spikes.begin(), spikes.end());
                 });
   const auto difference = std::mismatch(record.begin(), record.end(), expected.begin(), expected.end());

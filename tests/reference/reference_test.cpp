@@ -16,7 +16,7 @@ using testing::ThrowsMessage;
 
 std::vector<Spike> record_of(const Model& model) {
   std::vector<Spike> record;
-  run_reference(model, false, [&](Step, std::span<const Spike> spikes) {
+  run_reference(model, false, [&](Step, std::span<const Spike> spikes, std::span<const Sample>) {
     record.insert(record.end(), spikes.begin(), spikes.end());
   });
   return record;
@@ -29,8 +29,9 @@ TEST(Reference, CountsDeliveriesThatArriveAfterTheEnd) {
   const Model model = model_of(
       relay() + population("a", 2, "iaf_psc_exp") + all_to_all("relay", "a", "0.25", "delay = 5"), 1.1);
   Step steps = 0;
-  const ReferenceResult result =
-      run_reference(model, true, [&](Step step, std::span<const Spike>) { EXPECT_EQ(step, ++steps); });
+  const ReferenceResult result = run_reference(
+      model, true,
+      [&](Step step, std::span<const Spike>, std::span<const Sample>) { EXPECT_EQ(step, ++steps); });
   EXPECT_EQ(steps, 11U);
   EXPECT_EQ(result.synapses, 2U);
   EXPECT_EQ(result.synaptic_events, 2U);

@@ -32,8 +32,8 @@ def from_nest(
 ) -> NestModel:
     """The kernel's network before its first `Simulate`, which is also saved if `file` is given.
 
-    `populations` names NodeCollections. `ignore_recorders` leaves out what only observes the network and
-    has no counterpart, such as a multimeter. Anything else that a model cannot express is named in an
+    `populations` names NodeCollections. `ignore_recorders` leaves out all that only observes the network,
+    but for spike recorders. Anything else that a model cannot express is named in an
     UnsupportedError.
     """
     import nest
@@ -49,6 +49,8 @@ def from_nest(
     names = {node: name for name, members in (populations or {}).items() for node in members.tolist()}
     _add_populations(model, nodes, connections, names)
     _add_synapses(model, connections)
+    if not ignore_recorders:
+        _add_multimeters(model, nodes, connections)
     try:
         plan(model)
     except InputError as error:
@@ -118,6 +120,26 @@ def _merged(neurons: list[Table]) -> Table:
     """One number where all neurons agree, else one for each."""
     columns = {key: [params[key] for params in neurons] for key in neurons[0]}
     return {key: values[0] if len(set(values)) == 1 else values for key, values in columns.items()}
+
+
+def _add_multimeters(model: NestModel, nodes: Nodes, connections: Connections) -> None:
+    """A recorder has one population as its target."""
+    populations = model.document.get("population", [])
+    last_ids = np.cumsum([population["size"] for population in populations])
+    uses = Counter(keys["name"] for keys in nodes.multimeters.values())
+    for node, keys in nodes.multimeters.items():
+        ids = (
+            np.searchsorted(model.nest_ids, sorted(connections.sampled[node] if keys["record_from"] else []))
+            + 1
+        )
+        places = np.searchsorted(last_ids, ids)
+        name = keys["name"] if uses[keys["name"]] == 1 else f"{keys['name']} {node}"
+        for place in np.unique(places):
+            target = populations[place]["name"]
+            own_name = name if places[0] == places[-1] else f"{name} {target}"
+            model.add_recorder(
+                model="multimeter", target=target, neurons=ids[places == place], **keys | {"name": own_name}
+            )
 
 
 def _add_synapses(model: NestModel, connections: Connections) -> None:

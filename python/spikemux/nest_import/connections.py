@@ -45,6 +45,8 @@ class Connections:
     # For each neuron: generator, weight, delay.
     drives: dict[int, list[tuple[int, float, float]]] = field(default_factory=lambda: defaultdict(list))
     recorded: set[int] = field(default_factory=set)
+    # For each multimeter, its neurons.
+    sampled: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
 
 
 def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections:
@@ -100,6 +102,11 @@ def _add_devices(connections: Connections, columns: Columns, nodes: Nodes, refus
             refusals.add_recording("the recording of a generator's own spikes", source[row])
         else:
             connections.recorded.add(int(source[row]))
+    for row in np.flatnonzero(np.isin(source, list(nodes.multimeters))):
+        if target[row] in nodes.generators:
+            refusals.add_recording("a multimeter on a generator", source[row])
+        else:
+            connections.sampled[int(source[row])].add(int(target[row]))
     for row in np.flatnonzero(np.isin(source, list(nodes.generators)) & np.isin(target, list(nodes.neurons))):
         drive = (int(source[row]), float(columns["weight"][row]), float(columns["delay"][row]))
         connections.drives[int(target[row])].append(drive)

@@ -38,6 +38,7 @@ class Nodes:
 
     neurons: dict[int, Neuron] = field(default_factory=dict)
     generators: dict[int, Table] = field(default_factory=dict)
+    multimeters: dict[int, Table] = field(default_factory=dict)
     spike_recorders: list[int] = field(default_factory=list)
 
 
@@ -58,6 +59,10 @@ def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
             nodes.spike_recorders.append(node)
             if status["origin"] + status["start"] > 0 or status["stop"] < UNLIMITED:
                 refusals.add_recording("a spike_recorder's start or stop", node)
+        elif model in ("multimeter", "voltmeter"):
+            if status["offset"] != 0:
+                refusals.add_recording(f"the offset of a {model}", node)
+            nodes.multimeters[node] = _multimeter(status["label"] or f"{model} {node}", status)
         elif status["element_type"] == "recorder":
             refusals.add_recording(f"the recorder {model}", node)
             continue
@@ -78,16 +83,24 @@ def _with_infinity(value: float) -> float:
     return math.copysign(math.inf, value) if abs(value) >= UNLIMITED else value
 
 
-def _stimulus(model: str, parameters: list[str], status: Table) -> Table:
+def _window(status: Table) -> Table:
     """A model file has no `origin`. In NEST it moves the window and spike times, but no other times."""
-    origin = status["origin"]
-    stimulus = {"model": model, "start": round(origin + status["start"], 3)}
-    if status["stop"] < UNLIMITED:
-        stimulus["stop"] = round(origin + status["stop"], 3)
+    return {
+        key: round(status["origin"] + status[key], 3) for key in ("start", "stop") if status[key] < UNLIMITED
+    }
+
+
+def _multimeter(name: str, status: Table) -> Table:
+    names = list(status["record_from"])
+    return {"name": name, "record_from": names, "interval": round(status["interval"], 3), **_window(status)}
+
+
+def _stimulus(model: str, parameters: list[str], status: Table) -> Table:
+    stimulus = {"model": model, **_window(status)}
     for key in parameters:
         stimulus[key] = np.atleast_1d(status[key]) if key.endswith(("_times", "_values")) else status[key]
     if "spike_times" not in parameters:
         return stimulus
-    times = np.round(origin + np.atleast_1d(status["spike_times"]), 3)
+    times = np.round(status["origin"] + np.atleast_1d(status["spike_times"]), 3)
     repeats = np.atleast_1d(status["spike_multiplicities"]).astype(int)
     return {**stimulus, "spike_times": np.repeat(times, repeats) if len(repeats) else times}

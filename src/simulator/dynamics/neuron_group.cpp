@@ -5,6 +5,7 @@
 
 #include "simulator/dynamics/drive.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/dynamics/probes.hpp"
 #include "simulator/dynamics/tile.hpp"
 
 namespace spikemux::sim {
@@ -58,20 +59,23 @@ class NeuronGroup::Impl {
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().tile.size) {
       const NeuronModel& model = *population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
+      const std::span<const SourceId> neurons(&neurons_[first], setups.size());
       parts_.push_back(
-          {first, Tile(model, setups), Drive(model_, poisson_tables_, {&neurons_[first], setups.size()})});
+          {first, Tile(model, setups), Drive(model_, poisson_tables_, neurons), Probes(model_, neurons)});
     }
     parts_.shrink_to_fit();
   }
 
-  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired) {
+  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired,
+               std::vector<Sample>& samples) {
     rows_.resize(interval.steps());
     for (Step i = 0, row = interval.first % input.rows; i < rows_.size(); ++i) {
       rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
       row = row + 1 == input.rows ? 0 : row + 1;
     }
     Spike overflow;
-    for (Part& part : parts_) update(part, interval, input, fired, overflow);
+    for (Part& part : parts_)
+      update(part, interval, input, {&neurons_[part.first], fired, overflow}, samples);
     drawn_ahead_ = 0;
     return overflow;
   }
@@ -104,12 +108,6 @@ class NeuronGroup::Impl {
     }
   }
 
-  double read(std::uint32_t index, const Recordable& what) const {
-    const Part& part = parts_[part_of(index)];
-    const double value = part.tile.at(index - part.first, what.variable);
-    return what.offset ? value + part.tile.coefficient_of(index - part.first, *what.offset) : value;
-  }
-
   std::size_t bytes() const {
     std::size_t bytes = neurons_.size() * sizeof(SourceId);
     for (const auto& entry : poisson_tables_) bytes += sizeof entry + entry.second.bytes();
@@ -122,6 +120,7 @@ class NeuronGroup::Impl {
     std::size_t first;
     Tile tile;
     Drive drive;
+    Probes probes;
   };
 
   std::size_t part_of(std::uint32_t index) const {
@@ -130,17 +129,18 @@ class NeuronGroup::Impl {
            parts_.begin() - 1;
   }
 
-  void update(Part& part, Interval interval, const InputRows& input, std::vector<Spike>& fired,
-              Spike& overflow) {
-    const TileOutput output = {&neurons_[part.first], fired, overflow};
+  void update(Part& part, Interval interval, const InputRows& input, const TileOutput& output,
+              std::vector<Sample>& samples) {
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
-      const Drive::Rows drive = part.drive.rows({first, std::min(interval.last, before_decay_stop)});
+      const Drive::Rows drive = part.drive.rows(
+          {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})});
       kernel_for(part.tile, drive)(part.tile,
                                    {rest.first(drive.steps), input.excitatory + part.first,
                                     input.inhibitory + part.first, input.limit, drive},
                                    output);
+      if (!part.probes.empty()) part.probes.sample(part.tile, first + drive.steps - 1, samples);
       rest = rest.subspan(drive.steps);
     }
   }
@@ -157,16 +157,14 @@ NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons)
     : impl_(std::make_unique<Impl>(model, neurons)) {}
 NeuronGroup::~NeuronGroup() = default;
 
-Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector<Spike>& fired) {
-  return impl_->update(interval, input, fired);
+Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector<Spike>& fired,
+                          std::vector<Sample>& samples) {
+  return impl_->update(interval, input, fired, samples);
 }
 
 bool NeuronGroup::draw_ahead(Interval interval) { return impl_->draw_ahead(interval); }
 void NeuronGroup::save(std::uint32_t index, ByteWriter& out) const { impl_->save(index, out); }
 void NeuronGroup::load(std::uint32_t index, ByteReader& in) { impl_->load(index, in); }
-double NeuronGroup::read(std::uint32_t index, const Recordable& what) const {
-  return impl_->read(index, what);
-}
 void NeuronGroup::reset() { impl_->reset(); }
 std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
 

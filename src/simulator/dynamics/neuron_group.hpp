@@ -7,6 +7,7 @@
 
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
+#include "spikemux/sample.hpp"
 
 namespace spikemux::sim {
 
@@ -35,15 +36,13 @@ class NeuronGroup {
   /// Makes the interval's steps, zeroes the input that it used, and appends the spikes; each neuron's come
   /// in step order. Returns the first spike-shaped (step, neuron) whose input reached the limit, or whose
   /// parrot would fire more often than max_multiplicity; its step is 0 if there is none.
-  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired);
+  /// It also appends the samples of the model's multimeters.
+  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired,
+               std::vector<Sample>& samples);
 
   /// Draws a little of the interval's random input ahead of update(), in under a microsecond for each
   /// stimulus. False when no more can be.
   bool draw_ahead(Interval interval);
-
-  /// One of the recordables of a neuron's model, after the last step made. `index` is its position in the
-  /// group.
-  double read(std::uint32_t index, const Recordable& what) const;
 
   /// A neuron's changing state, by its position in the group.
   void save(std::uint32_t index, ByteWriter& out) const;

@@ -21,6 +21,10 @@ struct Tile {
     return state[state_index(model->variables, neuron, index)];
   }
   double coefficient_of(std::size_t neuron, std::size_t index) const;
+  double read(std::size_t neuron, const Recordable& what) const {
+    return what.offset ? at(neuron, what.variable) + coefficient_of(neuron, *what.offset)
+                       : at(neuron, what.variable);
+  }
   std::size_t bytes() const;
 
   const NeuronModel* model;

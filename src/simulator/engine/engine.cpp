@@ -4,6 +4,7 @@
 
 #include "simulator/engine/history_trim.hpp"
 #include "simulator/engine/learned_weights.hpp"
+#include "simulator/engine/weight_samplers.hpp"
 #include "simulator/engine/worker_state.hpp"
 
 namespace spikemux::sim {
@@ -28,6 +29,7 @@ class Engine::Impl {
         audit_(options.audit),
         network_(model, communicator, workers, options),
         traces_(network_),
+        weight_samplers_(network_, workers),
         states_(workers.size()) {
     if (std::any_of(model.synapse_types.begin(), model.synapse_types.end(), learns)) {
       history_ = std::make_unique<SpikeHistory>(model, network_.share().neurons());
@@ -86,7 +88,28 @@ class Engine::Impl {
                          });
   }
 
+  /// A weight is sampled once all spikes up to its step have passed, so that takes an exchange of its own.
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+    samples_.clear();
+    for (;;) {
+      const std::optional<Step> sampled = weight_samplers_.first_sample(interval);
+      const Step last = sampled.value_or(interval.last);
+      const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
+      if (sampled) {
+        deliver();
+        weight_samplers_.sample(last, samples_);
+      }
+      if (last == interval.last) return tally;
+      interval.first = last + 1;
+    }
+  }
+
+  void take_samples(std::vector<Sample>& into) {
+    into.insert(into.end(), samples_.begin(), samples_.end());
+    samples_.clear();
+  }
+
+  Ballot advance_to_exchange(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     changed_ = true;
     interval_ = interval;
     ballot_ = ballot;
@@ -109,6 +132,10 @@ class Engine::Impl {
     const Ballot tally =
         overlaps ? exchange.end_exchange() : exchange.exchange(interval, fired_, ballot, draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
+    if (!model_.recorders.empty()) {
+      for (const auto& state : states_)
+        samples_.insert(samples_.end(), state->samples().begin(), state->samples().end());
+    }
     undelivered_ = !overlaps;
     return tally;
   }
@@ -228,6 +255,7 @@ class Engine::Impl {
   });
   Network network_;
   SourceTraces traces_;
+  WeightSamplers weight_samplers_;
   std::unique_ptr<SpikeHistory> history_;
   std::vector<std::unique_ptr<WorkerState>> states_;
   std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(states_.size());
@@ -248,6 +276,7 @@ class Engine::Impl {
   Ballot ballot_;
   bool undelivered_ = false;
   alignas(64) std::vector<Spike> fired_;
+  std::vector<Sample> samples_;
   Step step_ = 0;
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
@@ -265,6 +294,7 @@ void Engine::save(ItemWriter& items) { impl_->save(items); }
 Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   return impl_->advance(interval, ballot, record);
 }
+void Engine::take_samples(std::vector<Sample>& into) { impl_->take_samples(into); }
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }

@@ -69,6 +69,7 @@ class Engine final : public Simulation {
   void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override;
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
+  void take_samples(std::vector<Sample>& into) override;
   void close() override;
   Totals totals() const override;
   std::uint64_t state_bytes() const override;

@@ -35,6 +35,7 @@ void WorkerState::deliver() {
 void WorkerState::update(Interval interval) {
   const TimePoint start = Clock::now();
   fired_.clear();
+  samples_.clear();
   overflow_ = {};
   next_ = {interval.last + 1, interval.last + interval.steps()};
   drawing_tile_ = 0;
@@ -42,7 +43,7 @@ void WorkerState::update(Interval interval) {
     for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
       part = network_.geometry().part_of_window(part.last + 1, interval.last);
       const InputRows input = input_.take(part, tile, network_.share().of_worker(worker_));
-      overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input, fired_));
+      overflow_ = first_overflow(overflow_, tiles_[tile].update(part, input, fired_, samples_));
     }
   }
   input_.advance_to(interval.last);

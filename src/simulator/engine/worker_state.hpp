@@ -22,6 +22,7 @@ class alignas(64) WorkerState {
 
   /// Of the last update. The overflow's step is 0 if there was none.
   std::span<const Spike> fired() const { return fired_; }
+  std::span<const Sample> samples() const { return samples_; }
   Spike overflow() const { return overflow_; }
 
   /// Once all spikes are delivered: makes the audit's digest cover the rows that were kept for later.
@@ -81,6 +82,7 @@ class alignas(64) WorkerState {
   // On a cache line of their own, since worker 0 reads them every interval.
   alignas(64) std::vector<Spike> fired_;
   Spike overflow_;
+  std::vector<Sample> samples_;
   alignas(64) Duration deliver_time_{};
   Duration update_time_{};
 };

@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/model/recorder.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
@@ -142,6 +143,7 @@ struct Model {
   std::vector<Population> populations;
   std::vector<Projection> projections;
   std::vector<Stimulus> stimuli;
+  std::vector<Recorder> recorders;
   bool is_branch = false;  ///< Then its state may come from steps with other parameters.
   Digest digest = 0;       ///< Of all that a result depends on but the duration: not of spelling or paths.
 

@@ -75,6 +75,7 @@ class Digester {
     }
     if (!s.targets.listed.empty()) (*this)(std::string_view("neurons"), s.targets.listed);
   }
+  void add(const Recorder& r) { (*this)(r.id, r.neurons, r.interval, r.start, r.stop); }
 
   Digest digest_ = 0;
 };
@@ -84,6 +85,7 @@ class Digester {
 Digest model_digest(const Model& model) {
   Digester add;
   add(model.seed, model.step_ms, model.synapse_types, model.populations, model.projections, model.stimuli);
+  if (!model.recorders.empty()) add(model.recorders);
   return add.result();
 }
 

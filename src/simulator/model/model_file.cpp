@@ -32,12 +32,13 @@ void read_simulation(const Table& document, Model& model) {
 
 Model read_model(const toml::table& root, const Path& file, std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
-  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus"});
+  document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
   ModelDraft draft;
   draft.folder = file.parent_path();
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);
+  read_recorders(document, draft);
   read_stimuli(document, draft);
   read_projections(document, surveyed, draft);
   draft.model.file = file;
@@ -79,7 +80,9 @@ Model load_populations(const Path& file) {
   const Table document(root, "the model");
   ModelDraft draft;
   read_simulation(document, draft.model);
+  if (document.find("recorder")) read_synapse_types(document, draft);
   read_populations(document, draft);
+  read_recorders(document, draft);
   return std::move(draft.model);
 }
 

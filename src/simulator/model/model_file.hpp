@@ -19,7 +19,8 @@ struct ModelOverrides {
 Model load_model(const std::filesystem::path& file, const ModelOverrides& overrides = {},
                  std::span<const Projection> surveyed = {});
 
-/// Only the time grid and the populations, which is all that a reader of spikes needs: it reads no edge file.
+/// Only the time grid, the populations and the recorders, which is all that a reader of the record needs: it
+/// reads no edge file.
 Model load_populations(const std::filesystem::path& file);
 
 /// As load_model, for text; `file` names it in messages, and edge files are relative to it.

@@ -21,7 +21,7 @@ constexpr std::string_view unsupported_names =
     " bernoulli_synapse clopath_synapse cont_delay_synapse vogels_sprekeler_synapse gap_junction"
     " ac_generator sinusoidal_poisson_generator"
     " poisson_generator_ps pulsepacket_generator mip_generator"
-    " multimeter voltmeter spike_recorder weight_recorder"
+    " voltmeter spike_recorder weight_recorder"
     " fixed_outdegree symmetric_pairwise_bernoulli pairwise_poisson exponential"
     " receptor_type make_symmetric mask positions delta rho frozen"
     " std_mod frequency phase origin precise_times allow_offgrid_times spike_weights spike_multiplicities ";

@@ -74,14 +74,6 @@ void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
   }
 }
 
-void read_window(const Table& table, StimulusSettings& settings, double step_ms) {
-  if (const auto start = table.find("start")) settings.start = read_time(*start, step_ms);
-  const auto stop = table.find("stop");
-  if (!stop || stop->number_or(infinity) >= max_step * step_ms) return;  // No run gets that far.
-  settings.stop = read_time(*stop, step_ms);
-  if (settings.stop < settings.start) stop->must_be("at least start");
-}
-
 /// Also refuses unknown keys. Without a model any model's are allowed, since `model` may be the mistyped one.
 const StimulusModel* read_model(const Table& table) {
   std::vector<Named<const StimulusModel*>> models;
@@ -108,7 +100,7 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   if (const auto weight = table.find("weight")) stimulus.weight = read_weight(*weight);
   const auto delay = table.find("delay");
   stimulus.delay_ms = delay ? read_delay(*delay, step_ms) : Distribution::constant(step_ms);
-  read_window(table, stimulus.settings, step_ms);
+  std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
 
   stimulus.signal = stimulus.model->signal(stimulus.settings);
   if (std::holds_alternative<Current>(stimulus.signal) && population.model->counts_spikes)

@@ -119,6 +119,16 @@ Step shortest_delay(const Distribution& delay_ms, double step_ms) {
   return static_cast<Step>(delay_in_steps(shortest_ms, step_ms));
 }
 
+std::pair<Step, Step> read_window(const Table& table, double step_ms) {
+  const auto start = table.find("start");
+  const auto stop = table.find("stop");
+  std::pair window(start ? read_time(*start, step_ms) : 0, max_step);
+  if (!stop || stop->number_or(infinity) >= max_step * step_ms) return window;  // No run gets that far.
+  window.second = read_time(*stop, step_ms);
+  if (window.second < window.first) stop->must_be("at least start");
+  return window;
+}
+
 Step read_time(const Field& field, double step_ms) {
   const double time_us = in_microseconds(field.number());
   const double step_us = in_microseconds(step_ms);

@@ -12,6 +12,9 @@ Distribution read_delay(const Field& field, double step_ms);
 /// A time on the grid, from 0 to max_step.
 Step read_time(const Field& field, double step_ms);
 
+/// A section's `start` and `stop`.
+std::pair<Step, Step> read_window(const Table& table, double step_ms);
+
 /// The share of the draws that are less than `value`.
 double share_below(const Distribution& distribution, double value);
 /// The smallest delay that its `min` allows.

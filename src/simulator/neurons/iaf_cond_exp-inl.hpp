@@ -41,7 +41,7 @@ struct IafCondExp : CommonParameters {
 
   enum Variable : std::size_t { g_ex = variable::common, g_in, variables };
   static constexpr std::array<Recordable, 3> recordables = {
-      {membrane_potential, {"g_ex", g_ex}, {"g_in", g_in}}};
+      {membrane_potential, {"g_ex", "nS", g_ex}, {"g_in", "nS", g_in}}};
 
   /// A stage's *rate* is its conductance times its duration over C_m.
   enum Coefficient : std::size_t {

@@ -20,7 +20,7 @@ struct IafPscExp : CommonParameters {
 
   enum Variable : std::size_t { ex_current = variable::common, in_current, variables };
   static constexpr std::array<Recordable, 3> recordables = {
-      {membrane_potential, {"I_syn_ex", ex_current}, {"I_syn_in", in_current}}};
+      {membrane_potential, {"I_syn_ex", "pA", ex_current}, {"I_syn_in", "pA", in_current}}};
 
   enum Coefficient : std::size_t {
     leak = coefficient::common,

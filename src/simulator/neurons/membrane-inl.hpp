@@ -29,7 +29,7 @@ struct Arrivals {
 template <class Model, class D>
 using Variables = std::array<hn::Vec<D>, Model::variables>;
 
-inline constexpr Recordable membrane_potential = {"V_m", variable::potential, coefficient::resting};
+inline constexpr Recordable membrane_potential = {"V_m", "mV", variable::potential, coefficient::resting};
 
 /// The common coefficients, but for the bias. `p` gives a parameter's value.
 template <class P>

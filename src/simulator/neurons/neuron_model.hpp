@@ -49,6 +49,7 @@ struct NeuronSetup {
 /// What a multimeter can read: a variable, plus a coefficient if one is given.
 struct Recordable {
   std::string_view name;
+  std::string_view unit;
   std::size_t variable = 0;
   std::optional<std::size_t> offset = {};
 };

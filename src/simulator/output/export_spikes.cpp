@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "simulator/output/destination.hpp"
+#include "simulator/output/nest_header.hpp"
 #include "simulator/output/optional/sonata.hpp"
 #include "simulator/output/selection.hpp"
 
@@ -12,12 +13,6 @@ namespace spikemux::sim {
 namespace {
 
 constexpr int binary_version = 1;
-
-/// NEST's tools skip these three lines by count.
-constexpr std::string_view nest_header =
-    "# NEST version: 3.10.0-compatible, written by spikemux\n"
-    "# RecordingBackendASCII version: 2\n"
-    "sender\ttime_ms\n";
 
 /// Each line is an id and an ending that is formatted once for each step.
 template <class FormatEnding>
@@ -81,7 +76,7 @@ void write_binary(Selection& selection, OutputStream& out) {
 
 void export_stream(Selection& selection, SpikeFormat format, const Path& output) {
   OutputStream out(output);
-  if (format == SpikeFormat::nest) out.write(nest_header);
+  if (format == SpikeFormat::nest) out.write(std::string(nest_header) + '\n');
   if (format == SpikeFormat::text) {
     write_steps(selection, out);
   } else if (format == SpikeFormat::binary) {
@@ -92,23 +87,12 @@ void export_stream(Selection& selection, SpikeFormat format, const Path& output)
   out.finish();
 }
 
-void export_sonata([[maybe_unused]] Selection& selection, [[maybe_unused]] const Path& output) {
-#ifdef SPIKEMUX_HAS_HDF5
-  if (output.empty()) throw InputError("a SONATA file cannot go to standard output; give --output FILE");
-  Destination destination(output);
-  write_sonata(selection, destination.path_to_write());
-  destination.commit();
-#else
-  throw InputError("SONATA needs HDF5, which this spikemux was built without; install HDF5 and build again");
-#endif
-}
-
 }  // namespace
 
 Step export_spikes(const Path& run, SpikeFormat format, const SpikeFilter& filter, const Path& output) {
   Selection selection(run, filter);
   if (format == SpikeFormat::sonata) {
-    export_sonata(selection, output);
+    export_sonata(output, [&](const auto& file) { write_sonata(selection, file); });
   } else {
     export_stream(selection, format, output);
   }

@@ -18,7 +18,7 @@ constexpr Color frame_color = 0x777777;
 
 constexpr Box raster_box{70, 44, Activity::columns, 440};
 constexpr Box rates_box{70, 554, Activity::columns, 190};
-constexpr double phases_top = 822;
+constexpr double panel_gap = 78;
 constexpr double line_height = 18;
 constexpr double letter_width = 8;  ///< Generous, since the font is the viewer's.
 constexpr std::size_t longest_name = 80;
@@ -52,12 +52,18 @@ class Figure {
  public:
   explicit Figure(const Activity& activity) : activity_(activity) {}
 
-  Picture draw(const WallTime& time) && {
+  Picture draw(std::span<const CurvePanel> panels, const WallTime& time) && {
     picture_.shapes.emplace_back();  // The background, once the size is known.
     picture_.width = raster_box.right() + 40;
     draw_raster();
     draw_rates();
-    draw_phases(time);
+    Box box = rates_box;
+    for (const CurvePanel& panel : panels) {
+      box.top = box.bottom() + panel_gap;
+      draw_curves(panel, box);
+    }
+    const double phases_top = box.bottom() + panel_gap;
+    draw_phases(time, phases_top);
     picture_.height = phases_top + line_height * static_cast<double>(time.phases_s.size()) + 16;
     picture_.shapes.front() = Boxes{{{0, 0, picture_.width, picture_.height}}, 0xffffff};
     return std::move(picture_);
@@ -174,10 +180,8 @@ class Figure {
     const auto y_of = [&](double rate_hz) {
       return rates_box.bottom() - rates_box.height * rate_hz / top_hz;
     };
-    for (const double rate_hz : ticks(0, top_hz, 6)) {
-      add(Line{{{rates_box.left, y_of(rate_hz)}, {rates_box.right(), y_of(rate_hz)}}, grid_color});
-      add(Label{figure_text(rate_hz), {rates_box.left - 6, y_of(rate_hz) + 4}, Anchor::end});
-    }
+    for (const double rate_hz : ticks(0, top_hz, 6))
+      draw_level(rates_box, y_of(rate_hz), figure_text(rate_hz));
     for (std::size_t place = 0; place < shown.size(); ++place) {
       const PopulationActivity& population = activity_.populations[shown[place]];
       Line curve{{}, color_of(place), 1.2};
@@ -200,7 +204,43 @@ class Figure {
               rates_box.top);
   }
 
-  void draw_phases(const WallTime& time) {
+  void draw_curves(const CurvePanel& panel, const Box& box) {
+    Curve::Column all;
+    for (const Curve& curve : panel.curves) {
+      for (const Curve::Column column : curve.columns)
+        all = {std::min(all.low, column.low), std::max(all.high, column.high)};
+    }
+    if (!std::isfinite(all.high - all.low)) all = {0, 0};
+    const double margin = std::max({0.05 * (all.high - all.low), 1e-4 * std::abs(all.low), 1e-9});
+    const double bottom = all.low - margin, top = all.high + margin;
+    const auto y_of = [&](double value) {
+      return box.bottom() - box.height * (value - bottom) / (top - bottom);
+    };
+    for (const double value : ticks(bottom, top, 6))
+      draw_level(box, y_of(value), fmt::format("{:.6g}", value));
+    for (std::size_t place = 0; place < panel.curves.size(); ++place) {
+      const bool is_mean = place + 1 == panel.curves.size();
+      Line line{{}, is_mean ? Label().color : color_of(place), is_mean ? 1.6 : 0.8};
+      for (std::size_t column = 0; column < Activity::columns; ++column) {
+        const auto [low, high] = panel.curves[place].columns[column];
+        if (low <= high) line.points.push_back({box.left + static_cast<double>(column), y_of(high)});
+        if (low < high) line.points.push_back({box.left + static_cast<double>(column), y_of(low)});
+      }
+      if (line.points.size() == 1) line.points.push_back({line.points[0].x - 3, line.points[0].y});
+      add_legend(panel.curves[place].name, box.top + line_height * (static_cast<double>(place) + 0.5),
+                 line.color);
+      if (!line.points.empty()) add(std::move(line));
+    }
+    draw_time_axis(box);
+    add_title(shortened(panel.title), box.top);
+  }
+
+  void draw_level(const Box& box, double y, std::string text) {
+    add(Line{{{box.left, y}, {box.right(), y}}, grid_color});
+    add(Label{std::move(text), {box.left - 6, y + 4}, Anchor::end});
+  }
+
+  void draw_phases(const WallTime& time, double phases_top) {
     if (time.phases_s.empty())
       return add_title("Where the time went is known when the run has ended", phases_top);
     add_title(fmt::format("Where the time went, in the slowest process: {} s per second of model time",
@@ -226,6 +266,8 @@ class Figure {
 
 }  // namespace
 
-Picture draw_figure(const Activity& activity, const WallTime& time) { return Figure(activity).draw(time); }
+Picture draw_figure(const Activity& activity, std::span<const CurvePanel> panels, const WallTime& time) {
+  return Figure(activity).draw(panels, time);
+}
 
 }  // namespace spikemux::sim

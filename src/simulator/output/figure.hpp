@@ -1,7 +1,7 @@
 // Lays out the plot of a run.
 #pragma once
 
-#include "simulator/output/activity.hpp"
+#include "simulator/output/curves.hpp"
 #include "simulator/output/picture.hpp"
 
 namespace spikemux::sim {
@@ -12,6 +12,6 @@ struct WallTime {
   double real_time_factor = 0;
 };
 
-Picture draw_figure(const Activity& activity, const WallTime& time);
+Picture draw_figure(const Activity& activity, std::span<const CurvePanel> panels, const WallTime& time);
 
 }  // namespace spikemux::sim

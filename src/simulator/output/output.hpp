@@ -5,7 +5,9 @@
 #include <filesystem>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "spikemux/types.hpp"
 
@@ -30,13 +32,34 @@ struct SpikeFilter {
 Step export_spikes(const std::filesystem::path& run, SpikeFormat format, const SpikeFilter& filter,
                    const std::filesystem::path& output);
 
+enum class TraceFormat {
+  csv,
+  nest,   ///< As NEST's ASCII recorder writes a multimeter's data.
+  sonata  ///< A report, in HDF5. Needs a file.
+};
+
+struct SampledSynapse {
+  SourceId source = 0;
+  double weight = 0;  ///< At step 0.
+};
+
+/// For each of some ascending neurons, the synapses of a type onto it, in the order of a weight_sampler's
+/// indices.
+using FindSynapses =
+    std::function<std::vector<std::vector<SampledSynapse>>(SynapseType, std::span<const SourceId> targets)>;
+
+/// A recorder's samples. Returns the last step that the folder's record holds.
+Step export_traces(const std::filesystem::path& run, const std::string& recorder, TraceFormat format,
+                   const SpikeFilter& filter, const FindSynapses& find_synapses,
+                   const std::filesystem::path& output);
+
 struct Comparison {
   bool equal = false;
   std::string summary;  ///< One line: what is equal, or the first difference.
   Step steps = 0;       ///< That both records cover, if they are equal.
 };
 
-/// Records that cover different numbers of steps are not equal.
+/// Records that cover different numbers of steps are not equal. Samples count where both have them.
 Comparison compare_runs(const std::filesystem::path& first, const std::filesystem::path& second);
 
 /// Takes neurons as they are numbered inside, from 0, and a delay in steps.
@@ -46,8 +69,8 @@ using WeightRow = std::function<void(SourceId source, SourceId target, double we
 void export_weights(double step_ms, const std::filesystem::path& output,
                     const std::function<void(const WeightRow&)>& produce);
 
-/// A raster, the populations' rates and where the time went, as .svg, .png or .pdf. Returns the last step
-/// that the folder's record holds.
+/// A raster, the populations' rates, the recorders' samples and where the time went, as .svg, .png or .pdf.
+/// Returns the last step that the folder's record holds.
 Step plot_run(const std::filesystem::path& run, const SpikeFilter& filter,
               const std::filesystem::path& output);
 

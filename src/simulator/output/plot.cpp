@@ -60,7 +60,9 @@ Step plot_run(const Path& run, const SpikeFilter& filter, const Path& output) {
                                  run.string(), selection.time().milliseconds(selection.last_step())));
   }
   OutputStream out(output);
-  out.write(render(draw_figure(measure_activity(selection), read_wall_time(run / "report.json"))));
+  const Activity activity = measure_activity(selection);
+  out.write(render(
+      draw_figure(activity, measure_curves(selection, activity), read_wall_time(run / "report.json"))));
   out.finish();
   return selection.last_step();
 }

@@ -61,11 +61,16 @@ Selection::Selection(const Path& run, const SpikeFilter& filter)
   reader_->skip_to(steps_.first);
 }
 
-void Selection::rewind() {
-  reader_ = std::make_unique<RecordReader>(*disk_, folder_);
-  if (reader_->last_step() < steps_.last)
+std::unique_ptr<RecordReader> Selection::open_record() const {
+  auto reader = std::make_unique<RecordReader>(*disk_, folder_);
+  if (reader->last_step() < steps_.last)
     throw Error("the record of " + folder_.string() + " has shrunk while it was read");
-  reader_->skip_to(steps_.first);
+  reader->skip_to(steps_.first);
+  return reader;
+}
+
+void Selection::rewind() {
+  reader_ = open_record();
   ended_ = false;
 }
 

@@ -50,6 +50,8 @@ class Selection {
       }
     }
   }
+  /// Another reader of the same steps.
+  std::unique_ptr<RecordReader> open_record() const;
   /// Gives the same spikes again, even if the run has gone on.
   void rewind();
 

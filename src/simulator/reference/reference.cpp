@@ -7,6 +7,7 @@
 
 #include "simulator/reference/adjacency.hpp"
 #include "simulator/reference/neurons.hpp"
+#include "simulator/reference/recorders.hpp"
 #include "simulator/reference/stdp.hpp"
 
 namespace spikemux::sim {
@@ -69,7 +70,8 @@ class Network {
         grid_(model),
         neurons_(model, grid_.limit()),
         adjacency_(model, grid_),
-        pending_(grid_, model.neurons(), adjacency_.max_delay()) {
+        pending_(grid_, model.neurons(), adjacency_.max_delay()),
+        recorders_(model, grid_, neurons_, adjacency_) {
     for (const Population& population : model.populations) {
       is_parrot_.insert(is_parrot_.end(), population.neurons.size, population.model->counts_spikes);
     }
@@ -80,6 +82,8 @@ class Network {
   }
 
   std::uint64_t synapses() const { return adjacency_.size(); }
+
+  std::span<const Sample> sample(Step step) { return recorders_.sample(step); }
 
   void advance(Step step, std::vector<Spike>& fired, ReferenceResult& result) {
     const Spike overflow = neurons_.advance(step, pending_.take_next(), fired);
@@ -138,6 +142,7 @@ class Network {
   Neurons neurons_;
   Adjacency adjacency_;
   PendingInput pending_;
+  Recorders recorders_;
   std::vector<bool> is_parrot_;
   std::optional<Stdp> stdp_;
 };
@@ -145,8 +150,7 @@ class Network {
 }  // namespace
 }  // namespace reference
 
-ReferenceResult run_reference(const Model& model, bool audit,
-                              const std::function<void(Step, std::span<const Spike>)>& record) {
+ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record) {
   const TimePoint start = std::chrono::steady_clock::now();
   reference::Network network(model, audit);
   const TimePoint built = std::chrono::steady_clock::now();
@@ -160,7 +164,7 @@ ReferenceResult run_reference(const Model& model, bool audit,
       const Population& population = population_of(model, spike.source);
       return spike.source - population.neurons.first >= population.recorded;
     });
-    record(step, fired);
+    record(step, fired, network.sample(step));
   }
   result.simulate = std::chrono::steady_clock::now() - built;
   return result;

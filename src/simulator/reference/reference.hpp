@@ -6,6 +6,7 @@
 #include <span>
 
 #include "simulator/model/model.hpp"
+#include "spikemux/sample.hpp"
 
 namespace spikemux::sim {
 
@@ -17,8 +18,9 @@ struct ReferenceResult {
   Duration simulate{};
 };
 
-/// `record` gets every step's recorded spikes, sorted, also when there are none.
-ReferenceResult run_reference(const Model& model, bool audit,
-                              const std::function<void(Step, std::span<const Spike>)>& record);
+using RecordStep = std::function<void(Step, std::span<const Spike>, std::span<const Sample>)>;
+
+/// `record` gets every step's recorded spikes and samples, sorted, also when there are none.
+ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& record);
 
 }  // namespace spikemux::sim

@@ -1,4 +1,4 @@
-// iaf_cond_exp has no exact solution, so it is held to a stated distance from NEST's adaptive solver.
+// Potentials against NEST's. iaf_cond_exp has no exact solution, so it is held to a stated distance.
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -28,8 +28,8 @@ std::vector<Trace> traces_of(const Model& model) {
   return traces;
 }
 
-TEST(Conductances, StayCloseToNest) {
-  const std::filesystem::path folder = SPIKEMUX_SOURCE_DIR "/tests/data/conductances";
+TEST(Potentials, StayCloseToNest) {
+  const std::filesystem::path folder = SPIKEMUX_SOURCE_DIR "/tests/data/potentials";
   const Model model = load_model(folder / "model.toml");
   const std::vector<Trace> traces = traces_of(model);
   std::ifstream expected(folder / "expected.txt");
@@ -49,7 +49,9 @@ TEST(Conductances, StayCloseToNest) {
       largest_error = std::max(largest_error, std::abs(potential - in_nest));
     }
     const bool faster_than_a_step = population.name == "strong" || population.name == "brief";
-    EXPECT_LT(largest_error, faster_than_a_step ? 5e-3 : 5e-5);
+    EXPECT_LT(largest_error, population.model->name != "iaf_cond_exp" ? 1e-9
+                             : faster_than_a_step                     ? 5e-3
+                                                                      : 5e-5);
   }
 }
 

@@ -23,4 +23,4 @@ for population in model["population"]:
 nest.Simulate(duration + 1)
 for meter, spikes in recorders:
     steps = [round(10 * time) for time in spikes.events["times"]]
-    print(len(steps), *steps, *(f"{potential:.7f}" for potential in meter.events["V_m"]))
+    print(len(steps), *steps, *(f"{potential:.11f}" for potential in meter.events["V_m"]))

@@ -1,0 +1,31 @@
+#include "simulator/dynamics/probes.hpp"
+
+namespace spikemux::sim {
+
+Probes::Probes(const Model& model, std::span<const SourceId> neurons) : neurons_(neurons.data()) {
+  for (const Recorder& recorder : model.recorders) {
+    Probe probe{&recorder, std::get_if<Multimeter>(&recorder.model), {}};
+    if (probe.meter == nullptr || recorder.neurons.back() < neurons.front() ||
+        recorder.neurons.front() > neurons.back())
+      continue;
+    for (std::uint32_t position = 0; position < neurons.size(); ++position) {
+      if (std::ranges::binary_search(recorder.neurons, neurons[position]))
+        probe.positions.push_back(position);
+    }
+    if (!probe.positions.empty()) probes_.push_back(std::move(probe));
+  }
+}
+
+void Probes::sample(const Tile& tile, Step step, std::vector<Sample>& samples) const {
+  for (const Probe& probe : probes_) {
+    if (!probe.recorder->samples_in(step)) continue;
+    for (const std::uint32_t position : probe.positions) {
+      std::uint32_t index = 0;
+      for (const Recordable* what : probe.meter->recordables)
+        samples.push_back(
+            {step, probe.recorder->id, neurons_[position], index++, tile.read(position, *what)});
+    }
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,58 @@
+// What a run measures beside its spikes.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "simulator/neurons/neuron_model.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+/// Reads the neurons' state at the end of a step. A sample's index is a position in `recordables`.
+struct Multimeter {
+  static constexpr std::string_view name = "multimeter";
+  std::vector<const Recordable*> recordables;
+};
+
+/// Reads the weights of one type onto the neurons, once all spikes up to the step have passed. A sample's
+/// source is the synapse's target, and its index counts that target's synapses of the type, by ascending
+/// source and then as they were drawn. Weights that do not learn leave no samples, since the wiring has them.
+struct WeightSampler {
+  static constexpr std::string_view name = "weight_sampler";
+  SynapseType type = 0;
+};
+
+struct Recorder {
+  /// The first step from `step` on in which it samples. Past max_step if there is none.
+  std::uint64_t next_sample(std::uint64_t step) const {
+    const std::uint64_t next =
+        (std::max(step, std::uint64_t{start} + 1) + interval - 1) / interval * interval;
+    return next <= stop ? next : std::uint64_t{max_step} + 1;
+  }
+  bool samples_in(Step step) const { return next_sample(step) == step; }
+
+  std::string name;
+  /// Sample::recorder. It follows from the name and from what an index means, so that a branch keeps its
+  /// origin's samples exactly where they mean the same.
+  std::uint32_t id = 0;
+  std::variant<Multimeter, WeightSampler> model;
+  std::size_t population = 0;
+  std::vector<SourceId> neurons;  ///< Ascending.
+  Step interval = 1;
+  Step start = 0;
+  Step stop = max_step;
+};
+
+/// For std::visit with one function for each alternative, so that leaving one out does not compile.
+template <class... Cases>
+struct EachOf : Cases... {
+  using Cases::operator()...;
+};
+template <class... Cases>
+EachOf(Cases...) -> EachOf<Cases...>;
+
+}  // namespace spikemux::sim

@@ -1,0 +1,95 @@
+#include "simulator/output/curves.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "simulator/output/trace_reader.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr std::size_t most_panels = 12;
+constexpr std::size_t most_single_curves = 5;
+
+void add_value(Curve& curve, std::size_t column, double value) {
+  if (!std::isfinite(value)) return;
+  Curve::Column& range = curve.columns[column];
+  range = {std::min(range.low, value), std::max(range.high, value)};
+}
+
+/// Collects one panel from each step's samples, of which every `stride`-th is its own.
+class PanelMaker {
+ public:
+  PanelMaker(std::size_t first, std::size_t stride, bool has_synapses)
+      : first_(first), stride_(stride), has_synapses_(has_synapses) {}
+
+  void add(std::span<const Sample> samples, std::size_t column) {
+    double sum = 0;
+    count_ = samples.size() / stride_;
+    for (std::size_t nth = 0; nth < count_; ++nth) {
+      const Sample& sample = samples[first_ + nth * stride_];
+      sum += sample.value;
+      if (nth >= most_single_curves) continue;
+      const std::pair key(sample.source, sample.index);
+      if (singles_.size() < most_single_curves || singles_.contains(key))
+        add_value(singles_[key], column, sample.value);
+    }
+    add_value(mean_, column, sum / static_cast<double>(count_));
+  }
+
+  bool empty() const { return count_ == 0; }
+
+  CurvePanel finish(const std::string& title) && {
+    CurvePanel panel{title, {}};
+    for (auto& [key, curve] : singles_) {
+      curve.name = has_synapses_ ? fmt::format("synapse {} onto {}", key.second + 1, key.first + 1)
+                                 : fmt::format("neuron {}", key.first + 1);
+      panel.curves.push_back(std::move(curve));
+    }
+    mean_.name = fmt::format("mean of {}", count_);
+    panel.curves.push_back(std::move(mean_));
+    return panel;
+  }
+
+ private:
+  std::size_t first_;
+  std::size_t stride_;
+  bool has_synapses_;
+  std::size_t count_ = 0;
+  std::map<std::pair<SourceId, std::uint32_t>, Curve> singles_;
+  Curve mean_;
+};
+
+}  // namespace
+
+std::vector<CurvePanel> measure_curves(const Selection& selection, const Activity& activity) {
+  std::vector<CurvePanel> panels;
+  for (const Recorder& recorder : selection.model().recorders) {
+    const Population& population = selection.model().populations[recorder.population];
+    const bool is_selected =
+        selection.populations().size() > 1 || &selection.populations().front() == &population;
+    if (!is_selected || panels.size() >= most_panels) continue;
+    const std::vector<std::string_view> names = value_names(recorder);
+    const auto* meter = std::get_if<Multimeter>(&recorder.model);
+    std::vector<PanelMaker> makers;
+    for (std::size_t value = 0; value < names.size(); ++value)
+      makers.emplace_back(value, names.size(), meter == nullptr);
+    TraceReader reader(selection, recorder);
+    for (auto samples = reader.next(); !samples.empty(); samples = reader.next()) {
+      const double share = (selection.time().milliseconds(samples.front().step) - activity.from_ms) /
+                           (activity.to_ms - activity.from_ms);
+      const auto column =
+          static_cast<std::size_t>(std::clamp(share * Activity::columns, 0.0, Activity::columns - 1.0));
+      for (PanelMaker& maker : makers) maker.add(samples, column);
+    }
+    for (std::size_t value = 0; value < names.size() && !makers[value].empty(); ++value) {
+      const std::string unit = meter == nullptr ? "" : fmt::format(" ({})", meter->recordables[value]->unit);
+      panels.push_back(std::move(makers[value])
+                           .finish(fmt::format("{}{} of recorder {}", names[value], unit, recorder.name)));
+    }
+  }
+  return panels;
+}
+
+}  // namespace spikemux::sim

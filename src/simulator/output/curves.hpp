@@ -1,0 +1,28 @@
+// What a plot shows of the recorders, in a size that does not grow with the record.
+#pragma once
+
+#include "simulator/output/activity.hpp"
+
+namespace spikemux::sim {
+
+/// Values over time, by column of the plot.
+struct Curve {
+  struct Column {
+    double low = infinity;
+    double high = -infinity;  ///< Below `low` if the column has no value.
+  };
+
+  std::string name;
+  std::vector<Column> columns = std::vector<Column>(Activity::columns);
+};
+
+/// One measured quantity of one recorder: its first few neurons or synapses, and last the mean of all.
+struct CurvePanel {
+  std::string title;
+  std::vector<Curve> curves;
+};
+
+/// For the first few recorders of the selected populations that have samples in the selected steps.
+std::vector<CurvePanel> measure_curves(const Selection& selection, const Activity& activity);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,42 @@
+#include "simulator/output/trace_reader.hpp"
+
+#include "simulator/model/names.hpp"
+
+namespace spikemux::sim {
+
+const Recorder& recorder_named(const Model& model, const std::string& name) {
+  if (model.recorders.empty()) throw InputError("the run's model has no [[recorder]]");
+  Names known;
+  for (const Recorder& recorder : model.recorders) {
+    if (recorder.name == name) return recorder;
+    known.push_back(recorder.name);
+  }
+  throw InputError(describe_unknown("recorder", name, known));
+}
+
+std::vector<std::string_view> value_names(const Recorder& recorder) {
+  std::vector<std::string_view> names;
+  std::visit(EachOf{[&](const Multimeter& meter) {
+                      for (const Recordable* recordable : meter.recordables)
+                        names.push_back(recordable->name);
+                    },
+                    [&](const WeightSampler& /*sampler*/) { names.emplace_back("weight"); }},
+             recorder.model);
+  return names;
+}
+
+TraceReader::TraceReader(const Selection& selection, const Recorder& recorder)
+    : recorder_(recorder), steps_(selection.steps()), reader_(selection.open_record()) {}
+
+std::span<const Sample> TraceReader::next() {
+  step_.clear();
+  for (;; rest_ = rest_.subspan(1)) {
+    if (rest_.empty()) rest_ = reader_->next_samples();
+    if (rest_.empty()) return step_;
+    const Sample& sample = rest_.front();
+    if (sample.step > (step_.empty() ? steps_.last : step_.front().step)) return step_;
+    if (sample.step >= steps_.first && sample.recorder == recorder_.id) step_.push_back(sample);
+  }
+}
+
+}  // namespace spikemux::sim

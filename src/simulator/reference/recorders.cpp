@@ -1,0 +1,59 @@
+#include "simulator/reference/recorders.hpp"
+
+#include <algorithm>
+
+namespace spikemux::sim::reference {
+namespace {
+
+std::vector<std::vector<const double*>> weights_onto(const Model& model, const InputGrid& grid,
+                                                     Adjacency& adjacency, SynapseType type,
+                                                     std::span<const SourceId> targets) {
+  std::vector<std::vector<const double*>> lists(targets.size());
+  if (!std::holds_alternative<StdpSynapse>(model.synapse_types[type].model)) return lists;
+  for (SourceId source = 0; source < model.neurons(); ++source) {
+    const SynapseState* state = adjacency.states_of(source);
+    for (const Synapse& synapse : adjacency.synapses_of(source)) {
+      if (!has_state(model, grid, synapse.type)) continue;
+      const auto target = std::ranges::lower_bound(targets, synapse.target);
+      if (synapse.type == type && target != targets.end() && *target == synapse.target)
+        lists[target - targets.begin()].push_back(&state->weight);
+      ++state;
+    }
+  }
+  return lists;
+}
+
+}  // namespace
+
+Recorders::Recorders(const Model& model, const InputGrid& grid, const Neurons& neurons, Adjacency& adjacency)
+    : model_(model), neurons_(neurons) {
+  for (const Recorder& recorder : model.recorders) {
+    auto& lists = weights_.emplace_back();
+    if (const auto* sampler = std::get_if<WeightSampler>(&recorder.model))
+      lists = weights_onto(model, grid, adjacency, sampler->type, recorder.neurons);
+  }
+}
+
+std::span<const Sample> Recorders::sample(Step step) {
+  samples_.clear();
+  for (std::size_t position = 0; position < model_.recorders.size(); ++position) {
+    const Recorder& recorder = model_.recorders[position];
+    if (step % recorder.interval != 0 || step <= recorder.start || step > recorder.stop) continue;
+    for (std::size_t nth = 0; nth < recorder.neurons.size(); ++nth) {
+      const SourceId neuron = recorder.neurons[nth];
+      std::uint32_t index = 0;
+      const auto add = [&](double value) { samples_.push_back({step, recorder.id, neuron, index++, value}); };
+      std::visit(EachOf{[&](const Multimeter& meter) {
+                          for (const Recordable* what : meter.recordables) add(neurons_.read(neuron, *what));
+                        },
+                        [&](const WeightSampler& /*sampler*/) {
+                          for (const double* weight : weights_[position][nth]) add(*weight);
+                        }},
+                 recorder.model);
+    }
+  }
+  std::sort(samples_.begin(), samples_.end());
+  return samples_;
+}
+
+}  // namespace spikemux::sim::reference

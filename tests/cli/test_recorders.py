@@ -1,0 +1,45 @@
+"""Samples have the record's promises."""
+
+import shutil
+import signal
+
+from lab import ENDLESS, MODEL, send
+
+RECORDERS = """
+[[recorder]]
+name = "V"
+model = "multimeter"
+target = "E"
+neurons = 5
+record_from = ["V_m", "I_syn_ex"]
+
+[[recorder]]
+name = "w"
+model = "weight_sampler"
+synapse_type = "learning"
+target = "E"
+neurons = [3, 40]
+interval = 5.0
+"""
+
+
+def test_samples_have_no_gap_or_repeat_after_deaths_and_a_crash(lab):
+    model = lab.path / "recorded.toml"
+    shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path)
+    model.write_text(MODEL.read_text() + RECORDERS)
+    layout = ("--processes", 3, "--threads", 2, "--workers", 1, "--checkpoint-every", 30)
+    run = lab.start("run", model, "--out", "run", "--audit", *ENDLESS, *layout)
+    run.when_running(3)
+    for rank in 1, 0:
+        pid = run.when_saved_again()["pids"][rank]
+        send([pid], signal.SIGKILL)
+        run.when(lambda status, pid=pid: pid not in status["pids"], "a restart")
+    run.when_saved_again()
+    run.crash()
+    lab.call("resume", "run", *lab.soon(), "--processes", 2)
+    lab.check(model=model)
+    [reference] = lab.path.glob("reference-*")
+    for recorder in "V", "w":
+        expected = lab.call("traces", reference, "--recorder", recorder).stdout
+        assert expected.count("\n") > 100
+        assert lab.call("traces", "run", "--recorder", recorder).stdout == expected

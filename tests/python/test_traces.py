@@ -1,0 +1,134 @@
+"""Recorders, from the model to the arrays and files that users read."""
+
+from xml.etree import ElementTree
+
+import h5py
+import numpy as np
+import pytest
+import spikemux
+
+
+@pytest.fixture
+def model(network):
+    network.add_recorder(
+        "V", "multimeter", "E", neurons=[70, 2, 9], record_from=["I_syn_ex", "V_m"], start=10
+    )
+    network.add_recorder("w", "weight_sampler", "E", neurons=4, synapse_type="learning", interval=12.5)
+    network.add_recorder(
+        "fixed", "weight_sampler", "E", neurons=2, synapse_type="static_synapse", interval=100
+    )
+    return network
+
+
+@pytest.fixture
+def run(model, tmp_path):
+    return spikemux.run(model, tmp_path / "run", progress=False, processes=2, threads=2)
+
+
+def test_potentials_come_by_time_and_id_and_show_the_reset(run):
+    traces = run.traces("V")
+    assert traces.dtype.names == ("id", "time_ms", "I_syn_ex", "V_m")
+    assert traces[["time_ms", "id"]].tolist() == [(t, id) for t in range(11, 201) for id in (2, 9, 70)]
+    assert np.array_equal(
+        run.traces("V", 50, 60), traces[(traces["time_ms"] >= 50) & (traces["time_ms"] <= 60)]
+    )
+    spikes = run.spikes("E", from_ms=11, to_ms=190)
+    held_at = np.ceil(spikes.times_ms[spikes.ids == 9])
+    own = traces[traces["id"] == 9]
+    assert len(held_at) > 2
+    assert np.all(own["V_m"][np.isin(own["time_ms"], held_at)] == -70)
+
+
+def test_a_sample_of_weights_is_what_a_run_to_that_time_saves(model, run, tmp_path):
+    shorter = spikemux.run(model, tmp_path / "shorter", progress=False, duration=112.5)
+    for recorder, synapse_type, targets, time_ms in (
+        ("w", "learning", 4, 112.5),
+        ("fixed", "static_synapse", 2, 100),
+    ):
+        saved = shorter.weights(synapse_type)
+        saved = saved[saved["target"] <= targets]
+        saved = saved[np.argsort(saved["source"], kind="stable")]
+        sampled = run.traces(recorder, time_ms, time_ms)
+        assert sampled.dtype.names == ("source", "target", "time_ms", "weight")
+        assert (
+            sampled[["source", "target", "weight"]].tolist() == saved[["source", "target", "weight"]].tolist()
+        )
+        assert len(set(sampled["weight"])) > 30
+
+
+def test_an_extended_run_on_another_layout_has_the_samples_of_the_reference(model, tmp_path):
+    reference = spikemux.reference(model, tmp_path / "reference")
+    spikemux.run(model, tmp_path / "run", progress=False, duration=37.5, threads=3)
+    run = spikemux.resume(tmp_path / "run", progress=False, duration=200, processes=3, threads=1)
+    for recorder in "V", "w":
+        assert run.traces(recorder).tobytes() == reference.traces(recorder).tobytes()
+    assert spikemux.compare(run, reference)
+
+
+def test_compare_finds_a_potential_that_differs(tmp_path):
+    model = spikemux.Model(5)
+    model.add_population("a", 2, "iaf_psc_exp")
+    model.add_recorder("V", "multimeter", "a", record_from=["V_m"])
+    first = spikemux.reference(model, tmp_path / "first")
+    second = spikemux.reference(model, tmp_path / "second", set={"population.a.params.I_e": [0, 1]})
+    comparison = spikemux.compare(first, second)
+    assert not comparison
+    assert "step 10 recorder V has -70 for neuron 2" in comparison.summary
+
+
+def test_the_nest_format_has_the_same_numbers(run, tmp_path):
+    run.export_traces("V", tmp_path / "V.dat", "nest")
+    assert (tmp_path / "V.dat").read_text().split("\n")[2] == "sender\ttime_ms\tI_syn_ex\tV_m"
+    assert np.loadtxt(tmp_path / "V.dat", skiprows=3).tolist() == [
+        list(row) for row in run.traces("V").tolist()
+    ]
+
+
+def test_a_sonata_report_has_a_column_for_each_element(run, tmp_path):
+    run.export_traces("V", tmp_path / "V.h5", "sonata", to_ms=100.5)
+    traces = run.traces("V", to_ms=100.5)
+    with h5py.File(tmp_path / "V.h5") as file:
+        mapping = {name: values[:].tolist() for name, values in file["report/E/mapping"].items()}
+        assert mapping == {
+            "node_ids": [1, 8, 69],
+            "index_pointers": [0, 2, 4, 6],
+            "element_ids": [0, 1] * 3,
+            "time": [11, 101, 1],
+        }
+        assert file["report/E/data"].attrs["units"] == "pA,mV"
+        assert np.array_equal(file["report/E/data"][:, 1::2], traces["V_m"].reshape(90, 3).astype(np.float32))
+
+    run.export_traces("w", tmp_path / "w.h5", "sonata")
+    last = run.traces("w", 200)
+    last = last[np.argsort(last["target"], kind="stable")]
+    with h5py.File(tmp_path / "w.h5") as file:
+        assert np.array_equal(file["report/E/mapping/element_ids"], last["source"] - 1)
+        assert np.array_equal(file["report/E/data"][-1], last["weight"].astype(np.float32))
+
+
+def test_the_plot_has_a_panel_for_each_quantity(run, tmp_path):
+    run.plot(tmp_path / "run.svg")
+    texts = set(ElementTree.parse(tmp_path / "run.svg").getroot().itertext())
+    assert {
+        "V_m (mV) of recorder V",
+        "I_syn_ex (pA) of recorder V",
+        "weight of recorder w",
+        "neuron 70",
+    } <= texts
+
+
+def test_an_unknown_recorder_is_bad_input(run):
+    with pytest.raises(spikemux.InputError, match="unknown recorder 'v'; did you mean 'V'"):
+        run.traces("v")
+
+
+def test_a_branch_keeps_its_origins_samples_and_may_record_more(model, tmp_path):
+    warm = spikemux.run(model, tmp_path / "warm", progress=False, duration=100)
+    model.document["recorder"][1]["neurons"] = [2, 50]
+    model.add_recorder("later", "multimeter", "I", record_from=["V_m"])
+    branch = spikemux.branch(warm, tmp_path / "branch", model=model, progress=False, processes=2)
+    whole = spikemux.reference(model, tmp_path / "whole")
+    assert np.array_equal(branch.traces("V"), whole.traces("V"))
+    assert np.array_equal(branch.traces("later"), whole.traces("later", 101))
+    assert np.array_equal(branch.traces("w"), np.concatenate([warm.traces("w"), whole.traces("w", 101)]))
+    assert spikemux.compare(branch, whole)
