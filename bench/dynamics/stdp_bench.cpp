@@ -29,11 +29,13 @@ void learn(StdpRule& rule, const StdpSynapse& parameters, std::span<const StdpRo
            const std::uint32_t* positions, const Step* delays) {
   const std::size_t row_size = rows.front().weights.size();
   const std::size_t piece = (256 + row_size - 1) / row_size;
+  std::array<float, 1024> copy;
   rule.start(parameters, rows);
   for (std::size_t row = 0; row < rows.size(); row += piece)
     rule.look_up(std::min(piece, rows.size() - row), positions + row * row_size, delays + row * row_size);
   rule.potentiate();
-  for (std::size_t row = 0; row < rows.size(); row += piece) rule.depress(std::min(piece, rows.size() - row));
+  for (std::size_t row = 0; row < rows.size(); row += piece)
+    rule.depress(std::min(piece, rows.size() - row), copy.data());
 }
 
 /// Arguments: the synapses in a row, and the rows in a batch.

@@ -160,12 +160,17 @@ TEST(InputGrid, RoundsArraysAsSingleWeights) {
   for (int i = 0; i < 1001; ++i) doubles.push_back(std::pow(-1.07, i - 600));
   std::vector<float> floats(doubles.begin() + 8, doubles.end());
   for_every_vector_target([&] {
-    std::vector<float> rounded(doubles.size());
-    grid.round(doubles, rounded.data());
+    std::vector<float> rounded(doubles.begin(), doubles.end());
+    grid.round(rounded);
     for (std::size_t i = 0; i < doubles.size(); ++i) ASSERT_EQ(rounded[i], grid.effective(doubles[i])) << i;
     grid.round(floats, 0.37, rounded.data());
     for (std::size_t i = 0; i < floats.size(); ++i)
       ASSERT_EQ(rounded[i], grid.effective(floats[i] * 0.37)) << i;
+    rounded = floats;
+    grid.round(rounded.data(), std::array{RowSpike{{.count = 3}}, RowSpike{{.count = 998}}},
+               std::array{0.37, 0.01});
+    for (std::size_t i = 0; i < floats.size(); ++i)
+      ASSERT_EQ(rounded[i], grid.effective(floats[i] * (i < 3 ? 0.37 : 0.01))) << i;
   });
 }
 

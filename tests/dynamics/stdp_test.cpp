@@ -13,6 +13,7 @@ namespace spikemux::sim {
 namespace {
 
 constexpr std::uint32_t targets = 60;
+constexpr std::uint32_t first_target = 1;  // so that positions do not start at 0
 constexpr Step max_delay = 80;
 constexpr Step last_step = 12000;
 /// The history is up to so far ahead of the spike that passes: two of the model's intervals.
@@ -38,8 +39,9 @@ struct Source {
   std::vector<double> weights;
 };
 
-/// Passes a spike of each source in one batch, three rows at a time.
-void transmit(StdpRule& rule, const StdpSynapse& parameters, Step step, const std::vector<Source*>& sources) {
+/// Passes a spike of each source in one batch, three rows at a time. `shared_delay` is 0, or all synapses'.
+void transmit(StdpRule& rule, const StdpSynapse& parameters, Step step, const std::vector<Source*>& sources,
+              Step shared_delay = 0) {
   constexpr std::size_t piece = 3;
   std::vector<StdpRow> rows;
   for (Source* source : sources) rows.push_back({source->trace, step, source->weights});
@@ -51,31 +53,42 @@ void transmit(StdpRule& rule, const StdpSynapse& parameters, Step step, const st
       std::ranges::copy(source->targets, std::back_inserter(all.targets));
       std::ranges::copy(source->delays, std::back_inserter(all.delays));
     }
-    all.targets.resize(all.targets.size() + StdpRule::slack);
+    all.targets.resize(all.targets.size() + StdpRule::slack, shared_delay == 0 ? 0 : first_target);
     all.delays.resize(all.targets.size());
-    rule.look_up(some.size(), all.targets.data(), all.delays.data());
+    if (shared_delay == 0) {
+      rule.look_up(some.size(), all.targets.data(), all.delays.data());
+    } else {
+      rule.look_up_shared(some.size(), all.targets.data(), shared_delay,
+                          {first_target, targets - first_target});
+    }
   }
   rule.potentiate();
-  for (const StdpRow& row : rows)
-    EXPECT_TRUE(std::ranges::equal(std::as_bytes(rule.depress(1)), std::as_bytes(row.weights)));
+  for (const StdpRow& row : rows) {
+    std::vector<float> copy(row.weights.size() + StdpRule::slack);
+    rule.depress(1, copy.data());
+    const auto agree = [](double weight, float copied) {
+      return !(weight < 1e38) || copied == static_cast<float>(weight);
+    };
+    EXPECT_TRUE(std::equal(row.weights.begin(), row.weights.end(), copy.begin(), agree));
+  }
 }
 
-std::vector<Source> make_sources(const SynapseTypeSpec& type) {
+std::vector<Source> make_sources(const SynapseTypeSpec& type, Step shared_delay) {
   std::mt19937 random(1);
   std::vector<Source> sources;
   for (const std::size_t size : {5, 300, 65, 64, 9, 1, 7, 130, 0, 17, 3, 2, 1, 9000}) {
     Source& source = sources.emplace_back(Source{initial_trace(type), {}, {}, {}});
     for (std::size_t i = 0; i < size; ++i) {
-      source.targets.push_back(random() % targets);
-      source.delays.push_back(1 + random() % max_delay);
+      source.targets.push_back(first_target + random() % (targets - first_target));
+      source.delays.push_back(shared_delay != 0 ? shared_delay : 1 + random() % max_delay);
       source.weights.push_back(i % 50 == 49 ? 0 : 0.01 * static_cast<double>(1 + random() % 3000));
     }
   }
   return sources;
 }
 
-std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& type) {
-  std::vector<Source> sources = make_sources(type);
+std::vector<Source> learn_plainly(const Model& model, const SynapseTypeSpec& type, Step shared_delay) {
+  std::vector<Source> sources = make_sources(type, shared_delay);
   reference::Stdp stdp(model);
   for (Step step = 1; step <= last_step; ++step) {
     for (SourceId target = 0; target < targets; ++target) {
@@ -110,9 +123,10 @@ void tidy(Step step, Step horizon, const std::vector<Source>& sources, SpikeHist
   }
 }
 
-std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& type, bool tidy_up) {
+std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& type, Step shared_delay,
+                                     bool tidy_up) {
   const auto& parameters = std::get<StdpSynapse>(type.model);
-  std::vector<Source> sources = make_sources(type);
+  std::vector<Source> sources = make_sources(type, shared_delay);
   SpikeHistory history(model, all_neurons(model));
   StdpRule rule(model.step_ms, history);
   for (Step step = 1; step <= last_step; ++step) {
@@ -126,7 +140,7 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
       for (std::uint32_t s = 0; s < sources.size(); ++s) {
         if ((step == last_step ? 1 : spikes_of(targets + s, step)) >= copy) firing.push_back(&sources[s]);
       }
-      transmit(rule, parameters, step, firing);
+      transmit(rule, parameters, step, firing, shared_delay);
       for (Source* source : firing) advance_trace(type, model.step_ms, step, source->trace);
     }
     if (tidy_up && step % (20 * interval_steps) == 0)
@@ -135,27 +149,31 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
   return sources;
 }
 
-class StdpParameters : public testing::TestWithParam<StdpSynapse> {};
+/// With a delay for all synapses, or 0.
+class StdpParameters : public testing::TestWithParam<std::tuple<StdpSynapse, Step>> {};
 
 TEST_P(StdpParameters, GiveTheReferencesBits) {
   const Model model = target_model();
-  const SynapseTypeSpec type = {"plastic", GetParam()};
-  const std::vector<Source> expected = learn_plainly(model, type);
-  ASSERT_NE(expected[1].weights, make_sources(type)[1].weights);
+  const SynapseTypeSpec type = {"plastic", std::get<StdpSynapse>(GetParam())};
+  const Step shared_delay = std::get<Step>(GetParam());
+  const std::vector<Source> expected = learn_plainly(model, type, shared_delay);
+  ASSERT_NE(expected[1].weights, make_sources(type, shared_delay)[1].weights);
   for_every_vector_target([&] {
     for (const bool tidy_up : {false, true}) {
-      const std::vector<Source> learned = learn_in_batches(model, type, tidy_up);
+      const std::vector<Source> learned = learn_in_batches(model, type, shared_delay, tidy_up);
       for (std::size_t s = 0; s < learned.size(); ++s)
         EXPECT_TRUE(learned[s].weights == expected[s].weights) << s << ' ' << tidy_up;
     }
   });
 }
 
-INSTANTIATE_TEST_SUITE_P(Stdp, StdpParameters,
-                         testing::Values(StdpSynapse{.lambda = 0.01, .alpha = 0.1},
-                                         StdpSynapse{
-                                             .lambda = 0.1, .alpha = 1, .mu = 0, .tau_plus = 2, .Kplus = 3},
-                                         StdpSynapse{.lambda = 1e-3, .alpha = 0.5, .mu = 1, .tau_plus = 5}));
+INSTANTIATE_TEST_SUITE_P(
+    Stdp, StdpParameters,
+    testing::Combine(testing::Values(StdpSynapse{.lambda = 0.01, .alpha = 0.1},
+                                     StdpSynapse{
+                                         .lambda = 0.1, .alpha = 1, .mu = 0, .tau_plus = 2, .Kplus = 3},
+                                     StdpSynapse{.lambda = 1e-3, .alpha = 0.5, .mu = 1, .tau_plus = 5}),
+                     testing::Values(0, 23)));
 
 /// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
 double weight_after(const StdpSynapse& parameters, double weight, SourceTrace trace,
@@ -207,7 +225,7 @@ TEST(Stdp, EndsAtZeroButDoesNotHideAnExplosion) {
 
 TEST(SpikeHistory, KeepsOldSpikesInFourBytes) {
   SpikeHistory history(target_model(), std::array<SourceId, 1>{0});
-  for (Step spike = 1; spike < 4096; ++spike) history.add(0, 100 * spike);
+  for (Step spike = 1; spike <= 4096; ++spike) history.add(0, 100 * spike);
   EXPECT_LT(history.bytes(), 4 * 4096 + 200U);
 }
 

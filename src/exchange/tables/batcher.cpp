@@ -6,8 +6,8 @@
 namespace spikemux::tables {
 namespace {
 
-constexpr std::size_t longest_batch = 256;
-constexpr std::size_t fewest_rows = 512;
+constexpr std::size_t longest_batch = 1024;
+constexpr std::size_t fewest_rows = 2048;
 constexpr std::size_t most_rows = 16384;
 constexpr std::size_t rows_per_type = 64;
 

@@ -14,6 +14,7 @@
 
 #include "simulator/dynamics/counted_weights.hpp"
 #include "simulator/model/model.hpp"
+#include "spikemux/row.hpp"
 
 namespace spikemux::sim {
 
@@ -35,7 +36,9 @@ class InputGrid {
   float effective(double weight) const;
   /// effective() for arrays, with vector instructions.
   void round(std::span<const float> weights, double factor, float* effective) const;  ///< Of factor * weight.
-  void round(std::span<const double> weights, float* effective) const;
+  /// The same in place, for the synapses of rows that each have a factor.
+  void round(float* weights, std::span<const RowSpike> rows, std::span<const double> factors) const;
+  void round(std::span<float> weights) const;  ///< In place.
 
   /// Whether the type's synapses deliver the weights that stay doubles (see given_weights.hpp) as such. If
   /// not, they deliver effective weights, and add_up() makes up for the difference.

@@ -1,8 +1,10 @@
-// Asks memory for cache lines a few at a time, from inside loops that compute something else.
+// Asks memory for cache lines a few at a time, from between loops that compute something else.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "spikemux/prefetch.hpp"
@@ -13,49 +15,35 @@ namespace spikemux::sim {
 /// overlap only if the requests are spread over the work.
 class LinePrefetcher {
  public:
-  /// Fetches the next line, if there is one. A loop takes a copy, which stays in registers.
-  class Cursor {
-   public:
-    void step() {
-      if (next_ != end_) prefetch(reinterpret_cast<const void*>(*next_++));
-    }
-
-   private:
-    friend LinePrefetcher;
-    const std::uintptr_t* next_ = nullptr;
-    const std::uintptr_t* end_ = nullptr;
-  };
-
-  Cursor cursor;
-
-  /// Forgets the lines that were fetched, and makes room for so many more.
-  void reserve(std::size_t lines) {
-    const std::size_t left = waiting();
-    std::copy(cursor.next_, cursor.end_, lines_.begin());
-    lines_.resize(std::max(lines_.size(), left + lines + at_once));
-    cursor.next_ = lines_.data();
-    cursor.end_ = lines_.data() + left;
-  }
-  /// The most lines that so many ranges, of so many bytes in all, touch.
-  static std::size_t most_lines(std::size_t ranges, std::size_t bytes) { return bytes / line + 2 * ranges; }
-
   /// Lists the lines of a range that is not empty.
   void add(const void* start, std::size_t bytes) {
     const auto first = reinterpret_cast<std::uintptr_t>(start);
     const std::size_t count = (first + bytes - 1) / line - first / line + 1;
-    std::uintptr_t* out = lines_.data() + (cursor.end_ - lines_.data());
-    for (std::size_t i = 0; i < count; i += at_once) {
-      for (std::size_t j = i; j < i + at_once; ++j) out[j] = first + j * line;
+    const std::size_t end = std::exchange(end_, end_ + count);
+    if (end_ + at_once > lines_.size()) lines_.resize(2 * end_ + at_once);
+    std::uintptr_t* out = &lines_[end];
+    std::uintptr_t address = first;
+    for (const std::uintptr_t* last = out + count; out < last; out += at_once, address += at_once * line) {
+      for (std::size_t i = 0; i < at_once; ++i) out[i] = address + i * line;
     }
-    cursor.end_ += count;
   }
+  /// How many lines were ever listed.
+  std::uint64_t listed() const { return dropped_ + end_; }
 
-  std::size_t waiting() const { return cursor.end_ - cursor.next_; }
-  /// Fetches lines now, until only so many are waiting.
-  void leave(std::size_t lines) {
-    Cursor local = cursor;
-    for (std::size_t left = waiting(); left > lines; --left) local.step();
-    cursor = local;
+  /// Fetches so many more lines, as far as they are listed.
+  void fetch(std::size_t lines) {
+    const std::size_t first = std::exchange(next_, std::min(end_, next_ + lines));
+    for (const std::uintptr_t address : std::span(lines_).subspan(first, next_ - first))
+      prefetch(reinterpret_cast<const void*>(address));
+  }
+  /// Fetches what is missing of the first so many lines that were ever listed.
+  void fetch_until(std::uint64_t lines) { fetch(lines - std::min(lines, dropped_ + next_)); }
+
+  /// Keeps the list short.
+  void drop_fetched() {
+    std::shift_left(lines_.data(), lines_.data() + end_, static_cast<std::ptrdiff_t>(next_));
+    dropped_ += next_;
+    end_ -= std::exchange(next_, 0);
   }
 
  private:
@@ -65,6 +53,9 @@ class LinePrefetcher {
   static constexpr std::size_t at_once = 8;
 
   std::vector<std::uintptr_t> lines_;
+  std::uint64_t dropped_ = 0;
+  std::size_t next_ = 0;
+  std::size_t end_ = 0;
 };
 
 }  // namespace spikemux::sim

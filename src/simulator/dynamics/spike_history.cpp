@@ -1,11 +1,14 @@
 #include "simulator/dynamics/spike_history.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 #include "simulator/wiring/wiring.hpp"
+#include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
 
@@ -30,12 +33,11 @@ void keep_last(std::vector<T>& values, std::size_t kept) {
 
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
   RecentSpikes& last = recent[index];
-  std::shift_left(last.steps.begin(), last.steps.end(), 1);
-  last.steps.back() = step;
-  last.traces = {last.traces[1], trace};
+  std::shift_right(last.steps.begin(), last.steps.end(), 1);
+  last.steps.front() = step;
+  last.traces = {trace, last.traces[0]};
 
   PastSpikes& all = past[index];
-  if (all.steps.empty()) all.steps.push_back(0);
   all.steps.push_back(step);
   all.traces.push_back(trace);
   const auto in_reach = std::lower_bound(all.steps.end() - all.traces.size(), all.steps.end(), step - reach);
@@ -44,6 +46,10 @@ void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double t
 
 SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons)
     : impl_(std::make_unique<Impl>()) {
+  if (neurons.size() > Impl::most_neurons) {
+    throw InputError(
+        fmt::format("{} neurons are too many for one process with STDP: use more processes", neurons.size()));
+  }
   impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps;
   impl_->past.resize(neurons.size());
   impl_->recent.reserve(neurons.size());
@@ -56,16 +62,15 @@ SpikeHistory::~SpikeHistory() = default;
 void SpikeHistory::add(std::uint32_t index, Step step) {
   const RecentSpikes& last = impl_->recent[index];
   const auto now = static_cast<std::int32_t>(step);
-  const double trace =
-      HWY_NAMESPACE::decayed(last.traces[1], (now - last.steps.back()) * last.trace_exponent);
+  const double trace = HWY_NAMESPACE::decayed(
+      last.traces[0], static_cast<double>(std::int64_t{now} - last.steps.front()) * last.trace_exponent);
   impl_->append(index, now, trace + 1);
 }
 
 void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
   PastSpikes& past = impl_->past[index];
-  if (past.steps.empty()) return;
   const auto traced = past.steps.end() - past.traces.size();
-  auto kept = past.steps.begin() + 1;
+  auto kept = past.steps.begin();
   auto range = ranges.begin();
   for (auto spike = kept; spike != traced; ++spike) {
     const auto step = static_cast<Step>(*spike);
@@ -75,21 +80,20 @@ void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> rang
   if (kept == traced) return;
   past.steps.erase(kept, traced);
   auto& recent = impl_->recent[index].steps;
-  recent.fill(0);
-  std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), recent.size()), recent.rbegin());
+  recent.fill(RecentSpikes::none);
+  std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), recent.size()), recent.begin());
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
 /// The later traces follow from those.
 void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
   const PastSpikes& past = impl_->past[index];
-  if (past.steps.empty()) return out.varint(0);
-  const auto steps = std::span(past.steps).subspan(1);
-  out.varint(steps.size());
+  out.varint(past.steps.size());
+  if (past.steps.empty()) return;
   out.varint(past.traces.size());
   out.put(past.traces.front());
   std::int32_t previous = 0;
-  for (const std::int32_t step : steps) out.varint(step - std::exchange(previous, step));
+  for (const std::int32_t step : past.steps) out.varint(step - std::exchange(previous, step));
 }
 
 void SpikeHistory::load(std::uint32_t index, ByteReader& in) {

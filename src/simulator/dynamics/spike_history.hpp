@@ -2,32 +2,37 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <vector>
 
 #include "simulator/dynamics/synapses.hpp"
 
 namespace spikemux::sim {
 
-/// One cache line that answers nearly all of a synapse's questions. Oldest first, and 0 where there is none.
+/// One cache line that answers nearly all of a synapse's questions. Newest first.
 struct alignas(64) RecentSpikes {
   static constexpr std::size_t size = 10;
+  /// Before any step that a synapse asks about, which may be negative.
+  static constexpr std::int32_t none = std::numeric_limits<std::int32_t>::min();
 
-  std::array<std::int32_t, size> steps{};
   std::array<double, 2> traces{};  ///< Just after each of the last two.
   double trace_exponent = 0;
+  std::array<std::int32_t, size> steps = {none, none, none, none, none, none, none, none, none, none};
 };
-static_assert(sizeof(RecentSpikes) == 64 && RecentSpikes::size == 10,
-              "the second half holds the last two spikes");
+static_assert(sizeof(RecentSpikes) == 64);
 
 /// All that are not forgotten, of which the recent ones are the last.
 struct PastSpikes {
-  /// Ascending. Unless there are none, a 0 comes first, which ends a walk back in time.
   std::vector<std::int32_t> steps;
   std::vector<double> traces;  ///< Only of the last few: those within reach of the newest, and one more.
 };
 
 class SpikeHistory::Impl {
  public:
+  /// StdpRule finds a recent spike by its word in `recent`, in 31 bits.
+  static constexpr std::size_t most_neurons =
+      (std::size_t{1} << 31) * sizeof(std::int32_t) / sizeof(RecentSpikes);
+
   std::vector<RecentSpikes> recent;
   std::vector<PastSpikes> past;
 

@@ -13,6 +13,12 @@ struct StdpRow {
   std::span<double> weights;
 };
 
+/// Consecutive positions in the history.
+struct Positions {
+  std::uint32_t first = 0;
+  std::uint32_t size = 0;
+};
+
 struct StdpWork;
 
 /// One for each worker: it has scratch space.
@@ -22,7 +28,8 @@ struct StdpWork;
 /// the first-level cache. In order: start(), look_up() all rows, potentiate(), depress() all rows.
 class StdpRule {
  public:
-  /// look_up() reads so many targets and delays past the last. They must be those of any synapses.
+  /// look_up() reads so many targets and delays past the last, and those must be possible ones. depress()
+  /// writes as far past its copy.
   static constexpr std::size_t slack = 8;
 
   StdpRule(double step_ms, const SpikeHistory& history);
@@ -33,11 +40,16 @@ class StdpRule {
   void start(const StdpSynapse& parameters, std::span<const StdpRow> rows);
   /// For the next so many rows. Targets are positions in the history.
   void look_up(std::size_t rows, const std::uint32_t* targets, const Step* delays);
+  /// The same for rows of one step whose synapses all have this delay. Those see the same of a target, so
+  /// that is worked out once for all the `possible` targets, and kept until the step or the delay changes.
+  void look_up_shared(std::size_t rows, const std::uint32_t* targets, Step delay, Positions possible);
+  /// Must come before look_up_shared() once the history or the possible targets have changed.
+  void forget_shared();
   void potentiate();
-  /// Writes the weights of the next so many rows. Returns a copy of them, which lasts until the next call.
-  std::span<const double> depress(std::size_t rows);
+  /// Writes the weights of the next so many rows, and a copy of them.
+  void depress(std::size_t rows, float* copy);
 
-  /// The loops fetch these lines as they go.
+  /// potentiate() fetches some of these lines as it goes.
   LinePrefetcher& prefetcher();
 
  private:

@@ -1,4 +1,7 @@
-// What StdpRule hands to its vector code.
+// What the parts of StdpRule share.
+//
+// A *pairing* is a synapse and one spike of its target that came after the source's previous spike, the
+// *origin*. Each pairing potentiates once. Steps are the target's here: the source's less the delay.
 #pragma once
 
 #include "simulator/dynamics/spike_history.hpp"
@@ -7,37 +10,47 @@
 
 namespace spikemux::sim {
 
-struct PairingsAt {
-  double* weights;
-  double* gains;
-  double* ages;
-  std::uint64_t* spikes;
+/// A synapse's place on its walk back through the recent spikes. The high half is the origin. The low half is
+/// the spike's word in the history's `recent`, plus `walk_bit`. That bit puts the low half above any step, so
+/// one comparison of 64 bits tells whether a step in another number's high half is after the origin.
+using Walk = std::int64_t;
+inline constexpr Walk walk_bit = Walk{1} << 31;
 
-  PairingsAt operator+(std::size_t i) const { return {weights + i, gains + i, ages + i, spikes + i}; }
+/// Pairings with recent spikes, round by round. Round 1 has each synapse's newest, round 2 the one before for
+/// those that have one, and so on. Every round starts at a whole vector.
+struct Rounds {
+  /// A walk starts at one of the two newest spikes, and reads one spike ahead.
+  static constexpr std::size_t most = RecentSpikes::size - 2;
+
+  LargeArray<double> weights;
+  LargeArray<double> gains;            ///< lambda * K
+  LargeArray<std::int64_t> ages;       ///< The low half: steps from the origin to the spike.
+  LargeArray<std::uint8_t> have_more;  ///< For each vector: the lanes that are also in the next round.
+  LargeArray<Walk> walks;              ///< Only of the newest round.
 };
 
-/// Pairs of a synapse and a spike of its target that came after the source's previous spike. They lie round
-/// by round: round 1 has each synapse's newest such spike, round 2 the one before for those that have one,
-/// and so on. Every round starts at a whole vector.
-struct Pairings {
-  LargeArray<double> weights;
-  LargeArray<double> gains;  ///< lambda * K
-  LargeArray<double> ages;   ///< In steps, of the source's previous spike when the synapse saw this one.
-  LargeArray<std::uint64_t>
-      spikes;  ///< The address of the spike's step. Those of later rounds share one place.
-  LargeArray<std::uint8_t> have_more;  ///< For each vector: the lanes that are also in the next round.
+/// A synapse's pairings that the recent spikes do not cover. They come before any in the rounds.
+struct Chain {
+  double* weight;
+  double gain;
+  std::int64_t origin;
+  const std::int32_t* next;  ///< In the target's PastSpikes.
+  const std::int32_t* end;
+};
 
-  PairingsAt at(std::size_t i, std::size_t j) { return {&weights[i], &gains[i], &ages[i], &spikes[j]}; }
-  /// Keeps the contents.
-  void reserve(std::size_t size);
-  std::size_t capacity() const { return weights.size(); }
+/// What synapses of one step and delay see of each target, by position less the first.
+struct SharedTargets {
+  Step step = 0;  ///< 0 if there are none.
+  Step delay = 0;
+  LargeArray<double> traces;
+  LargeArray<Walk> walks;  ///< With the spike's step in place of an origin. -1 if it needs a search.
 };
 
 struct StdpWork {
   const SpikeHistory::Impl& history;
   StdpSynapse parameters = {};
   double source_exponent = 0;  ///< trace_exponent() of tau_plus.
-  double horizon = 0;
+  Step horizon = 0;
 
   /// How far a pass over the batch has come.
   struct Progress {
@@ -50,12 +63,30 @@ struct StdpWork {
 
   LargeArray<double> traces = {};        ///< By lane: the target's, as the synapse sees it.
   LargeArray<std::uint8_t> paired = {};  ///< For each vector: the lanes that are in round 1.
-  LargeArray<double> piece = {};  ///< For the rows of one call: the traces' exponents, or the new weights.
+  LargeArray<double> exponents = {};     ///< By which the traces of one call's rows are still to decay.
 
-  Pairings candidates = {};
-  Pairings pairings = {};
-  std::vector<std::size_t> round_starts = {};
+  /// Lanes of a row's vector whose targets' recent spikes do not tell enough.
+  struct Search {
+    std::uint32_t first;
+    std::uint32_t lanes;
+  };
+  LargeArray<Search> searches = {};
+
+  Rounds rounds = {};
+  std::vector<Chain> chains = {};
+  LargeArray<double> chain_columns = {};
+  SharedTargets shared = {};
   LinePrefetcher prefetcher = {};
+
+  /// Of the target's spikes before `end`, those from the origin to the horizon.
+  void add_chain(double* weight, double gain, std::int64_t origin, const PastSpikes& past,
+                 const std::int32_t* end);
 };
+
+/// Does not keep the contents.
+template <class T>
+void make_room(LargeArray<T>& array, std::size_t size) {
+  if (size > array.size()) array = LargeArray<T>(size + size / 4, RaggedEnd::small_pages);
+}
 
 }  // namespace spikemux::sim

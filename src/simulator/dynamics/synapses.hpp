@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "simulator/model/model.hpp"
@@ -29,21 +30,36 @@ class TraceBatch {
   explicit TraceBatch(double step_ms) : step_ms_(step_ms) {}
 
   /// Keeps both references. A trace may be added again, in step order.
-  void add(const SynapseTypeSpec& type, Step step, SourceTrace& trace);
+  void add(const SynapseTypeSpec& type, Step step, SourceTrace& trace) {
+    if (size_ == spikes_.size()) spikes_.resize(2 * size_ + 1);
+    if (runs_.empty() || runs_.back().type != &type) runs_.push_back({&type, size_});
+    spikes_[size_++] = {&trace, std::exchange(trace.last_step, step), step};
+  }
   /// Empties the batch. Returns the release() just after each of its spikes.
   std::span<const double> advance_all();
 
  private:
   struct Passage {
-    const SynapseTypeSpec* type;
     SourceTrace* trace;
     Step previous;
     Step step;
   };
 
+  /// Consecutive spikes of one type.
+  struct Run {
+    const SynapseTypeSpec* type;
+    std::size_t first;
+  };
+
+  /// Calls visit(rule, first, end) for each run, with the rule of its synapse model.
+  template <class Visit>
+  void for_each_run(Visit visit) const;
+
   double step_ms_;
   std::vector<Passage> spikes_;
-  std::vector<double> decays_;  // two for each
+  std::size_t size_ = 0;
+  std::vector<Run> runs_;
+  std::vector<double> decays_;  // up to two for each spike
   std::vector<double> releases_;
 };
 

@@ -13,9 +13,7 @@ namespace spikemux::sim::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 template <class D>
-HWY_INLINE auto to_grid(D /*d*/, hn::Vec<D> exact, float quantum) {
-  const hn::Rebind<float, D> floats;
-  const auto weight = hn::DemoteTo(floats, exact);
+HWY_INLINE auto to_grid(D floats, hn::Vec<D> weight, float quantum) {
   const auto size = hn::Abs(weight);
   // From `whole` on, every float is a multiple of the quantum. Below it, adding it rounds to one.
   const auto whole = hn::Set(floats, quantum * 0x1p23F);
@@ -26,31 +24,45 @@ HWY_INLINE auto to_grid(D /*d*/, hn::Vec<D> exact, float quantum) {
   return hn::IfThenElse(hn::Lt(size, hn::Set(floats, 0x1p127F)), rounded, hn::Inf(floats));
 }
 
-template <class T>
-HWY_INLINE void round_all(std::span<const T> weights, double factor, float quantum, float* effective) {
-  const hn::ScalableTag<double> d;
-  const hn::Rebind<float, decltype(d)> floats;
-  const auto rounded = [&](std::size_t first, std::size_t used) HWY_ATTR {
-    const auto loaded = load_first(hn::Rebind<T, decltype(d)>(), &weights[first], used);
-    if constexpr (std::is_same_v<T, float>) {
-      return to_grid(d, hn::PromoteTo(d, loaded) * hn::Set(d, factor), quantum);
-    } else {
-      return to_grid(d, loaded, quantum);
-    }
-  };
+/// Sets `size` floats, a vector of `d` at a time, to value(first, used).
+template <class D, class Value>
+HWY_INLINE void fill(D d, float* out, std::size_t size, Value value) {
   std::size_t first = 0;
-  for (; first + hn::Lanes(d) <= weights.size(); first += hn::Lanes(d))
-    hn::StoreU(rounded(first, hn::Lanes(d)), floats, effective + first);
-  if (const std::size_t rest = weights.size() - first; rest > 0)
-    store_first(rounded(first, rest), floats, effective + first, rest);
+  for (; first + hn::Lanes(d) <= size; first += hn::Lanes(d))
+    hn::StoreU(value(first, hn::Lanes(d)), d, out + first);
+  if (first < size) store_first(value(first, size - first), d, out + first, size - first);
+}
+
+constexpr hn::ScalableTag<double> doubles;
+constexpr hn::Rebind<float, decltype(doubles)> as_many_floats;
+
+HWY_INLINE void scale(const float* weights, std::size_t size, double factor, float* scaled) {
+  fill(as_many_floats, scaled, size, [=](std::size_t first, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
+    const auto weight = hn::PromoteTo(doubles, load_first(as_many_floats, weights + first, used));
+    return hn::DemoteTo(as_many_floats, weight * hn::Set(doubles, factor));
+  });
+}
+
+/// A pass of its own, since a vector holds twice as many floats as doubles.
+void round_in_place(float* weights, std::size_t size, float quantum) {
+  const hn::ScalableTag<float> floats;
+  fill(floats, weights, size, [=](std::size_t first, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
+    return to_grid(floats, load_first(floats, weights + first, used), quantum);
+  });
 }
 
 void round_floats(std::span<const float> weights, double factor, float quantum, float* effective) {
-  round_all(weights, factor, quantum, effective);
+  scale(weights.data(), weights.size(), factor, effective);
+  round_in_place(effective, weights.size(), quantum);
 }
 
-void round_doubles(std::span<const double> weights, float quantum, float* effective) {
-  round_all(weights, 1, quantum, effective);
+void round_rows(float* weights, std::span<const RowSpike> rows, const double* factors, float quantum) {
+  std::size_t size = 0;
+  for (const RowSpike& row : rows) {
+    scale(weights + size, row.count, *factors++, weights + size);
+    size += row.count;
+  }
+  round_in_place(weights, size, quantum);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
@@ -60,19 +72,26 @@ HWY_AFTER_NAMESPACE();
 namespace spikemux::sim {
 
 HWY_EXPORT(round_floats);
-HWY_EXPORT(round_doubles);
+HWY_EXPORT(round_rows);
+HWY_EXPORT(round_in_place);
 
 float InputGrid::effective(double weight) const {
   const hwy::HWY_NAMESPACE::CappedTag<double, 1> d;
-  return GetLane(HWY_NAMESPACE::to_grid(d, Set(d, weight), static_cast<float>(float_quantum_)));
+  const hwy::HWY_NAMESPACE::Rebind<float, decltype(d)> floats;
+  return GetLane(
+      HWY_NAMESPACE::to_grid(floats, DemoteTo(floats, Set(d, weight)), static_cast<float>(float_quantum_)));
 }
 
 void InputGrid::round(std::span<const float> weights, double factor, float* effective) const {
   HWY_DYNAMIC_DISPATCH(round_floats)(weights, factor, static_cast<float>(float_quantum_), effective);
 }
 
-void InputGrid::round(std::span<const double> weights, float* effective) const {
-  HWY_DYNAMIC_DISPATCH(round_doubles)(weights, static_cast<float>(float_quantum_), effective);
+void InputGrid::round(float* weights, std::span<const RowSpike> rows, std::span<const double> factors) const {
+  HWY_DYNAMIC_DISPATCH(round_rows)(weights, rows, factors.data(), static_cast<float>(float_quantum_));
+}
+
+void InputGrid::round(std::span<float> weights) const {
+  HWY_DYNAMIC_DISPATCH(round_in_place)(weights.data(), weights.size(), static_cast<float>(float_quantum_));
 }
 
 }  // namespace spikemux::sim

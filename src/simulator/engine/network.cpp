@@ -172,22 +172,6 @@ Digest Network::place_connections(Thread thread) {
   return digest;
 }
 
-void Network::find_targets(Worker reader, const DeliveryBatch& batch, std::vector<std::uint32_t>& positions,
-                           std::vector<Step>& delays) const {
-  const std::span addresses(batch.addresses.data(), batch.size);
-  positions.resize(std::max(positions.size(), batch.size));
-  delays.resize(positions.size());
-  const InputGeometry geometry = *geometry_;  // a copy that the stores below cannot alias
-  const std::uint32_t first = hands_over_ ? 0 : share_.first_position(reader);
-  for (std::size_t i = 0; i < addresses.size(); ++i) {
-    positions[i] = first + geometry.index(addresses[i]);
-    delays[i] = geometry.delay(addresses[i]);
-  }
-  if (!hands_over_) return;
-  for (std::size_t i = 0; i < addresses.size(); ++i)
-    positions[i] += share_.first_position(geometry.owner(addresses[i]));
-}
-
 void Network::for_own_rows(Worker worker, bool (*select)(const SynapseTypeSpec&),
                            const std::function<void(SynapseType, const Row&)>& visit) const {
   if (hands_over_ && worker != 0) return;  // every worker would be shown all rows

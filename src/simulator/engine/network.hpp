@@ -47,7 +47,7 @@ class Network {
   std::span<SynapseStore> stores() { return stores_; }
 
   /// The targets' positions in the share and the delays, for synapses that `reader` unpacked. The vectors
-  /// only grow.
+  /// only grow, and have the batch's slack.
   void find_targets(Worker reader, const DeliveryBatch& batch, std::vector<std::uint32_t>& positions,
                     std::vector<Step>& delays) const;
   /// The number of learning synapses onto the neuron at a position.

@@ -42,7 +42,7 @@ std::span<const RowSpike> Transmitter::transmit(SynapseType type, std::span<cons
     batch.doubles.clear();
   };
   if (learns(store.type())) {
-    learner_->transmit(store, rows, std::ref(finish));
+    learner_->transmit(type, rows, std::ref(finish));
     return {};
   }
   if (releases_part) {
@@ -55,12 +55,7 @@ std::span<const double> Transmitter::apply_release(SynapseStore& store, std::spa
                                                    DeliveryBatch& batch) {
   for (const RowSpike& row : rows) traces_.add(store.type(), row.step, store.traces()[row.id]);
   const std::span<const double> releases = traces_.advance_all();
-  const double* release = releases.data();
-  float* weight = batch.weights.data();
-  for (const RowSpike& row : rows) {
-    network_.grid().round({weight, row.count}, *release++, weight);
-    weight += row.count;
-  }
+  network_.grid().round(batch.weights.data(), rows, releases);
   return releases;
 }
 
