@@ -110,12 +110,14 @@ reference::Input network_input(const Model& model, SourceId neuron, Step step) {
   return {static_cast<double>(random / 8 % 100) / 32, static_cast<double>(random / 800 % 100) / -32};
 }
 
+/// For the default E_L.
 Bytes as_saved(const NeuronModel* model, std::span<const double> state) {
   Bytes bytes;
   ByteWriter out(bytes);
-  out.put(model->number);
+  out.put<std::uint8_t>(model->number | (model->variables > 0 ? 0x80 : 0));
   for (std::size_t i = 0; i < model->variables; ++i)
     i == 0 ? out.put(static_cast<Step>(state[i])) : out.put(state[i]);
+  if (model->variables > 0) out.put(CommonParameters::E_L.default_value);
   return bytes;
 }
 
@@ -228,6 +230,18 @@ TEST(NeuronGroup, GoesOnFromSavedStateAndFromTheStart) {
   bench.fired.clear();
   bench.run(1, 400);
   EXPECT_TRUE(bench.fired == whole);
+}
+
+TEST(NeuronGroup, KeepsThePotentialWhenLoadedWithAnotherRestingPotential) {
+  const Model before = model_of(population("a", 1, "iaf_psc_exp", "E_L = -70, V_m = -62"));
+  const Model after = model_of(population("a", 1, "iaf_psc_exp", "E_L = -65, V_m = -62"));
+  const Bytes saved = Bench(before, {0}).saved(0);
+  Bench bench(after, {0});
+  const Bytes expected = bench.saved(0);
+  bench.run(1, 10);
+  ByteReader in(saved);
+  bench.group.load(0, in);
+  EXPECT_EQ(bench.saved(0), expected);
 }
 
 TEST(NeuronGroup, RefusesStateThatIsCutShortOrOfAnotherModel) {

@@ -141,7 +141,7 @@ TEST(SpikesInFlight, StandForThePendingSumsOfAStaticModel) {
     EXPECT_EQ(one.item(neuron), many.item(neuron));
     bytes += one.item(neuron).size();
   }
-  EXPECT_LT(bytes, 300 * 40);
+  EXPECT_LT(bytes, 300 * 48);
 }
 
 TEST(Deadlines, KeepAFullBurstWithLongDelaysInBoundedMemory) {

@@ -14,6 +14,9 @@ namespace {
 /// Populations with fewer neurons in a group share tiles, since a tile costs about so many neurons' time.
 constexpr std::size_t small_population = 32;
 
+/// Set in a saved neuron's first byte if E_L follows its variables. Release 0.2.1 did not save that.
+constexpr std::uint8_t has_resting_bit = 0x80;
+
 /// The number of neurons at the front that are in one population.
 std::size_t run_size(const Population& population, std::span<const SourceId> neurons) {
   return std::partition_point(neurons.begin(), neurons.end(),
@@ -87,25 +90,32 @@ class NeuronGroup::Impl {
     return false;
   }
 
-  /// The model, the last refractory step as an integer, then the other variables.
+  /// The model, the last refractory step as an integer, the other variables, and E_L.
   void save(std::uint32_t index, ByteWriter& out) const {
     const Part& part = parts_[part_of(index)];
-    out.put(part.tile.model->number);
-    for (std::size_t i = 0; i < part.tile.model->variables; ++i) {
+    const NeuronModel& model = *part.tile.model;
+    out.put<std::uint8_t>(model.number | (model.variables > 0 ? has_resting_bit : 0));
+    for (std::size_t i = 0; i < model.variables; ++i) {
       const double value = part.tile.at(index - part.first, i);
       i == variable::refractory_until ? out.put(static_cast<Step>(value)) : out.put(value);
     }
+    if (model.variables > 0) out.put(part.tile.coefficient_of(index - part.first, coefficient::resting));
   }
 
   void load(std::uint32_t index, ByteReader& in) {
     Part& part = parts_[part_of(index)];
-    if (in.get<std::uint8_t>() != part.tile.model->number) {
+    const NeuronModel& model = *part.tile.model;
+    const std::size_t neuron = index - part.first;
+    const auto head = in.get<std::uint8_t>();
+    const bool has_resting = model.variables > 0 && (head & has_resting_bit) != 0;
+    if (head != (model.number | (has_resting ? has_resting_bit : 0)))
       throw FormatError("a saved neuron is of another model");
-    }
-    for (std::size_t i = 0; i < part.tile.model->variables; ++i) {
-      part.tile.at(index - part.first, i) =
-          i == variable::refractory_until ? in.get<Step>() : in.get<double>();
-    }
+    for (std::size_t i = 0; i < model.variables; ++i)
+      part.tile.at(neuron, i) = i == variable::refractory_until ? in.get<Step>() : in.get<double>();
+    if (!has_resting) return;
+    // The potential is relative to E_L. A branch that changes E_L must not move it.
+    const double shift = in.get<double>() - part.tile.coefficient_of(neuron, coefficient::resting);
+    if (shift != 0) part.tile.at(neuron, variable::potential) += shift;
   }
 
   std::size_t bytes() const {

@@ -54,7 +54,7 @@ class NeuronGroup {
   /// bytes() of a group that has this share (0 ... 1) of every population.
   static double predict_bytes(const Model& model, double share);
   /// The most that save() writes for a neuron.
-  static constexpr std::size_t saved_bytes = 1 + sizeof(Step) + (most_variables - 1) * sizeof(double);
+  static constexpr std::size_t saved_bytes = 1 + sizeof(Step) + most_variables * sizeof(double);
 
  private:
   class Impl;
