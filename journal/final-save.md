@@ -15,6 +15,7 @@ remove most of that, so this entry is about what remains. The serial steps after
 | Their way to the second keeper | 21 senders in turn and then the keeper, each with a round trip for every 256 KB | One all-to-all, and a round trip for every three slices of 128 KB |
 | Merging old segments | Awaited | Left to the next start |
 | Collectives after the record is stored | 4 | 3: the sum of the counts is also the first barrier |
+| Collectives for the report and the farewell | 6 | 3: one for all figures |
 
 ## Who merges the record
 
@@ -39,6 +40,10 @@ once, 4 MB would meet at one port.
 
 Two processes with 0.9 GB each, and a copy of each, on one disk (`--processes 2 --machines 2 --sources 31250 --item-bytes 57600
 --workers 3`): the final save took 2.6 to 4.5 s, and 3.8 to 5.4 s before. `dd` with `conv=fsync` wrote the same 3.6 GB in 2.8 s.
+On a quieter machine it took 2.3 to 2.8 s. Writing 0.9 GB into the page cache held six workers up for 0.35 s.
+
+Rewriting those parts for three processes takes 6.3 to 9.8 s, with reading, checking and loading. Most of its processor time went
+to fresh pages. Rounds of 4 MB in place of 16 gave 7.2 to 8.4 s, which is no clear gain, so they stay.
 
 ## Wrong guess
 

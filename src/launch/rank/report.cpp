@@ -56,27 +56,58 @@ Figures figures_of(const Measurements& own, Traffic traffic) {
   };
 }
 
-Figures reduced(Communicator& communicator, Figures figures, Reduction reduction) {
-  std::vector<std::uint64_t> values;
-  for (const auto& figure : figures) values.push_back(figure.second);
-  values = all_reduce(communicator, Channel::main, values, reduction);
-  auto value = values.begin();
-  for (auto& figure : figures) figure.second = *value++;
-  return figures;
-}
+using Numbers = std::vector<std::uint64_t>;
 
-/// Collective: each rank adds its value to one of so many bins.
-std::vector<std::uint64_t> summed_in_bins(Communicator& communicator, std::size_t bins, std::size_t own_bin,
-                                          std::uint64_t value) {
-  std::vector<std::uint64_t> values(bins);
-  values[own_bin] = value;
-  return all_reduce(communicator, Channel::main, values, Reduction::sum);
-}
+/// Of all processes, or of those heard so far.
+struct Tally {
+  Figures sum;
+  Figures most;
+  Numbers messages_by_host;
+  Numbers compute_by_rank;
 
-std::uint64_t messages_of_busiest_host(Communicator& communicator, std::uint64_t own) {
+  Bytes to_bytes() const {
+    Bytes bytes;
+    ByteWriter output(bytes);
+    for (const auto& [name, value] : sum) {
+      output.varint(value);
+      output.varint(most.at(name));
+    }
+    for (const Numbers* numbers : {&messages_by_host, &compute_by_rank}) {
+      for (const std::uint64_t number : *numbers) output.varint(number);
+    }
+    return bytes;
+  }
+
+  void add(ByteView other) {
+    ByteReader input(other);
+    for (auto& [name, value] : sum) {
+      value += input.varint();
+      most.at(name) = std::max(most.at(name), input.varint());
+    }
+    for (Numbers* numbers : {&messages_by_host, &compute_by_rank}) {
+      for (std::uint64_t& number : *numbers) number += input.varint();
+    }
+  }
+};
+
+/// Collective, and in one round, since all wait for it before they exit.
+Tally tally_of_all(Communicator& communicator, const Measurements& measurements) {
   const Machines& machines = communicator.machines();
-  const auto by_host = summed_in_bins(communicator, machines.count(), machines.of(communicator.rank()), own);
-  return *std::max_element(by_host.begin(), by_host.end());
+  const Figures figures = figures_of(measurements, communicator.traffic());
+  Tally own{figures, figures, Numbers(machines.count()), Numbers(communicator.size())};
+  own.messages_by_host[machines.of(communicator.rank())] = figures.at("messages");
+  own.compute_by_rank[communicator.rank()] = measurements.engine.compute_per_step().count();
+
+  Tally none{figures, {}, Numbers(machines.count()), Numbers(communicator.size())};
+  for (auto& figure : none.sum) figure.second = 0;
+  none.most = none.sum;
+  const auto sum_of = [&](std::initializer_list<ByteView> parts) {
+    Tally tally = none;
+    for (const ByteView part : parts) tally.add(part);
+    return tally;
+  };
+  const auto combine = [&](Bytes& total, ByteView part) { total = sum_of({total, part}).to_bytes(); };
+  return sum_of({communicator.all_reduce(Channel::main, own.to_bytes(), combine)});
 }
 
 /// As multiples of the mean, in the form that --shares takes.
@@ -86,10 +117,7 @@ std::string shares_text(Shares shares) {
   return fmt::format("{:.2f}", fmt::join(shares, ","));
 }
 
-/// Collective.
-void add_shares(Report& report, Communicator& communicator, const BalancedEngine& engine) {
-  const auto times = summed_in_bins(communicator, communicator.size(), communicator.rank(),
-                                    engine.compute_per_step().count());
+void add_shares(Report& report, const Numbers& times, const BalancedEngine& engine) {
   const Placement placement = engine.placement().value();
   Shares present;
   Shares balanced;
@@ -142,15 +170,13 @@ void add_memory(Report& report, const Figures& sum, const Figures& most) {
 
 Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
                      const Measurements& own) {
-  const Figures figures = figures_of(own, communicator.traffic());
-  const Figures sum = reduced(communicator, figures, Reduction::sum);
-  const Figures most = reduced(communicator, figures, Reduction::max);
-  const std::uint64_t busiest_host = messages_of_busiest_host(communicator, figures.at("messages"));
+  const auto [sum, most, messages_by_host, compute_by_rank] = tally_of_all(communicator, own);
+  const std::uint64_t busiest_host = std::ranges::max(messages_by_host);
 
   Report report =
       common_report(model, slowest(own.result, most), sum.at("synapses"), Duration(most.at("build")));
   add_times(report, sum, most, communicator.size());
-  add_shares(report, communicator, own.engine);
+  add_shares(report, compute_by_rank, own.engine);
   report["entries_sent"] = sum.at("entries");
   report["bytes_sent"] = sum.at("bytes");
   report["messages_sent"] = sum.at("messages");
