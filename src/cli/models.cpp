@@ -7,6 +7,7 @@
 #include "launch/status/outcome.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
+#include "simulator/synapses/list.hpp"
 
 namespace spikemux::cli {
 namespace {
@@ -30,6 +31,14 @@ Json describe(const sim::StimulusModel& model) {
   return {{"parameters", parameters}};
 }
 
+Json describe(const sim::SynapseModel& model) {
+  Json parameters = Json::object();
+  sim::for_each_parameter(model, [&](std::string_view name, double value, sim::SynapseCondition) {
+    parameters[std::string(name)] = value;
+  });
+  return {{"parameters", parameters}};
+}
+
 }  // namespace
 
 int models(const Arguments& /*arguments*/) {
@@ -38,6 +47,8 @@ int models(const Arguments& /*arguments*/) {
     all["neurons"][std::string(model.name)] = describe(model);
   for (const sim::StimulusModel& model : sim::stimulus_models())
     all["stimuli"][std::string(model.name)] = describe(model);
+  for (const sim::SynapseModel& model : sim::synapse_models)
+    all["synapses"][std::string(sim::name_of(model))] = describe(model);
   fmt::print("{}\n", all.dump(2));
   return launch::exit_finished;
 }

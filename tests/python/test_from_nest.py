@@ -240,6 +240,11 @@ def test_no_copy_of_another_synapse_model_passes_for_a_supported_one():
     assert accepted == {"static_synapse", "static_synapse_hom_w", "tsodyks2_synapse", "stdp_pl_synapse_hom"}
 
 
+def test_every_synapse_model_has_the_defaults_of_nest():
+    for name, model in spikemux.program.known_models()["synapses"].items():
+        assert model["parameters"] == {key: nest.GetDefaults(name)[key] for key in model["parameters"]}
+
+
 def test_every_neuron_model_has_the_defaults_of_nest():
     for name, model in spikemux.program.known_models()["neurons"].items():
         in_nest = nest.GetDefaults(name)

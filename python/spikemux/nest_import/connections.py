@@ -1,7 +1,7 @@
 """Reads NEST's connections."""
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -9,18 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
+from ..program import known_models
 from .nodes import Nodes
 from .refusals import Refusals
 
-SYNAPSE_PARAMETERS: dict[str, list[str]] = {
-    "static_synapse": [],
-    "tsodyks2_synapse": ["U", "u", "x", "tau_rec", "tau_fac"],
-    "stdp_pl_synapse_hom": ["lambda", "alpha", "mu", "tau_plus", "Kplus"],
-}
-# Variants that differ only in how NEST stores them.
-VARIANTS = {name + suffix: name for name in SYNAPSE_PARAMETERS for suffix in ("", "_hpc", "_lbl")} | {
-    "static_synapse_hom_w" + suffix: "static_synapse" for suffix in ("", "_hpc", "_lbl")
-}
 CONNECTIONS_PER_QUERY = 200_000
 MOST_KINDS = 4096
 
@@ -51,8 +43,10 @@ class Connections:
 
 def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections:
     connections = Connections()
+    known = known_models()["synapses"]
+    model_of = _variants(known)
     variants = {
-        _fingerprint(nest.GetDefaults(name)): name for name in VARIANTS if name in nest.synapse_models
+        _fingerprint(nest.GetDefaults(name)): name for name in model_of if name in nest.synapse_models
     }
     for name in nest.synapse_models:
         defaults = nest.GetDefaults(name)
@@ -63,18 +57,25 @@ def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections
             if variant is None or ("weight" in values and "_hom_w" in variant):
                 refusals.add(f"the synapse model {name}")
                 break
-            model = VARIANTS[variant]
+            model = model_of[variant]
+            parameters = list(known[model]["parameters"])
             values = {"receptor": 0, **defaults, **values}  # What all connections share is in the defaults.
-            keys = ["source", "target", "weight", "delay", "receptor", *SYNAPSE_PARAMETERS[model]]
+            keys = ["source", "target", "weight", "delay", "receptor", *parameters]
             columns = {key: np.broadcast_to(np.asarray(values[key], float), count) for key in keys}
             columns["delay"] = columns["delay"].round(3)
             _add_devices(connections, columns, nodes, refusals)
-            _add_edges(connections, name, model, columns, nodes, refusals)
+            _add_edges(connections, name, model, parameters, columns, nodes, refusals)
             unread -= count
         else:
             if unread != 0:
                 refusals.add(f"{unread} connections of {name}, which NEST does not list")
     return connections
+
+
+def _variants(models: Iterable[str]) -> dict[str, str]:
+    """The model of each of NEST's variants, which differ only in how NEST stores them."""
+    plain = {name: name for name in models} | {"static_synapse_hom_w": "static_synapse"}
+    return {name + suffix: model for name, model in plain.items() for suffix in ("", "_hpc", "_lbl")}
 
 
 def _fingerprint(defaults: Table) -> tuple[frozenset[str], int | None]:
@@ -113,7 +114,13 @@ def _add_devices(connections: Connections, columns: Columns, nodes: Nodes, refus
 
 
 def _add_edges(
-    connections: Connections, name: str, model: str, columns: Columns, nodes: Nodes, refusals: Refusals
+    connections: Connections,
+    name: str,
+    model: str,
+    parameters: list[str],
+    columns: Columns,
+    nodes: Nodes,
+    refusals: Refusals,
 ) -> None:
     neurons = list(nodes.neurons)
     onto_neuron = np.isin(columns["target"], neurons)
@@ -123,7 +130,6 @@ def _add_edges(
     kept = onto_neuron & np.isin(columns["source"], neurons)
     if not kept.any():
         return
-    parameters = SYNAPSE_PARAMETERS[model]
     edges = np.column_stack([columns[key][kept] for key in ("source", "target", "weight", "delay")])
     if not parameters:
         connections.edges[SynapseKind(name, model, ())].append(edges)

@@ -9,7 +9,7 @@ namespace {
 bool brings_others(const Model& model, const Projection& projection, NeuronRange neurons, std::size_t sign) {
   if (!neurons.contains(projection.targets.first) && !projection.targets.contains(neurons.first))
     return false;
-  if (!std::holds_alternative<StaticSynapse>(model.synapse_types[projection.type].model)) return true;
+  if (has_trace(model.synapse_types[projection.type])) return true;
   const ValueRange range = range_of(projection.weight);
   return projection.weight.kind != Distribution::Kind::constant &&
          (sign == 0 ? range.high > 0 : range.low < 0);

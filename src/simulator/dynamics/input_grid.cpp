@@ -52,8 +52,8 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   const bool listed = projection.rule == Rule::from_file;
   Needs needs = {listed ? bounds.largest_weight : large_draw(projection.weight, bounds.largest_weight),
                  bounds.largest_weight, bounds.small_weight};
-  const auto& synapse = model.synapse_types[projection.type].model;
-  if (const auto* rule = std::get_if<StdpSynapse>(&synapse);
+  const SynapseTypeSpec& type = model.synapse_types[projection.type];
+  if (const auto* rule = std::get_if<StdpSynapse>(&type.model);
       rule != nullptr && rule->mu == 0 && needs.largest == 0) {
     const double increment = std::abs(rule->lambda);  // Additive learning leaves 0 in such steps.
     needs = {increment, increment, increment};
@@ -62,7 +62,7 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
   if (needs.small == 0) needs.small = needs.large;
   needs.quantum = exponent_above(needs.small) - float_digits;
 
-  if (std::holds_alternative<StaticSynapse>(synapse)) {
+  if (!has_trace(type)) {
     if (needs.small != needs.largest) return needs;
     // A single value, such as 100, needs only the digits that it has.
     const auto digits =
@@ -71,13 +71,15 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
     return needs;
   }
   needs.quantum -= plastic_room;
-  if (const auto* tsodyks2 = std::get_if<Tsodyks2Synapse>(&synapse)) {
-    needs.large *= std::max(1.0, std::abs(tsodyks2->x));
-    needs.largest *= std::max(1.0, std::abs(tsodyks2->x));
-  } else {
-    // The power law draws a small weight towards a size that depends on the rule alone, of the order of 1.
-    needs.large = std::ldexp(std::max(1.0, needs.large), plastic_room);
-  }
+  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
+    if constexpr (Synapse::plasticity == Plasticity::release) {
+      needs.large *= synapse.largest_release();
+      needs.largest *= synapse.largest_release();
+    } else {
+      // The power law draws a small weight towards a size that depends on the rule alone, of the order of 1.
+      needs.large = std::ldexp(std::max(1.0, needs.large), plastic_room);
+    }
+  });
   return needs;
 }
 
@@ -130,7 +132,7 @@ Demand demand_of(const Model& model) {
 int quantum_of_doubles(const Model& model) {
   int quantum = highest_limit;
   for (const Projection& projection : model.projections) {
-    const bool is_static = std::holds_alternative<StaticSynapse>(model.synapse_types[projection.type].model);
+    const bool is_static = !has_trace(model.synapse_types[projection.type]);
     for (const auto& [population, signs] : projection.given) {
       const double smallest = std::min(signs[0].smallest_double, signs[1].smallest_double);
       if (smallest == infinity) continue;

@@ -10,62 +10,26 @@
 namespace spikemux::sim {
 namespace {
 
-// A rule lists the powers of e by which a trace's values decay over a gap, and then takes those decays in the
-// same order. Both move their pointer on.
-
-struct StdpTraceRule {
-  double tau_plus;
-  Step horizon;
-
-  void list_exponents(double gap_ms, double*& exponents) const { *exponents++ = -gap_ms / tau_plus; }
-  void advance(Step previous, Step step, const double*& decays, SourceTrace& trace) const {
-    const double decay = *decays++;
-    trace.first = step - previous > horizon ? 1 : trace.first * decay + 1;
-  }
-};
-
-struct Tsodyks2Rule {
-  Tsodyks2Synapse synapse;
-
-  void list_exponents(double gap_ms, double*& exponents) const {
-    *exponents++ = -gap_ms / synapse.tau_rec;
-    if (synapse.tau_fac != 0) *exponents++ = -gap_ms / synapse.tau_fac;
-  }
-  void advance(Step previous, Step /*step*/, const double*& decays, SourceTrace& trace) const {
-    double& u = trace.first;
-    double& x = trace.second;
-    const double next_x = 1 + (x * (1 - u) - 1) * *decays++;
-    const double next_u = synapse.U + (synapse.tau_fac == 0 ? 0 : u * (1 - synapse.U) * *decays++);
-    if (previous == 0) return;
-    x = next_x;
-    u = next_u;
-  }
-};
-
 /// Calls visit(rule), unless the type is static.
 template <class Visit>
 void with_rule(const SynapseTypeSpec& type, double step_ms, Visit visit) {
-  if (const auto* synapse = std::get_if<StdpSynapse>(&type.model))
-    visit(StdpTraceRule{synapse->tau_plus, stdp_horizon(*synapse, step_ms)});
-  if (const auto* synapse = std::get_if<Tsodyks2Synapse>(&type.model)) visit(Tsodyks2Rule{*synapse});
+  visit_plastic(type, [&]<class Synapse>(const Synapse& synapse) {
+    visit(typename Synapse::TraceRule(synapse, step_ms));
+  });
 }
 
 }  // namespace
 
-Step stdp_horizon(const StdpSynapse& parameters, double step_ms) {
-  return static_cast<Step>(std::min<double>(std::ceil(28 * parameters.tau_plus / step_ms), max_step));
-}
-
 SourceTrace initial_trace(const SynapseTypeSpec& type) {
-  if (const auto* synapse = std::get_if<Tsodyks2Synapse>(&type.model)) return {synapse->u, synapse->x};
-  if (const auto* synapse = std::get_if<StdpSynapse>(&type.model)) return {synapse->Kplus};
-  return {};
+  SourceTrace trace;
+  visit_plastic(type, [&](const auto& synapse) { trace = synapse.initial_trace(); });
+  return trace;
 }
 
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {
   const Step previous = std::exchange(trace.last_step, step);
   with_rule(type, step_ms, [&](const auto& rule) {
-    std::array<double, 2> decays{};
+    std::array<double, most_trace_decays> decays{};
     double* end = decays.data();
     rule.list_exponents((step - previous) * step_ms, end);
     for (double& decay : std::span(decays.data(), end)) decay = math::exp(decay);
@@ -84,7 +48,7 @@ void TraceBatch::for_each_run(Visit visit) const {
 }
 
 std::span<const double> TraceBatch::advance_all() {
-  decays_.resize(2 * spikes_.size() + max_doubles);
+  decays_.resize(most_trace_decays * spikes_.size() + max_doubles);
   releases_.resize(spikes_.size());
   double* exponents = decays_.data();
   for_each_run([&, step_ms = step_ms_](const auto& rule, std::size_t first, std::size_t end) {

@@ -17,7 +17,7 @@ namespace {
 Step longest_learning_delay(const Model& model) {
   Step longest = 0;
   for (const Projection& projection : model.projections) {
-    if (!std::holds_alternative<StdpSynapse>(model.synapse_types[projection.type].model)) continue;
+    if (!learns(model.synapse_types[projection.type])) continue;
     longest = std::max(longest, bounds_of(model, projection).max_delay);
   }
   return longest;

@@ -12,17 +12,9 @@
 
 namespace spikemux::sim {
 
-/// What a synapse type remembers of one source's spikes.
-struct SourceTrace {
-  double first = 0;    ///< u, or K.
-  double second = 0;   ///< x.
-  Step last_step = 0;  ///< 0 before the first spike.
-};
-
 SourceTrace initial_trace(const SynapseTypeSpec& type);
 /// Passes a spike sent at `step`. For tsodyks2, the effective weight is then w * release(trace).
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace);
-inline double release(const SourceTrace& trace) { return trace.second * trace.first; }
 
 /// advance_trace() for many traces, so that their exponentials share vectors.
 class TraceBatch {
@@ -89,9 +81,5 @@ class SpikeHistory {
  private:
   std::unique_ptr<Impl> impl_;
 };
-
-/// The steps after which a source's trace counts as 0 (28 tau_plus, when it has fallen to 7e-13 of itself).
-/// So after a source's spike at p, only target spikes q with p < q + delay <= p + horizon potentiate.
-Step stdp_horizon(const StdpSynapse& parameters, double step_ms);
 
 }  // namespace spikemux::sim

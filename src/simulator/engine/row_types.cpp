@@ -4,7 +4,6 @@
 #include <map>
 
 #include "simulator/dynamics/input_grid.hpp"
-#include "simulator/engine/synapse_store.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -16,12 +15,10 @@ std::vector<SynapseType> first_equals(const Model& model) {
   std::vector<SynapseType> firsts;
   for (const SynapseTypeSpec& spec : model.synapse_types) {
     const auto type = static_cast<SynapseType>(firsts.size());
-    std::vector<double> parameters;
-    if (const auto* synapse = std::get_if<Tsodyks2Synapse>(&spec.model)) {
-      const auto [U, u, x, tau_rec, tau_fac] = *synapse;  // so that a further one cannot be forgotten
-      parameters = {U, u, x, tau_rec, tau_fac};
-    }
-    parameters.push_back(grid.has_doubles(type) ? 1 : 0);
+    std::vector<double> parameters = {static_cast<double>(spec.model.index()),
+                                      grid.has_doubles(type) ? 1.0 : 0.0};
+    for_each_parameter(
+        spec.model, [&](std::string_view, double value, SynapseCondition) { parameters.push_back(value); });
     // In a branch, types that are equal now may have been unequal, and so have unequal traces.
     const bool stays_apart = learns(spec) || (model.is_branch && has_trace(spec));
     firsts.push_back(stays_apart ? type : by_parameters.try_emplace(parameters, type).first->second);

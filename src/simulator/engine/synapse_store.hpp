@@ -11,11 +11,6 @@
 
 namespace spikemux::sim {
 
-inline bool learns(const SynapseTypeSpec& type) { return std::holds_alternative<StdpSynapse>(type.model); }
-inline bool has_trace(const SynapseTypeSpec& type) {
-  return !std::holds_alternative<StaticSynapse>(type.model);
-}
-
 /// A synapse is a packed record; see RecordFormat. A weight that learns is a double in an array of its own.
 class SynapseStore {
  public:

@@ -7,7 +7,7 @@ namespace spikemux::sim {
 
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight) {
   if (weight == static_cast<float>(weight) || target.model->counts_spikes) return false;
-  if (std::abs(weight) < FLT_MIN) return std::holds_alternative<StdpSynapse>(model.synapse_types[type].model);
+  if (std::abs(weight) < FLT_MIN) return learns(model.synapse_types[type]);
   return jumps(target);
 }
 

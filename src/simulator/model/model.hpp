@@ -15,6 +15,7 @@
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
+#include "simulator/synapses/list.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
 
@@ -53,29 +54,6 @@ struct Population {
   std::map<std::uint32_t, NeuronValue> parameters;
   Stream stream = 0;
   std::string origin;  ///< FILE:LINE, for messages.
-};
-
-struct StaticSynapse {};
-
-struct Tsodyks2Synapse {
-  double U = 0.5;
-  double u = 0.5;
-  double x = 1;
-  double tau_rec = 800;
-  double tau_fac = 0;
-};
-
-struct StdpSynapse {
-  double lambda = 0.1;
-  double alpha = 1;
-  double mu = 0.4;
-  double tau_plus = 20;
-  double Kplus = 0;
-};
-
-struct SynapseTypeSpec {
-  std::string name;
-  std::variant<StaticSynapse, Tsodyks2Synapse, StdpSynapse> model;
 };
 
 enum class Rule { fixed_indegree, fixed_total_number, pairwise_bernoulli, one_to_one, all_to_all, from_file };

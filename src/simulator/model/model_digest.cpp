@@ -49,10 +49,15 @@ class Digester {
 
   void add(const NeuronRange& range) { (*this)(range.first, range.size); }
   void add(const Distribution& d) { (*this)(d.kind, d.mean, d.std, d.min, d.max, d.scale); }
-  void add(const StaticSynapse& /*synapse*/) {}
-  void add(const Tsodyks2Synapse& s) { (*this)(s.U, s.u, s.x, s.tau_rec, s.tau_fac); }
-  void add(const StdpSynapse& s) { (*this)(s.lambda, s.alpha, s.mu, s.tau_plus, s.Kplus); }
-  void add(const SynapseTypeSpec& type) { add(type.model); }
+  void add(const SynapseTypeSpec& type) {
+    constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.
+    add(type.model.index());
+    std::size_t position = 0;
+    for_each_parameter(type.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
+      if (position++ < released_parameters) return add(value);
+      if (value != synapse_parameter(synapse_models[type.model.index()], name)) (*this)(name, value);
+    });
+  }
   void add(const Population& p) {
     (*this)(p.neurons, p.model->number, p.recorded);
     for (const auto& [key, value] : p.parameters) {

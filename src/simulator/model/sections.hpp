@@ -55,10 +55,6 @@ void read_recorders(const Table& document, ModelDraft& draft);
 void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
 
-std::string_view synapse_model_name(const SynapseTypeSpec& type);
-/// Empty if the type's model has no such parameter.
-std::optional<double> synapse_parameter(SynapseTypeSpec type, std::string_view name);
-
 Digest model_digest(const Model& model);
 Digest projection_digest(const Projection& projection);
 

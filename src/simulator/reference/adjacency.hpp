@@ -30,7 +30,7 @@ inline constexpr std::size_t prefetch_distance = 32;
 
 /// Whether the type's synapses have a SynapseState.
 inline bool has_state(const Model& model, const InputGrid& grid, SynapseType type) {
-  return !std::holds_alternative<StaticSynapse>(model.synapse_types[type].model) || grid.has_doubles(type);
+  return has_trace(model.synapse_types[type]) || grid.has_doubles(type);
 }
 
 class Adjacency {

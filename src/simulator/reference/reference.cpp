@@ -75,9 +75,6 @@ class Network {
     for (const Population& population : model.populations) {
       is_parrot_.insert(is_parrot_.end(), population.neurons.size, population.model->counts_spikes);
     }
-    const auto learns = [](const SynapseTypeSpec& type) {
-      return std::holds_alternative<StdpSynapse>(type.model);
-    };
     if (std::any_of(model.synapse_types.begin(), model.synapse_types.end(), learns)) stdp_.emplace(model);
   }
 
@@ -130,7 +127,7 @@ class Network {
     if (rule != nullptr)
       state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
     advance_trace(type, model_.step_ms, step, state.trace);
-    const double factor = std::holds_alternative<Tsodyks2Synapse>(type.model) ? release(state.trace) : 1;
+    const double factor = plasticity_of(type) == Plasticity::release ? release(state.trace) : 1;
     const float rounded =
         grid_.effective(rule != nullptr ? state.weight : static_cast<float>(state.weight) * factor);
     return {rounded, state.is_double ? grid_.effective_double(state.weight * factor) : rounded};

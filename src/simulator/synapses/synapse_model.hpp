@@ -1,0 +1,40 @@
+// The words in which a synapse model describes itself. The models are in list.hpp.
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+/// What decides the weight that a synapse delivers.
+enum class Plasticity {
+  none,
+  release,  ///< It is the given weight times release() of the source's trace.
+  learning  ///< It changes with the source's and the target's spikes.
+};
+
+/// What a synapse type remembers of one source's spikes. That is the same for all its synapses from there.
+struct SourceTrace {
+  double first = 0;
+  double second = 0;
+  Step last_step = 0;  ///< 0 before the first spike.
+};
+
+inline double release(const SourceTrace& trace) { return trace.second * trace.first; }
+
+/// The most decays that a model's TraceRule may list for one spike.
+inline constexpr std::size_t most_trace_decays = 2;
+
+/// A time constant may be infinite.
+enum class SynapseCondition { none, fraction, time_constant, time_constant_or_zero };
+
+template <class Model>
+struct SynapseParameter {
+  std::string_view name;
+  double Model::*member;
+  SynapseCondition condition = SynapseCondition::none;
+};
+
+}  // namespace spikemux::sim
