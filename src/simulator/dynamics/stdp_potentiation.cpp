@@ -160,25 +160,6 @@ namespace spikemux::sim {
 
 HWY_EXPORT(potentiate_all);
 
-namespace {
-
-/// std::upper_bound without its unpredictable branches.
-const std::int32_t* first_after(const std::int32_t* first, const std::int32_t* end, std::int64_t step) {
-  if (first == end) return end;
-  for (std::size_t size = end - first; size > 1; size -= size / 2)
-    first += first[size / 2] <= step ? size / 2 : 0;
-  return first + (*first <= step ? 1 : 0);
-}
-
-}  // namespace
-
-void StdpWork::add_chain(double* weight, double gain, std::int64_t origin, const PastSpikes& past,
-                         const std::int32_t* end) {
-  const std::int32_t* next = first_after(past.steps.data(), end, origin);
-  if (next != end && end[-1] > origin + horizon) end = first_after(next, end, origin + horizon);
-  if (next != end) chains.push_back({weight, gain, origin, next, end});
-}
-
 void StdpRule::potentiate() { HWY_DYNAMIC_DISPATCH(potentiate_all)(*work_); }
 
 }  // namespace spikemux::sim

@@ -80,7 +80,11 @@ struct StdpWork {
 
   /// Of the target's spikes before `end`, those from the origin to the horizon.
   void add_chain(double* weight, double gain, std::int64_t origin, const PastSpikes& past,
-                 const std::int32_t* end);
+                 const std::int32_t* end) {
+    const std::int32_t* next = first_after(past.steps.data(), end, origin);
+    if (next != end && end[-1] > origin + horizon) end = first_after(next, end, origin + horizon);
+    if (next != end) chains.push_back({weight, gain, origin, next, end});
+  }
 };
 
 /// Does not keep the contents.
