@@ -29,14 +29,18 @@ struct PastSpikes {
 };
 
 /// std::upper_bound for a step that is mostly near the end, without unpredictable branches.
-inline const std::int32_t* first_after(const std::int32_t* first, const std::int32_t* end, std::int64_t step) {
+inline const std::int32_t* first_after(const std::int32_t* first, const std::int32_t* end,
+                                       std::int64_t step) {
   constexpr std::ptrdiff_t near = 8;
   if (end - first > near && end[-near - 1] <= step) {
-    const auto is_after = [narrow = static_cast<std::int32_t>(step)](std::int32_t spike) { return spike > narrow; };
+    const auto is_after = [narrow = static_cast<std::int32_t>(step)](std::int32_t spike) {
+      return spike > narrow;
+    };
     if (step <= max_step) return end - std::count_if(end - near, end, is_after);
   }
   if (first == end) return end;
-  for (std::size_t size = end - first; size > 1; size -= size / 2) first += first[size / 2] <= step ? size / 2 : 0;
+  for (std::size_t size = end - first; size > 1; size -= size / 2)
+    first += first[size / 2] <= step ? size / 2 : 0;
   return first + (*first <= step ? 1 : 0);
 }
 

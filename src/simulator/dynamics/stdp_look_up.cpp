@@ -70,7 +70,8 @@ double search(StdpWork& work, const StdpRow& row, std::size_t i, std::uint32_t t
   const std::int32_t* not_before = first_after(past.steps.data(), end, now - 1);
   if (row.trace.first != 0) {
     work.add_chain(&row.weights[i], work.parameters.lambda * row.trace.first, row.trace.last_step - delay,
-                   past, not_before == end || *not_before > now ? not_before : first_after(not_before, end, now));
+                   past,
+                   not_before == end || *not_before > now ? not_before : first_after(not_before, end, now));
   }
   if (not_before <= traced) return 0;
   return decayed(past.traces[not_before - traced - 1],

@@ -93,6 +93,15 @@ struct Unpacker {
     return address;
   }
 
+  /// The same for records that are nothing but a two-byte address, which need no shuffles.
+  template <class D>
+  HWY_INLINE void copy_bare(D d, Slot first, Step step, std::size_t i) const {
+    const auto* bare = reinterpret_cast<const std::uint16_t*>(records) + first + i;
+    const auto address = hn::PromoteTo(d, hn::LoadU(hn::Rebind<std::uint16_t, D>(), bare));
+    hn::StoreU(hn::Add(address, hn::Set(d, address_offset)), d, addresses + size + i);
+    hn::StoreU(hn::Set(d, step), d, sent + size + i);
+  }
+
   RecordLoader loader;
   const std::byte* records;
   std::uint32_t address_mask;
@@ -141,9 +150,16 @@ void decode_weights(const RecordFormat& format, DeliveryBatch& batch) {
 
 void unpack_whole_rows(const SynapseStore& store, std::span<const RowSpike> rows, DeliveryBatch& batch) {
   Unpacker unpacker(store, batch);
+  const RecordFormat& format = store.format();
+  const bool bare = format.weight_bits == 0 && format.bytes == 2;
   const auto copy_all = [&](auto d) HWY_ATTR {
     for (const RowSpike row : rows) {
-      for (std::size_t i = 0; i < row.count; i += hn::Lanes(d)) unpacker.copy(d, row.first, row.step, i);
+      if (bare) {
+        for (std::size_t i = 0; i < row.count; i += hn::Lanes(d))
+          unpacker.copy_bare(d, row.first, row.step, i);
+      } else {
+        for (std::size_t i = 0; i < row.count; i += hn::Lanes(d)) unpacker.copy(d, row.first, row.step, i);
+      }
       unpacker.size += row.count;
     }
   };
@@ -153,7 +169,7 @@ void unpack_whole_rows(const SynapseStore& store, std::span<const RowSpike> rows
   } else {
     copy_all(FewWords());
   }
-  decode_weights(store.format(), batch);
+  decode_weights(format, batch);
 }
 
 void unpack_row_pieces(const SynapseStore& store, std::span<const RowSpike> rows,

@@ -3,67 +3,46 @@
 #include <algorithm>
 #include <utility>
 
-#include "simulator/engine/delivery_batch.hpp"
+#include "simulator/engine/learning_runs.hpp"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/engine/learned_weights.cpp"
+#include <hwy/foreach_target.h>
+
+#include "simulator/dynamics/lanes-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+
+/// Sets bit i of `chosen` if address i has one of `width` indices from `first` on. Reads into a batch's
+/// slack.
+void choose_by_index(std::span<const std::uint32_t> addresses, unsigned index_bits, std::uint32_t first,
+                     std::uint32_t width, std::uint64_t* chosen) {
+  const hn::CappedTag<std::uint32_t, 16> d;
+  const auto index_mask = hn::Set(d, (1U << index_bits) - 1);
+  for (std::size_t start = 0; start < addresses.size(); start += 64) {
+    std::uint64_t bits = 0;
+    for (std::size_t i = 0; i < 64; i += hn::Lanes(d)) {
+      const auto index = hn::And(hn::LoadU(d, addresses.data() + start + i), index_mask);
+      const auto within = hn::Lt(hn::Sub(index, hn::Set(d, first)), hn::Set(d, width));
+      bits |= std::uint64_t{bits_of(d, within, hn::Lanes(d))} << i;
+    }
+    *chosen++ = bits & ~std::uint64_t{0} >> (64 - std::min<std::size_t>(64, addresses.size() - start));
+  }
+}
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace spikemux::sim {
 namespace {
+
+HWY_EXPORT(choose_by_index);
 
 /// More passes over the rows would take longer, and fewer would raise the peak memory.
 constexpr double passes = 8;
 constexpr double always_in_one_pass = 1 << 17;
-constexpr std::uint32_t slots_per_run = 2048;
-/// A reader of shared rows takes 4 bytes for each neuron, so there is one for so many of a neuron's synapses.
-constexpr std::uint64_t synapses_per_reader = 8;
-
-/// The learning synapses in the lists' order, as each worker is to read them. Rows that hold all workers'
-/// synapses are cut into consecutive parts, one for each reader.
-class Readers {
- public:
-  Readers(Network& network, std::uint64_t synapses) : network_(network), synapses_(synapses) {
-    const std::uint64_t indegree = synapses / std::max<std::size_t>(1, network.share().neurons().size());
-    const Worker workers = network.share().workers();
-    size_ =
-        network.hands_over() ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader) : workers;
-  }
-
-  Worker size() const { return size_; }
-
-  /// Calls visit(addresses, weights) for runs of neighbouring slots.
-  template <class Visit>
-  void read(Worker reader, Visit visit) const {
-    const bool shared = network_.hands_over();
-    const std::uint64_t first = shared ? synapses_ * reader / size_ : 0;
-    const std::uint64_t end = shared ? synapses_ * (reader + 1) / size_ : synapses_;
-    DeliveryBatch batch;
-    std::uint64_t next_type = 0;
-    for (SynapseType type = 0; type < network_.stores().size(); ++type) {
-      SynapseStore& store = network_.stores()[type];
-      if (!learns(store.type())) continue;
-      std::uint64_t at = std::exchange(next_type, next_type + network_.exchange().slot_count(type));
-      if (next_type <= first || at >= end) continue;
-      RowSpike run{};
-      const auto flush = [&] {
-        batch.unpack(store, {&run, 1});
-        visit(std::span<const std::uint32_t>(batch.addresses.data(), batch.size), store.learned(run.first));
-      };
-      network_.exchange().for_each_row(reader, type, [&](const Row& row) {
-        if (std::exchange(at, at + row.count) - first >= end - first) return;
-        if (row.first == run.first + run.count && run.count < slots_per_run) {
-          run.count += row.count;
-        } else {
-          flush();
-          run = {row};
-        }
-      });
-      flush();
-    }
-  }
-
- private:
-  Network& network_;
-  std::uint64_t synapses_;
-  Worker size_;
-};
 
 /// The lists of the neurons with some consecutive indices, on all workers.
 class Lists {
@@ -72,7 +51,7 @@ class Lists {
       : network_(network),
         share_(network.share()),
         workers_(workers),
-        readers_(network, synapses_onto(0, share_.largest())) {
+        runs_(network, synapses_onto(0, share_.largest())) {
     const auto synapses = static_cast<double>(synapses_onto(0, share_.largest()));
     std::uint64_t longest = 0;
     for (std::uint32_t index = 0; index < share_.largest(); ++index)
@@ -108,21 +87,31 @@ class Lists {
   void for_each_weight(Pair pair) {
     if (used_ == 0) return;
     workers_.run([&](Worker reader) {
-      if (reader >= readers_.size()) return;
+      if (reader >= runs_.readers()) return;
       std::vector<double*> cursors = cursors_of(reader);
-      std::vector<std::uint32_t> chosen;
-      readers_.read(reader, [&, geometry = network_.geometry(), first = first_, width = width_](
-                                std::span<const std::uint32_t> addresses, double* weights) {
-        // Choosing first saves a branch that nothing can predict.
-        chosen.resize(std::max(chosen.size(), addresses.size()));
-        std::size_t count = 0;
-        for (std::uint32_t i = 0; i < addresses.size(); ++i) {
-          chosen[count] = i;
-          count += geometry.index(addresses[i]) - first < width ? 1 : 0;
-        }
-        for (const std::uint32_t i : std::span(chosen).first(count)) {
+      std::vector<std::uint64_t> chosen;
+      std::vector<std::uint32_t> order;
+      runs_.read(reader, [&, geometry = network_.geometry(), first = first_, width = width_](
+                             std::span<const std::uint32_t> addresses, double* weights) {
+        chosen.resize((addresses.size() + 63) / 64);
+        HWY_DYNAMIC_DISPATCH(choose_by_index)(addresses, geometry.index_bits, first, width, chosen.data());
+        const auto for_each_chosen = [&](auto visit) {
+          for (std::size_t word = 0; word < chosen.size(); ++word) {
+            for (std::uint64_t bits = chosen[word]; bits != 0; bits &= bits - 1)
+              visit(64 * word + std::countr_zero(bits));
+          }
+        };
+        // Nearly every weight and every eighth place in a list is a cache miss, so ask for both ahead.
+        order.resize(addresses.size());
+        std::uint32_t* end = order.data();
+        for_each_chosen([&](std::uint32_t i) {
+          prefetch(weights + i);
+          *end++ = i;
+        });
+        for (const std::uint32_t i : std::span(order.data(), end)) {
           double*& cursor =
               cursors[geometry.owner(addresses[i]) * width + geometry.index(addresses[i]) - first];
+          prefetch(cursor + 8);
           pair(weights[i], *cursor++);
         }
       });
@@ -141,17 +130,17 @@ class Lists {
   }
 
   void count_by_reader() {
-    earlier_.assign(readers_.size(), std::vector<std::uint32_t>(share_.neurons().size()));
+    earlier_.assign(runs_.readers(), std::vector<std::uint32_t>(share_.neurons().size()));
     workers_.run([&](Worker reader) {
-      if (reader + 1 >= readers_.size()) return;
+      if (reader + 1 >= runs_.readers()) return;
       const InputGeometry geometry = network_.geometry();
       std::uint32_t* counts = earlier_[reader + 1].data();
-      readers_.read(reader, [&](std::span<const std::uint32_t> addresses, double* /*weights*/) {
+      runs_.read(reader, [&](std::span<const std::uint32_t> addresses, double* /*weights*/) {
         for (const std::uint32_t address : addresses)
           ++counts[share_.first_position(geometry.owner(address)) + geometry.index(address)];
       });
     });
-    for (Worker reader = 1; reader < readers_.size(); ++reader) {
+    for (Worker reader = 1; reader < runs_.readers(); ++reader) {
       std::ranges::transform(earlier_[reader], earlier_[reader - 1], earlier_[reader].begin(), std::plus());
     }
   }
@@ -186,7 +175,7 @@ class Lists {
   Network& network_;
   const Share& share_;
   Workers& workers_;
-  Readers readers_;
+  LearningRuns runs_;
   std::vector<std::vector<std::uint32_t>> earlier_;  // by reader and position: the earlier readers' synapses
   LargeArray<double> weights_;
 
@@ -223,3 +212,4 @@ void write_learned_weights(Network& network, Workers& workers, const WeightList&
 }
 
 }  // namespace spikemux::sim
+#endif
