@@ -46,9 +46,8 @@ Cluster::Cluster(Timeline& timeline, Network& network, Checker& checker, const M
   start_job(0s);
 }
 
-Plan Cluster::draw_plan() {
+Plan Cluster::draw_plan(Machines machines) {
   using When = CheckpointPolicy::When;
-  Machines machines = draw_machines(chance_);
   const ExchangeOptions exchange{
       .placement = draw_placement(chance_, around_.model.neurons, machines.processes()),
       .threads = chance_.between(1, 3),
@@ -77,26 +76,53 @@ void Cluster::move_to(Machine machines) {
   note_change_of_disks();
 }
 
+void Cluster::adopt(Plan new_plan) {
+  const Plan& plan = plans_.emplace_back(std::move(new_plan));
+  move_to(plan.machines.count());
+  std::vector<Computer> computers;
+  for (Rank rank = 0; rank < machines().processes(); ++rank)
+    computers.push_back(place(machines().of(rank)).computer);
+  timeline_.trace(Detail::events,
+                  "PLAN computers {}, {} disks, routing {}, compression {}, saves {}/{}, interval {}",
+                  fmt::join(computers, " "), has_shared_disk_ ? "shared" : "local", int(plan.routing),
+                  int(plan.exchange.compression), int(plan.checkpoints.when), plan.checkpoints.period,
+                  around_.model.interval_steps);
+}
+
 void Cluster::start_job(Duration delay) {
   if (plans_.empty() || (chance_.one_in(2) && (has_recovered_ || has_shared_disk_))) {
-    const Plan& plan = plans_.emplace_back(draw_plan());
-    move_to(plan.machines.count());
-    std::vector<Computer> computers;
-    for (Rank rank = 0; rank < machines().processes(); ++rank)
-      computers.push_back(place(machines().of(rank)).computer);
-    timeline_.trace(Detail::events,
-                    "PLAN computers {}, {} disks, routing {}, compression {}, saves {}/{}, interval {}",
-                    fmt::join(computers, " "), has_shared_disk_ ? "shared" : "local", int(plan.routing),
-                    int(plan.exchange.compression), int(plan.checkpoints.when), plan.checkpoints.period,
-                    around_.model.interval_steps);
+    adopt(draw_plan(draw_machines(chance_)));
   }
+  for (Place& where : places_) where.launchers.assign(machines().count(), launcher_number(timeline_.now()));
+  start_ranks(delay);
+}
+
+void Cluster::evict(Machine machine) {
+  const Computer computer = place(machine).computer;
+  timeline_.trace(Detail::events, "FAULT c{} is evicted", computer);
+  had_sleepers_ = true;
+  for (Process* process : processes()) {
+    if (process->computer != computer) process->kill(false);
+  }
+  std::vector<std::string> names;
+  for (Machine other = 0; other < machines().count(); ++other) {
+    if (other != machine) names.push_back(machines().name(other));
+  }
+  places_.erase(places_.begin() + machine);
+  for (Place& where : places_) where.launchers.erase(where.launchers.begin() + machine);
+  const auto processes = static_cast<Rank>(machines().processes() - machines().ranks_on(machine).size());
+  adopt(draw_plan(Machines::in_blocks(std::move(names), processes)));
+  if (!has_shared_disk_) has_lost_files_ = true;
+  start_ranks(0s);
+}
+
+void Cluster::start_ranks(Duration delay) {
   timeline_.trace(Detail::events, "JOB up to step {}", last_step_);
   ++jobs_started_;
   first_process_ = all_processes_.size();
   current_.assign(machines().processes(), nullptr);
   starts_.assign(machines().processes(), 0);
   is_excused_ = false;
-  for (Place& where : places_) where.launchers.assign(machines().count(), launcher_number(timeline_.now()));
   for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
 }
 
@@ -213,7 +239,7 @@ void Cluster::replace_machine(Machine machine, Duration downtime) {
 }
 
 bool Cluster::is_replaced(const Process& process) const {
-  return process.rank < current_.size() && process.computer != place(machines().of(process.rank)).computer;
+  return process.is_of(machines()) && process.computer != place(machines().of(process.rank)).computer;
 }
 
 const Process* Cluster::replaced_member_of(Epoch epoch) const {

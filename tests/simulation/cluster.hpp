@@ -43,6 +43,8 @@ class Cluster {
   bool has_lost_files() const { return has_lost_files_; }
   /// Starts the machine's ranks on a new computer, and leaves the old processes as they are.
   void replace_machine(Machine machine, Duration downtime);
+  /// The other launchers start new ranks without the machine, and leave its processes as they are.
+  void evict(Machine machine);
   /// Timeouts are to be expected until then.
   void excuse_until(Duration time) { excused_until_ = std::max(excused_until_, time); }
   void note_fault() { has_seen_faults_ = true; }
@@ -50,10 +52,12 @@ class Cluster {
  private:
   bool has_seen_disk_error() const;
   void note_change_of_disks();
-  Plan draw_plan();
+  Plan draw_plan(Machines machines);
+  void adopt(Plan plan);
   void move_to(Machine machines);
   Place new_place();
   void start_job(Duration delay);
+  void start_ranks(Duration delay);
   void relaunch(Machine machine);
   void start(Rank rank, Duration delay);
   bool is_replaced(const Process& process) const;

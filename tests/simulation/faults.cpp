@@ -33,6 +33,11 @@ Faults::Faults(Timeline& timeline, Network& network, Checker& checker, Cluster& 
                                   &Faults::reset_links,
                                   &Faults::storm,
                                   &Faults::request_stop,
+                                  &Faults::request_move,
+                                  &Faults::request_move,
+                                  &Faults::evict,
+                                  &Faults::evict,
+                                  &Faults::evict,
                                   &Faults::replace_living_machine,
                                   &Faults::wake_sleeper_alone,
                                   &Faults::fill_disk,
@@ -211,6 +216,12 @@ std::optional<Duration> Faults::storm(Process& /*victim*/) {
 std::optional<Duration> Faults::request_stop(Process& victim) {
   timeline_.trace(Detail::events, "FAULT {} is asked to stop", victim.name);
   victim.is_asked_to_stop = true;
+  return 0s;
+}
+
+std::optional<Duration> Faults::request_move(Process& victim) {
+  timeline_.trace(Detail::events, "FAULT {} asks for other shares", victim.name);
+  victim.is_asked_to_move = true;
   return 0s;
 }
 

@@ -30,6 +30,7 @@ class Faults {
   std::optional<Duration> reset_links(Process& victim);
   std::optional<Duration> storm(Process& victim);
   std::optional<Duration> request_stop(Process& victim);
+  std::optional<Duration> request_move(Process& victim);
 
   // replacements.cpp
   struct Sleeper {
@@ -42,6 +43,8 @@ class Faults {
   std::optional<Duration> replace_living_machine(Process& victim);
   /// The replaced machine wakes when its successor has saved, and is down along with most who knew of it.
   std::optional<Duration> wake_sleeper_alone(Process& victim);
+  /// The others go on without the machine, which is dead or wakes later. Nobody copies its folder.
+  std::optional<Duration> evict(Process& victim);
   void await_successor(const Sleeper& sleeper);
   /// Returns for how long.
   Duration take_down_witnesses(Machine replaced);

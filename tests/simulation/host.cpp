@@ -1,6 +1,11 @@
 #include "simulation/host.hpp"
 
 namespace spikemux::simulation {
+namespace {
+
+constexpr std::uint32_t vote_move = 1U << 30;
+
+}  // namespace
 
 struct Host::Visitor {
   struct Item {
@@ -22,37 +27,58 @@ struct Host::Visitor {
     host.totals_[1] += host.model_.deliver(host.neurons_[item.target], host.ids_[item.target], item.spike);
   }
 
+  template <class Out>
+  bool catch_up(Out& /*out*/) {
+    return fills_the_wait && host.witness_.on_idle();
+  }
+
+  template <class Out>
+  bool work_ahead(Out& out) {
+    return catch_up(out);
+  }
+
   Host& host;
+  bool fills_the_wait = false;
 };
 
 Host::Host(const Model& model, Communicator& communicator, const ExchangeOptions& options,
            HostWitness& witness)
-    : model_(model),
-      witness_(witness),
-      exchange_(communicator, worker_, options),
-      neurons_(options.placement.count_on(communicator.rank())) {
+    : model_(model), witness_(witness), communicator_(communicator), options_(options) {
+  build();
+}
+
+void Host::build() {
+  moves_built_ = moves_;
+  const auto rank_of = [&](SourceId id) { return mix(mix(moves_) + id) % communicator_.size(); };
+  if (moves_ > 0) options_.placement = Placement::custom(model_.neurons, communicator_.size(), rank_of);
+  exchange_.emplace(communicator_, worker_, options_);
+  neurons_.resize(options_.placement.count_on(communicator_.rank()));
+  ids_.clear();
   for (std::uint32_t i = 0; i < neurons_.size(); ++i) {
-    ids_.push_back(options.placement.source_at(communicator.rank(), i));
+    ids_.push_back(options_.placement.source_at(communicator_.rank(), i));
   }
   wire();
 }
 
 void Host::wire() {
-  const Thread threads = exchange_.options().threads;
-  for (std::uint32_t i = 0; i < ids_.size(); ++i) exchange_.count(i % threads, 0, model_.sources_of(ids_[i]));
-  exchange_.assign_slots();
-  target_of_slot_.resize(exchange_.slot_count(0));
+  const Thread threads = exchange_->options().threads;
+  for (std::uint32_t i = 0; i < ids_.size(); ++i)
+    exchange_->count(i % threads, 0, model_.sources_of(ids_[i]));
+  exchange_->assign_slots();
+  target_of_slot_.resize(exchange_->slot_count(0));
   std::vector<Slot> slots(model_.in_degree);
   for (std::uint32_t i = 0; i < ids_.size(); ++i) {
-    exchange_.place(i % threads, 0, model_.sources_of(ids_[i]), slots);
+    exchange_->place(i % threads, 0, model_.sources_of(ids_[i]), slots);
     for (const Slot slot : slots) target_of_slot_.at(slot) = i;
   }
-  exchange_.finish();
+  exchange_->finish();
 }
 
 Digest Host::connect() {
   witness_.on_connect();
-  exchange_.connect();
+  moves_ = all_reduce(communicator_, Channel::main, {moves_}, Reduction::max)[0];
+  if (is_moving()) build();
+  exchange_->connect();
   return model_.seed;
 }
 
@@ -93,20 +119,39 @@ Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& recor
     }
   }
   record.insert(record.end(), fired.begin(), fired.end());
-  Visitor visitor{*this};
-  const auto deliver = [&] { exchange_.deliver(0, visitor); };
-  const auto idle = [this] { return witness_.on_idle(); };
-  const bool in_parts = model_.seed % 3 != 0;
-  const Ballot tally =
-      exchange_.exchange(interval, fired, ballot, idle, in_parts ? std::function(deliver) : nullptr);
-  deliver();
+  if (witness_.wants_move()) ballot.any |= vote_move;
+  const Ballot tally = exchange(interval, fired, ballot);
+  if ((tally.any & vote_move) != 0) ++moves_;
   arrive_at(interval.last);
   return tally;
 }
 
+// Each process takes another way in each interval, and all ways must work together.
+Ballot Host::exchange(Interval interval, std::span<const Spike> fired, Ballot ballot) {
+  Visitor visitor{*this};
+  const auto deliver = [&] { exchange_->deliver(0, visitor); };
+  const auto idle = [this] { return witness_.on_idle(); };
+  const std::uint64_t way = mix(mix(model_.seed + interval.first) + communicator_.rank()) % 4;
+  if (way < 2) {
+    const Ballot tally =
+        exchange_->exchange(interval, fired, ballot, idle, way == 0 ? std::function(deliver) : nullptr);
+    deliver();
+    return tally;
+  }
+  if (way == 2) {
+    exchange_->begin_exchange(interval, fired, ballot);
+    while (idle() && !exchange_->progress()) continue;
+  } else {
+    exchange_->contribute(0, interval, fired, ballot);
+  }
+  visitor.fills_the_wait = true;
+  deliver();
+  return exchange_->end_exchange();
+}
+
 void Host::close() {
   witness_.on_close();
-  exchange_.close();
+  exchange_->close();
 }
 
 void Host::arrive_at(Step step) {

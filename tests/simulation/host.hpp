@@ -18,13 +18,19 @@ class HostWitness {
   virtual void on_received(Step step) = 0;
   virtual void on_state(Step step, SourceId id, std::uint64_t state) = 0;
   virtual void on_close() = 0;
+  /// Asked in every interval. If any process says yes, all take other shares of the neurons.
+  virtual bool wants_move() { return false; }
 };
 
 class Host final : public Simulation {
  public:
   Host(const Model& model, Communicator& communicator, const ExchangeOptions& options, HostWitness& witness);
 
+  /// Whether the run should stop, for the next connect() to move neurons.
+  bool is_moving() const { return moves_ > moves_built_; }
+
   Digest connect() override;
+  std::optional<Placement> placement() const override { return options_.placement; }
   void reset() override;
   void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override;
@@ -40,14 +46,20 @@ class Host final : public Simulation {
     void run(const std::function<void(Worker)>& job) override { job(0); }
   };
 
+  void build();
   void wire();
+  Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot);
   Bytes item_of(std::uint32_t index) const;
   void arrive_at(Step step);
 
   const Model& model_;
   HostWitness& witness_;
   OneWorker worker_;
-  Exchange exchange_;
+  Communicator& communicator_;
+  ExchangeOptions options_;
+  std::uint64_t moves_ = 0;  // as far as this process knows
+  std::uint64_t moves_built_ = 0;
+  std::optional<Exchange> exchange_;
   std::vector<SourceId> ids_;
   std::vector<Neuron> neurons_;
   std::vector<std::uint32_t> target_of_slot_;

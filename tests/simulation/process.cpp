@@ -13,6 +13,10 @@ Stage stage_of(DiskStep step) {
   return stages.at(static_cast<std::size_t>(step));
 }
 
+bool has_any(Communicator& communicator, bool own) {
+  return all_reduce(communicator, Channel::main, {own ? 1U : 0U}, Reduction::max)[0] != 0;
+}
+
 }  // namespace
 
 Process::Process(Surroundings& around, const Plan& plan, Step last_step, Rank its_rank, Computer its_computer,
@@ -61,15 +65,22 @@ void Process::main() {
 void Process::simulate(Communicator& communicator, Disk& disk) {
   timeline_.sleep(timeline_.chance().spread(100us, 100ms));  // building the wiring
   Host host(around_.model, communicator, plan_.exchange, *this);
+  host_ = &host;
   const RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
                            plan_.checkpoints};
   while (true) {
     try {
       in_run_ = &communicator;
-      result = run(host, communicator, disk, options, *this);
+      const RunResult outcome = run(host, communicator, disk, options, *this);
+      around_.checker.check_result(outcome, last_step_);
+      if (!outcome.finished && !has_any(communicator, is_asked_to_stop)) {
+        timeline_.trace(Detail::events, "has stopped after step {} to move neurons", outcome.last_step);
+        reach(Stage::move);
+        continue;
+      }
+      result = outcome;
       in_run_ = nullptr;
       timeline_.trace(Detail::events, "has run to step {}", result->last_step);
-      around_.checker.check_result(*result, last_step_);
       if (result->finished && rank == 0 && !volume->is_spoilt)
         around_.checker.check_durable_record(*volume, is_superseded ? 0 : last_step_);
       reach(Stage::leave);

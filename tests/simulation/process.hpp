@@ -25,6 +25,7 @@ enum class Stage {
   exchange,
   saved,
   rollback,
+  move,
   close,
   leave,
 };
@@ -62,6 +63,7 @@ class Process final : public Actor, HostWitness, RunObserver {
 
   void kill(bool lost_power);
   bool is_alive() const { return !is_dead && !exit_status; }
+  bool is_of(const Machines& machines) const { return &plan_.machines == &machines; }
   /// Only for a process that is in run(), and not paused. It is checked on the way.
   std::optional<Liveness> liveness() const;
 
@@ -71,6 +73,7 @@ class Process final : public Actor, HostWitness, RunObserver {
 
   // Set by faults.
   bool is_asked_to_stop = false;
+  bool is_asked_to_move = false;
   bool fails_next_write = false;
   Epoch started_in_when_replaced = 0;
   bool is_superseded = false;  ///< A longer run has taken its folder over, and may be recomputing the record.
@@ -103,6 +106,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   bool on_idle() override;
   void on_received(Step step) override;
   void on_state(Step step, SourceId id, std::uint64_t state) override;
+  bool wants_move() override { return std::exchange(is_asked_to_move, false); }
   void on_close() override { reach(Stage::close); }
 
   void on_start(Step step) override;
@@ -110,13 +114,14 @@ class Process final : public Actor, HostWitness, RunObserver {
   void on_saved(Step step) override;
   void on_rollback() override;
   void on_notice(const std::string& text) override;
-  bool stop_requested() override { return is_asked_to_stop; }
+  bool stop_requested() override { return is_asked_to_stop || host_->is_moving(); }
 
   Surroundings& around_;
   Timeline& timeline_;
   const Plan& plan_;
   Step last_step_;
   Launchers launchers_;
+  const Host* host_ = nullptr;
   const Communicator* in_run_ = nullptr;
   Step received_before_last_ = 0;
   Step received_ = 0;

@@ -1,4 +1,4 @@
-// Machines that are replaced while they sleep, and wake later.
+// Machines that are replaced or evicted while they sleep, and wake later.
 #include "simulation/faults.hpp"
 
 namespace spikemux::simulation {
@@ -37,6 +37,17 @@ std::optional<Duration> Faults::wake_sleeper_alone(Process& victim) {
   cluster_.replace_machine(machine_of(victim), downtime);
   await_successor({sleepers, machine_of(victim), cluster_.jobs_started()});
   return downtime;
+}
+
+std::optional<Duration> Faults::evict(Process& victim) {
+  if (!may_replace_a_machine() || cluster_.machines().count() < 3) return std::nullopt;
+  const Duration asleep = chance_.spread(1ms, 3s);
+  const bool is_lost = chance_.one_in(3);
+  for (Process* process : processes_on(machine_of(victim))) {
+    is_lost ? process->kill(true) : pause_for(*process, asleep);
+  }
+  cluster_.evict(machine_of(victim));
+  return asleep;
 }
 
 void Faults::await_successor(const Sleeper& sleeper) {

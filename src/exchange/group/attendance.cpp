@@ -6,20 +6,24 @@
 
 namespace spikemux::group {
 
-Bytes seal_attendance(Epoch epoch, const Launchers& launchers) {
+Bytes seal_attendance(Epoch epoch, const Machines& machines, const Launchers& launchers) {
   Bytes bytes;
   ByteWriter output(bytes);
   for (const std::uint64_t number : launchers) output.put(number);
-  output.put(checksum(bytes, epoch));
+  Digest digest = checksum(bytes, epoch);
+  for (Machine machine = 0; machine < machines.count(); ++machine) {
+    digest = checksum(text_bytes(machines.name(machine)), digest);
+  }
+  output.put(digest);
   return bytes;
 }
 
-Launchers unseal_attendance(Epoch epoch, Machine machines, ByteView sealed) {
-  if (sealed.size() != machines * sizeof(std::uint64_t) + sizeof(Digest)) return {};
+Launchers unseal_attendance(Epoch epoch, const Machines& machines, ByteView sealed) {
+  if (sealed.size() != machines.count() * sizeof(std::uint64_t) + sizeof(Digest)) return {};
   Launchers launchers;
   ByteReader input(sealed);
-  while (launchers.size() < machines) launchers.push_back(input.get<std::uint64_t>());
-  return std::ranges::equal(seal_attendance(epoch, launchers), sealed) ? launchers : Launchers();
+  while (launchers.size() < machines.count()) launchers.push_back(input.get<std::uint64_t>());
+  return std::ranges::equal(seal_attendance(epoch, machines, launchers), sealed) ? launchers : Launchers();
 }
 
 RollCall call_roll(Communicator& communicator, const RollCall& remembered, const RollCall& stored) {

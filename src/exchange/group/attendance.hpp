@@ -8,9 +8,9 @@
 namespace spikemux::group {
 
 /// With a checksum, for a disk.
-Bytes seal_attendance(Epoch epoch, const Launchers& launchers);
-/// Empty if `sealed` is damaged, or not of this epoch and number of machines.
-Launchers unseal_attendance(Epoch epoch, Machine machines, ByteView sealed);
+Bytes seal_attendance(Epoch epoch, const Machines& machines, const Launchers& launchers);
+/// Empty if `sealed` is damaged, or not of this epoch and these machines.
+Launchers unseal_attendance(Epoch epoch, const Machines& machines, ByteView sealed);
 
 /// All that any process or disk knows.
 struct RollCall {

@@ -33,8 +33,7 @@ void Communicator::abort(int code, const std::string& reason) { impl_->member.ab
 
 Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView its_attendance) {
   group::Member& member = impl_->member;
-  group::RollCall stored{group::unseal_attendance(newest_begun, machines().count(), its_attendance),
-                         newest_begun};
+  group::RollCall stored{group::unseal_attendance(newest_begun, machines(), its_attendance), newest_begun};
   stored.is_attended = !stored.launchers.empty();
   for (Epoch floor = newest_on_disk;;) {
     try {
@@ -50,7 +49,7 @@ Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView its_
       }
       barrier(Channel::main);  // all have consented
       member.confirm_joined(roll.launchers);
-      impl_->attendance = group::seal_attendance(epoch, roll.launchers);
+      impl_->attendance = group::seal_attendance(epoch, machines(), roll.launchers);
       return epoch;
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.
