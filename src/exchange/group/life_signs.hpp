@@ -51,8 +51,6 @@ class LifeSigns {
     }
   }
 
-  void hear(Rank rank) { signs_[rank] = 0; }
-
   /// Ascending.
   std::vector<Rank> older_than(Duration age) const {
     return where([limit = sign_of(age)](Sign sign) { return sign >= limit; });

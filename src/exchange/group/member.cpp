@@ -263,7 +263,7 @@ void Member::dispatch(Rank from, const Message& message) {
     on_verdict(from, decode_verdict(message.payload, layout_.size()));
   } else if (ending_.verdict()) {
     if (header.kind == Kind::status) ending_.tell(from, false);
-  } else if (header.kind == Kind::knock) {
+  } else if (header.kind == Kind::answer) {
     watch_.on_answer(from);
   } else if (header.kind == Kind::status) {
     const Status status = decode_status(message.payload, layout_.size());

@@ -79,7 +79,8 @@ std::optional<Message> Roster::screen(Rank from, ByteView bytes) {
   const std::optional<Message> message = unseal(bytes, run_, from, rank_);
   if (!message) return std::nullopt;
   const Header& header = message->header;
-  if (header.kind >= Kind::knock) return message;
+  if (header.kind == Kind::knock) transmit(from, 0, Header{.kind = Kind::answer}, {});
+  if (header.kind >= Kind::knock) return header.kind == Kind::answer ? message : std::nullopt;
   const bool from_known = header.from == peers_[from].incarnation;
 
   if (is_outdated(from, *message)) {

@@ -55,6 +55,7 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
   blocked_channels_ = blocked_channels(activities);
   find_stall(activities);
   choose_needed(activities, unresponsive);
+  test_datagrams();
   if (needed_.empty()) return std::nullopt;
 
   measure_slack();
@@ -149,7 +150,18 @@ void Watch::renew_signs() {
 void Watch::read_signs() {
   const Duration limit = with_slack(missing_after);
   silent_ = signs_.in_state(RankState::cut, limit);
-  if (waited() >= stalled_after + limit) silent_ = signs_.older_than(limit);
+  if (silent_.empty() && signs_.in_state(RankState::alarmed, limit).empty()) {
+    alarmed_since_.reset();
+  } else if (!alarmed_since_) {
+    alarmed_since_ = clock_;
+  } else if (clock_ - *alarmed_since_ >= limit) {
+    const std::vector<Rank> missing = signs_.older_than(limit);
+    for (const Rank rank : needed_) {
+      if (std::ranges::binary_search(missing, rank)) peers_[rank].missed = clock_;
+    }
+    silent_.insert(silent_.end(), missing.begin(), missing.end());
+    std::ranges::sort(silent_);
+  }
   if (!silent_.empty()) somebody_silent_at_ = clock_;
   const bool is_somebody_slow = !signs_.in_state(RankState::slow, waited()).empty();
   has_news_ |= is_somebody_slow > std::exchange(is_somebody_slow_, is_somebody_slow);
@@ -168,13 +180,24 @@ void Watch::let_finds_go() {
 
 // Those that hear of each other share the work: with one rank missing, all together send 2.5 knocks a second.
 void Watch::knock() {
-  if (!stall_ || knock_turn_++ % (probe_period / Pump::tick) != 0) return;
-  for (Rank rank = 0; rank < machines_.processes(); ++rank) {
-    if (rank != roster_.rank()) roster_.knock(rank);
+  const Duration limit = with_slack(spreads_within);
+  if (!alarmed_since_ || clock_ - *alarmed_since_ < limit) return;
+  finds_left_ = finds_in_a_tick;
+
+  const std::vector<Rank> unheard = signs_.older_than(limit);
+  const std::size_t heard = machines_.processes() - unheard.size();
+  const std::size_t place =
+      roster_.rank() - (std::ranges::lower_bound(unheard, roster_.rank()) - unheard.begin());
+  const std::size_t stride = heard * knock_turns;
+  for (std::size_t i = (place * knock_turns + knock_turn_++) % stride; i < unheard.size(); i += stride) {
+    are_datagrams_blocked() ? send_status(unheard[i], true) : roster_.knock(unheard[i]);
   }
 }
 
-void Watch::on_answer(Rank from) { signs_.hear(from); }
+void Watch::on_answer(Rank from) {
+  do_datagrams_pass_ |= !roster_.shares_machine(from);
+  take_up(from);
+}
 
 void Watch::take_up(Rank found) {
   if (finds_left_ == 0 || found_.size() == max_finds || signs_.age(found) < spreads_within) return;
@@ -208,7 +231,7 @@ void Watch::probe() {
     Peer& peer = peers_[rank];
     const bool is_due = clock_ - std::max(peer.probed, peer.answered) >= probe_period;
     const bool takes_the_lead = std::exchange(peer.has_probed, false) && rank < roster_.rank();
-    const bool is_urgent = has_news && !takes_the_lead;
+    const bool is_urgent = has_news || (alarmed_since_ && !peer.unanswered_since && !takes_the_lead);
     if (!is_due && !is_urgent) continue;
     send_status(rank, true);
     peer.probed = clock_;
