@@ -1,5 +1,7 @@
 # Epochs and the clock
 
+[Launcher numbers](signs-of-life.md#who-has-a-rank-numbers-in-place-of-clocks) have since replaced the start times that appear here.
+
 A survivor gives way if another machine's disk shows a later epoch that it never entered. That needs later epochs to be
 larger. But a new job knew earlier epochs only from names on the disks, and in seed 6094871 of the
 [fault simulation](fault-simulation.md) damage had removed those. The jobs joined epochs with the counters 1, 2, 3 and then

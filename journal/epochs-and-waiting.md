@@ -1,5 +1,7 @@
 # Epochs and waiting, without a master
 
+[Signs of life](signs-of-life.md) has since replaced the accusations, the search and the start times that appear here.
+
 ## Who counts as a rank
 
 A restart must end the epoch at once, and a process that wakes after it was replaced must not fight its successor.

@@ -65,6 +65,16 @@ more each time. A recovery now finishes that clean-up.
 | Done before all have acknowledged | 2,849 | `done_step` ahead of a process. |
 | No epoch check on frames | 8 | Wrong spikes in the record. |
 
+Later ones, with moves, evictions and the exchange beside computing among the seeds, and out of 1,500:
+
+| Bug | Seeds that catch it | First seen as |
+| --- | ---: | --- |
+| A delivery during the exchange ends with what has come so far | 1,370 | A wrong state. |
+| A move loads the parts of the old shares | 151 | A process loads a neuron that is not its own. |
+| After an eviction the copies are not used | 42 | A resume before the saved step. |
+| No knocks | 9 | A healthy rank named. |
+| The roll call lets a replaced launcher stay | 0 | Four of the scripted runs in `sleepers/` fail. In the seeds a peer nearly always knows first. |
+
 ## Where the simulation itself was wrong
 
 - It replaced the only machine of a run while that lived on. That makes two whole runs in one folder, which is for

@@ -1,5 +1,7 @@
 # A sleeper without its successor
 
+[Launcher numbers](signs-of-life.md#who-has-a-rank-numbers-in-place-of-clocks) have since replaced the start times that appear here.
+
 A machine is replaced while it is paused or cut off. Its successor saves further steps and goes down, another machine
 loses its disk, and the first one, the sleeper, wakes. The run then went back behind a saved step, at times without a word.
 

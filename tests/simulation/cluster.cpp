@@ -129,8 +129,9 @@ void Cluster::start_ranks(Duration delay) {
 // A launcher that comes alone hears of the others only from those that happen to answer.
 void Cluster::relaunch(Machine machine) {
   Launchers known(machines().count());
+  const unsigned one_in = chance_.pick({1, 2, 100});
   for (Machine other = 0; other < known.size(); ++other) {
-    if (other != machine && chance_.one_in(2)) known[other] = place(other).launchers[other];
+    if (other != machine && chance_.one_in(one_in)) known[other] = place(other).launchers[other];
   }
   known[machine] = launcher_number(timeline_.now());
   places_[machine].launchers = std::move(known);
