@@ -102,6 +102,9 @@ struct RunOptions {
   /// For a branch, in every call. It begins with the origin's state, record and totals, whatever connect()
   /// gives: the host must know that it can load those items. It never goes back behind that step.
   std::optional<Origin> origin = {};
+  /// If the last saved checkpoint is lost. Otherwise that is a Fault, which removes nothing: for a run
+  /// without some of its machines, whose disks may yet come back.
+  bool may_recompute = true;
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

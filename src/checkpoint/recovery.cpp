@@ -169,6 +169,11 @@ Findings search_as_needed(const Context& context, const RecoveryOptions& options
 StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                          Step saved, Step held, RunObserver& observer) {
   const auto [record, summary, choice] = search_as_needed(context, options, saved, observer);
+  if (choice.step() < saved && !summary && !options.may_recompute) {
+    throw Fault(
+        fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
+                    saved, choice.loss));
+  }
   if (choice.step() < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }

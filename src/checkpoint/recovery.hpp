@@ -11,6 +11,7 @@ namespace spikemux::checkpoint {
 struct RecoveryOptions {
   Step last_step = 0;
   bool needs_final_state = true;
+  bool may_recompute = true;
   std::uint64_t recoveries = 0;  ///< As far as this process knows.
   Mark reported;                 ///< The epoch and step that it last knew to be saved, if any.
   std::set<Path> distrusted;     ///< Files that failed when they were last read.

@@ -42,6 +42,7 @@ class Runner {
         observer_(observer),
         called_(communicator.scheduler().now()) {
     recovery_.last_step = options.last_step;
+    recovery_.may_recompute = options.may_recompute;
     recovery_.needs_final_state = options.checkpoints.when != CheckpointPolicy::When::never;
     recovery_.reported = mark_of_earlier_call();
   }

@@ -6,13 +6,14 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import evicting_cases
 import failing_cases
 import output_cases
 import resuming_cases
 import waking_cases
 from client import Claims, Client
 
-PARTS = (resuming_cases, output_cases, failing_cases, waking_cases)
+PARTS = (resuming_cases, output_cases, failing_cases, waking_cases, evicting_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [case.__name__ for case in (*resuming_cases.CASES, output_cases.entries, output_cases.exports)]
 

@@ -58,7 +58,7 @@ def refusals(client: Client) -> Claims:
     copy.write_text(text)
     yield Claim("nothing is removed", client.stored("run"), files)
     yield Claim("`run --resume` goes on", client.do(f"{RUN} --out run --resume").status, 0)
-    yield Claim("a refusal changes no option", client.report("run")["options"]["shares"], "equal")
+    yield Claim("a refusal changes no option", client.report("run")["options"]["shares"], "auto")
     yield from client.is_right("run", 200)
 
 

@@ -54,15 +54,19 @@ class Box:
     def take_address(self) -> None:
         _execute(f"ip route replace {_address(self._index)} via {self._own_address}")
 
-    def start(self, line: str) -> None:
-        """`{}` stands for the folder."""
-        self.command = self._client.start(f"{line.format(self.folder)} {self._options}", wrapper=self._inside)
+    def start(self, line: str, within: str = "") -> None:
+        """`{}` stands for the folder. `within` is a command that executes the program."""
+        words = f"{line.format(self.folder)} {self._options}"
+        self.command = self._client.start(words, wrapper=f"{self._inside} {within}")
+
+    def cut_off(self) -> None:
+        _execute(f"nft add element ip router silent {{ {self._link} }}")
 
     def sleep(self, silent: bool = True) -> None:
         """Unless it is silent, its kernel goes on receiving."""
         send(self._processes(), signal.SIGSTOP)
         if silent:
-            _execute(f"nft add element ip router silent {{ {self._link} }}")
+            self.cut_off()
 
     def wake(self) -> None:
         _execute(*(f"nft {verb} element ip router silent {{ {self._link} }}" for verb in ("add", "delete")))

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 13> specs{{
+constexpr std::array<OptionSpec, 14> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
@@ -27,10 +27,14 @@ constexpr std::array<OptionSpec, 13> specs{{
     {"sharing", "auto|by-target|by-source", "auto", "Which worker reads a synapse when its source fires"},
     {"shares", "auto|equal|A,B,...", "auto",
      "Each process's share of the neurons; auto follows the machines' speeds"},
+    {"evict-after", "SECONDS|never", "never", "Go on without a machine that has been silent for so long"},
     {"workers", "N|auto", "auto", "Operating-system threads in each process", true},
     {"timeout", "SECONDS", "300", "How long to wait for a silent peer", true},
     {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
 }};
+
+/// Beyond --evict-after, for noticing the silence and agreeing. No shorter timeout may forestall that.
+constexpr Duration time_to_evict = std::chrono::seconds(5);
 
 std::optional<double> as_number(const std::string& text) {
   double number = 0;
@@ -127,6 +131,10 @@ Settings settings_from(const Options& options) {
   }
   if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
   settings.timeout = value("timeout").seconds();
+  if (!value("evict-after").is("never")) {
+    settings.evict_after = value("evict-after").seconds();
+    settings.timeout = std::max(settings.timeout, *settings.evict_after + time_to_evict);
+  }
   settings.progress_timeout = value("progress-timeout").seconds();
   return settings;
 }

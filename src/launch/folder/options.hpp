@@ -33,6 +33,7 @@ struct Settings {
   CheckpointPolicy::When checkpoint_when = CheckpointPolicy::When::automatic;
   double checkpoint_every_ms = 0;
   Worker workers = 0;  ///< 0 if the user left it open.
+  std::optional<Duration> evict_after;
   Duration timeout{};
   Duration progress_timeout{};
 };

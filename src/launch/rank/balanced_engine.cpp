@@ -48,6 +48,8 @@ BalancedEngine::BalancedEngine(const Job& job, Communicator& communicator, Worke
       options_(job.settings.engine) {}
 
 Digest BalancedEngine::connect() {
+  // Only now, when all ranks are there to hear of it.
+  if (!job_.misfit.empty()) throw Fault("without the evicted machines, " + job_.misfit);
   const TimePoint began = Clock::now();
   Shares shares = options_.shares;
   if (balances_) {

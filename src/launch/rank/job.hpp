@@ -13,6 +13,8 @@ struct Job {
   sim::Model model;
   double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
   Launchers launchers = {};
+  bool lacks_machines = false;  ///< Some of the list of hosts are evicted.
+  std::string misfit = {};      ///< Why the ranks do not fit into this machine without those.
 };
 
 }  // namespace spikemux::launch

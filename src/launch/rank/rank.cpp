@@ -65,7 +65,8 @@ class RankRun {
                              job_.model.interval_steps,
                              job_.model.last_step,
                              checkpoint_policy(job_.settings, job_.model.step_ms),
-                             job_.manifest.origin};
+                             job_.manifest.origin,
+                             !job_.lacks_machines};
     RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;

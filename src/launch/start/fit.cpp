@@ -55,17 +55,21 @@ Thread default_threads(const sim::Model& model, Rank processes, const Group& gro
   return std::min(group.threads.value_or(by_cores), max_threads);
 }
 
-void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
-                  const Group& group) {
-  const Rank ranks = group.ranks_here(settings.processes);
+std::string find_misfit(const sim::Model& model, const Settings& settings, const Group& group) {
   const auto usable = static_cast<double>(usable_memory_bytes());
   const double needed = largest_peak_rss(model, settings, group) * load_here(model, settings, group);
-  if (needed <= usable) return;
-  throw InputError(fmt::format(
-      "{}: the model is too large for this machine's memory: its {} neurons and their synapses "
-      "need about {} in "
+  if (needed <= usable) return {};
+  return fmt::format(
+      "the model is too large for this machine's memory: its {} neurons and their synapses need about {} in "
       "{} of {} processes here, and there are {}; `spikemux plan` shows what other layouts need",
-      model_file.string(), model.neurons(), size_text(needed), ranks, settings.processes, size_text(usable)));
+      model.neurons(), size_text(needed), group.ranks_here(settings.processes), settings.processes,
+      size_text(usable));
+}
+
+void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
+                  const Group& group) {
+  const std::string misfit = find_misfit(model, settings, group);
+  if (!misfit.empty()) throw InputError(model_file.string() + ": " + misfit);
 }
 
 double largest_share(const sim::Model& model, const Settings& settings, const Group& group) {

@@ -9,7 +9,9 @@ namespace spikemux::launch {
 /// The environment's number, or one for each core as long as each has enough neurons to pay for it.
 Thread default_threads(const sim::Model& model, Rank processes, const Group& group);
 
-/// Throws InputError if this machine's ranks cannot fit into its memory.
+/// Says why this machine's ranks cannot fit into its memory. Empty if they can.
+std::string find_misfit(const sim::Model& model, const Settings& settings, const Group& group);
+/// Throws that as an InputError.
 void check_memory(const sim::Model& model, const Path& model_file, const Settings& settings,
                   const Group& group);
 

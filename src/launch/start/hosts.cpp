@@ -1,6 +1,7 @@
 #include "launch/start/hosts.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <array>
@@ -45,6 +46,12 @@ Hosts::Hosts(std::string_view list) {
     launchers_.push_back(parse_endpoint(names_.emplace_back(trimmed(entry))));
   }
   if (count() > max_processes) throw InputError(fmt::format("--hosts may list {} at most", max_processes));
+}
+
+Hosts Hosts::only(std::span<const Machine> positions) const {
+  std::vector<std::string> names;
+  for (const Machine position : positions) names.push_back(names_.at(position));
+  return Hosts(fmt::to_string(fmt::join(names, ",")));
 }
 
 Machines Hosts::machines(Rank processes) const {

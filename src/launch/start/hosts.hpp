@@ -15,6 +15,9 @@ class Hosts {
   /// HOST[:PORT],... with an IPv6 address in brackets. An empty list is this machine alone.
   explicit Hosts(std::string_view list);
 
+  /// The hosts at these positions.
+  Hosts only(std::span<const Machine> positions) const;
+
   Machine count() const { return static_cast<Machine>(names_.size()); }
   const std::vector<Endpoint>& launcher_endpoints() const { return launchers_; }
   Machines machines(Rank processes) const;

@@ -3,13 +3,15 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <csignal>
+#include <algorithm>
 
-#include "launch/start/hosts.hpp"
+#include "launch/folder/history_file.hpp"
+#include "launch/start/deputy.hpp"
+#include "launch/start/fit.hpp"
+#include "launch/start/rank_starter.hpp"
 #include "launch/start/session.hpp"
 #include "launch/start/supervisor.hpp"
 #include "launch/system/files.hpp"
-#include "launch/system/listener.hpp"
 #include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
@@ -46,12 +48,21 @@ std::string resume_command(const Request& request) {
                      command, shell_word(seat.hosts), *seat.index, shell_word(seat.secret_file));
 }
 
+Group group_of(const Hosts& hosts, Machine machine) {
+  const auto ranks_here = [hosts, machine](Rank processes) {
+    if (hosts.count() > 1) hosts.rank_endpoints(hosts.machines(processes));
+    return hosts.sharers(machine, processes).total;
+  };
+  return {.member = machine, .members = hosts.count(), .resume_command = {}, .ranks_here = ranks_here};
+}
+
 class Launcher {
  public:
   explicit Launcher(const Request& request)
-      : hosts_(request.seat.hosts),
-        machine_(request.seat.index.value_or(0)),
-        secret_(alone() ? random_secret() : read_secret(request.seat.secret_file)),
+      : seat_(request.seat),
+        hosts_(seat_.hosts),
+        machine_(seat_.index.value_or(0)),
+        secret_(alone() ? random_secret() : read_secret(seat_.secret_file)),
         session_(request, group(request)) {}
 
   int run() {
@@ -59,7 +70,7 @@ class Launcher {
     Outcome outcome;
     try {
       const std::optional<Ending> ending = session_.agree([this] { return connect_launchers(); });
-      outcome = ending ? outcome_of(*ending) : run_ranks();
+      outcome = ending ? outcome_of(*ending) : run_generations();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
     }
@@ -72,13 +83,11 @@ class Launcher {
   bool alone() const { return hosts_.count() == 1; }
 
   Group group(const Request& request) const {
-    const auto ranks_here = [this](Rank processes) {
-      if (!alone()) hosts_.rank_endpoints(hosts_.machines(processes));
-      return hosts_.sharers(machine_, processes).total;
-    };
+    Group group = group_of(hosts_, machine_);
     // It becomes a lock's position, which every user can see. So few bits cannot confirm a guessed secret.
-    const Digest command = alone() ? random_id() : mix(checksum(secret_, hosts_.count()) & 0xffff);
-    return {Role::launcher, machine_, hosts_.count(), command, resume_command(request), {}, ranks_here};
+    group.command = alone() ? random_id() : mix(checksum(secret_, hosts_.count()) & 0xffff);
+    group.resume_command = resume_command(request);
+    return group;
   }
 
   std::unique_ptr<Transport> connect_launchers() const {
@@ -92,77 +101,86 @@ class Launcher {
                                .on_refusal = say});
   }
 
-  Outcome run_ranks() {
-    const Job& job = session_.job();
-    const Rank processes = job.settings.processes;
-    machines_ = hosts_.machines(processes);
-    cores_.emplace(hosts_.sharers(machine_, processes), job.settings.engine.threads, job.settings.workers);
-    choose_ports();
-    Crew crew{job.folder, *machines_, machine_,
-              [this](Rank position, const Monitor::EndNow& end_now) { return be_rank(position, end_now); }};
-    if (!alone()) crew.helper = [this] { answer_launchers(); };
+  Outcome run_generations() {
+    for (Card card = session_.card();;) {
+      if (const std::optional<Outcome> outcome = run_generation(card)) return *outcome;
+      card.history = read_history(session_.job().folder, seat_, card.run).value_or(card.history);
+    }
+  }
+
+  /// Gives no outcome if the deputy has entered another generation.
+  std::optional<Outcome> run_generation(const Card& card) {
+    const Generation& generation = card.history.latest();
+    const Hosts members = hosts_.only(generation.hosts);
+    const auto machine =
+        static_cast<Machine>(std::ranges::find(generation.hosts, machine_) - generation.hosts.begin());
+    const Job job = job_in(generation, group_of(members, machine));
+    RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status());
+    const std::span<const Rank> ranks = starter.machines().ranks_on(machine);
+    if (generation.number > 0) tell_of(generation, ranks);
+
+    Crew crew{job.folder, starter.machines(), machine, std::bind_front(&RankStarter::be_rank, &starter)};
+    const Deputy deputy{job, seat_, card, ranks, session_.status().status().launcher, getpid()};
+    if (!alone()) {
+      crew.deputy = [&] {
+        session_.status().close();
+        return deputy.serve(*connect_launchers());
+      };
+    }
     session_.status().publish(State::running);
     return supervise(crew);
   }
 
-  /// The listeners stay open here, so that a rank's port is still its own when it is started again.
-  void choose_ports() {
-    if (!alone()) endpoints_ = hosts_.rank_endpoints(*machines_);
-    if (!alone() || machines_->processes() == 1) return;
-    for (Rank rank = 0; rank < machines_->processes(); ++rank) {
-      endpoints_.push_back(
-          {loopback_address, listeners_.emplace_back(listen_on_free_port(Reach::loopback)).port});
+  /// Each machine keeps its number of ranks, and their shares if the user gave any.
+  Job job_in(const Generation& generation, const Group& group) const {
+    const Job& whole = session_.job();
+    Job job = whole;
+    if (generation.hosts.size() == hosts_.count()) return job;
+    const Machines all = hosts_.machines(whole.settings.processes);
+    job.settings.processes = 0;
+    job.settings.engine.shares.clear();
+    job.launchers.clear();
+    for (const Machine host : generation.hosts) {
+      job.launchers.push_back(whole.launchers.at(host));
+      for (const Rank rank : all.ranks_on(host)) {
+        ++job.settings.processes;
+        if (!whole.settings.engine.shares.empty())
+          job.settings.engine.shares.push_back(whole.settings.engine.shares[rank]);
+      }
     }
+    job.lacks_machines = true;
+    job.misfit = find_misfit(job.model, job.settings, group);
+    job.largest_share = largest_share(job.model, job.settings, group);
+    return job;
   }
 
-  Outcome be_rank(Rank position, const Monitor::EndNow& end_now) {
-    const Job& job = session_.job();
-    const Rank rank = machines_->ranks_on(machine_)[position];
-    const ProcessStatus& launcher = session_.status().status();
-    session_.status().close();
-    StatusFile status(job.folder, {.index = rank, .launcher = launcher.launcher});
-    const auto transport = connect_rank(rank);
-    return run_rank(job, {*transport, status, *cores_, position, position == 0, end_now});
+  /// The ranks of other generations are turned away by it.
+  Digest digest_of(const Generation& generation) const {
+    return checksum(std::as_bytes(std::span(generation.hosts)),
+                    agreement_digest(session_.job().manifest) + generation.number);
   }
 
-  std::unique_ptr<Transport> connect_rank(Rank rank) {
-    if (machines_->processes() == 1) return make_solo_transport();
-    const int listener = listeners_.empty() ? -1 : listeners_[rank].socket.release();
-    listeners_.clear();
-    return make_tcp_transport({.rank = rank,
-                               .machines = *machines_,
-                               .endpoints = endpoints_,
-                               .secret = secret_,
-                               .run = agreement_digest(session_.job().manifest),
-                               .listener = listener,
-                               .spin = cores_->plentiful(),
-                               .on_refusal = say});
-  }
-
-  /// For machines that come back. It has a process of its own, so that the launcher can always fork safely.
-  [[noreturn]] void answer_launchers() {
-    session_.status().close();
-    const Job& job = session_.job();
-    const auto transport = connect_launchers();
-    Gossip gossip(*transport, job.folder, job.manifest);
-    gossip.recall(job.launchers);
-    gossip.settle(job.manifest);
-    for (SignalQueue signals;;) {
-      gossip.turn(std::chrono::milliseconds(500));
-      // Not as SIGINT, which the launcher may have had too, and would take for a second Ctrl-C.
-      if (const auto signal = signals.wait({})) kill(pid_, signal == SIGINT ? SIGTERM : *signal);
+  /// The user, and `status`: the ranks have new numbers, and an evicted machine may still hold its files.
+  void tell_of(const Generation& generation, std::span<const Rank> ranks) {
+    const Path& folder = session_.job().folder;
+    HostSet left_out;
+    for (Machine host = 0; host < hosts_.count(); ++host) {
+      if (!contains(generation.hosts, host)) left_out.push_back(host);
     }
+    for (const Machine host : left_out) forget_process_status(folder, Role::launcher, host);
+    for (const Rank rank : ranks) forget_process_status(folder, Role::rank, rank);
+    session_.status().status().launcher = random_id();
+    if (left_out.empty()) return;
+    say(fmt::format("going on without {}; this machine now has {}, and the record ends up on {}",
+                    name_hosts(left_out, hosts_.machines(hosts_.count())), name_ranks(ranks),
+                    name_hosts(std::span(generation.hosts).first(1), hosts_.machines(hosts_.count()))));
   }
 
-  const pid_t pid_ = getpid();
+  Seat seat_;
   Hosts hosts_;
   Machine machine_;
   Bytes secret_;
   Session session_;
-  std::optional<Machines> machines_;
-  std::optional<Cores> cores_;
-  std::vector<Endpoint> endpoints_;
-  std::vector<Listener> listeners_;
 };
 
 }  // namespace

@@ -1,51 +1,60 @@
-// One member's way through the gossip: waiting for the others, visibly and not forever, and getting the
-// model.
+// One member's way through the roll call at its start: waiting for the others, visibly and not forever, and
+// getting the model.
 #pragma once
 
+#include "launch/agreement/roll_call.hpp"
 #include "launch/folder/model_copy.hpp"
-#include "launch/start/gossip.hpp"
+#include "launch/start/model_courier.hpp"
 #include "launch/status/console.hpp"
-#include "launch/status/status_file.hpp"
+#include "launch/status/outcome.hpp"
 #include "launch/system/signals.hpp"
 
 namespace spikemux::launch {
 
-/// Every wait throws Interrupted after a signal to any member, and a Fault after `timeout` without news.
+/// Every wait throws Interrupted after a signal to any member, and a Fault after the timeout without news.
 class Meeting {
  public:
-  /// `ranks_of` gives the ranks that members stand for, if the manifest to tell them by is known.
-  using RanksOf = std::function<std::vector<Rank>(const std::vector<Rank>& members, const Manifest&)>;
+  /// Gives the ranks that members stand for, as far as it can tell.
+  using RanksOf = std::function<std::vector<Rank>(const HostSet& members)>;
 
-  Meeting(Transport& transport, const Path& folder, std::optional<Manifest> held, StatusFile& status,
-          Duration timeout, RanksOf ranks_of);
+  /// It takes from `clerk` all but what it does itself: telling objections and carrying the model.
+  Meeting(Transport& transport, const Path& folder, Card own, const Settings& settings, RollCall::Clerk clerk,
+          StatusFile& status, RanksOf ranks_of);
 
-  Gossip& gossip() { return gossip_; }
-  std::string name_of(Rank member) const;
+  const Card& card() const { return roll_call_.own(); }
 
   /// False if no other member is heard of within `limit`.
   bool finds_company(Duration limit);
-  /// Until the manifest is settled, or it is this member's turn to do so, or no member has one.
-  void wait_for_all();
-  /// From whichever neighbour has it. Returns its files.
-  std::vector<StoredFile> fetch_model(const ModelDraft& draft);
-  /// For a member that cannot answer them later.
-  void wait_for_neighbours();
+  void wait_for_terms();
+  /// Those of the terms, with a number for this member above its predecessors'.
+  Launchers launchers() const;
+  /// From whichever member has it. Returns its files.
+  std::vector<StoredFile> fetch_model(Digest model, const ModelDraft& draft);
+  /// Tells the others that this member now has the model.
+  void hold(const Manifest& manifest);
+  /// For members that cannot answer each other later.
+  void wait_until_all_hold(Digest model);
   /// Before leaving early, so that the last words get out.
-  void linger();
+  void leave(const std::string& objection = {});
 
  private:
-  void turn(const std::vector<Rank>& awaited);
-  bool fetch_file(Rank source, const StoredFile& file, const ModelDraft& draft);
-  std::string describe(const std::vector<Rank>& members);
+  RollCall::Clerk completed(RollCall::Clerk clerk);
+  std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
+  bool fetch_file(Machine source, const StoredFile& file, const ModelDraft& draft);
+  void turn(const HostSet& awaited);
+  std::string describe(const HostSet& members);
 
   const Machines& machines_;
-  Rank member_;
-  Gossip gossip_;
+  Machine member_;
+  std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
+  ModelCourier courier_;
+  RollCall roll_call_;
   StatusFile& status_;
   Duration timeout_;
   RanksOf ranks_of_;
   SignalQueue signals_;
-  TimePoint began_ = std::chrono::steady_clock::now();
+  HostSet awaited_;
+  TimePoint began_ = scheduler_->now();
   TimePoint last_news_ = began_;
   Reminder next_complaint_{std::chrono::seconds(1)};
 };

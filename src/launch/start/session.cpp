@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include "launch/folder/finish.hpp"
+#include "launch/folder/history_file.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/rendezvous.hpp"
+#include "launch/start/terms.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
@@ -136,8 +138,10 @@ void Session::inspect_folder() {
   }
 }
 
-Duration Session::timeout() const {
-  return settings_from(changed(stored_ ? stored_->options : Options(), request_.options)).timeout;
+Settings Session::own_settings() const {
+  Settings settings = settings_from(changed(stored_ ? stored_->options : Options(), request_.options));
+  if (group_.role == Role::rank) settings.evict_after.reset();  // a stored one, from a run with --hosts
+  return settings;
 }
 
 std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
@@ -179,40 +183,64 @@ std::optional<Ending> Session::own_finish() const {
 }
 
 std::optional<Ending> Session::meet(Transport& transport) {
-  Meeting meeting(transport, job_.folder, damage_.empty() ? stored_ : std::nullopt, *status_, timeout(),
-                  [this](const auto& members, const auto& manifest) { return ranks_of(members, manifest); });
-  Gossip& gossip = meeting.gossip();
-  const bool is_launcher = group_.role == Role::launcher;
-  if (is_launcher) gossip.outnumber_predecessors(newest_epoch(*make_system_disk(), job_.folder));
-  // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
-  if (auto ending = meeting.finds_company(timeout() / 5) ? std::nullopt : own_finish()) {
-    say("no other machine answers, and the run in this folder needs none");
-    return ending;
-  }
-  meeting.wait_for_all();
-  lock_probe_.reset();
-  if (is_launcher) {
-    gossip.outnumber_predecessors();
-    job_.launchers = gossip.launchers();
-  }
-  if (!gossip.newest()) {
-    meeting.linger();
-    throw InputError(damage_ + ", and no other machine has an intact copy of the model");
-  }
+  Meeting meeting(transport, job_.folder, first_card(), own_settings(), clerk(transport.machines()), *status_,
+                  std::bind_front(&Session::ranks_of, this));
   try {
-    check_agreement(*gossip.newest(), meeting.name_of(gossip.origin()), gossip.settled());
-    if (!gossip.settled()) gossip.settle(decide(*gossip.newest()));
-    gossip.turn({});  // the others need not wait while this one loads the model
-    if (!damage_.empty()) fetch_model(meeting, *gossip.newest());
-    adopt(*gossip.newest());
+    // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
+    if (auto ending = meeting.finds_company(timeout() / 5) ? std::nullopt : own_finish()) {
+      say("no other machine answers, and the run in this folder needs none");
+      return ending;
+    }
+    meeting.wait_for_terms();
+    lock_probe_.reset();
+    take_terms(meeting);
   } catch (const InputError& error) {
-    gossip.object(error.what());
-    meeting.linger();
+    meeting.leave(error.what());
     throw;
   }
-  if (group_.role == Role::rank) meeting.wait_for_neighbours();
+  card_ = meeting.card();
   status_->publish(State::building);
   return {};
+}
+
+Card Session::first_card() const {
+  const Epoch epoch = newest_epoch(*make_system_disk(), job_.folder);
+  const Holdings holdings{damage_.empty() ? stored_ : std::nullopt,
+                          std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
+  const std::uint64_t run = stored_ ? stored_->run : 0;
+  return {read_history(job_.folder, request_.seat, run).value_or(History::blank(group_.members)), run,
+          holdings.encode()};
+}
+
+RollCall::Clerk Session::clerk(const Machines& machines) const {
+  const auto check = [this, &machines](const RunTerms& terms, bool settled) {
+    if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
+  };
+  RollCall::Clerk clerk;
+  clerk.store = [this](const Card& own) {
+    if (own.run != 0) write_history(job_.folder, request_.seat, own.run, own.history);
+  };
+  clerk.draft = [this, check](const auto& cards) {
+    RunTerms terms = RunTerms::draft(cards, group_.members);
+    check(terms, false);
+    if (terms.manifest) terms.manifest = decide(*terms.manifest);
+    terms.origin = group_.member;
+    return terms.encode();
+  };
+  clerk.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
+  return clerk;
+}
+
+void Session::take_terms(Meeting& meeting) {
+  const RunTerms terms = RunTerms::of(meeting.card().terms.value());
+  if (!terms.manifest) {
+    meeting.leave();
+    throw InputError(damage_ + ", and no other machine has an intact copy of the model");
+  }
+  if (!damage_.empty()) fetch_model(meeting, *terms.manifest);
+  adopt(*terms.manifest);
+  if (group_.role == Role::rank) return meeting.wait_until_all_hold(terms.manifest->model);
+  job_.launchers = meeting.launchers();
 }
 
 Manifest Session::decide(Manifest newest) const {
@@ -245,7 +273,7 @@ void Session::fetch_model(Meeting& meeting, const Manifest& agreed) {
   say(damage_ + "; getting the model and the options from the other machines");
   ModelDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;
-  manifest.files = meeting.fetch_model(draft);
+  manifest.files = meeting.fetch_model(agreed.model, draft);
   lock_->exclusively([&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
     if (shared && find_damage(model_folder(job_.folder), shared->files).empty()) {
@@ -256,8 +284,7 @@ void Session::fetch_model(Meeting& meeting, const Manifest& agreed) {
     write_manifest(job_.folder, manifest);
   });
   stored_ = manifest;
-  meeting.gossip().hold(manifest);
-  meeting.gossip().turn({});
+  meeting.hold(manifest);
 }
 
 void Session::adopt(Manifest agreed) {
@@ -286,9 +313,10 @@ void Session::adopt(Manifest agreed) {
   });
 }
 
-std::vector<Rank> Session::ranks_of(const std::vector<Rank>& members, const Manifest& manifest) const {
+std::vector<Rank> Session::ranks_of(const HostSet& members) const {
   if (group_.role == Role::rank) return members;
-  const Rank processes = settings_from(changed(manifest.options, request_.options)).processes;
+  if (!stored_) return {};
+  const Rank processes = own_settings().processes;
   const Machines machines =
       Machines::in_blocks(std::vector<std::string>(group_.members), std::max(processes, group_.members));
   std::vector<Rank> ranks;

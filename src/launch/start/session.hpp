@@ -23,9 +23,11 @@ class Session {
   std::optional<Ending> agree(const std::function<std::unique_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
+  /// This member's, once it has agreed.
+  const Card& card() const { return card_; }
   StatusFile& status() { return *status_; }
   /// The one in the request, or else the one in the folder.
-  Duration timeout() const;
+  Duration timeout() const { return own_settings().timeout; }
 
   /// Tells the user of `outcome`, and how to go on from it.
   void tell(const Outcome& outcome) const;
@@ -43,11 +45,15 @@ class Session {
 
   std::optional<Ending> own_finish() const;
   std::optional<Ending> meet(Transport& transport);
+  Card first_card() const;
+  RollCall::Clerk clerk(const Machines& machines) const;
+  void take_terms(Meeting& meeting);
   Manifest decide(Manifest newest) const;
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Meeting& meeting, const Manifest& agreed);
   void adopt(Manifest agreed);
-  std::vector<Rank> ranks_of(const std::vector<Rank>& members, const Manifest& manifest) const;
+  std::vector<Rank> ranks_of(const HostSet& members) const;
+  Settings own_settings() const;
   std::string describe_saved() const;
 
   Request request_;
@@ -55,6 +61,7 @@ class Session {
   bool reference_;
   bool new_run_ = false;
   Job job_;
+  Card card_{History::blank(1)};
   std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
   std::optional<Digest> requested_model_;
   std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once

@@ -24,6 +24,10 @@ constexpr Duration grace = 3s;
 /// Some programs send one Ctrl-C twice: to the process, and to its group.
 constexpr Duration second_interrupt_after = 100ms;
 
+/// Exit statuses that no error gives.
+constexpr int deputy_has_moved_on = 10;
+constexpr int deputy_is_evicted = 11;
+
 /// Where ranks leave their outcomes: in shared memory, since the failure may be that of the disk.
 class Mailboxes {
  public:
@@ -79,21 +83,25 @@ class Supervisor {
 
   Supervisor(const Supervisor&) = delete;
   ~Supervisor() {
-    stop_helper();
+    stop_deputy();
     signal_ranks(SIGKILL);
     for (const auto& child : positions_) waitpid(child.first, nullptr, 0);
   }
 
-  Outcome run() {
-    if (crew_.helper) start_helper();
+  std::optional<Outcome> run() {
+    if (crew_.deputy) start_deputy();
     for (Rank position = 0; position < ranks_.size(); ++position) start_rank(position);
-    while (!positions_.empty() && Clock::now() < deadline_) {
+    while (!positions_.empty() && !generation_is_over_ && Clock::now() < deadline_) {
       const auto signal = signals_.wait(std::min<Duration>(deadline_ - Clock::now(), 1h));
       if (signal == SIGCHLD) {
         reap();
       } else if (signal) {
         pass_on(*signal);
       }
+    }
+    if (generation_is_over_) {
+      if (stop_signal_ != 0) raise(stop_signal_);  // for the next generation's ranks
+      return {};
     }
     // With the report written, whatever went wrong afterwards came too late to matter.
     const auto ending = read_ending(crew_.folder);
@@ -118,20 +126,20 @@ class Supervisor {
     if (stop_signal_ != 0) kill(pid, stop_signal_);
   }
 
-  void start_helper() {
-    helper_ = fork_child([&] {
+  void start_deputy() {
+    deputy_ = fork_child([&] {
       try {
-        crew_.helper();
+        _exit(crew_.deputy() ? deputy_has_moved_on : deputy_is_evicted);
       } catch (const std::exception& error) {
         say(fmt::format("no machine can rejoin through this one: {}", error.what()));
       }
     });
   }
 
-  void stop_helper() {
-    if (helper_ == 0) return;
-    kill(helper_, SIGKILL);
-    waitpid(std::exchange(helper_, 0), nullptr, 0);
+  void stop_deputy() {
+    if (deputy_ == 0) return;
+    kill(deputy_, SIGKILL);
+    waitpid(std::exchange(deputy_, 0), nullptr, 0);
   }
 
   void signal_ranks(int signal) const {
@@ -151,14 +159,20 @@ class Supervisor {
   void reap() {
     int status = 0;
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (pid == helper_) {
-        helper_ = 0;
-        if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) start_helper();
+      if (pid == deputy_) {
+        deputy_ = 0;
+        if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) start_deputy();
+        if (WIFEXITED(status)) on_deputy_exit(WEXITSTATUS(status));
       } else if (const auto child = positions_.extract(pid)) {
         WIFEXITED(status) ? on_exit(child.mapped(), WEXITSTATUS(status))
                           : on_death(child.mapped(), WTERMSIG(status));
       }
     }
+  }
+
+  void on_deputy_exit(int exit_status) {
+    if (exit_status == deputy_has_moved_on) generation_is_over_ = true;
+    if (exit_status == deputy_is_evicted) end_with(outcome_of(Evicted()), 0s);
   }
 
   void on_exit(Rank position, int exit_status) {
@@ -192,7 +206,7 @@ class Supervisor {
   void end_with(const Outcome& outcome, Duration wait) {
     if (!outcome_ || (outcome.first_hand && !outcome_->first_hand)) outcome_ = outcome;
     deadline_ = std::min(deadline_, Clock::now() + wait);
-    stop_helper();
+    stop_deputy();
   }
 
   std::string name(Rank position) const { return name_ranks(ranks_.subspan(position, 1), crew_.machines); }
@@ -203,7 +217,8 @@ class Supervisor {
   Mailboxes mailboxes_;
   std::vector<CrashCount> crashes_;
   std::map<pid_t, Rank> positions_;
-  pid_t helper_ = 0;
+  pid_t deputy_ = 0;
+  bool generation_is_over_ = false;
   int stop_signal_ = 0;
   std::optional<TimePoint> first_interrupt_;
   std::optional<Outcome> outcome_;
@@ -212,6 +227,6 @@ class Supervisor {
 
 }  // namespace
 
-Outcome supervise(const Crew& crew) { return Supervisor(crew).run(); }
+std::optional<Outcome> supervise(const Crew& crew) { return Supervisor(crew).run(); }
 
 }  // namespace spikemux::launch

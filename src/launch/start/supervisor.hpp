@@ -12,11 +12,12 @@ struct Crew {
   Machine machine = 0;
   /// Takes the rank's position on the machine.
   std::function<Outcome(Rank position, const Monitor::EndNow& end_now)> rank;
-  /// If set, it runs beside the ranks for as long as they do.
-  std::function<void()> helper = {};
+  /// If set, it runs beside the ranks. Its return ends them; see Deputy::serve.
+  std::function<bool()> deputy = {};
 };
 
 /// Passes SIGINT, SIGTERM and SIGUSR1 on to the ranks. The caller must have no other thread.
-Outcome supervise(const Crew& crew);
+/// Gives no outcome if the deputy calls for another generation.
+std::optional<Outcome> supervise(const Crew& crew);
 
 }  // namespace spikemux::launch

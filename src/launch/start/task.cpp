@@ -65,6 +65,11 @@ class StartedRank {
       join_mpi();
     }
     take_processes_from_environment();
+    if (settings_from(request_.options).evict_after) {
+      throw InputError(
+          "--evict-after needs --hosts: under mpirun or srun, a lost machine ends the job, and resume goes "
+          "on");
+    }
     const std::string address = own_address();
     session_.emplace(request_, group());
     if (task_.rank == 0)

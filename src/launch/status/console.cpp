@@ -62,6 +62,10 @@ std::string name_ranks(std::span<const Rank> ranks, const Machines& machines) {
   return fmt::format("{} on {}", name_ranks(ranks), name_hosts(ranks, machines));
 }
 
+void tell_of_objection(const Machines& machines, Rank member, const std::string& objection) {
+  say(fmt::format("{} will not take part, and says: {}", machines.name(machines.of(member)), objection));
+}
+
 std::string time_text(Duration duration) {
   const auto seconds = std::chrono::round<std::chrono::seconds>(duration).count();
   if (seconds < 120) return fmt::format("{} s", seconds);

@@ -25,6 +25,8 @@ std::string name_hosts(std::span<const Rank> ranks, const Machines& machines);
 /// Such as "rank 3 on cn04".
 std::string name_ranks(std::span<const Rank> ranks, const Machines& machines);
 
+void tell_of_objection(const Machines& machines, Rank member, const std::string& objection);
+
 /// Such as "12 s", "4 min 10 s" or "2 h 05 min".
 std::string time_text(Duration duration);
 

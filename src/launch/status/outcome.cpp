@@ -11,6 +11,11 @@ constexpr const char* interrupted = "stopped on request ";
 
 Interrupted::Interrupted(const std::string& when) : Fault(interrupted + when) {}
 
+Evicted::Evicted()
+    : Fault(
+          "this machine was evicted, and the run has gone on without it; it can take part again when the run "
+          "is next resumed on all machines") {}
+
 Outcome outcome_of(const std::exception& error) {
   const bool out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;
   const std::string message =

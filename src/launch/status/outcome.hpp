@@ -26,6 +26,11 @@ struct Interrupted : Fault {
   explicit Interrupted(const std::string& when);
 };
 
+/// The run has gone on without this machine.
+struct Evicted : Fault {
+  Evicted();
+};
+
 Outcome outcome_of(const std::exception& error);
 Outcome outcome_of(const Ending& ending);
 

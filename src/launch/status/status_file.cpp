@@ -127,6 +127,10 @@ std::vector<ProcessStatus> read_process_statuses(const Path& folder) {
   return statuses;
 }
 
+void forget_process_status(const Path& folder, Role role, std::uint32_t index) {
+  make_system_disk()->remove(path_of(folder, role, index));
+}
+
 Digest this_boot() { return checksum(text_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""))); }
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }

@@ -59,6 +59,8 @@ class StatusFile {
 
 std::optional<ProcessStatus> read_process_status(const Path& folder, Role role, std::uint32_t index);
 std::vector<ProcessStatus> read_process_statuses(const Path& folder);
+/// If the process still lives, what it writes is no longer seen.
+void forget_process_status(const Path& folder, Role role, std::uint32_t index);
 
 Digest this_boot();
 Duration calendar_time();

@@ -1,0 +1,15 @@
+// DIR/generation-N.json: the generations of the run that the N-th machine of the list of hosts has entered.
+#pragma once
+
+#include "launch/agreement/generation.hpp"
+#include "launch/folder/seat.hpp"
+
+namespace spikemux::launch {
+
+/// Empty if it is missing or damaged, or of another run or list of hosts.
+std::optional<History> read_history(const Path& folder, const Seat& seat, std::uint64_t run);
+
+/// Durable on return. Does nothing for a seat without hosts.
+void write_history(const Path& folder, const Seat& seat, std::uint64_t run, const History& history);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,26 @@
+// Stays in the roll call for a launcher while its ranks run: for machines that come back, and for evictions.
+// It has a process of its own, so that the launcher can always fork safely.
+#pragma once
+
+#include <sys/types.h>
+
+#include "launch/agreement/card.hpp"
+#include "launch/folder/seat.hpp"
+#include "launch/rank/job.hpp"
+#include "spikemux/transport.hpp"
+
+namespace spikemux::launch {
+
+struct Deputy {
+  const Job& job;
+  const Seat& seat;
+  Card card;                    ///< Settled, in the generation of the ranks.
+  std::span<const Rank> ranks;  ///< The launcher's.
+  std::uint64_t launcher = 0;   ///< As in their status files.
+  pid_t launcher_pid = 0;
+
+  /// Returns true once the folder's history is in another generation, and false if this machine is evicted.
+  bool serve(Transport& transport) const;
+};
+
+}  // namespace spikemux::launch

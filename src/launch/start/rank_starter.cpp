@@ -1,0 +1,42 @@
+#include "launch/start/rank_starter.hpp"
+
+namespace spikemux::launch {
+
+RankStarter::RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest run,
+                         StatusFile& launcher)
+    : job_(job),
+      machine_(machine),
+      launcher_(launcher),
+      cores_(hosts.sharers(machine, job.settings.processes), job.settings.engine.threads,
+             job.settings.workers),
+      options_{.machines = hosts.machines(job.settings.processes),
+               .endpoints = {},
+               .secret = std::move(secret),
+               .run = run,
+               .spin = cores_.plentiful(),
+               .on_refusal = say} {
+  if (hosts.count() > 1) options_.endpoints = hosts.rank_endpoints(machines());
+  if (hosts.count() > 1 || machines().processes() == 1) return;
+  for (Rank rank = 0; rank < machines().processes(); ++rank) {
+    options_.endpoints.push_back(
+        {loopback_address, listeners_.emplace_back(listen_on_free_port(Reach::loopback)).port});
+  }
+}
+
+Outcome RankStarter::be_rank(Rank position, const Monitor::EndNow& end_now) {
+  const Rank rank = machines().ranks_on(machine_)[position];
+  launcher_.close();
+  StatusFile status(job_.folder, {.index = rank, .launcher = launcher_.status().launcher});
+  const auto transport = connect(rank);
+  return run_rank(job_, {*transport, status, cores_, position, position == 0, end_now});
+}
+
+std::unique_ptr<Transport> RankStarter::connect(Rank rank) {
+  if (machines().processes() == 1) return make_solo_transport();
+  options_.rank = rank;
+  options_.listener = listeners_.empty() ? -1 : listeners_[rank].socket.release();
+  listeners_.clear();
+  return make_tcp_transport(options_);
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,31 @@
+// Gives the ranks that a launcher forks for one generation their cores, ports and transport.
+#pragma once
+
+#include "launch/rank/rank.hpp"
+#include "launch/start/hosts.hpp"
+#include "launch/system/listener.hpp"
+
+namespace spikemux::launch {
+
+class RankStarter {
+ public:
+  /// `machine` is this one's position in `hosts`, and `run` is TcpOptions::run. Keeps `job` and `launcher`.
+  RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest run,
+              StatusFile& launcher);
+
+  const Machines& machines() const { return options_.machines; }
+  /// In a forked child. `position` is the rank's on this machine.
+  Outcome be_rank(Rank position, const Monitor::EndNow& end_now);
+
+ private:
+  std::unique_ptr<Transport> connect(Rank rank);
+
+  const Job& job_;
+  Machine machine_;
+  StatusFile& launcher_;
+  Cores cores_;
+  TcpOptions options_;
+  std::vector<Listener> listeners_;  // open here, so that a rank's port is still its own when it is restarted
+};
+
+}  // namespace spikemux::launch

@@ -1,0 +1,106 @@
+"""--evict-after, and resuming without a machine: the majority goes on from the copies."""
+
+import shutil
+import signal
+
+import pytest
+from cluster import Cluster
+from lab import Command, Lab, send
+
+EVICT = ("--evict-after", 2)
+
+
+def pause(run: Command, number: int = signal.SIGSTOP) -> None:
+    send([run.pid, *run.children()], number)
+
+
+def go_on(runs: list[Command], times: int = 1) -> None:
+    """Every look at the status also checks that the saved step never goes back."""
+    for run in runs:
+        run.when(lambda _, run=run: run.log.count("going on without") == times, "an eviction")
+        run.when_saved_again()
+
+
+def finish(lab: Lab, cluster: Cluster, machines: list[int]) -> None:
+    duration = lab.soon(cluster.folders[machines[0]])
+    assert [run.end() for run in [cluster.resume(each, *duration) for each in machines]] == [0] * len(
+        machines
+    )
+    assert lab.report(cluster.folders[machines[0]])["layout"]["hosts"] == len(machines)
+    assert not any("is lost" in command.log for command in lab.commands)
+    lab.check(cluster.folders[machines[0]])
+
+
+def test_the_first_machine_and_then_the_next_are_lost_for_good(lab: Lab) -> None:
+    cluster = Cluster(lab, 4)
+    runs = cluster.start_endless(6, *EVICT, "--shares", "1,2,1,1,3,1")
+    for lost in (0, 1):
+        runs[lost].crash()
+        shutil.rmtree(lab.path / cluster.folders[lost])
+        go_on(runs[lost + 1 :], times=lost + 1)
+    runs[2].crash()
+    runs[2] = cluster.resume(2)
+    runs[3].when_saved_again()
+    cluster.stop(runs[2:])
+    finish(lab, cluster, [2, 3])
+
+
+@pytest.mark.parametrize("shared_folder", [False, True])
+def test_an_evicted_machine_wakes_and_is_later_taken_back(lab: Lab, shared_folder: bool) -> None:
+    cluster = Cluster(lab, 3, shared_folder)
+    runs = cluster.start_endless(5, *EVICT)
+    pause(runs[1])
+    go_on([runs[0], runs[2]])
+    pause(runs[1], signal.SIGCONT)
+    assert runs[1].end() == 3 and "was evicted" in runs[1].log
+    again = cluster.resume(1)
+    assert again.end() == 3 and "was evicted" in again.log
+    go_on([runs[0], runs[2]])
+    cluster.stop([runs[0], runs[2]])
+    assert lab.report()["recoveries"] == 1
+    finish(lab, cluster, [0, 1, 2])
+
+
+def test_a_machine_whose_ranks_hang_is_evicted(lab: Lab) -> None:
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, *EVICT)
+    send(runs[0].status()["pids"], signal.SIGSTOP)
+    runs[1].when_waiting_for([0])
+    runs[1].process.send_signal(signal.SIGUSR1)
+    assert [run.end() for run in runs] == [3, 3, 3]
+    assert "was evicted" in runs[0].log and lab.report("disk1")["state"] == "stopped"
+    finish(lab, cluster, [1, 2])
+
+
+def test_half_of_the_machines_never_go_on(lab: Lab) -> None:
+    cluster = Cluster(lab, 4)
+    runs = cluster.start_endless(4, "--evict-after", 1, "--timeout", 1)
+    for lost in (1, 3):
+        pause(runs[lost])
+    assert [runs[0].end(), runs[2].end()] == [3, 3]
+    assert not any("going on without" in run.log for run in runs)
+    for lost in (1, 3):
+        runs[lost].crash()
+    cluster.finish("--evict-after", "never", "--timeout", 300)
+
+
+def test_no_saved_step_is_given_up_when_both_copies_are_missing(lab: Lab) -> None:
+    cluster = Cluster(lab, 5)
+    runs = cluster.start_endless(5, *EVICT)
+    for lost in (2, 3):
+        pause(runs[lost])
+    for each in (0, 1, 4):
+        assert runs[each].end() == 3 and "cannot be loaded without the machines" in runs[each].log
+    for lost in (2, 3):
+        runs[lost].crash()
+    cluster.finish()
+
+
+def test_fewer_machines_resume_from_the_copies(lab: Lab) -> None:
+    cluster = Cluster(lab, 4)
+    cluster.stop(cluster.start_endless(4))
+    saved = lab.report()["last_saved_step"]
+    fewer = Cluster(lab, 2)
+    fewer.folders = ["disk1", "disk3"]
+    finish(lab, fewer, [0, 1])
+    assert lab.report("disk1")["first_step"] == saved

@@ -1,0 +1,8 @@
+file(GLOB agreement CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/launch/agreement/*.cpp)
+add_executable(generation_simulation main.cpp story.cpp fleet.cpp ${agreement})
+spikemux_set_flags(generation_simulation)
+target_link_libraries(generation_simulation PRIVATE simulated_world)
+
+add_test(NAME simulation.AgreesOnGenerations COMMAND generation_simulation 1 300)
+add_test(NAME simulation.EvictsAmongManyMachines COMMAND generation_simulation large 150)
+set_tests_properties(simulation.AgreesOnGenerations simulation.EvictsAmongManyMachines PROPERTIES LABELS simulation TIMEOUT 900)

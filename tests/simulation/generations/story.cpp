@@ -1,0 +1,193 @@
+#include "simulation/generations/story.hpp"
+
+#include <utility>
+
+#include "simulation/generations/fleet.hpp"
+
+namespace spikemux::simulation {
+namespace {
+
+/// From --evict-after running out to the next saved step. The stand-ins for the ranks build nothing.
+constexpr Duration longest_eviction = 3s;
+
+/// Runs as a task of its own, which plays the user and the world.
+class Story {
+ public:
+  Story(Timeline& timeline, Machine count, Duration evict_after)
+      : timeline_(timeline),
+        chance_(timeline.chance()),
+        count_(count),
+        evict_after_(evict_after),
+        fleet_(timeline, count, evict_after) {}
+
+  Verdict tell(const std::function<void()>& plot) {
+    timeline_.start(teller_, [&] {
+      plot();
+      timeline_.finish();
+    });
+    timeline_.run();
+    return {timeline_.violation(), fleet_.generations_run()};
+  }
+
+  void start_all() {
+    for (Machine host = 0; host < count_; ++host) fleet_.crash(host);
+    for (Machine host = 0; host < count_; ++host)
+      timeline_.after(chance_.spread(1ms, 500ms), [this, host] { fleet_.start(host); });
+    expect_progress(4s, "a start on all machines");
+    if (fleet_.ran().hosts.size() != count_) timeline_.fail("start: a machine that came in time is left out");
+    timeline_.sleep(3s);
+  }
+
+  void strike_at_random() {
+    fleet_.network().set_weather({.delayed = chance_.pick({0U, 5U, 50U}),
+                                  .duplicated = chance_.pick({0U, 10U}),
+                                  .resets_link = chance_.pick({0U, 50U})});
+    for (unsigned faults = chance_.between(1, 14); faults > 0; --faults) {
+      strike(static_cast<Machine>(chance_.below(count_)));
+      timeline_.sleep(chance_.one_in(3) ? evict_after_ + chance_.up_to(1s)
+                                        : chance_.spread(1ms, 3 * evict_after_));
+    }
+    fleet_.network().set_weather({});
+    timeline_.sleep(std::max(calm_at_ - timeline_.now(), Duration()) + 3s);
+  }
+
+  /// Returns the time until the others save again.
+  Duration lose_for_good(Machine lost) {
+    launch::HostSet others = fleet_.ran().hosts;
+    std::erase(others, lost);
+    chance_.one_in(2) ? fleet_.crash(lost) : void(++fleet_[lost].process->pauses);
+    const Duration time = expect_progress(evict_after_ + longest_eviction, "the loss of a machine");
+    if (time < evict_after_ - 2 * launch::RollCall::beat)
+      timeline_.fail("patience: a machine is evicted too early");
+    if (fleet_.ran().hosts != others)
+      timeline_.fail("eviction: other machines are left out than the lost one");
+    timeline_.sleep(3s);
+    return time;
+  }
+
+  void wake_evicted(Machine host) {
+    if (!fleet_.is_alive(host)) return;
+    const launch::Generation before = fleet_.ran();
+    timeline_.after(0s, [this, host] { timeline_.unpause(*fleet_[host].process); });
+    timeline_.sleep(evict_after_ + longest_eviction);
+    if (fleet_.is_alive(host)) timeline_.fail("waking: an evicted machine does not leave");
+    expect_progress(500ms, "the waking of an evicted machine");
+    if (fleet_.ran() != before) timeline_.fail("waking: an evicted machine disturbs the run");
+  }
+
+  Fleet& fleet() { return fleet_; }
+
+ private:
+  Duration expect_progress(Duration limit, const char* after) {
+    const Duration began = timeline_.now();
+    for (const std::uint64_t saved = fleet_.saved_step(); fleet_.saved_step() == saved;
+         timeline_.sleep(50ms)) {
+      if (timeline_.now() - began > limit) timeline_.fail(fmt::format("progress: none after {}", after));
+    }
+    return timeline_.now() - began;
+  }
+
+  void later(std::function<void()> undo) {
+    const Duration delay = chance_.spread(evict_after_ / 4, 8 * evict_after_);
+    calm_at_ = std::max(calm_at_, timeline_.now() + delay);
+    timeline_.after(delay, std::move(undo));
+  }
+
+  void strike(Machine host) {
+    const std::uint64_t kind = chance_.below(9);
+    if (kind < 3) return cut(kind == 0);
+    if (!fleet_.is_alive(host)) return fleet_.start(host);
+    Fleet::Process& process = *fleet_[host].process;
+    timeline_.trace(Detail::events, "fault {} strikes host {}", kind, host);
+    if (kind == 3) {
+      ++process.pauses;
+      later([this, &process] { timeline_.unpause(process); });
+    } else if (kind == 4) {
+      process.ranks_are_paused = true;
+      later([&process] { process.ranks_are_paused = false; });
+    } else {
+      if (kind == 5) process.steps_to_live = chance_.spread(1, 200);
+      if (kind > 5) fleet_.crash(host);
+      if (kind > 6) empty_disk(host);
+      later([this, host] { fleet_.start(host); });
+    }
+  }
+
+  /// The promises cover one lost disk at a time.
+  void empty_disk(Machine host) {
+    if (emptied_ && !fleet_[*emptied_].history.value_or(launch::History()).votes) return;
+    emptied_ = host;
+    fleet_[host].history.reset();
+    fleet_[host].saved_step = 0;
+  }
+
+  /// Between two sides, or else single links at random, which gives several leaders with shared followers.
+  void cut(bool at_random) {
+    const std::uint64_t sides = chance_.bits();
+    std::vector<Route> routes;
+    for (Machine a = 0; a < count_; ++a) {
+      for (Machine b = 0; b < a; ++b) {
+        if (at_random ? !chance_.one_in(3) : (sides >> a & 1) == (sides >> b & 1)) continue;
+        timeline_.trace(Detail::events, "cut between {} and {}", a, b);
+        routes.insert(routes.end(), {{a, b}, {b, a}});
+      }
+    }
+    fleet_.cut(routes);
+    later([this, routes] { fleet_.heal(routes); });
+  }
+
+  Timeline& timeline_;
+  Chance& chance_;
+  Machine count_;
+  Duration evict_after_;
+  Fleet fleet_;
+  Actor teller_;
+  Duration calm_at_{};
+  std::optional<Machine> emptied_;
+};
+
+}  // namespace
+
+Verdict tell_story(std::uint64_t seed, StackPool& stacks, Detail detail) {
+  Timeline timeline(seed, stacks, detail);
+  Chance& chance = timeline.chance();
+  const Machine count = chance.between(3, 7);
+  Story story(timeline, count, chance.spread(2s, 5s));
+  return story.tell([&] {
+    story.start_all();
+    story.strike_at_random();
+    story.start_all();
+    while (story.fleet().ran().hosts.size() > 2) {
+      const Machine lost = chance.pick(story.fleet().ran().hosts);
+      story.lose_for_good(lost);
+      story.wake_evicted(lost);
+    }
+  });
+}
+
+Verdict tell_large_story(Machine count, StackPool& stacks) {
+  constexpr Duration evict_after = 5s;
+  Timeline timeline(1, stacks, Detail::none);
+  Story story(timeline, count, evict_after);
+  const auto tell_cost = [&](const std::string& what) {
+    std::uint64_t all = 0;
+    std::uint64_t most = 0;
+    for (Machine host = 0; host < count; ++host) {
+      const std::uint64_t messages = std::exchange(story.fleet()[host].messages, 0);
+      all += messages;
+      most = std::max(most, messages);
+    }
+    fmt::print("{}: {} cards from each machine, and {} from the busiest\n", what, all / count, most);
+    if (all / count > 300) timeline.fail("cost: the machines all call each other");
+  };
+  return story.tell([&] {
+    story.start_all();
+    tell_cost("start");
+    for (const Machine lost : {count - 1, 0U}) {
+      const Duration late = story.lose_for_good(lost) - evict_after;
+      tell_cost(fmt::format("machine {} evicted {:.2f} s after its time", lost, to_seconds(late)));
+    }
+  });
+}
+
+}  // namespace spikemux::simulation
