@@ -69,7 +69,7 @@ Later ones, with moves, evictions and the exchange beside computing among the se
 
 | Bug | Seeds that catch it | First seen as |
 | --- | ---: | --- |
-| A delivery during the exchange ends with what has come so far | 1,370 | A wrong state. |
+| A delivery during the exchange ends with what has come so far | 1,370 | Deliveries missing from the totals. |
 | A move loads the parts of the old shares | 151 | A process loads a neuron that is not its own. |
 | After an eviction the copies are not used | 42 | A resume before the saved step. |
 | No knocks | 9 | A healthy rank named. |

@@ -82,5 +82,9 @@ was turned away when it woke. A verdict lists the launchers that its origin knew
 The wrong guess here was that a launcher which finds a higher number should always go above it. One that had slept through its
 own replacement, in the middle of the meeting, then pushed its successor out. It goes above only a number that was known before it began.
 
+Another showed in 2 of the first 20,000 seeds with evictions. An evicted machine woke, and wrote its probe into a shared folder. Its epoch
+was above the new generation's, so at the next recovery healthy processes took it for one that they had missed. An attendance now counts only
+for its own machines.
+
 Library code for both questions went from 1,668 lines to 1,273, beside 104 new ones for datagrams. Most of what remains is the
 greeting between incarnations, which a communicator needs as long as it outlives its peers' restarts.

@@ -100,9 +100,9 @@ class Communicator {
 
   /// Collective. Returns once all processes are in one new epoch, later than each one's `newest_on_disk`.
   /// No other task may be in a call. `newest_begun` is the newest epoch that the disk shows all ranks to have
-  /// worked in, and `its_attendance` what attendance() gave then, if it was kept. A process whose successor
+  /// worked in, and `attendance` the newest result of attendance() on the disk. A process whose successor
   /// was in an epoch that any peer or disk knows gets a Fault.
-  Epoch join(Epoch newest_on_disk = 0, Epoch newest_begun = 0, ByteView its_attendance = {});
+  Epoch join(Epoch newest_on_disk = 0, Epoch newest_begun = 0, ByteView attendance = {});
   /// Says whose launchers took part in the epoch that was joined last. Not during a join.
   Bytes attendance() const;
   /// Ends the epoch everywhere, as a replaced process would.

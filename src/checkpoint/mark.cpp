@@ -92,19 +92,17 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView att
   }
 }
 
-LastEpoch last_epoch_in(Disk& disk, const Path& run_folder, Epoch begun) {
+Bytes last_attendance_in(Disk& disk, const Path& run_folder) {
   std::multimap<Epoch, Bytes, std::greater<>> found;
   for (MarkFile& file : read_marks(disk, run_folder, disk.list(record_in(run_folder)))) {
-    if (file.mark.epoch >= begun && !file.attendance.empty()) {
-      found.emplace(file.mark.epoch, std::move(file.attendance));
-    }
+    if (!file.attendance.empty()) found.emplace(file.mark.epoch, std::move(file.attendance));
   }
   for (const Probe& probe : parse_all<Probe>(disk.list(checkpoints_in(run_folder)))) {
-    if (probe.epoch < begun || found.contains(probe.epoch)) continue;
+    if (!found.empty() && probe.epoch <= found.begin()->first) continue;
     Bytes attendance = content_of(disk, checkpoints_in(run_folder) / probe.name());
     if (!attendance.empty()) found.emplace(probe.epoch, std::move(attendance));
   }
-  return found.empty() ? LastEpoch{begun} : LastEpoch{found.begin()->first, found.begin()->second};
+  return found.empty() ? Bytes() : found.begin()->second;
 }
 
 void ensure_mark(Disk& disk, const Path& run_folder) {

@@ -16,14 +16,8 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::v
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance = {});
 
-/// The newest epoch that all ranks have worked in, as far as a folder shows.
-struct LastEpoch {
-  Epoch epoch = 0;
-  Bytes attendance = {};  ///< From its mark or probe, unchecked. Empty if there is none.
-};
-
-/// `begun` is from newest_epochs_in().
-LastEpoch last_epoch_in(Disk& disk, const Path& run_folder, Epoch begun);
+/// That of the newest mark or probe that has one, unchecked. Empty if there is none.
+Bytes last_attendance_in(Disk& disk, const Path& run_folder);
 
 /// Comes before a folder's first segment or checkpoint, so that a reader can take those without a mark for
 /// damage. It also means that a mark which stands alone is durable, or says that nothing is saved.

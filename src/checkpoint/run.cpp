@@ -99,8 +99,8 @@ class Runner {
   Context join() {
     const bool lists = is_first_on_machine(communicator_);
     const StoredEpochs stored = lists ? newest_epochs_in(disk_, options_.folder) : StoredEpochs();
-    const LastEpoch last = lists ? last_epoch_in(disk_, options_.folder, stored.begun) : LastEpoch();
-    const Epoch epoch = communicator_.join(stored.named, last.epoch, last.attendance);
+    const Bytes attendance = lists ? last_attendance_in(disk_, options_.folder) : Bytes();
+    const Epoch epoch = communicator_.join(stored.named, stored.begun, attendance);
     Digest model = simulation_.connect();
     // Runs of one model with other pasts must not take each other's files.
     if (options_.origin) model = mix(model + mix(options_.origin->model + options_.origin->step));

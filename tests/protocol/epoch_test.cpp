@@ -148,6 +148,21 @@ TEST(Epochs, ADiskThatReturnsWithAnEpochThatAllOthersHadLostDismissesNobody) {
   run.finish();
 }
 
+TEST(Epochs, ALaterAttendanceDismissesOnlyIfItIsOfTheSameMachines) {
+  const auto scheduler = make_system_scheduler();
+  const auto join_beside_attendance_of = [&](const std::string& name) {
+    LocalNetwork own_network(Machines({"own"}, {0}));
+    LocalNetwork other_network(Machines({name}, {0}));
+    const std::array transports{own_network.attach(0), other_network.attach(0)};
+    Communicator own(*transports[0], *scheduler, {.launchers = {5}});
+    Communicator other(*transports[1], *scheduler, {.launchers = {6}});
+    const Epoch later = other.join(own.join());
+    own.join(later, 0, other.attendance());
+  };
+  EXPECT_NO_THROW(join_beside_attendance_of("evicted"));
+  EXPECT_THAT([&] { join_beside_attendance_of("own"); }, ThrowsMessage<Fault>(HasSubstr("taken over")));
+}
+
 TEST(Epochs, ALaterLauncherTakesOverFromALivingOneAtOnce) {
   LiveRun run({4, 4}, {.launchers = {5, 5, 5, 5}});
   ASSERT_TRUE(run.advances());

@@ -9,8 +9,9 @@ namespace spikemux::group {
 Bytes seal_attendance(Epoch epoch, const Machines& machines, const Launchers& launchers) {
   Bytes bytes;
   ByteWriter output(bytes);
+  output.put(epoch);
   for (const std::uint64_t number : launchers) output.put(number);
-  Digest digest = checksum(bytes, epoch);
+  Digest digest = checksum(bytes);
   for (Machine machine = 0; machine < machines.count(); ++machine) {
     digest = checksum(text_bytes(machines.name(machine)), digest);
   }
@@ -18,12 +19,14 @@ Bytes seal_attendance(Epoch epoch, const Machines& machines, const Launchers& la
   return bytes;
 }
 
-Launchers unseal_attendance(Epoch epoch, const Machines& machines, ByteView sealed) {
-  if (sealed.size() != machines.count() * sizeof(std::uint64_t) + sizeof(Digest)) return {};
-  Launchers launchers;
+RollCall read_attendance(Epoch begun, const Machines& machines, ByteView sealed) {
+  const RollCall unattended{.newest = begun};
+  if (sealed.size() != (machines.count() + 2) * sizeof(std::uint64_t)) return unattended;
   ByteReader input(sealed);
-  while (launchers.size() < machines.count()) launchers.push_back(input.get<std::uint64_t>());
-  return std::ranges::equal(seal_attendance(epoch, machines, launchers), sealed) ? launchers : Launchers();
+  RollCall roll{.newest = input.get<Epoch>(), .is_attended = true};
+  while (roll.launchers.size() < machines.count()) roll.launchers.push_back(input.get<std::uint64_t>());
+  const bool is_intact = std::ranges::equal(seal_attendance(roll.newest, machines, roll.launchers), sealed);
+  return is_intact && roll.newest >= begun ? roll : unattended;
 }
 
 RollCall call_roll(Communicator& communicator, const RollCall& remembered, const RollCall& stored) {

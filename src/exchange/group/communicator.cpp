@@ -31,10 +31,9 @@ void Communicator::end_epoch() { impl_->member.end_epoch(); }
 void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
-Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView its_attendance) {
+Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView attendance) {
   group::Member& member = impl_->member;
-  group::RollCall stored{group::unseal_attendance(newest_begun, machines(), its_attendance), newest_begun};
-  stored.is_attended = !stored.launchers.empty();
+  const group::RollCall stored = group::read_attendance(newest_begun, machines(), attendance);
   for (Epoch floor = newest_on_disk;;) {
     try {
       const Epoch epoch = member.enter(floor);
