@@ -40,10 +40,17 @@ struct NoHandover {
 Digest consume(const InputRows& rows, Interval steps, std::size_t neurons) {
   std::uint64_t sum = 0;
   for (Step step = steps.first; step <= steps.last; ++step) {
-    for (double* cells : {rows.excitatory, rows.inhibitory}) {
-      cells += step % rows.rows * rows.stride;
-      for (std::size_t i = 0; i < neurons; ++i)
-        sum += std::bit_cast<std::uint64_t>(std::exchange(cells[i], 0)) ^ i;
+    for (const bool inhibitory : {false, true}) {
+      const InputRows row = rows.from(step % rows.rows * rows.stride);
+      if (std::uint32_t* units = inhibitory ? row.inhibitory_units : row.excitatory_units) {
+        const double unit = inhibitory ? -rows.unit : rows.unit;
+        for (std::size_t i = 0; i < neurons; ++i)
+          sum += std::bit_cast<std::uint64_t>(unit * std::exchange(units[i], 0) + 0.0) ^ i;
+      } else {
+        double* cells = inhibitory ? row.inhibitory : row.excitatory;
+        for (std::size_t i = 0; i < neurons; ++i)
+          sum += std::bit_cast<std::uint64_t>(std::exchange(cells[i], 0)) ^ i;
+      }
       sum *= 3;
     }
   }

@@ -146,9 +146,7 @@ class NeuronGroup::Impl {
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
       const Drive::Rows drive = part.drive.rows(
           {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})});
-      kernel_for(part.tile, drive)(part.tile,
-                                   {rest.first(drive.steps), input.excitatory + part.first,
-                                    input.inhibitory + part.first, input.limit, drive},
+      kernel_for(part.tile, drive)(part.tile, {rest.first(drive.steps), input.from(part.first), drive},
                                    output);
       if (!part.probes.empty()) part.probes.sample(part.tile, first + drive.steps - 1, samples);
       rest = rest.subspan(drive.steps);

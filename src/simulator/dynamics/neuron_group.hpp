@@ -5,22 +5,12 @@
 #include <span>
 #include <vector>
 
+#include "simulator/dynamics/input_rows.hpp"
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
 #include "spikemux/sample.hpp"
 
 namespace spikemux::sim {
-
-/// The exact sums of the weights that arrive from other neurons, as a ring of rows by step of arrival.
-/// A row has one cell for each neuron of the group, and at least 8 more that may be read. A parrot's
-/// excitatory cell counts its spikes.
-struct InputRows {
-  double* excitatory = nullptr;
-  double* inhibitory = nullptr;
-  std::size_t stride = 0;  ///< From row to row.
-  Step rows = 0;           ///< Step s has row s % rows.
-  double limit = 0;        ///< A sum of weights is exact only while its magnitude is below this.
-};
 
 /// Throws the InputError that some NeuronGroup of this model would. Draws only the parameters whose bounds
 /// leave a doubt.

@@ -23,7 +23,7 @@ constexpr std::size_t lanes = hn::MaxLanes(d);
 /// registers, a second one would not fit.
 constexpr std::size_t together = HWY_ARCH_X86 && HWY_TARGET > HWY_AVX3 ? 1 : 2;
 /// How far ahead each row of input is fetched.
-constexpr std::size_t prefetch_cells = 32;
+constexpr std::size_t prefetch_bytes = 256;
 
 /// Coefficients that stay in registers, but for the bias.
 template <class Model>
@@ -64,14 +64,34 @@ struct VectorCoefficients {
 };
 
 /// Reads and zeroes the first `used` cells of a vector. The others belong to the next tile.
-HWY_INLINE V take_cells(double* cells, std::size_t used) {
-  const V values = hn::LoadU(d, cells);
+template <class T>
+HWY_INLINE auto take_cells(T* cells, std::size_t used, bool prefetches) {
+  const hn::Rebind<T, D> cell_d;
+  if (prefetches) hwy::Prefetch(cells + prefetch_bytes / sizeof(T));
+  const auto values = hn::LoadU(cell_d, cells);
   if (used == lanes) {
-    hn::StoreU(hn::Zero(d), d, cells);
+    hn::StoreU(hn::Zero(cell_d), cell_d, cells);
     return values;
   }
-  hn::BlendedStore(hn::Zero(d), hn::FirstN(d, used), d, cells);
-  return hn::IfThenElseZero(hn::FirstN(d, used), values);
+  hn::BlendedStore(hn::Zero(cell_d), hn::FirstN(cell_d, used), cell_d, cells);
+  return hn::IfThenElseZero(hn::FirstN(cell_d, used), values);
+}
+
+HWY_INLINE void take_input(const InputRows& rows, std::ptrdiff_t cell, std::size_t used, bool prefetches,
+                           V& excitatory, V& inhibitory) {
+  if (rows.excitatory_units == nullptr) {
+    excitatory = take_cells(rows.excitatory + cell, used, prefetches);
+    inhibitory = take_cells(rows.inhibitory + cell, used, prefetches);
+    return;
+  }
+  // The last digit of this number is one unit, so a count in its low bits adds that many.
+  const V base = hn::Set(d, rows.unit * 0x1p52);
+  const auto above_base = [&](std::uint32_t* units) HWY_ATTR {
+    const auto wide = hn::PromoteTo(hn::RebindToUnsigned<D>(), take_cells(units + cell, used, prefetches));
+    return hn::Or(base, hn::BitCast(d, wide));
+  };
+  excitatory = above_base(rows.excitatory_units) - base;
+  inhibitory = base - above_base(rows.inhibitory_units);
 }
 
 /// Adds the stimuli's spikes of the drive's row `row`. Unless `any_drive`, it has nothing but counts.
@@ -143,22 +163,17 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const
       x[vector][index] = hn::Load(d, state_of(vector, index));
   }
 
-  const V limit = hn::Set(d, input.limit);
+  const V limit = hn::Set(d, input.network.limit);
   std::size_t row = 0;
   do {
     const V step = hn::Set(d, input.rows[row].step);
-    double* excitatory_cells = input.excitatory + first_neuron + input.rows[row].offset;
-    double* inhibitory_cells = input.inhibitory + first_neuron + input.rows[row].offset;
 #pragma GCC unroll 2
     for (std::size_t vector = 0; vector < vectors; ++vector) {
       const std::size_t first = first_neuron + vector * lanes;
       const VectorCoefficients<C> c = {coefficients, first};
-      if (vector * lanes % max_doubles == 0) {
-        hwy::Prefetch(excitatory_cells + vector * lanes + prefetch_cells);
-        hwy::Prefetch(inhibitory_cells + vector * lanes + prefetch_cells);
-      }
-      const V network_excitatory = take_cells(excitatory_cells + vector * lanes, used);
-      const V network_inhibitory = take_cells(inhibitory_cells + vector * lanes, used);
+      V network_excitatory, network_inhibitory;
+      take_input(input.network, input.rows[row].offset + first, used, vector == 0 || input.network.unit == 0,
+                 network_excitatory, network_inhibitory);
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
       const V bias = any_drive && input.drive.current != nullptr
@@ -224,8 +239,8 @@ void advance_parrots(Tile& tile, const TileInput& shared_input, const TileOutput
     const auto [offset, step] = input.rows[row];
     for (std::size_t first = 0; first < size; first += lanes) {
       const std::size_t used = std::min(lanes, size - first);
-      V count = take_cells(input.excitatory + offset + first, used);
-      V ignored = take_cells(input.inhibitory + offset + first, used);
+      V count, ignored;
+      take_input(input.network, offset + first, used, false, count, ignored);
       add_drive<true>(input.drive, row, first, count, ignored);
       if (HWY_LIKELY(hn::AllTrue(d, hn::Eq(count, hn::Zero(d))))) continue;
       const Mask allowed = hn::Le(count, hn::Set(d, max_multiplicity));

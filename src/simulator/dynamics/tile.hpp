@@ -2,6 +2,7 @@
 #pragma once
 
 #include "simulator/dynamics/drive.hpp"
+#include "simulator/dynamics/input_rows.hpp"
 #include "simulator/dynamics/tile_values.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 
@@ -45,9 +46,7 @@ struct StepRow {
 /// of decay_stop_steps.
 struct TileInput {
   std::span<const StepRow> rows;
-  double* excitatory;  ///< From other neurons. It is zeroed.
-  double* inhibitory;
-  double limit;
+  InputRows network;  ///< It is zeroed.
   Drive::Rows drive;
 };
 

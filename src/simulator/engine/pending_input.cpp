@@ -190,7 +190,7 @@ InputRows PendingInput::take(Interval steps, std::uint32_t tile, std::span<const
   neurons = neurons.subspan(first, std::min<std::size_t>(neurons.size() - first, geometry_.tile_size()));
   InputRows rows;
   std::size_t plane_stride = 0;
-  if (ring_.steps() > 0 && ring_.holds_doubles() && queues_.empty(block) &&
+  if (ring_.steps() > 0 && (ring_.holds_doubles() || !grid_.needs_adding_up()) && queues_.empty(block) &&
       folded_state_[block] != Folded::now) {
     rows = ring_.rows(first, grid_.limit());
   } else {

@@ -58,16 +58,6 @@ bool count_units(DeliveryBatch& batch, float per_unit, std::uint32_t* amounts) {
   return hn::AllTrue(floats, hn::Eq(missed, hn::Zero(floats)));
 }
 
-/// A plain loop, which the compiler gives this target's vectors. Highway has no conversion for it.
-void move_counts(std::uint32_t* HWY_RESTRICT counts, std::size_t size, double unit, double* HWY_RESTRICT sums,
-                 std::size_t ahead) {
-  for (std::size_t i = 0; i < size; i += 64 / sizeof *counts) prefetch_to_write(counts + ahead + i);
-  for (std::size_t i = 0; i < size; ++i) {
-    sums[i] += unit * counts[i];
-    counts[i] = 0;
-  }
-}
-
 }  // namespace spikemux::sim::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -76,7 +66,6 @@ namespace spikemux::sim {
 
 HWY_EXPORT(find_ring_cells);
 HWY_EXPORT(count_units);
-HWY_EXPORT(move_counts);
 
 SumRing::SumRing(const InputGeometry& geometry, RingShape shape)
     : geometry_(geometry), shape_(shape), sign_cells_(RingShape::sign_cells(geometry.neurons)) {
@@ -132,12 +121,16 @@ std::span<const SumRing::Spill> SumRing::add(DeliveryBatch& batch, Step now) {
 }
 
 InputRows SumRing::rows(std::uint32_t first_neuron, double limit) {
-  double* first = doubles_.data() + first_neuron;
-  return {.excitatory = first,
-          .inhibitory = first + sign_cells_,
-          .stride = std::size_t{2} * sign_cells_,
-          .rows = shape_.steps,
-          .limit = limit};
+  InputRows rows{
+      .stride = std::size_t{2} * sign_cells_, .rows = shape_.steps, .limit = limit, .unit = shape_.unit};
+  if (holds_doubles()) {
+    rows.excitatory = doubles_.data();
+    rows.inhibitory = rows.excitatory + sign_cells_;
+  } else {
+    rows.excitatory_units = counts_.data();
+    rows.inhibitory_units = rows.excitatory_units + sign_cells_;
+  }
+  return rows.from(first_neuron);
 }
 
 void SumRing::add_to(double* sums, Step step, bool inhibitory, std::uint32_t first_neuron,
@@ -152,10 +145,11 @@ void SumRing::move(Interval steps, std::uint32_t first_neuron, std::uint32_t neu
     for (const bool inhibitory : {false, true}) {
       const std::size_t cell = cell_of(step, inhibitory, first_neuron);
       double* sums = (inhibitory ? into.inhibitory : into.excitatory) + step % into.rows * into.stride;
+      add_to(sums, step, inhibitory, first_neuron, neurons);
       if (holds_doubles()) {
-        for (std::uint32_t i = 0; i < neurons; ++i) sums[i] += std::exchange(doubles_[cell + i], 0);
+        std::fill_n(&doubles_[cell], neurons, 0);
       } else {
-        HWY_DYNAMIC_DISPATCH(move_counts)(&counts_[cell], neurons, signed_unit(inhibitory), sums, neurons);
+        std::fill_n(&counts_[cell], neurons, 0);
       }
     }
   }

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/dynamics/input_rows.hpp"
 #include "simulator/engine/block_queues.hpp"
 #include "simulator/engine/delivery_batch.hpp"
 
@@ -50,7 +50,7 @@ class SumRing {
     for (const Delivery delivery : deliveries) sums[delivery.cell] += delivery.weight;
   }
 
-  /// The ring itself, from a neuron on. Only for doubles.
+  /// The ring itself, from a neuron on.
   InputRows rows(std::uint32_t first_neuron, double limit);
   /// Adds some neurons' sums of one step and sign to `sums`.
   void add_to(double* sums, Step step, bool inhibitory, std::uint32_t first_neuron,

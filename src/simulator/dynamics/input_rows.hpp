@@ -1,0 +1,39 @@
+// What the engine hands to the neurons' update.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+/// The exact sums of the weights that arrive from other neurons, as a ring of rows by step of arrival.
+/// A row has one cell for each neuron of the group, and at least 8 more that may be read. A parrot's
+/// excitatory cell counts its spikes.
+struct InputRows {
+  double* excitatory = nullptr;
+  double* inhibitory = nullptr;
+  std::size_t stride = 0;  ///< From row to row.
+  Step rows = 0;           ///< Step s has row s % rows.
+  double limit = 0;        ///< A sum of weights is exact only while its magnitude is below this.
+  /// If set, these take the place of the two rows above: the sums' magnitudes in `unit`s, a power of two.
+  std::uint32_t* excitatory_units = nullptr;
+  std::uint32_t* inhibitory_units = nullptr;
+  double unit = 0;
+
+  /// The same rows from a later neuron on.
+  InputRows from(std::size_t neuron) const {
+    InputRows later = *this;
+    if (excitatory_units != nullptr) {
+      later.excitatory_units += neuron;
+      later.inhibitory_units += neuron;
+    } else {
+      later.excitatory += neuron;
+      later.inhibitory += neuron;
+    }
+    return later;
+  }
+};
+
+}  // namespace spikemux::sim
