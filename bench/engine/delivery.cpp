@@ -26,8 +26,12 @@ struct Way {
 
 constexpr double never = std::numeric_limits<double>::infinity();
 constexpr std::array ways = {
-    Way{"pieces", {}},
-    Way{"rest-queued", {.cached_ring_bytes = 0, .shortest_piece = never}},
+    Way{"default", {}},
+    Way{"two-pieces", {.fewest_synapses_per_neuron = 0}},
+    Way{"many-pieces", {.largest_ring_bytes = 2 << 20, .fewest_synapses_per_neuron = 0}},
+    Way{"rest-queued",
+        {.largest_ring_bytes = 2 << 20, .fewest_synapses_per_neuron = 0, .shortest_piece = never}},
+    Way{"all-queued", {.cached_ring_bytes = 0, .largest_ring_bytes = 0}},
     Way{"whole-summed", {.cached_ring_bytes = std::size_t{1} << 30, .shortest_cut_row = never}},
     Way{"whole-queued", {.cached_ring_bytes = 0, .largest_ring_bytes = 0, .shortest_cut_row = never}},
 };
@@ -126,7 +130,7 @@ Digest measure(Network& network, double rate_hz, Step steps) {
 }
 
 void run(const Model& model, Rank parts, double rate_hz, Step steps, std::string_view only) {
-  test::LocalNetwork others(test::make_machines(parts));
+  test::LocalNetwork others(test::make_machines(parts, parts));
   const auto transport = others.attach(0);
   const auto scheduler = make_system_scheduler();
   const auto workers = make_thread_pool(1);

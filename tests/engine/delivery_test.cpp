@@ -48,17 +48,21 @@ std::string balanced_network(std::string_view excitatory_weight = drawn_weight) 
 
 Layout layout_with(DeliveryLimits limits, Rank processes = 2) {
   limits.fewest_synapses_per_neuron = 0;
-  return {.processes = processes, .threads = 2, .workers = 1, .delivery = limits, .saves_at = 195};
+  return {
+      .processes = processes, .threads = 2, .workers = 1, .delivery = limits, .saves_at = 195, .apart = true};
 }
 
 /// Each leaves rows for later in another way.
 const std::vector<Layout> deadline_layouts = {
-    layout_with({}),                                                 // the rest in one piece
-    layout_with({.cached_ring_bytes = 0, .shortest_piece = 0}),      // a piece for each interval
-    layout_with({.cached_ring_bytes = 0, .shortest_piece = 1e9}),    // the rest queued
-    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 0}),  // all queued
-    layout_with({.cached_ring_bytes = 60 << 10}, 1),                 // pieces that span intervals
-    layout_with({.cached_ring_bytes = 0, .later_rows = 5})};         // too many to keep
+    layout_with({}),                        // the rest in one piece
+    layout_with({.cached_ring_bytes = 0}),  // the same, in a ring that holds just that
+    layout_with(
+        {.cached_ring_bytes = 0, .largest_ring_bytes = 48 << 10, .shortest_piece = 0}),  // many pieces
+    layout_with(
+        {.cached_ring_bytes = 0, .largest_ring_bytes = 48 << 10, .shortest_piece = 1e9}),  // the rest queued
+    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 0}),                        // all queued
+    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 90 << 10}, 1),              // no wait to fill
+    layout_with({.cached_ring_bytes = 0, .later_rows = 5})};                               // too many to keep
 
 void expect_reference_in_every_way(const Model& model) {
   for (const bool audit : {false, true}) {

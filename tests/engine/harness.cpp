@@ -33,13 +33,15 @@ void rejoin(Communicator& communicator) {
 }  // namespace
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout) {
-  return out << fmt::format("{}x{} on {} workers, compression {}, sharing {}", layout.processes,
-                            layout.threads, layout.workers, static_cast<int>(layout.compression),
-                            static_cast<int>(layout.sharing))
-             << fmt::format(", rings of {} to {} bytes, rows of {}, pieces of {}, {} for later, saves at {}",
-                            layout.delivery.cached_ring_bytes, layout.delivery.largest_ring_bytes,
-                            layout.delivery.shortest_cut_row, layout.delivery.shortest_piece,
-                            layout.delivery.later_rows, layout.saves_at);
+  return out
+         << fmt::format("{}x{} on {} workers, compression {}, sharing {}", layout.processes, layout.threads,
+                        layout.workers, static_cast<int>(layout.compression),
+                        static_cast<int>(layout.sharing))
+         << fmt::format(
+                ", rings of {} to {} bytes, rows of {}, pieces of {}, {} for later, saves at {}, apart {}",
+                layout.delivery.cached_ring_bytes, layout.delivery.largest_ring_bytes,
+                layout.delivery.shortest_cut_row, layout.delivery.shortest_piece, layout.delivery.later_rows,
+                layout.saves_at, layout.apart);
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {
@@ -53,45 +55,47 @@ Trial& Trial::run_to(Step last, const Layout& layout, Step detour) {
   std::mutex mutex;
   outcome.synapses = entries = 0;
   stats.clear();
-  spikemux::test::run_ranks(spikemux::test::make_machines(layout.processes), [&](Transport& transport) {
-    const auto scheduler = make_system_scheduler();
-    const auto workers = make_thread_pool(layout.workers);
-    Communicator communicator(transport, *scheduler, {});
-    Engine engine(model_, communicator, *workers,
-                  {layout.threads, layout.compression, layout.sharing, audit_, 0, {}, layout.delivery});
-    communicator.join();
-    if (detour > 0) {
-      engine.connect();
-      engine.reset();
-      Outcome lost;
-      advance(engine, model_.interval_steps, 0, detour, lost);
-      rejoin(communicator);
-    }
-    const Digest digest = engine.connect();
-    if (saved_) {
-      engine.load(step_, *saved_);
-    } else {
-      engine.reset();
-    }
-    const Step pause = layout.saves_at > step_ && layout.saves_at < last ? layout.saves_at : step_;
-    Outcome own;
-    advance(engine, model_.interval_steps, step_, pause, own);
-    if (Items unused; pause > step_) engine.save(unused);
-    advance(engine, model_.interval_steps, pause, last, own);
-    engine.close();
-    engine.save(*saved);
-    communicator.leave();
+  spikemux::test::run_ranks(
+      spikemux::test::make_machines(layout.processes, layout.apart ? layout.processes : 1),
+      [&](Transport& transport) {
+        const auto scheduler = make_system_scheduler();
+        const auto workers = make_thread_pool(layout.workers);
+        Communicator communicator(transport, *scheduler, {});
+        Engine engine(model_, communicator, *workers,
+                      {layout.threads, layout.compression, layout.sharing, audit_, 0, {}, layout.delivery});
+        communicator.join();
+        if (detour > 0) {
+          engine.connect();
+          engine.reset();
+          Outcome lost;
+          advance(engine, model_.interval_steps, 0, detour, lost);
+          rejoin(communicator);
+        }
+        const Digest digest = engine.connect();
+        if (saved_) {
+          engine.load(step_, *saved_);
+        } else {
+          engine.reset();
+        }
+        const Step pause = layout.saves_at > step_ && layout.saves_at < last ? layout.saves_at : step_;
+        Outcome own;
+        advance(engine, model_.interval_steps, step_, pause, own);
+        if (Items unused; pause > step_) engine.save(unused);
+        advance(engine, model_.interval_steps, pause, last, own);
+        engine.close();
+        engine.save(*saved);
+        communicator.leave();
 
-    const std::lock_guard lock(mutex);
-    fingerprint = digest;
-    stats.push_back(engine.stats());
-    entries += stats.back().exchange.entries;
-    outcome.synapses += stats.back().synapses;
-    outcome.record.insert(outcome.record.end(), own.record.begin(), own.record.end());
-    outcome.samples.insert(outcome.samples.end(), own.samples.begin(), own.samples.end());
-    outcome.synaptic_events += engine.totals()[total_synaptic_events];
-    outcome.delivery_digest += engine.totals()[total_delivery_digest];
-  });
+        const std::lock_guard lock(mutex);
+        fingerprint = digest;
+        stats.push_back(engine.stats());
+        entries += stats.back().exchange.entries;
+        outcome.synapses += stats.back().synapses;
+        outcome.record.insert(outcome.record.end(), own.record.begin(), own.record.end());
+        outcome.samples.insert(outcome.samples.end(), own.samples.begin(), own.samples.end());
+        outcome.synaptic_events += engine.totals()[total_synaptic_events];
+        outcome.delivery_digest += engine.totals()[total_delivery_digest];
+      });
   std::sort(outcome.record.begin(), outcome.record.end());
   std::sort(outcome.samples.begin(), outcome.samples.end());
   saved_ = std::move(saved);

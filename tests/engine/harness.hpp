@@ -16,7 +16,8 @@ struct Layout {
   Compression compression = Compression::automatic;
   Sharing sharing = Sharing::automatic;
   DeliveryLimits delivery = {};
-  Step saves_at = 0;  ///< It saves after this step, and goes on.
+  Step saves_at = 0;   ///< It saves after this step, and goes on.
+  bool apart = false;  ///< Each process is on a machine of its own, so rows are read by deadline.
 };
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout);

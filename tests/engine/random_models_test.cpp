@@ -36,7 +36,8 @@ class Generator {
              .shortest_cut_row = one_of({0.0, 0.0, 12.0}),
              .shortest_piece = one_of({0.0, 1.0, 1e9}),
              .later_rows = one_of<std::size_t>({8, 1 << 16})},
-            static_cast<Step>(between(0, 600))};
+            static_cast<Step>(between(0, 600)),
+            between(0, 2) > 0};
   }
 
   Model model() {

@@ -12,6 +12,9 @@ constexpr int float_digits = 24;
 /// Learning weights may fall to this share of the small ones before they have digits below the unit.
 constexpr double learning_room = 0.5;
 
+/// Each piece of a row costs a look-up of its page, which so many synapses repay.
+constexpr double long_piece = 48;
+
 /// The unit in which nearly all weights are whole numbers, or 0 if there is none.
 double unit_for(const Model& model, const InputGrid& grid, std::span<const TypeBounds> bounds) {
   double small = std::numeric_limits<double>::infinity();
@@ -36,20 +39,24 @@ double unit_for(const Model& model, const InputGrid& grid, std::span<const TypeB
 }  // namespace
 
 DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const InputGeometry& geometry,
-                           Rank processes, Worker workers, std::span<const TypeBounds> bounds,
+                           bool waits, Worker workers, std::span<const TypeBounds> bounds,
                            std::span<const TypeSize> sizes, const DeliveryLimits& limits)
     : by_pieces(sizes.size()), shortest_piece(limits.shortest_piece) {
   const Step interval = geometry.min_delay;
   const bool hands_over = geometry.owner_bits > 0;
   double within_an_interval = 0;  // synapses that a ring of one interval can serve
-  double rows = 0;
+  double rows = 0;                // that can be read by pieces ...
+  double in_rows = 0;             // ... and their synapses
   for (SynapseType type = 0; type < sizes.size(); ++type) {
     const TypeSize size = sizes[type];
     // Handed-over rows are not their target's worker's to keep, and the others have state for each spike.
     by_pieces[type] = !hands_over && !has_trace(model.synapse_types[type]) && !grid.has_doubles(type) &&
                       bounds[type].max_delay > interval &&
                       size.synapses > limits.shortest_cut_row * size.rows;
-    if (by_pieces[type]) rows += size.rows;
+    if (by_pieces[type]) {
+      rows += size.rows;
+      in_rows += size.synapses;
+    }
     if (by_pieces[type] || bounds[type].max_delay <= interval) within_an_interval += size.synapses;
   }
 
@@ -61,12 +68,19 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
       ring.steps = geometry.max_delay;
     } else if (!hands_over && interval * step_bytes <= limits.largest_ring_bytes &&
                within_an_interval >= limits.fewest_synapses_per_neuron * workers * geometry.neurons) {
-      ring.steps = static_cast<Step>(std::max<std::size_t>(interval, cached_steps));
+      const auto small = static_cast<Step>(std::max<std::size_t>(interval, cached_steps));
+      const bool pieces_are_long = in_rows * small >= long_piece * rows * geometry.max_delay;
+      // Otherwise the ring is to hold all that follows a row's first piece.
+      const Step wanted = std::max(interval, geometry.max_delay - (waits ? interval : 0));
+      ring.steps =
+          pieces_are_long
+              ? small
+              : static_cast<Step>(std::min<std::size_t>(wanted, limits.largest_ring_bytes / step_bytes));
     }
+    ring.prefetches = ring.unit == 0 || ring.steps > cached_steps;
   }
 
-  // Without other processes there is no wait to fill.
-  first_piece_steps = processes > 1 ? interval : ring.steps;
+  first_piece_steps = waits ? interval : ring.steps;
   for (SynapseType type = 0; type < sizes.size(); ++type) {
     if (first_piece_steps == 0 || std::min(bounds[type].max_delay, geometry.max_delay) <= first_piece_steps)
       by_pieces[type] = false;

@@ -15,8 +15,9 @@ struct TypeSize {
 };
 
 struct DeliveryPlan {
-  /// Both spans are by row type.
-  DeliveryPlan(const Model& model, const InputGrid& grid, const InputGeometry& geometry, Rank processes,
+  /// `waits` says that an exchange crosses a network, and so takes long enough to be filled with work. Both
+  /// spans are by row type.
+  DeliveryPlan(const Model& model, const InputGrid& grid, const InputGeometry& geometry, bool waits,
                Worker workers, std::span<const TypeBounds> bounds, std::span<const TypeSize> sizes,
                const DeliveryLimits& limits);
 

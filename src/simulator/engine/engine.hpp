@@ -14,9 +14,10 @@ namespace spikemux::sim {
 struct DeliveryLimits {
   /// A ring of sums of this size stays in a core's share of the caches, and always beats the queues.
   std::size_t cached_ring_bytes = 2 << 20;
-  /// A ring of one interval beats them up to this size, if a neuron has enough synapses to repay its cells.
-  std::size_t largest_ring_bytes = 16 << 20;
-  double fewest_synapses_per_neuron = 400;
+  /// A ring up to this size takes a trip through memory in every interval. It still beats the queues if each
+  /// neuron has enough synapses to repay its cells.
+  std::size_t largest_ring_bytes = 8 << 20;
+  double fewest_synapses_per_neuron = 5000;
   /// Rows with fewer synapses are read whole.
   double shortest_cut_row = 12;
   /// A piece of a row with fewer synapses costs more for its cache misses than they cost in the queues.

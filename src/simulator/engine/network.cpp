@@ -73,7 +73,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
                          options.audit && row_types_.is_mixed(type), grid_.has_doubles(type));
     sizes.push_back({static_cast<double>(slots), static_cast<double>(rows)});
   }
-  plan_.emplace(model, grid_, *geometry_, placement_.processes(), workers.size(), bounds_, sizes,
+  plan_.emplace(model, grid_, *geometry_, communicator.machines().count() > 1, workers.size(), bounds_, sizes,
                 options.delivery);
 
   std::atomic<Digest> digest = 0;

@@ -188,7 +188,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const InputGrid grid(model);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
   const std::vector<TypeSize> sizes = sizes_by_type(model, census, settings, workers);
-  const DeliveryPlan delivery(model, grid, geometry, processes, workers, bounds, sizes, options.delivery);
+  const DeliveryPlan delivery(model, grid, geometry, processes > 1, workers, bounds, sizes, options.delivery);
   const auto input_bytes = [&](double queued) {
     return workers * PendingInput::predict_bytes(geometry, grid, delivery.ring, queued / workers);
   };

@@ -8,11 +8,9 @@
 namespace spikemux::sim {
 namespace {
 
-// A batch is prefetched in one go, while the one before is at work. Each short row needs a page of its own
-// to be found, and only prefetches that follow each other closely share that wait. Long rows come in batches
-// that the processor can have under way all at once.
-constexpr std::size_t short_rows_synapses = 1024;
-constexpr std::size_t long_rows_synapses = 256;
+/// A batch of so many synapses is prefetched in one go, while the one before is at work. Each row needs a
+/// page of its own to be found, and only prefetches that follow each other closely share that wait.
+constexpr std::size_t batch_synapses = 1024;
 
 /// Reading a piece beyond its estimate costs a cache miss, so the estimate has this many deviations to spare.
 constexpr float margin = 1.5;
@@ -79,10 +77,8 @@ std::span<const RowSpike> RowReader::read(const SynapseStore& store, const Input
 
   const auto prefetch_batch = [&](std::size_t first) {
     std::size_t end = first;
-    for (std::size_t synapses = 0; end < rows.size() && synapses < short_rows_synapses; ++end) {
-      if (synapses >= long_rows_synapses && synapses > DeliveryBatch::long_row * (end - first)) break;
+    for (std::size_t synapses = 0; end < rows.size() && synapses < batch_synapses; ++end)
       synapses += likely_[end];
-    }
     prefetch_pieces(store, rows.subspan(first, end - first), likely_.data() + first);
     return end;
   };

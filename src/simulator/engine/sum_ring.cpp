@@ -67,6 +67,28 @@ namespace spikemux::sim {
 HWY_EXPORT(find_ring_cells);
 HWY_EXPORT(count_units);
 
+namespace {
+
+/// Calls add(sum, i) for the cell of each of a batch's synapses.
+template <class Sum, class Add>
+void for_each_cell(Sum* sums, const DeliveryBatch& batch, bool prefetches, Add add) {
+  const Cell* cells = batch.cells.data();
+  const std::size_t size = batch.size;
+  if (!prefetches) {
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < size; ++i) add(sums[cells[i]], i);
+    return;
+  }
+  constexpr std::size_t ahead = DeliveryBatch::slack / 2;
+#pragma GCC unroll 8
+  for (std::size_t i = 0; i < size; ++i) {
+    prefetch_to_write(sums + cells[i + ahead]);
+    add(sums[cells[i]], i);
+  }
+}
+
+}  // namespace
+
 SumRing::SumRing(const InputGeometry& geometry, RingShape shape)
     : geometry_(geometry), shape_(shape), sign_cells_(RingShape::sign_cells(geometry.neurons)) {
   clear();
@@ -85,16 +107,10 @@ void SumRing::locate(DeliveryBatch& batch, Step now) {
 std::span<const SumRing::Spill> SumRing::add(DeliveryBatch& batch, Step now) {
   locate(batch, now);
   const auto size = static_cast<std::uint32_t>(batch.size);
-  const Cell* cells = batch.cells.data();
   const float* weights = batch.weights.data();
   if (holds_doubles()) {
-    double* sums = doubles_.data();
-    constexpr std::size_t ahead = DeliveryBatch::slack / 2;
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < size; ++i) {
-      prefetch_to_write(sums + cells[i + ahead]);
-      sums[cells[i]] += weights[i];
-    }
+    for_each_cell(doubles_.data(), batch, shape_.prefetches,
+                  [weights](double& sum, std::size_t i) { sum += weights[i]; });
     return {};
   }
 
@@ -106,17 +122,16 @@ std::span<const SumRing::Spill> SumRing::add(DeliveryBatch& batch, Step now) {
       if (amounts[i] == 0 && weights[i] != 0) spills_.push_back({i, weights[i]});
     }
   }
-  std::uint32_t* counts = counts_.data();
   const auto carry = [&](std::size_t i) __attribute__((noinline, cold)) {
     const auto weight = static_cast<float>(shape_.unit * 0x1p32);
     spills_.push_back({static_cast<std::uint32_t>(i), std::copysign(weight, batch.weights[i])});
   };
-#pragma GCC unroll 8
-  for (std::size_t i = 0; i < size; ++i) {
-    const std::uint32_t amount = amounts[i];
-    if ((counts[cells[i]] += amount) < amount) [[unlikely]]
-      carry(i);
-  }
+  for_each_cell(counts_.data(), batch, shape_.prefetches,
+                [amounts, &carry](std::uint32_t& count, std::size_t i) {
+                  const std::uint32_t amount = amounts[i];
+                  if ((count += amount) < amount) [[unlikely]]
+                    carry(i);
+                });
   return spills_;
 }
 

@@ -16,8 +16,9 @@
 namespace spikemux::sim {
 
 struct RingShape {
-  Step steps = 0;   ///< 0 for no ring.
-  double unit = 0;  ///< A power of two, or 0 if the sums are doubles.
+  Step steps = 0;           ///< 0 for no ring.
+  double unit = 0;          ///< A power of two, or 0 if the sums are doubles.
+  bool prefetches = false;  ///< Worth it unless the cells are in the second-level cache.
 
   std::size_t cell_bytes() const { return unit > 0 ? sizeof(std::uint32_t) : sizeof(double); }
   /// From a neuron's excitatory cell to its inhibitory one. An odd multiple keeps rows out of each other's
