@@ -39,11 +39,12 @@ void History::learn_that_it_ran(const Generation& generation) {
   std::erase_if(entered, [&](const Generation& one) { return one.number <= ran.number; });
 }
 
-bool History::follow(const History& other) {
+bool History::follow(const History& other, Machine host) {
   const Generation& next = other.latest();
   History changed = *this;
   changed.learn_that_it_ran(other.ran);
   if (changed.latest() != next) {
+    if (!votes && contains(next.voters, host)) return false;  // It has lost its disk since it was counted.
     const auto is_replaceable = [&](const Generation& earlier) {
       return next.number > earlier.number && may_replace(next, earlier);
     };

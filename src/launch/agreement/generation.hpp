@@ -39,8 +39,9 @@ struct History {
 
   const Generation& latest() const { return entered.empty() ? ran : entered.back(); }
   void learn_that_it_ran(const Generation& generation);
-  /// Follows another machine into its latest generation. False if the rule above forbids that.
-  bool follow(const History& other);
+  /// Takes `host`, whose history this is, into another's latest generation. False if the rule above forbids
+  /// it.
+  bool follow(const History& other, Machine host);
 
   friend bool operator==(const History&, const History&) = default;
 };

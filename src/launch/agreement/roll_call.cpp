@@ -111,7 +111,7 @@ void RollCall::consider(const Card& card) {
   if (is_evicted_ || !card.terms || !contains(card.history.latest().hosts, self_)) return;
   if (own_.terms ? own_.terms->digest != card.terms->digest : card.terms->body.empty()) return;
   History history = history_in(card.run, own_, hosts_);
-  if (!history.follow(card.history)) return;
+  if (!history.follow(card.history, self_)) return;
   if (!own_.terms && clerk_.check) clerk_.check(*card.terms);
   enter(history, own_.terms ? *own_.terms : *card.terms);
 }
@@ -148,12 +148,12 @@ void RollCall::lead() {
   if (!is_unchanged) proposal.entered.push_back(next);
 
   const auto may_follow = [&](const auto& entry) {
-    return history_in(terms.run, *entry.second, hosts_).follow(proposal);
+    return history_in(terms.run, *entry.second, hosts_).follow(proposal, entry.first);
   };
   if (!std::ranges::all_of(present, may_follow)) return;
   if (settled != nullptr && !own_.terms && clerk_.check) clerk_.check(terms);
   History history = history_in(terms.run, own_, hosts_);
-  history.follow(proposal);
+  history.follow(proposal, self_);
   enter(history, terms);
   tell_all_present();
 }
@@ -163,7 +163,7 @@ bool RollCall::can_run(const Card& settled, const std::map<Machine, const Card*>
   return std::ranges::all_of(settled.history.latest().hosts, [&](Machine host) {
     const auto card = present.find(host);
     if (card == present.end()) return !is_silent(host);
-    return history_in(settled.run, *card->second, hosts_).follow(settled.history);
+    return history_in(settled.run, *card->second, hosts_).follow(settled.history, host);
   });
 }
 
@@ -171,8 +171,9 @@ void RollCall::make_calls() {
   next_beat_ = scheduler_.now() + beat;
   const std::optional<Machine> led_by = leader();
   const bool searches = is_active() && led_by.value_or(self_) == self_;
-  // Widening the search step by step keeps a thousand members from all calling each other.
-  reach_ = searches ? std::clamp<Machine>(4 * reach_, 2, hosts_) : 0;
+  // Widening the search for a lower host step by step keeps a thousand members from all calling each other.
+  const Machine wider = own_.terms && reach_ >= self_ ? hosts_ : std::clamp<Machine>(4 * reach_, 2, hosts_);
+  reach_ = searches ? wider : 0;
   for (Machine host = 0; host < hosts_; ++host) {
     Silence& silence = silences_[host];
     if (host != self_ && (host < reach_ || (is_active() && host == led_by))) {
