@@ -1,6 +1,6 @@
 #!/bin/sh
-# Shows that the fault simulation can fail: plants each bug of planted/ in a copy of the sources, and expects
-# some seed to catch it, or else the test program that a line "Test: NAME" in the patch names.
+# Shows that the simulations can fail: plants each bug of planted/ in a copy of the sources, and expects some
+# seed of fault_simulation to catch it, or else the command in the patch's line "Test: PROGRAM ARGUMENT...".
 # Usage: plant_bugs.sh [SEEDS]
 set -eu
 seeds=${1:-3000}
@@ -13,33 +13,25 @@ mkdir "$copy/tests"
 cp -r "$here" "$copy/tests"
 cmake -S "$copy" -B "$copy/build" -DSPIKEMUX_TESTS=ON -DSPIKEMUX_MPI=OFF >/dev/null
 
-failing_seeds() {
-  cmake --build "$copy/build" --target fault_simulation --parallel 8 >/dev/null
-  "$copy/build/bin/fault_simulation" --count "$seeds" --max-failures "$seeds" | grep '^seed' | sort -k2 -n
+test_of() {
+  sed -n 's/^Test: //p' "$1" | grep . || echo "fault_simulation --count $seeds --max-failures $seeds"
 }
 
-failing_tests() {
-  cmake --build "$copy/build" --target "$1" --parallel 8 >/dev/null
-  "$copy/build/bin/$1" | grep '^\[  FAILED  \] .* ms)$' || true
+passes() {
+  cmake --build "$copy/build" --target "${1%% *}" --parallel 8 >/dev/null || exit 2
+  (cd "$copy/build/bin" && sh -c "./$1") >"$copy/output"
 }
 
-programs=$(sed -n 's/^Test: //p' "$here"/planted/*.patch | sort -u)
-failing_seeds >"$copy/clean"
-for program in $programs; do failing_tests "$program" >>"$copy/clean"; done
-if [ -s "$copy/clean" ]; then
-  echo "Some seeds or tests fail without a planted bug:"
-  cat "$copy/clean"
-  exit 1
-fi
+for bug in "$here"/planted/*.patch; do test_of "$bug"; done | sort -u | while read -r command; do
+  passes "$command" || { echo "$command fails without a planted bug:"; cat "$copy/output"; exit 1; }
+done
 
 status=0
 for bug in "$here"/planted/*.patch; do
   patch --silent --backup -d "$copy" -p1 <"$bug"
-  program=$(sed -n 's/^Test: //p' "$bug")
-  if [ -n "$program" ]; then failing_tests "$program"; else failing_seeds; fi >"$copy/found"
-  echo "$(basename "$bug" .patch): $(wc -l <"$copy/found") failures in ${program:-$seeds seeds}"
-  head -n 1 "$copy/found"
-  [ -s "$copy/found" ] || status=1
+  if passes "$(test_of "$bug")"; then verdict=MISSED status=1; else verdict=caught; fi
+  echo "$(basename "$bug" .patch): $verdict; $(grep -E 'seeds failed|FAILED TEST' "$copy/output")"
+  grep -m 1 '^seed' "$copy/output" || true
   file=$copy/$(sed -n 's|^+++ b/||p' "$bug")
   cp "$file.orig" "$file"
 done
