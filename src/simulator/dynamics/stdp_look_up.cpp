@@ -133,9 +133,13 @@ void look_up_each(StdpWork& work, std::size_t rows, const std::uint32_t* targets
   const std::size_t first_lane = work.looked_up.lane;
   double* traces = &work.traces[first_lane];
   double* exponents = work.exponents.data();
+  // Where workers read each other's targets, those are too many for one core's cache.
+  constexpr std::size_t ahead = StdpRule::slack - max_doubles;
+  for (std::size_t i = 0; i < ahead; ++i) prefetch(recent + targets[i]);
   look_up(
       work, rows, targets, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA { return load_numbers(delays + i); },
       [=](std::size_t i, Numbers now, std::size_t lane) SPIKEMUX_INLINE_LAMBDA {
+        for (std::size_t nth = 0; nth < lanes; ++nth) prefetch(recent + targets[i + ahead + nth]);
         return see(
             recent, [=](std::size_t nth) { return targets[i + nth]; }, load_numbers(targets + i), now,
             traces + lane, exponents + lane);

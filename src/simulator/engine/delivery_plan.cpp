@@ -47,12 +47,14 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
   double within_an_interval = 0;  // synapses that a ring of one interval can serve
   double rows = 0;                // that can be read by pieces ...
   double in_rows = 0;             // ... and their synapses
+  bool scatters = false;          // whether rows with state, which are not sorted, reach all over the ring
   for (SynapseType type = 0; type < sizes.size(); ++type) {
     const TypeSize size = sizes[type];
     // Handed-over rows are not their target's worker's to keep, and the others have state for each spike.
     by_pieces[type] = !hands_over && !has_trace(model.synapse_types[type]) && !grid.has_doubles(type) &&
                       bounds[type].max_delay > interval &&
                       size.synapses > limits.shortest_cut_row * size.rows;
+    scatters |= has_trace(model.synapse_types[type]) && bounds[type].max_delay > bounds[type].min_delay;
     if (by_pieces[type]) {
       rows += size.rows;
       in_rows += size.synapses;
@@ -77,7 +79,7 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
               ? small
               : static_cast<Step>(std::min<std::size_t>(wanted, limits.largest_ring_bytes / step_bytes));
     }
-    ring.prefetches = ring.unit == 0 || ring.steps > cached_steps;
+    ring.prefetches = ring.unit == 0 || ring.steps > cached_steps || scatters;
   }
 
   first_piece_steps = waits ? interval : ring.steps;

@@ -7,13 +7,14 @@ namespace spikemux::sim {
 namespace {
 
 /// Enough to fill the vectors of the STDP rule, and few enough to stay in the second-level cache.
-constexpr std::size_t batch_synapses = 4096;
+constexpr std::size_t batch_synapses = 2048;
 /// Few enough for a DeliveryBatch to stay in the first-level cache.
-constexpr std::size_t piece_synapses = 256;
+constexpr std::size_t piece_synapses = 512;
 /// At least so many cache lines past the piece that is being looked up have been asked for.
 constexpr std::size_t lead_lines = 48;
-/// Asked for between the steps that a piece goes through, on the way to the next batch.
-constexpr std::size_t lines_between_steps = 8;
+/// Asked for before each of the three steps that a piece goes through: with those that potentiate() asks for,
+/// a little more than the lines of a piece in the next batch.
+constexpr std::size_t lines_between_steps = 32;
 /// Sharing pays from so many synapses of one step for each possible target.
 constexpr std::size_t synapses_per_shared_target = 2;
 
@@ -47,7 +48,6 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history)
 
 void Learner::transmit(SynapseType type, std::span<const RowSpike> rows, const Take& take) {
   SynapseStore& store = network_.stores()[type];
-  for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
   rows = sort_if_sharing_pays(common_[type], rows);
   rule_.forget_shared();
   LinePrefetcher& prefetcher = rule_.prefetcher();
@@ -97,10 +97,10 @@ std::span<const RowSpike> Learner::sort_if_sharing_pays(const Common& common,
   return sorted_;
 }
 
-void Learner::plan_batch(const SynapseStore& store, std::span<const RowSpike>& rows,
-                         std::vector<Piece>& pieces) {
+void Learner::plan_batch(SynapseStore& store, std::span<const RowSpike>& rows, std::vector<Piece>& pieces) {
   pieces.clear();
   if (rows.empty()) return;
+  const RowSpike* first = rows.data();
   LinePrefetcher& prefetcher = rule_.prefetcher();
   prefetcher.drop_fetched();
   // A synapse may be in a batch only once. One bit for each remainder of the ids may end a batch too early,
@@ -122,6 +122,14 @@ void Learner::plan_batch(const SynapseStore& store, std::span<const RowSpike>& r
     pieces.push_back({rows.first(taken), shares, prefetcher.listed()});
     rows = rows.subspan(taken);
     in_batch += synapses;
+  }
+  // Each row lies on other pages, and even a prefetch waits for its address to be translated. The processor
+  // translates several at once only if they come back to back.
+  for (const RowSpike& row : std::span(first, rows.data())) {
+    prefetch(&store.traces()[row.id]);
+    prefetch(store.record(row.first));
+    prefetch(store.learned(row.first));
+    prefetch(store.learned(row.first + row.count - 1));
   }
 }
 

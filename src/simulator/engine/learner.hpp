@@ -34,7 +34,7 @@ class Learner {
 
   std::span<const RowSpike> sort_if_sharing_pays(const Common& common, std::span<const RowSpike> rows);
   /// Cuts a batch from the front of `rows` into pieces, and lists their lines.
-  void plan_batch(const SynapseStore& store, std::span<const RowSpike>& rows, std::vector<Piece>& pieces);
+  void plan_batch(SynapseStore& store, std::span<const RowSpike>& rows, std::vector<Piece>& pieces);
   void start_batch(SynapseStore& store);
   void look_up(const SynapseStore& store, const Common& common, const Piece& piece, DeliveryBatch& batch);
 
