@@ -8,6 +8,8 @@
 #include <numeric>
 #include <utility>
 
+#include "checkpoint/sample_sort.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -43,7 +45,8 @@ std::byte* put_entry(std::byte* out, const Sample& sample, const Sample& before)
   out = put_varint(out, sample.recorder - before.recorder);
   out = put_varint(out, sample.source - before.source);
   out = put_varint(out, sample.index);
-  return std::ranges::copy(bytes_of(sample.value), out).out;
+  std::memcpy(out, &sample.value, sizeof sample.value);
+  return out + sizeof sample.value;
 }
 
 void advance_entry(ByteReader& input, Spike& spike) { add_varint(input, spike.source); }
@@ -67,10 +70,10 @@ void encode_block(std::span<const Entry> entries, Bytes& blocks) {
     while (end < entries.size() && entries[end].step == entries[first].step) ++end;
     out = put_varint(out, entries[first].step - std::exchange(step, entries[first].step));
     out = put_varint(out, static_cast<std::uint32_t>(end - first));
-    Entry before;
-    for (const Entry& entry : entries.subspan(first, end - first)) {
-      out = put_entry(out, entry, std::exchange(before, entry));
-    }
+    static constexpr Entry zeros;
+    const Entry* before = &zeros;
+    for (const Entry& entry : entries.subspan(first, end - first))
+      out = put_entry(out, entry, *std::exchange(before, &entry));
   }
   payload.resize(out - payload.data());
   if (payload.size() >= BlockHeader::of_samples)
@@ -86,7 +89,7 @@ void encode_block(std::span<const Entry> entries, Bytes& blocks) {
   writer.raw(payload);
 }
 
-void sort_entries(std::vector<Sample>& samples) { std::sort(samples.begin(), samples.end()); }
+void sort_entries(std::vector<Sample>& samples) { sort_samples(samples); }
 
 std::uint64_t key_of(Spike spike) { return std::uint64_t{spike.step} << 32 | spike.source; }
 

@@ -148,6 +148,7 @@ Job IntervalLoop::cut_record() {
   Job job{.step = step_, .spikes = std::exchange(record_, {}), .samples = std::exchange(samples_, {})};
   cut_step_ = step_;
   record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
+  samples_.reserve(std::min(job.samples.size() + job.samples.size() / 4, spill_spikes_));
   return job;
 }
 

@@ -19,11 +19,13 @@ Probes::Probes(const Model& model, std::span<const SourceId> neurons) : neurons_
 void Probes::sample(const Tile& tile, Step step, std::vector<Sample>& samples) const {
   for (const Probe& probe : probes_) {
     if (!probe.recorder->samples_in(step)) continue;
+    const std::span<const Recordable* const> recordables = probe.meter->recordables;
+    const std::uint32_t id = probe.recorder->id;
+    samples.resize(samples.size() + probe.positions.size() * recordables.size());
+    Sample* next = samples.data() + samples.size() - probe.positions.size() * recordables.size();
     for (const std::uint32_t position : probe.positions) {
-      std::uint32_t index = 0;
-      for (const Recordable* what : probe.meter->recordables)
-        samples.push_back(
-            {step, probe.recorder->id, neurons_[position], index++, tile.read(position, *what)});
+      for (std::uint32_t index = 0; index < recordables.size(); ++index)
+        *next++ = {step, id, neurons_[position], index, tile.read(position, *recordables[index])};
     }
   }
 }

@@ -1,0 +1,75 @@
+#include "checkpoint/sample_sort.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <map>
+#include <numeric>
+#include <span>
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// With more, counting costs as much as comparing.
+constexpr std::uint64_t most_buckets_per_sample = 32;
+
+/// The samples of one step and recorder have a bucket for each source from `lowest` to `highest`.
+struct Buckets {
+  SourceId lowest = std::numeric_limits<SourceId>::max();
+  SourceId highest = 0;
+  std::uint64_t first = 0;
+
+  std::uint64_t of(const Sample& sample) const { return first + (sample.source - lowest); }
+};
+
+struct Run {
+  std::span<const Sample> samples;
+  const Buckets* buckets;
+};
+
+/// A stable counting sort by all but the index. It leaves sparse samples as they are.
+void sort_by_counting(std::vector<Sample>& samples) {
+  const auto key_of = [](const Sample& sample) { return std::uint64_t{sample.step} << 32 | sample.recorder; };
+  std::map<std::uint64_t, Buckets> by_key;
+  std::vector<Run> runs;
+  for (auto end = samples.begin(); end != samples.end();) {
+    const auto first = end;
+    Buckets& buckets = by_key[key_of(*first)];
+    auto [lowest, highest] = std::pair(buckets.lowest, buckets.highest);
+    for (; end != samples.end() && key_of(*end) == key_of(*first); ++end) {
+      lowest = std::min(lowest, end->source);
+      highest = std::max(highest, end->source);
+    }
+    buckets = {lowest, highest};
+    runs.push_back({{first, end}, &buckets});
+  }
+  std::uint64_t count = 0;
+  for (auto& [key, buckets] : by_key) {
+    buckets.first = count;
+    count += std::uint64_t{buckets.highest} - buckets.lowest + 1;
+  }
+  if (count > most_buckets_per_sample * samples.size() || count > std::numeric_limits<std::uint32_t>::max() ||
+      samples.size() > std::numeric_limits<std::uint32_t>::max())
+    return;
+
+  std::vector<std::uint32_t> next(count);
+  for (const Run run : runs) {
+    for (const Buckets buckets = *run.buckets; const Sample& sample : run.samples) ++next[buckets.of(sample)];
+  }
+  std::exclusive_scan(next.begin(), next.end(), next.begin(), std::uint32_t{0});
+  std::vector<Sample> sorted(samples.size());
+  for (const Run run : runs) {
+    for (const Buckets buckets = *run.buckets; const Sample& sample : run.samples)
+      sorted[next[buckets.of(sample)]++] = sample;
+  }
+  samples.swap(sorted);
+}
+
+}  // namespace
+
+void sort_samples(std::vector<Sample>& samples) {
+  if (std::is_sorted(samples.begin(), samples.end())) return;
+  sort_by_counting(samples);
+  if (!std::is_sorted(samples.begin(), samples.end())) std::sort(samples.begin(), samples.end());
+}
+
+}  // namespace spikemux::checkpoint

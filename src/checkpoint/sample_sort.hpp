@@ -1,0 +1,13 @@
+#pragma once
+
+#include <vector>
+
+#include "spikemux/sample.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Takes linear time for what hosts usually give: runs of one step and recorder, for most of a range of
+/// sources, with each source's indices ascending.
+void sort_samples(std::vector<Sample>& samples);
+
+}  // namespace spikemux::checkpoint
