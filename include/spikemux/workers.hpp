@@ -16,13 +16,17 @@ class Workers {
   /// Calls `job` on all workers at the same time, and returns when all have. Worker 0 is the caller.
   /// Rethrows the exception of the lowest worker that threw one.
   virtual void run(const std::function<void(Worker)>& job) = 0;
-  /// The same, and a worker that is done may then call `idle` until that returns false or the next run
-  /// begins. So `idle` may still be running after this returns: run another job before you change or destroy
-  /// what it uses. It should take under a microsecond. What it throws is rethrown by this run or the next.
-  virtual void run_and_idle(const std::function<void(Worker)>& job,
-                            const std::function<bool(Worker)>& /*idle*/) {
-    run(job);
-  }
+
+  /// What workers may do in place of waiting. Only speed may depend on either.
+  struct Waits {
+    /// A worker that is done calls it until it returns false or the next run begins. So it may still be
+    /// running after run() has returned: run another job before you change or destroy what it uses. It should
+    /// take under a microsecond. What it throws is rethrown by this run or the next.
+    std::function<bool(Worker)> idle;
+    /// Called on worker 0 for each other worker that it sees done, say to prefetch that one's results.
+    std::function<void(Worker)> on_done;
+  };
+  virtual void run_and_idle(const std::function<void(Worker)>& job, const Waits& /*waits*/) { run(job); }
 };
 
 /// Workers for a host without threads of its own. `on_start` runs once on each, say to bind it to a core.

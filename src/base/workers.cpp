@@ -7,6 +7,7 @@
 
 #include <climits>
 #include <exception>
+#include <numeric>
 #include <system_error>
 #include <thread>
 #include <utility>
@@ -47,7 +48,6 @@ void Barrier::arrive_and_wait() {
 namespace {
 
 using Job = std::function<void(Worker)>;
-using Idle = std::function<bool(Worker)>;
 
 /// Keeps the first error.
 template <class Work>
@@ -64,6 +64,7 @@ class ThreadPool final : public Workers {
  public:
   explicit ThreadPool(Worker size) : done_(size) {
     errors_.resize(size);
+    busy_.reserve(size);
     try {
       for (Worker worker = 1; worker < size; ++worker)
         threads_.emplace_back([this, worker] { serve(worker); });
@@ -80,30 +81,18 @@ class ThreadPool final : public Workers {
 
   Worker size() const override { return static_cast<Worker>(errors_.size()); }
   void run(const Job& job) override { run_round(job, nullptr); }
-  void run_and_idle(const Job& job, const Idle& idle) override { run_round(job, &idle); }
+  void run_and_idle(const Job& job, const Waits& waits) override { run_round(job, &waits); }
 
  private:
-  void run_round(const Job& job, const Idle* idle) {
+  void run_round(const Job& job, const Waits* waits) {
     if (threads_.empty()) return job(0);
     // A write would take the line out of every worker's cache.
     if (job_ != &job) job_ = &job;
-    if (idle_ != idle) idle_ = idle;
+    if (waits_ != waits) waits_ = waits;
     const std::uint32_t round = start_.value();
     start_.advance();
     attempt(errors_[0], [&] { job(0); });
-
-    Worker busy = 1;  // All before it are done.
-    const auto all_done = [&] {
-      for (Worker worker = busy; worker < size(); ++worker) prefetch(&done_[worker]);
-      while (busy < size() && done_[busy].value() != round) ++busy;
-      return busy == size();
-    };
-    attempt(errors_[0], [&] {
-      while (idle != nullptr && !errors_[0] && !all_done() && (*idle)(0)) continue;
-    });
-    if (!spin_until(longest_spin, all_done)) {
-      for (; busy < size(); ++busy) done_[busy].wait_while(round);
-    }
+    await_others(round, errors_[0] ? nullptr : waits);
 
     std::exception_ptr first;
     for (std::exception_ptr& error : errors_) {
@@ -113,17 +102,36 @@ class ThreadPool final : public Workers {
     if (first) std::rethrow_exception(first);
   }
 
+  void await_others(std::uint32_t round, const Waits* waits) {
+    busy_.resize(size() - 1);
+    std::iota(busy_.begin(), busy_.end(), 1);
+    const auto all_done = [&] {
+      for (const Worker worker : busy_) prefetch(&done_[worker]);
+      std::erase_if(busy_, [&](Worker worker) {
+        if (done_[worker].value() == round) return false;
+        if (waits != nullptr) attempt(errors_[0], [&] { waits->on_done(worker); });
+        return true;
+      });
+      return busy_.empty();
+    };
+    attempt(errors_[0], [&] {
+      while (waits != nullptr && !all_done() && waits->idle(0)) continue;
+    });
+    if (spin_until(longest_spin, all_done)) return;
+    for (const Worker worker : busy_) done_[worker].wait_while(round);
+  }
+
   void serve(Worker worker) {
     std::exception_ptr error;  // One from idling waits here for the end of the next job.
     for (std::uint32_t round = 0;; ++round) {
       start_.wait_while(round);
       if (job_ == nullptr) return;
       attempt(error, [&] { (*job_)(worker); });
-      const Idle* idle = error ? nullptr : idle_;
+      const Waits* waits = error ? nullptr : waits_;
       if (error) errors_[worker] = std::exchange(error, nullptr);
       done_[worker].advance();
       attempt(error, [&] {
-        while (idle != nullptr && start_.value() == round + 1 && (*idle)(worker)) continue;
+        while (waits != nullptr && start_.value() == round + 1 && waits->idle(worker)) continue;
       });
     }
   }
@@ -131,9 +139,10 @@ class ThreadPool final : public Workers {
   Gate start_;
   std::vector<Gate> done_;  // by worker
   const Job* job_ = nullptr;
-  const Idle* idle_ = nullptr;
+  const Waits* waits_ = nullptr;
   std::vector<std::exception_ptr> errors_;
-  std::vector<std::jthread> threads_;  // last, so that they end first
+  alignas(64) std::vector<Worker> busy_;  // as far as worker 0 knows
+  std::vector<std::jthread> threads_;     // last, so that they end first
 };
 
 }  // namespace

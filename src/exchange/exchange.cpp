@@ -386,6 +386,10 @@ void Exchange::await_spikes(Worker worker) {
 }
 
 Duration Exchange::end_delivery(Worker worker) {
+  // Worker 0 usually begins the next exchange. Its check of these then holds nobody up.
+  if (worker == 0) {
+    for (const Reader& reader : impl_->readers) prefetch(&reader.delivered);
+  }
   impl_->driver->enter(worker, Trace::Kind::compute);
   return impl_->driver->time_of(worker) - impl_->readers[worker].time_before;
 }

@@ -90,16 +90,26 @@ TEST(ThreadPool, KeepsWorkersInStepAtABarrier) {
 TEST(ThreadPool, IdlesBetweenJobsButNeverBesideAWorkersOwn) {
   const auto pool = make_thread_pool(3);
   std::array<int, 3> calls{};  // Not atomic, so that the thread sanitizer sees any overlap.
+  std::array<Worker, 3> results{};
   std::atomic<bool> has_idled = false;
-  const std::function<bool(Worker)> idle = [&](Worker worker) {
+  Workers::Waits waits{.idle = {}, .on_done = [&](Worker worker) { EXPECT_EQ(results[worker], worker); }};
+  waits.idle = [&](Worker worker) {
     ++calls[worker];
     if (worker == 2) has_idled = true;
     return true;
   };
   for (int round = 0; round < 20; ++round) {
-    pool->run_and_idle([&](Worker worker) { calls[worker] = 0; }, idle);
+    pool->run_and_idle(
+        [&](Worker worker) {
+          calls[worker] = 0;
+          results[worker] = worker;
+        },
+        waits);
     while (!has_idled) std::this_thread::yield();
-    pool->run([&](Worker worker) { calls[worker] = -1; });
+    pool->run([&](Worker worker) {
+      calls[worker] = -1;
+      results[worker] = 9;
+    });
     EXPECT_EQ(calls, (std::array{-1, -1, -1}));
     has_idled = false;
   }
@@ -108,12 +118,13 @@ TEST(ThreadPool, IdlesBetweenJobsButNeverBesideAWorkersOwn) {
 TEST(ThreadPool, RethrowsAnErrorFromIdlingWithTheNextJob) {
   const auto pool = make_thread_pool(2);
   std::atomic<bool> has_failed = false;
-  const std::function<bool(Worker)> idle = [&](Worker worker) {
+  Workers::Waits waits{.idle = {}, .on_done = [](Worker) {}};
+  waits.idle = [&](Worker worker) {
     if (worker == 0) return false;
     has_failed = true;
     throw UsageError("broken");
   };
-  pool->run_and_idle([](Worker) {}, idle);
+  pool->run_and_idle([](Worker) {}, waits);
   while (!has_failed) std::this_thread::yield();
   EXPECT_THROW(pool->run([](Worker) {}), UsageError);
   EXPECT_NO_THROW(pool->run([](Worker) {}));

@@ -114,7 +114,7 @@ class Engine::Impl {
     interval_ = interval;
     ballot_ = ballot;
     const bool overlaps = network_.exchange().overlap_pays();
-    workers_.run_and_idle(overlaps ? update_and_exchange_ : deliver_and_update_, idle_);
+    workers_.run_and_idle(overlaps ? update_and_exchange_ : deliver_and_update_, waits_);
     undelivered_ = false;
     if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
       trim_history(network_, workers_, interval.first, *history_);
@@ -188,16 +188,13 @@ class Engine::Impl {
 
   /// Fills fired_, and returns the first overflow.
   Spike gather_spikes() {
-    // Each list is in another core's cache. Asking for all at once, where they were last, lets the waits
-    // overlap.
-    for (const Spike* list : fired_lists_) prefetch(list);
-    for (std::size_t worker = 0; worker < states_.size(); ++worker)
-      fired_lists_[worker] = states_[worker]->fired().data();
     fired_.clear();
     Spike overflow;
-    for (const auto& state : states_) {
-      fired_.insert(fired_.end(), state->fired().begin(), state->fired().end());
-      overflow = first_overflow(overflow, state->overflow());
+    for (Worker worker = 0; worker < states_.size(); ++worker) {
+      const WorkerState& state = *states_[worker];
+      fired_lists_[worker] = state.fired().data();
+      fired_.insert(fired_.end(), state.fired().begin(), state.fired().end());
+      overflow = first_overflow(overflow, state.overflow());
     }
     return overflow;
   }
@@ -268,8 +265,15 @@ class Engine::Impl {
     if (undelivered_) states_[worker]->deliver();
     states_[worker]->update(interval_);
   };
-  const std::function<bool(Worker)> idle_ = [this](Worker worker) { return states_[worker]->draw_ahead(); };
-  const std::function<bool()> draw_ahead_ = [this] { return idle_(0); };
+  const Workers::Waits waits_ = {
+      .idle = [this](Worker worker) { return states_[worker]->draw_ahead(); },
+      // Its spikes are in another core's cache, and most likely where they were last time.
+      .on_done =
+          [this](Worker worker) {
+            states_[worker]->prefetch_results();
+            prefetch(fired_lists_[worker]);
+          }};
+  const std::function<bool()> draw_ahead_ = [this] { return waits_.idle(0); };
 
   // Worker 0 changes these every interval, so they keep clear of what the others only read.
   alignas(64) Interval interval_;

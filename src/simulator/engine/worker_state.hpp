@@ -5,6 +5,7 @@
 
 #include "simulator/engine/deliverer.hpp"
 #include "simulator/engine/source_traces.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -24,6 +25,7 @@ class alignas(64) WorkerState {
   std::span<const Spike> fired() const { return fired_; }
   std::span<const Sample> samples() const { return samples_; }
   Spike overflow() const { return overflow_; }
+  void prefetch_results() const { prefetch(&fired_); }
 
   /// Once all spikes are delivered: makes the audit's digest cover the rows that were kept for later.
   void complete_audit();
