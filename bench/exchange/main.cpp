@@ -18,7 +18,8 @@ const std::map<std::string, Sharing> sharings{
     {"auto", Sharing::automatic}, {"target", Sharing::by_target}, {"source", Sharing::by_source}};
 const std::map<std::string, Host> hosts{{"visitor", Host::visitor},       {"masks", Host::masked_rows},
                                         {"dispatcher", Host::dispatcher}, {"split", Host::split},
-                                        {"canonical", Host::canonical},   {"own-order", Host::own_order}};
+                                        {"canonical", Host::canonical},   {"own-order", Host::own_order},
+                                        {"sorted", Host::sorted},         {"deadline", Host::by_deadline}};
 
 ExchangeForecast forecast_for(const Workload& workload, const Setting& setting) {
   const double firing_share = static_cast<double>(workload.spikes(0).size()) / workload.sources;

@@ -65,7 +65,7 @@ class Trial {
   void run_peer(Communicator& communicator) {
     meeting_.wait();
     const std::unique_ptr<Workers> alone = make_thread_pool(1);
-    Exchange exchange(communicator, *alone, options_for(workload_, setting_));
+    Exchange exchange(communicator, *alone, options_for(workload_, peer_setting()));
     exchange.assign_slots();
     exchange.finish();
     exchange.connect();
@@ -96,6 +96,12 @@ class Trial {
   }
 
  private:
+  Setting peer_setting() const {
+    Setting setting = setting_;
+    if (is_sorted(setting.host)) setting.host = Host::visitor;
+    return setting;
+  }
+
   double core_ns(Duration wall, std::uint64_t items) const {
     return cores_ * static_cast<double>(wall.count()) /
            static_cast<double>(std::max<std::uint64_t>(items, 1));
@@ -142,6 +148,7 @@ class Trial {
     result_.deliver_ns = median(deliver_ns);
     result_.deliveries = static_cast<double>(result_.stats.deliveries) / workload_.intervals;
     result_.extra_bytes = static_cast<double>(process.extra_bytes());
+    process.deliver_waiting();
     const Step next = Workload::interval(workload_.intervals).first;
     return digest + process.consume({next, next + longest_delay}) == process.expected_digest(step_factors);
   }

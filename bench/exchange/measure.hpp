@@ -7,7 +7,9 @@
 namespace spikemux::bench {
 
 /// How the host takes its deliveries.
-enum class Host { visitor, masked_rows, dispatcher, split, canonical, own_order };
+enum class Host { visitor, masked_rows, dispatcher, split, canonical, own_order, sorted, by_deadline };
+
+inline bool is_sorted(Host host) { return host == Host::sorted || host == Host::by_deadline; }
 
 struct Measurement;
 

@@ -70,12 +70,13 @@ std::vector<int> allowed_cores() {
 }
 
 ExchangeOptions options_for(const Workload& workload, const Setting& setting) {
-  return {Placement::round_robin(workload.sources, workload.processes),
-          workload.threads,
-          workload.types,
-          setting.compression,
-          setting.host == Host::masked_rows ? Sharing::by_source : setting.sharing,
-          workload.connections()};
+  return {.placement = Placement::round_robin(workload.sources, workload.processes),
+          .threads = workload.threads,
+          .synapse_types = workload.types,
+          .compression = setting.compression,
+          .sharing = setting.host == Host::masked_rows ? Sharing::by_source : setting.sharing,
+          .expected_connections = workload.connections(),
+          .storage = is_sorted(setting.host) ? Storage::sorted : Storage::by_slot};
 }
 
 Process::Process(const Workload& workload, const Setting& setting, Communicator& communicator)
@@ -107,7 +108,62 @@ Duration Process::for_each_batch(const std::function<void(const Batch&, std::spa
   return *std::max_element(times.begin(), times.end());
 }
 
+Synapse Process::synapse_of(Thread thread, std::uint64_t connection) const {
+  const Contact contact = workload_.contact(connection);
+  const std::uint32_t first_target = thread / setting_.workers * workload_.targets_per_thread;
+  return {contact.weight, static_cast<std::uint16_t>(first_target + contact.target),
+          static_cast<std::uint8_t>(contact.delay), static_cast<std::uint8_t>(thread % setting_.workers)};
+}
+
+Duration Process::build_sorted() {
+  sorted_.emplace(exchange_, interval_steps);
+  synapses_.resize(std::size_t{setting_.workers} * workload_.types);
+  std::vector<Duration> times(setting_.workers);
+  workers_->run([&](Worker worker) {
+    using Entry = std::pair<SourceId, Synapse>;
+    std::vector<std::vector<Entry>> by_type(workload_.types);
+    workload_.for_each_batch(worker, [&](const Batch& batch) {
+      for (std::size_t i = 0; i < batch.sources.size(); ++i)
+        by_type[batch.type].emplace_back(batch.sources[i], synapse_of(worker, batch.first + i));
+    });
+    for (SynapseType type = 0; type < workload_.types; ++type) {
+      std::vector<Entry>& entries = by_type[type];
+      std::ranges::sort(entries, {},
+                        [](const Entry& entry) { return std::pair(entry.first, entry.second.delay); });
+      LargeArray<Synapse>& synapses = synapses_[worker * workload_.types + type];
+      synapses = LargeArray<Synapse>(entries.size());
+      std::ranges::transform(entries, synapses.begin(), &Entry::second);
+      SortedDispatcher::DelayOf delay_of;
+      if (setting_.host == Host::by_deadline) delay_of = [&](Slot slot) { return synapses[slot].delay; };
+      const TimePoint start = Clock::now();
+      sorted_->index(
+          worker, type, entries.size(), [&](Slot slot) { return entries[slot].first; }, delay_of);
+      times[worker] += Clock::now() - start;
+    }
+  });
+  exchange_.finish();
+  return *std::ranges::max_element(times);
+}
+
+SortedDispatcher::Receive Process::receiver_of(Worker worker) {
+  return [this, worker](SynapseType type, std::span<const RowSpike> rows) {
+    const Synapse* synapses = synapses_[worker * workload_.types + type].data();
+    for_each_prefetched(
+        rows, [=](Slot slot) { return synapses + slot; },
+        [synapses, ring = ring_of(worker)](const RowSpike row) {
+          for (const Synapse synapse : std::span(synapses + row.first, row.count))
+            ring.add(ring.input_of(synapse, row.step));
+        });
+  };
+}
+
+void Process::deliver_waiting() {
+  if (sorted_) workers_->run([&](Worker worker) { sorted_->deliver_waiting(worker, receiver_of(worker)); });
+}
+
 Duration Process::build() {
+  workers_->run([&](Worker worker) { rings_[worker] = LargeArray<std::int64_t>(ring_steps * ring_width_); });
+  if (is_sorted(setting_.host)) return build_sorted();
   const auto time_of = [](const auto& work) {
     const TimePoint start = Clock::now();
     work();
@@ -125,7 +181,6 @@ Duration Process::build() {
 }
 
 void Process::allocate() {
-  workers_->run([&](Worker worker) { rings_[worker] = LargeArray<std::int64_t>(ring_steps * ring_width_); });
   if (setting_.host == Host::own_order) {
     own_order_.emplace(exchange_);
     synapses_.emplace_back(workload_.connections());
@@ -149,13 +204,9 @@ void Process::place(const Batch& batch, std::span<Slot> slots) {
 
 void Process::store(const Batch& batch, std::span<Slot> slots) {
   Synapse* synapses = synapses_[own_order_ ? 0 : batch.type].data();
-  const std::uint32_t first_target = batch.thread / setting_.workers * workload_.targets_per_thread;
   for (std::size_t i = 0; i < slots.size(); ++i) {
     if (i + 96 < slots.size()) prefetch_to_write(synapses + slots[i + 96]);
-    const Contact contact = workload_.contact(batch.first + i);
-    synapses[slots[i]] = {contact.weight, static_cast<std::uint16_t>(first_target + contact.target),
-                          static_cast<std::uint8_t>(contact.delay),
-                          static_cast<std::uint8_t>(batch.thread % setting_.workers)};
+    synapses[slots[i]] = synapse_of(batch.thread, batch.first + i);
   }
 }
 
@@ -165,6 +216,8 @@ void Process::deliver(std::span<const Spike> spikes) {
     const LargeArray<Synapse>* synapses = synapses_.data();
     if (masked_rows_) {
       masked_rows_->deliver(worker, spikes, ring);
+    } else if (sorted_) {
+      sorted_->deliver(worker, receiver_of(worker));
     } else if (setting_.host == Host::split) {
       dispatcher_->deliver_split(
           worker,
@@ -231,6 +284,7 @@ Digest Process::expected_digest(const LargeArray<std::uint64_t>& step_factors) {
 
 std::size_t Process::extra_bytes() const {
   if (masked_rows_) return masked_rows_->bytes();
+  if (sorted_) return sorted_->bytes();
   return dispatcher_ ? dispatcher_->bytes() : own_order_ ? own_order_->bytes() : 0;
 }
 

@@ -6,6 +6,7 @@
 #include "masked_rows.hpp"
 #include "measure.hpp"
 #include "spikemux/dispatcher.hpp"
+#include "spikemux/sorted_dispatcher.hpp"
 
 namespace spikemux::bench {
 
@@ -22,6 +23,7 @@ class Process {
   /// `spikes` are those of all ranks. Only masked rows use them.
   void deliver(std::span<const Spike> spikes);
   void read_only();
+  void deliver_waiting();
   /// Takes the input of these steps out of the rings, as neurons would, and returns its digest.
   Digest consume(Interval interval);
   /// `step_factors` holds, by source, the sum of step_factor over its spikes.
@@ -32,6 +34,9 @@ class Process {
   /// Returns the longest time that a worker spent in `timed`.
   Duration for_each_batch(const std::function<void(const Batch&, std::span<Slot>)>& timed,
                           const std::function<void(const Batch&, std::span<Slot>)>& untimed = {});
+  Duration build_sorted();
+  Synapse synapse_of(Thread thread, std::uint64_t connection) const;
+  SortedDispatcher::Receive receiver_of(Worker worker);
   void allocate();
   void place(const Batch& batch, std::span<Slot> slots);
   void store(const Batch& batch, std::span<Slot> slots);
@@ -46,6 +51,7 @@ class Process {
   std::vector<LargeArray<Synapse>> synapses_;    // by type and slot; or one array, in the host's own order
   std::optional<Dispatcher> dispatcher_;
   std::optional<OwnOrderDispatcher<>> own_order_;
+  std::optional<SortedDispatcher> sorted_;  // `synapses_` is then by worker and type
   std::optional<MaskedRows> masked_rows_;
 };
 

@@ -8,6 +8,8 @@
 //   5. close()
 // count, place and deliver are called from inside the host's parallel region; the rest from outside it.
 //
+// A host that keeps each worker's synapses sorted by source calls index() and finish() in place of 1 and 2.
+//
 // In place of 4, the exchange can run beside the host's work. Each worker then calls contribute(), deliver()
 // and end_exchange() in every interval, with no barrier of the host's and without leaving its parallel
 // region.
@@ -39,6 +41,17 @@ enum class Sharing {
   by_source,  ///< Any one worker, which hands the delivery over to the owner.
 };
 
+/// Who decides where a synapse lies.
+enum class Storage {
+  by_slot,  ///< The library, in place().
+  /// The host, which has an array for each worker and type, sorted by source. A row's slots are places in
+  /// the reading worker's array, and rows have no ids. There is one thread for each worker.
+  sorted,
+};
+
+/// The source of the synapse at a place in such an array.
+using SourceOf = std::function<SourceId(Slot)>;
+
 struct ExchangeOptions {
   Placement placement;
   Thread threads = 1;
@@ -51,6 +64,7 @@ struct ExchangeOptions {
   std::uint32_t fewest_early_deliveries = 4096;
   /// Scales the time that Sharing::automatic assumes for a hand-over. 4 suits Dispatcher::deliver.
   double handover_cost = 1;
+  Storage storage = Storage::by_slot;
 };
 
 struct ExchangeStats {
@@ -116,6 +130,10 @@ class Exchange {
   /// The same connections again, in any order and batches. Those of one thread, type and source get
   /// ascending slots.
   void place(Thread thread, SynapseType type, std::span<const SourceId> sources, std::span<Slot> slots);
+  /// With Storage::sorted, in place of all those: tells of one of the worker's arrays. Called by that worker,
+  /// once for each type that it has. finish() and connect() then need no other worker, so one thread may call
+  /// them inside a parallel region.
+  void index(Worker worker, SynapseType type, Slot synapses, const SourceOf& source_of);
   void finish();
 
   /// Calls `visit` for the rows of `type` that hold synapses of `worker`'s targets, by ascending source.

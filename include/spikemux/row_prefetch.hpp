@@ -77,7 +77,22 @@ void for_each_prefetched(std::span<const AnyRow> rows, ArrayOf&& array_of, Use&&
   }
 }
 
-/// The same for rows of one array.
+/// The same for rows of a few synapses, or for synapses that lie in blocks. `locate(slot)` gives an address.
+template <std::invocable<Slot> Locate, class Use>
+void for_each_prefetched(std::span<const RowSpike> rows, Locate&& locate, Use&& use) {
+  constexpr std::size_t rows_ahead = 48;
+  const auto fetch = [&](const Row& row) {
+    prefetch(locate(row.first));
+    prefetch(locate(row.first + row.count - 1));
+  };
+  for (const Row& row : rows.first(std::min(rows.size(), rows_ahead))) fetch(row);
+  for (std::size_t i = 0; i < rows.size(); ++i) {
+    if (i + rows_ahead < rows.size()) fetch(rows[i + rows_ahead]);
+    use(rows[i]);
+  }
+}
+
+/// The same for longer rows of one array.
 template <class Use>
 void for_each_prefetched(std::span<const RowSpike> rows, SlotArray array, Use&& use) {
   for_each_prefetched<RowSpike>(

@@ -62,6 +62,8 @@ Dispatcher::Dispatcher(Exchange& exchange, Order order)
       types_(exchange.options().synapse_types),
       passes_(exchange.workers().size()),
       sorted_(exchange.workers().size()) {
+  if (exchange.options().storage == Storage::sorted)
+    throw UsageError("Storage::sorted needs a SortedDispatcher");
   for (SynapseType type = 0; type < types_.size(); ++type) {
     unplaced_ += exchange.slot_count(type);
     if (!shared_rows_) continue;

@@ -19,7 +19,7 @@ namespace {
 /// While frames are under way, a worker relays after about so many deliveries.
 constexpr std::uint64_t deliveries_between_polls = 16384;
 
-enum class Phase { counting, placing, finished, connected };
+enum class Phase { counting, indexing, placing, finished, connected };
 
 const ExchangeOptions& checked(const ExchangeOptions& options, const Communicator& communicator,
                                Worker workers) {
@@ -36,6 +36,13 @@ const ExchangeOptions& checked(const ExchangeOptions& options, const Communicato
   if (options.placement.processes() != communicator.size()) {
     throw UsageError(fmt::format("the placement is for {} processes, but the communicator has {}",
                                  options.placement.processes(), communicator.size()));
+  }
+  if (options.storage == Storage::sorted &&
+      (options.threads != workers || options.compression == Compression::off ||
+       options.sharing == Sharing::by_source)) {
+    throw UsageError(
+        "Storage::sorted needs one thread for each worker, and goes with neither Compression::off nor "
+        "Sharing::by_source");
   }
   return options;
 }
@@ -95,15 +102,26 @@ class Exchange::Impl {
       : communicator(its_communicator),
         workers(its_workers),
         options(checked(its_options, communicator, workers.size())),
-        router(communicator, options.placement),
-        builder(std::in_place, options, workers) {}
+        router(communicator, options.placement) {
+    if (options.storage == Storage::by_slot) {
+      builder.emplace(options, workers);
+    } else {
+      tables.workers = workers.size();
+      tables.sorted.emplace(options, workers.size());
+      phase = Phase::indexing;
+    }
+  }
 
   void require(bool in_order, const char* rule) const {
     if (!in_order) throw UsageError(rule);
   }
 
+  void require_slots() const {
+    require(options.storage == Storage::by_slot, "with Storage::sorted the host says where its synapses lie");
+  }
+
   void check_type(SynapseType type) const {
-    require(phase != Phase::counting, "slots and rows are known only after assign_slots()");
+    require(phase >= Phase::placing, "slots and rows are known only after assign_slots()");
     tables::check_id("synapse type", type, options.synapse_types);
   }
 
@@ -190,11 +208,13 @@ Exchange::Exchange(Communicator& communicator, Workers& workers, const ExchangeO
 Exchange::~Exchange() = default;
 
 void Exchange::count(Thread thread, SynapseType type, std::span<const SourceId> sources) {
+  impl_->require_slots();
   impl_->require(impl_->phase == Phase::counting, "count() must come before assign_slots()");
   impl_->builder->count(thread, type, sources);
 }
 
 void Exchange::assign_slots() {
+  impl_->require_slots();
   impl_->require(impl_->phase == Phase::counting, "assign_slots() may be called only once");
   impl_->tables = impl_->builder->assign_slots(impl_->stats);
   impl_->phase = Phase::placing;
@@ -225,11 +245,20 @@ void Exchange::place(Thread thread, SynapseType type, std::span<const SourceId> 
   impl_->builder->place(impl_->tables, thread, type, sources, slots);
 }
 
+void Exchange::index(Worker worker, SynapseType type, Slot synapses, const SourceOf& source_of) {
+  impl_->require(impl_->phase == Phase::indexing, "index() needs Storage::sorted, and comes before finish()");
+  impl_->tables.sorted->add(worker, type, synapses, source_of);
+}
+
 void Exchange::finish() {
   Impl& self = *impl_;
-  self.require(self.phase == Phase::placing, "finish() must come once, after assign_slots()");
-  self.builder->check_placed(self.tables);
-  self.builder.reset();
+  if (self.phase == Phase::indexing) {
+    self.tables.count_sorted(self.options.synapse_types);
+  } else {
+    self.require(self.phase == Phase::placing, "finish() must come once, after assign_slots()");
+    self.builder->check_placed(self.tables);
+    self.builder.reset();
+  }
   self.inbox = self.options.compression == Compression::off
                    ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
                    : make_compressed_inbox(self.tables, self.router, self.options, self.workers);
@@ -243,6 +272,7 @@ void Exchange::finish() {
 
 void Exchange::for_each_row(Worker worker, SynapseType type,
                             const std::function<void(const Row&)>& visit) const {
+  impl_->require_slots();
   impl_->check_type(type);
   impl_->check_worker(worker);
   impl_->tables.for_each_row(worker, type, visit);

@@ -20,7 +20,7 @@ class BroadcastInbox final : public CompressedInbox {
   void order(std::vector<Spike>& list, Reader& reader) const override {
     if (row_length_ >= long_row) {
       sort_by_step(list, reader);
-    } else if (row_length_ >= shortest_sorted_row && !std::ranges::is_sorted(list, {}, &Spike::source)) {
+    } else if (source_order_pays_ && !std::ranges::is_sorted(list, {}, &Spike::source)) {
       sort_by_source(list, reader);
     }
   }
@@ -60,6 +60,8 @@ class BroadcastInbox final : public CompressedInbox {
   static constexpr double long_row = 128;
 
   const double row_length_ = tables_.synapses_per_source() / tables_.workers;
+  /// Sorted tables are so small that spikes in their order share cache lines.
+  const bool source_order_pays_ = row_length_ >= shortest_sorted_row || tables_.sorted;
 };
 
 }  // namespace

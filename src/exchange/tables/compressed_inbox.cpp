@@ -16,7 +16,7 @@ constexpr std::size_t spikes_per_slice = 1024;
 /// So many spikes reach about enough rows to overlap their cache misses, and few enough for the cache.
 std::size_t spikes_per_lookup(const Tables& tables) {
   constexpr double rows_per_lookup = 256;
-  const double spikes = rows_per_lookup * static_cast<double>(tables.rows.size()) / tables.rows_per_source();
+  const double spikes = rows_per_lookup * static_cast<double>(tables.size()) / tables.rows_per_source();
   return static_cast<std::size_t>(std::clamp<double>(spikes, 16, SparseIndex::most_spikes));
 }
 
@@ -158,11 +158,9 @@ bool CompressedInbox::gather(Worker worker, Batcher& batcher) {
     ++reader.part;
     reader.claims = reader.slice = 0;
   }
-  const std::size_t table = tables_.table_of(worker);
   while (!unread.empty() && !batcher.full()) {
     const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup_));
-    tables_.indices[table].strips.find(spikes, reader.types, tables_.rows[table], batcher);
-    tables_.indices[table].sparse.find(spikes, reader.types, batcher);
+    tables_.find(worker, spikes, reader.types, batcher);
     unread = unread.subspan(spikes.size());
   }
   return true;

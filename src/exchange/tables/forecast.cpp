@@ -4,6 +4,7 @@
 
 #include "exchange/tables/batcher.hpp"
 #include "exchange/tables/costs.hpp"
+#include "exchange/tables/sorted_rows.hpp"
 #include "exchange/tables/sparse_index.hpp"
 #include "exchange/tables/target_table.hpp"
 
@@ -33,6 +34,11 @@ double chance_of_admission(const ExchangeOptions& options, const FanOut& fan_out
 /// One of `groups` tables, with its index.
 double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_outs, double groups) {
   double bytes = 0;
+  if (options.storage == Storage::sorted) {
+    for (const FanOut& fan_out : fan_outs)
+      bytes += SortedRows::bytes_for(fan_out.connections / groups, fan_out.sources);
+    return bytes;
+  }
   double packed_rows = 0;
   double range = 0;
   RowRecord largest{.type = std::max(options.synapse_types, 1U) - 1};
@@ -90,10 +96,11 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
   const Shape shape = shape_of(options, workers, fan_outs);
   const auto sources = static_cast<double>(options.placement.sources());
   const bool off = options.compression == Compression::off;
+  const bool sorted = options.storage == Storage::sorted;
   const bool counted_together = counts_per_process(options, workers);
 
   ExchangeForecast forecast;
-  forecast.sharing = off ? Sharing::by_target : options.sharing;
+  forecast.sharing = off || sorted ? Sharing::by_target : options.sharing;
   if (forecast.sharing == Sharing::automatic) {
     forecast.sharing = counted_together ? Sharing::by_source : cheaper_sharing(options, shape);
   }
@@ -103,13 +110,15 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
   const double counting_groups = off ? options.threads : counted_together ? 1 : busy_workers;
 
   forecast.rows = rows_of(fan_outs, groups);
-  forecast.setup_bytes = (options.threads + 2) * sources / 8;
-  for (const FanOut& fan_out : fan_outs) {
-    forecast.setup_bytes += counting_groups * tally_bytes(fan_out, counting_groups);
+  if (!sorted) {
+    forecast.setup_bytes = (options.threads + 2) * sources / 8;
+    for (const FanOut& fan_out : fan_outs)
+      forecast.setup_bytes += counting_groups * tally_bytes(fan_out, counting_groups);
   }
   forecast.table_bytes =
       off ? forecast.rows * uncompressed_row_bytes + 8 * sources / options.placement.processes()
           : groups * table_bytes(options, fan_outs, groups) + subscription_bytes(options, shape);
+  if (sorted) forecast.table_bytes += sources / 8;  // the wanted sources
 
   // The sender's half of those tables is made only when the tallies are gone.
   if (off) {

@@ -40,6 +40,29 @@ void merge_threads(const Tables& tables, Worker worker, SynapseType type,
 
 }  // namespace
 
+void Tables::count_sorted(SynapseType types) {
+  slot_counts.resize(types);
+  row_counts.resize(types);
+  for (Worker worker = 0; worker < workers; ++worker) {
+    for (const SortedRows& of_type : sorted->of(worker)) {
+      slot_counts[of_type.type()] += of_type.synapses();
+      row_counts[of_type.type()] += of_type.rows();
+    }
+  }
+  wanted_sources = sorted->wanted().size();
+}
+
+void Tables::find(Worker worker, std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const {
+  static_assert(SparseIndex::most_spikes <= SortedRows::most_spikes);
+  if (sorted) {
+    for (const SortedRows& of_type : sorted->of(worker)) of_type.find(spikes, batcher);
+    return;
+  }
+  const std::size_t table = table_of(worker);
+  indices[table].strips.find(spikes, types, rows[table], batcher);
+  indices[table].sparse.find(spikes, types, batcher);
+}
+
 double Tables::packed_row_bytes(std::size_t table) const {
   std::uint64_t packed = 0;
   std::size_t bytes = indices[table].sparse.bytes();
@@ -52,6 +75,10 @@ double Tables::packed_row_bytes(std::size_t table) const {
 
 SourceBitmap Tables::wanted(std::uint64_t sources, Workers& pool) const {
   SourceBitmap set(sources);
+  if (sorted) {
+    std::ranges::copy(sorted->wanted().words(), set.words().begin());
+    return set;
+  }
   for_each_index(pool, rows.size(), [&](std::size_t index) {
     for (const Section& section : rows[index].sections()) {
       rows[index].for_each_row(section, [&](const Row& row, bool) { set.insert_shared(row.source); });

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <numeric>
+#include <optional>
 #include <vector>
 
 #include "exchange/tables/row_table.hpp"
+#include "exchange/tables/sorted_tables.hpp"
 #include "exchange/tables/sparse_index.hpp"
 #include "exchange/tables/strip_index.hpp"
 
@@ -23,13 +25,15 @@ struct Tables {
   Grouping grouping = Grouping::per_worker;
   Worker workers = 1;
   std::vector<RowTable> rows;
-  std::vector<SourceIndex> indices;  ///< One for each table; none per thread, where senders name the rows.
-  std::vector<Slot> slot_counts;     ///< By type.
+  std::vector<SourceIndex> indices;    ///< One for each table; none per thread, where senders name the rows.
+  std::optional<SortedTables> sorted;  ///< In place of those two, with Storage::sorted.
+  std::vector<Slot> slot_counts;       ///< By type.
   std::vector<std::uint32_t> row_counts;
   std::uint64_t wanted_sources = 0;  ///< That have a row.
 
   bool hands_over() const { return grouping == Grouping::per_process && workers > 1; }
 
+  std::size_t size() const { return sorted ? workers : rows.size(); }
   std::size_t table_of(Thread thread) const {
     if (grouping == Grouping::per_process) return 0;
     return grouping == Grouping::per_thread ? thread : thread % workers;
@@ -42,12 +46,17 @@ struct Tables {
   double synapses_per_source() const { return per_source(slot_counts); }
 
   std::size_t bytes() const {
-    std::size_t total = 0;
+    std::size_t total = sorted ? sorted->bytes() : 0;
     for (const RowTable& table : rows) total += table.bytes();
     for (const SourceIndex& index : indices) total += index.strips.bytes() + index.sparse.bytes();
     return total;
   }
 
+  /// Fills in the counts from `sorted`.
+  void count_sorted(SynapseType types);
+  /// Adds the worker's rows of at most SparseIndex::most_spikes spikes. Only for tables that are not per
+  /// thread.
+  void find(Worker worker, std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const;
   /// The mean, with its share of the index. Only for tables that are not per thread.
   double packed_row_bytes(std::size_t table) const;
   /// The sources that have a row. Only for tables that are not per thread.
