@@ -9,6 +9,12 @@ inline void prefetch(const void* address) {
   asm volatile("");
 }
 
+/// For a line that is read once, and should push nothing out of the outer caches.
+inline void prefetch_once(const void* address) {
+  __builtin_prefetch(address, 0, 0);
+  asm volatile("");
+}
+
 /// Also takes the line away from other cores' caches.
 inline void prefetch_to_write(const void* address) {
 #if defined(__x86_64__)

@@ -17,14 +17,17 @@ TEST(BlockQueues, GiveBackAllThatWasAppendedInAnyChunk) {
   std::vector<std::vector<Cell>> expected(blocks);
   Cell next = 0;
   for (std::uint32_t round = 0; round < 2 * blocks; ++round) {
-    for (const Cell end = next + 200'000 + round; next < end; ++next) {
+    for (const Cell end = next + 270'000 + round; next < end; ++next) {
       const auto block = static_cast<std::uint32_t>(mix(next) % blocks);
       ASSERT_TRUE(queues.has_room(1));
-      queues.append(block, {next, 1});
+      queues.append(block, {70'000 + next % 65'536, static_cast<float>(next)});
       expected[block].push_back(next);
     }
     std::vector<Cell> found;
-    queues.for_each(round % blocks, [&](Delivery delivery) { found.push_back(delivery.cell); });
+    queues.for_each(round % blocks, 70'000, [&](Cell cell, float weight) {
+      found.push_back(static_cast<Cell>(weight));
+      EXPECT_EQ(cell, found.back() % 65'536);
+    });
     queues.clear(round % blocks);
     std::sort(found.begin(), found.end());
     EXPECT_TRUE(found == std::exchange(expected[round % blocks], {})) << "round " << round;

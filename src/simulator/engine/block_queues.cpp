@@ -14,7 +14,7 @@ namespace {
 constexpr std::size_t cached_chunks = (2 << 20) / BlockQueues::chunk_bytes;
 
 /// Unlike plain stores, these neither read the lines that they fill nor take room in the caches.
-void stream_chunk(const Delivery* from, Delivery* to) {
+void stream_chunk(const std::byte* from, std::byte* to) {
 #if defined(__x86_64__)
   const auto* source = reinterpret_cast<const __m128i*>(from);
   auto* target = reinterpret_cast<__m128i*>(to);
@@ -23,7 +23,7 @@ void stream_chunk(const Delivery* from, Delivery* to) {
     _mm_stream_si128(target + i, _mm_load_si128(source + i));
   }
 #else
-  std::copy_n(from, BlockQueues::chunk_size, to);
+  std::copy_n(from, BlockQueues::chunk_bytes, to);
 #endif
 }
 
@@ -32,10 +32,10 @@ void stream_chunk(const Delivery* from, Delivery* to) {
 // The extra chunks also make the pool large enough to be mapped, and so aligned to pages.
 BlockQueues::BlockQueues(std::uint32_t blocks, std::size_t capacity_bytes)
     : tails_(blocks), spare_chunks_(capacity_bytes / chunk_bytes + most_at_once) {
-  chunks_ = LargeArray<Delivery>(spare_chunks_ * chunk_size + write_ahead);
+  chunks_ = LargeArray<std::byte>(spare_chunks_ * chunk_bytes + write_ahead);
 }
 
-Delivery* BlockQueues::extend(std::uint32_t block) {
+std::byte* BlockQueues::extend(std::uint32_t block) {
   if (free_ == no_chunk) {
     free_ = static_cast<std::uint32_t>(next_.size());
     next_.push_back(no_chunk);
@@ -45,12 +45,12 @@ Delivery* BlockQueues::extend(std::uint32_t block) {
   --spare_chunks_;
   if (full == no_chunk || next_.size() <= cached_chunks) {
     free_ = std::exchange(next_[chunk], full);
-    return &chunks_[chunk * chunk_size];
+    return &chunks_[chunk * chunk_bytes];
   }
   // The full chunk is in the cache, so it is the better one to fill again.
-  stream_chunk(start_of(full), &chunks_[chunk * chunk_size]);
+  stream_chunk(start_of(full), &chunks_[chunk * chunk_bytes]);
   free_ = std::exchange(next_[chunk], std::exchange(next_[full], chunk));
-  return &chunks_[full * chunk_size];
+  return &chunks_[full * chunk_bytes];
 }
 
 void BlockQueues::clear(std::uint32_t block) {

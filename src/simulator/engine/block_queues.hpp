@@ -1,6 +1,7 @@
 // A queue of deliveries for each block of pending input, all drawing on one bounded pool of chunks.
 #pragma once
 
+#include <cstring>
 #include <vector>
 
 #include "simulator/engine/input_geometry.hpp"
@@ -17,7 +18,8 @@ struct Delivery {
 class BlockQueues {
  public:
   static constexpr std::size_t chunk_bytes = 4096;
-  static constexpr std::size_t chunk_size = chunk_bytes / sizeof(Delivery);
+  /// A weight and the low half of its cell, since a block has fewer than 2^16.
+  static constexpr std::size_t entry_bytes = sizeof(float) + sizeof(std::uint16_t);
   /// Empty queues always have room for so many.
   static constexpr std::size_t most_at_once = 512;
 
@@ -28,31 +30,38 @@ class BlockQueues {
   bool has_room(std::size_t deliveries) const { return deliveries <= spare_chunks_; }
 
   void append(std::uint32_t block, Delivery delivery) {
-    Delivery*& tail = tails_[block];
-    Delivery* at = tail;
+    std::byte*& tail = tails_[block];
+    std::byte* at = tail;
     if (reinterpret_cast<std::uintptr_t>(at) % chunk_bytes == 0) [[unlikely]]
-      at = extend(block);
-    *at = delivery;
-    tail = at + 1;
+      at = extend(block) + first_entry;
+    tail = at + entry_bytes;
+    *reinterpret_cast<Entry*>(at) = {delivery.weight, static_cast<std::uint16_t>(delivery.cell)};
     prefetch_to_write(at + write_ahead);
   }
 
   bool empty(std::uint32_t block) const { return tails_[block] == nullptr; }
 
-  /// In no particular order.
+  /// Calls visit(cell, weight) in no particular order, with cells counted from the block's `first`.
   template <class Visit>
-  void for_each(std::uint32_t block, Visit visit) const {
-    const Delivery* end = tails_[block];
+  void for_each(std::uint32_t block, Cell first, Visit visit) const {
+    const auto visit_at = [&](const std::byte* at) {
+      const auto& entry = *reinterpret_cast<const Entry*>(at);
+      visit(static_cast<std::uint16_t>(entry.cell - first), float{entry.weight});
+    };
+    constexpr std::ptrdiff_t group_bytes = 10 * entry_bytes;  // nearly a cache line
+    const std::byte* end = tails_[block];
     for (std::uint32_t chunk = last_chunk(block); chunk != no_chunk;) {
-      const Delivery* at = start_of(chunk);
+      const std::byte* at = start_of(chunk) + first_entry;
       chunk = next_[chunk];
-      const Delivery* following = chunk == no_chunk ? at : start_of(chunk);
-      for (const Delivery* ahead = following; end - at >= line_size; at += line_size, ahead += line_size) {
+      const std::byte* following = chunk == no_chunk ? at : start_of(chunk);
+      for (const std::byte* ahead = following; end - at >= group_bytes;
+           at += group_bytes, ahead += group_bytes) {
         prefetch(ahead);
-        for (std::ptrdiff_t i = 0; i < line_size; ++i) visit(at[i]);
+#pragma GCC unroll 10
+        for (std::ptrdiff_t i = 0; i < group_bytes; i += entry_bytes) visit_at(at + i);
       }
-      for (; at != end; ++at) visit(*at);
-      end = following + chunk_size;
+      for (; at != end; at += entry_bytes) visit_at(at);
+      end = following + chunk_bytes;
     }
   }
 
@@ -62,19 +71,27 @@ class BlockQueues {
 
  private:
   static constexpr std::uint32_t no_chunk = ~0U;
-  static constexpr std::ptrdiff_t line_size = 64 / sizeof(Delivery);
-  static constexpr std::ptrdiff_t write_ahead = 4 * line_size;
+  /// A chunk's last entry ends with it.
+  static constexpr std::size_t first_entry = chunk_bytes % entry_bytes;
+  static constexpr std::ptrdiff_t write_ahead = 192;
 
-  Delivery* extend(std::uint32_t block);
-  const Delivery* start_of(std::uint32_t chunk) const { return chunks_.data() + chunk * chunk_size; }
+  struct [[gnu::packed]] Entry {
+    float weight;
+    std::uint16_t cell;
+  };
+  static_assert(sizeof(Entry) == entry_bytes);
+
+  /// Returns the start of the queue's new chunk.
+  std::byte* extend(std::uint32_t block);
+  const std::byte* start_of(std::uint32_t chunk) const { return chunks_.data() + chunk * chunk_bytes; }
   std::uint32_t last_chunk(std::uint32_t block) const {
     return empty(block) ? no_chunk
-                        : static_cast<std::uint32_t>((tails_[block] - 1 - chunks_.data()) / chunk_size);
+                        : static_cast<std::uint32_t>((tails_[block] - 1 - chunks_.data()) / chunk_bytes);
   }
 
   // A queue is a list of aligned chunks, the unfinished one first, so its tail's bits show when that is full.
-  LargeArray<Delivery> chunks_;
-  std::vector<Delivery*> tails_;     // by block; null if its queue is empty
+  LargeArray<std::byte> chunks_;
+  std::vector<std::byte*> tails_;    // by block; null if its queue is empty
   std::vector<std::uint32_t> next_;  // by chunk used so far: the next in its queue, or the next free one
   std::uint32_t free_ = no_chunk;    // most recently used first, since that one is still in the cache
   std::size_t spare_chunks_ = 0;

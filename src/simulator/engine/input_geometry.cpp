@@ -12,7 +12,7 @@ namespace spikemux::sim {
 namespace {
 
 constexpr Step longest_window = 64;
-constexpr std::uint32_t cells_per_block = 32768;  // 256 KiB, before padding
+constexpr std::uint32_t cells_per_block = 32768;  // 256 KiB; with padding, still fewer than the queues' 2^16
 constexpr std::uint32_t cells_per_line = 8;
 
 unsigned bits_for(std::uint32_t values) { return std::bit_width(std::max(values, 1U) - 1); }

@@ -64,9 +64,9 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const double scratch = planes * sizeof(double) * geometry.block_cells();
   const double started_chunks = std::min<double>(queued / 2, geometry.blocks()) / 2;
   const double parts = grid.has_doubles() ? 3 : 1;
-  const double queues = parts * queued * sizeof(Delivery) + started_chunks * BlockQueues::chunk_bytes;
-  return static_cast<double>(large_array_footprint(ring.steps * ring.step_bytes(geometry.neurons))) +
-         scratch + std::min(queues, queue_allowance * plane) +
+  const double queues = parts * queued * BlockQueues::entry_bytes + started_chunks * BlockQueues::chunk_bytes;
+  return static_cast<double>(large_array_footprint(ring.bytes(geometry.neurons))) + scratch +
+         std::min(queues, queue_allowance * plane) +
          (queues >= queue_allowance * plane || folds_doubles(geometry, grid) ? planes * plane : 0);
 }
 
@@ -154,11 +154,11 @@ void PendingInput::add(std::span<const Delivery> deliveries) {
 void PendingInput::add_queue(std::uint32_t block, Sums sums) const {
   const Cell first = block * geometry_.block_cells();
   if (planes_ == 1) {
-    queues_.for_each(block, [=](Delivery delivery) { sums.cells[delivery.cell - first] += delivery.weight; });
+    queues_.for_each(block, first, [sums](Cell cell, float weight) { sums.cells[cell] += weight; });
     return;
   }
-  queues_.for_each(block, [sums, first, &grid = grid_](Delivery delivery) {
-    grid.add(delivery.weight, sums.cells + (delivery.cell - first), sums.plane_stride);
+  queues_.for_each(block, first, [sums, &grid = grid_](Cell cell, float weight) {
+    grid.add(weight, sums.cells + cell, sums.plane_stride);
   });
 }
 

@@ -8,9 +8,10 @@
 namespace spikemux::sim {
 namespace {
 
-/// A batch of so many synapses is prefetched in one go, while the one before is at work. Each row needs a
-/// page of its own to be found, and only prefetches that follow each other closely share that wait.
-constexpr std::size_t batch_synapses = 1024;
+/// A batch of so many synapses is prefetched in one go, two batches ahead. Each row needs a page of its own
+/// to be found, and only prefetches that follow each other closely share that wait. But the processor stalls
+/// on more lines than it can have under way.
+constexpr std::size_t batch_synapses = 384;
 
 /// Reading a piece beyond its estimate costs a cache miss, so the estimate has this many deviations to spare.
 constexpr float margin = 1.5;
@@ -33,11 +34,11 @@ void prefetch_pieces(const SynapseStore& store, std::span<const RowSpike> rows, 
     const std::byte* at = records + row.first * record_bytes;
     std::size_t bytes = DeliveryBatch::bytes_read(*likely++, record_bytes);
     for (; bytes > 256; bytes -= 256, at += 256) {
-      for (std::size_t line = 0; line < 4; ++line) prefetch(at + 64 * line);
+      for (std::size_t line = 0; line < 4; ++line) prefetch_once(at + 64 * line);
     }
     // Some of these hit the same line, which costs less than a branch that nothing can predict.
-    for (std::size_t quarter = 0; quarter < 4; ++quarter) prefetch(at + bytes * quarter / 4);
-    prefetch(at + bytes - 1);
+    for (std::size_t quarter = 0; quarter < 4; ++quarter) prefetch_once(at + bytes * quarter / 4);
+    prefetch_once(at + bytes - 1);
   }
 }
 
@@ -84,6 +85,7 @@ std::span<const RowSpike> RowReader::read(const SynapseStore& store, const Input
   };
   std::size_t rests = 0;
   std::size_t end = prefetch_batch(0);
+  std::size_t next_end = prefetch_batch(end);
   for (std::size_t first = 0; first < rows.size();) {
     std::span<const RowSpike> pieces = rows.subspan(first, end - first);
     if (whole) {
@@ -93,7 +95,7 @@ std::span<const RowSpike> RowReader::read(const SynapseStore& store, const Input
       rests += cut(pieces, &likely_[first], pieces_.data(), &rests_[rests]);
       pieces = std::span(pieces_).first(pieces.size());
     }
-    first = std::exchange(end, prefetch_batch(end));
+    first = std::exchange(end, std::exchange(next_end, prefetch_batch(next_end)));
     take(pieces, batch_);
   }
   return std::span(rests_).first(rests);

@@ -95,7 +95,7 @@ SumRing::SumRing(const InputGeometry& geometry, RingShape shape)
 }
 
 void SumRing::clear() {
-  const std::size_t cells = std::size_t{2} * sign_cells_ * shape_.steps;
+  const std::size_t cells = shape_.bytes(geometry_.neurons) / shape_.cell_bytes();
   counts_ = LargeArray<std::uint32_t>(holds_doubles() ? 0 : cells);
   doubles_ = LargeArray<double>(holds_doubles() ? cells : 0);
 }

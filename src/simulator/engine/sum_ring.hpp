@@ -25,6 +25,12 @@ struct RingShape {
   /// cache sets.
   static std::uint32_t sign_cells(std::uint32_t neurons) { return ((neurons + 31) / 16 | 1) * 16; }
   std::size_t step_bytes(std::uint32_t neurons) const { return 2 * cell_bytes() * sign_cells(neurons); }
+  /// Deliveries hit all of a ring's pages all the time, so all but a small one are made to get a huge page.
+  std::size_t bytes(std::uint32_t neurons) const {
+    constexpr std::size_t gets_huge_page = 1 << 20;
+    const std::size_t used = steps * step_bytes(neurons);
+    return used < gets_huge_page / 2 ? used : std::max(used, gets_huge_page);
+  }
 };
 
 class SumRing {
