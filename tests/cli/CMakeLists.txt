@@ -19,9 +19,12 @@ foreach(file ${files})
   file(STRINGS ${file} definitions REGEX "^def test_")
   foreach(definition ${definitions})
     string(REGEX MATCH "^def test_([a-z0-9_]+)" matched ${definition})
-    add_test(NAME ${group}.${CMAKE_MATCH_1}
+    set(name ${group}.${CMAKE_MATCH_1})
+    add_test(NAME ${name}
              COMMAND ${SPIKEMUX_TEST_PYTHON} -m pytest -q -p no:cacheprovider ${file}::test_${CMAKE_MATCH_1})
-    set_tests_properties(${group}.${CMAKE_MATCH_1} PROPERTIES LABELS cli TIMEOUT 900 COST 10
-                                                               ENVIRONMENT "${environment}")
+    set_tests_properties(${name} PROPERTIES LABELS cli TIMEOUT 900 COST 10 ENVIRONMENT "${environment}")
+    if(name MATCHES "nest_cases")
+      set_tests_properties(${name} PROPERTIES COST 200)
+    endif()
   endforeach()
 endforeach()
