@@ -58,7 +58,10 @@ void compare_options(const ExchangeOptions& options, Communicator& communicator)
   }};
   // The largest complement is the smallest value's, so one reduction gives both extremes.
   std::vector<std::uint64_t> values;
-  for (const auto& setting : settings) values.insert(values.end(), {setting.second, ~setting.second});
+  for (const auto& setting : settings) {
+    values.push_back(setting.second);
+    values.push_back(~setting.second);
+  }
   const std::vector<std::uint64_t> largest = all_reduce(communicator, Channel::main, values, Reduction::max);
   for (std::size_t i = 0; i < settings.size(); ++i) {
     if (largest[2 * i] == ~largest[2 * i + 1]) continue;
