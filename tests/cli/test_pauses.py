@@ -3,6 +3,7 @@
 import random
 import re
 import signal
+import socket
 import time
 
 import pytest
@@ -161,3 +162,22 @@ def test_a_warning_to_all_of_a_machine_waits_for_a_missing_rank(lab):
     send(paused, signal.SIGCONT)
     assert [run.end() for run in runs] == [3, 3]
     assert lab.report()["last_saved_step"] == lab.report()["last_step"]
+
+
+@pytest.mark.parametrize("udp", ["open", "blocked"])
+def test_the_ranks_behind_paused_leaders_find_each_other(lab, udp):
+    cluster = Cluster(lab, 2)
+    if udp == "blocked":
+        for port in range(cluster.ports[1] + 1, cluster.ports[1] + 4):  # those of the second machine's ranks
+            lab.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
+    runs = cluster.start_endless(6)
+    if udp == "blocked":
+        runs[0].when_logged("answers no UDP datagram")
+    leaders = [run.status()["pids"][0] for run in runs]
+    send(leaders, signal.SIGSTOP)
+    for run in runs:
+        check_standstill(run, [0, 3])
+    send(leaders, signal.SIGCONT)
+    runs[0].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
