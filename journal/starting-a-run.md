@@ -10,7 +10,9 @@ would need a way across. A forked rank inherits the parsed model, the secret, it
 The price is that the launcher may never have a second thread, and the TCP transport resolves names on one. So the
 launcher meets the others before it forks, destroys that transport, and leaves later questions to one more child.
 
-## Launchers gossip
+## Launchers gossiped
+
+Up to 0.2.1. [A roll call](generations.md) has since taken its place.
 
 On `resume`, any one machine may have no manifest or an old one, the first machine too, and the others may be running or
 starting. Three designs were weighed; only the last was built.

@@ -1,0 +1,51 @@
+# Going on without a machine
+
+## The problem
+
+A machine that was lost for good ended the run, although its neighbour held its checkpoint. Going on without it means
+deciding who takes part, and two halves of a cut network must never both decide that they do.
+
+## Where it is decided
+
+| Place | For | Against |
+| --- | --- | --- |
+| The communicator shrinks | The survivors could keep their wiring | Every rank number, plan and table in the library would become changeable, and the evicted neurons need new wiring anyway. |
+| **The launchers agree, and start new ranks** | The library learns nothing new: it is a `resume` on fewer machines. Ranks of another generation fail the transport's handshake. | All wiring is built anew. |
+
+## How it is decided
+
+The first sketch was Paxos among the launchers: two rounds, and promises on disk. It is not needed, because a generation
+runs only when *all* its machines are in it. So the ranks' joining is the second round, and the rule is local to each
+machine: a majority of the last generation that ran, and of each that it has entered since. This is dynamic voting, in
+`src/launch/agreement/generation.cpp`.
+
+The gossip of [0.2.1](starting-a-run.md) could not carry it. Up to seven machines formed a bare ring, which two missing ones
+split, and only host 0 could settle. One roll call now serves the start, a machine's return and an eviction. Its price is what
+the gossip had avoided, a link from the leader to every machine:
+
+| Simulated machines | Cards from the mean machine, and the busiest: start | Eviction after 5 s | Late by, s: last machine, first |
+| ---: | ---: | ---: | ---: |
+| 256 | 32; 3,400 | 65; 8,400 | 0.5, 1.0 |
+| 1,000 | 33; 13,500 | 63; 31,800 | 0.6, 1.0 |
+
+(`generation_simulation large N`; the ranks there notice a silence at once.) Nothing is sent while the run goes on. Widening the
+leader's calls step by step, as a search for a lower host must, had cost 1 s more. A machine without the model now asks
+the leader first, so many empty machines get large edge files more slowly than from their neighbours.
+
+The code did not shrink. The gossip and the meeting had 488 lines. The roll call, the meeting and what they carry have about 1,100.
+
+## What failed
+
+- **A vote outlived its disk.** A machine with an empty disk was given no vote from the start. But a leader could count a
+  machine, which then ran in a rival generation, lost its disk, and followed the old proposal as a newcomer. Two of the first
+  100,000 seeds found that, and none of 200,000 new ones after the mend.
+- **The next command met the last one.** On 64 machines, a script began its next run while one slow launcher was still seeing
+  its ranks off. All took that one's options, and refused their own. A launcher that has a report and waits for nobody is now mute.
+- **A machine whose ranks hung waited for ever,** if the others finished before it heard that their generation had run.
+
+## Choices
+
+- **No recomputing after an eviction.** If two neighbours are cut off, one holds the only copy of the other's state. The run
+  could go back to step 0 unasked, over a cut that may heal in a minute. It fails instead, and stays resumable.
+- **Not built: wiring the next generation during the wait.** It would hide the build wherever `--evict-after` is longer than that,
+  for twice the memory, and with no calibration. The build is long only on machines of one or a few cores.
