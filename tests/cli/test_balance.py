@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from cluster import Cluster
-from lab import ENDLESS, MODEL, Lab, send
+from lab import ENDLESS, MODEL, SANITIZED, Lab, send
 
 UNEVEN = MODEL.with_name("uneven.toml")
 
@@ -12,12 +12,14 @@ UNEVEN = MODEL.with_name("uneven.toml")
 def test_a_slow_machine_gets_less_and_a_restarted_rank_takes_over_its_share(
     lab: Lab, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    model = lab.path / UNEVEN.name
+    model.write_text(UNEVEN.read_text().replace("8000", "800" if SANITIZED else "8000"))
     cluster = Cluster(lab, 2)
     options = (*ENDLESS, "--threads", 1, "--checkpoint-every", 150)
     with monkeypatch.context() as environment:
         environment.setenv("SPIKEMUX_VECTORS", "off")
-        slow = cluster.run(1, *options, model=UNEVEN)
-    fast = cluster.run(0, *options, model=UNEVEN)
+        slow = cluster.run(1, *options, model=model)
+    fast = cluster.run(0, *options, model=model)
     fast.when_logged("moving neurons")
     send(slow.when_saved_again()["pids"], signal.SIGKILL)
     slow.when_logged("starting it again")
@@ -29,4 +31,4 @@ def test_a_slow_machine_gets_less_and_a_restarted_rank_takes_over_its_share(
     assert (report["first_step"], report["recoveries"]) == (0, 1)
     duration = lab.soon()
     assert [run.end() for run in [cluster.resume(machine, *duration) for machine in cluster.all]] == [0, 0]
-    lab.check(model=UNEVEN)
+    lab.check(model=model)
