@@ -65,6 +65,15 @@ Populations of 4 pay for setting up two loops where there was one, and for looki
 | Two vectors side by side | 0.77 | 1.12 |
 | Philox in a loop of its own, tails searched within a vector, and no loop over a single step | 0.76 | 0.96 |
 
+In a whole run, delivery drives the state out of the caches between two updates, which the benchmark does not show. The kernel's time
+in `perf`, as a multiple of Philox's in the same run, on 4 to 6 workers of a busy machine (medians of five):
+
+| | `cortex_500k_fanout`, 15,625 neurons a worker | `microcircuit` |
+| --- | ---: | ---: |
+| As above | 6.2 (4.3–6.3) | 5.3 (4.0–6.8) |
+| State prefetched 32 neurons ahead | 4.7 (4.5–5.1) | 4.5 (3.6–4.8) |
+| And a kernel for each kind of cell, in place of a branch in each step | 4.2 (4.0–4.9) | 3.7 (3.5–4.5) |
+
 ## What failed
 
 - Large means first had a scalar binary search: 44 ns at a mean of 5,000. Gathers made it ten times faster.

@@ -141,6 +141,7 @@ class NeuronGroup::Impl {
 
   void update(Part& part, Interval interval, const InputRows& input, const TileOutput& output,
               std::vector<Sample>& samples) {
+    part.tile.prefetch_start();
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);

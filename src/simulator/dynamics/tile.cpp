@@ -77,9 +77,19 @@ HWY_INLINE auto take_cells(T* cells, std::size_t used, bool prefetches) {
   return hn::IfThenElseZero(hn::FirstN(cell_d, used), values);
 }
 
+/// What a kernel is compiled for. The first two are the usual cases: a drive with nothing but counts, and one
+/// kind of cells from the network.
+enum class Input { counts_and_doubles, counts_and_units, any };
+
+template <Input kind>
+HWY_INLINE bool has_units(const InputRows& rows) {
+  return kind == Input::any ? rows.excitatory_units != nullptr : kind == Input::counts_and_units;
+}
+
+template <Input kind>
 HWY_INLINE void take_input(const InputRows& rows, std::ptrdiff_t cell, std::size_t used, bool prefetches,
                            V& excitatory, V& inhibitory) {
-  if (rows.excitatory_units == nullptr) {
+  if (!has_units<kind>(rows)) {
     excitatory = take_cells(rows.excitatory + cell, used, prefetches);
     inhibitory = take_cells(rows.inhibitory + cell, used, prefetches);
     return;
@@ -148,9 +158,10 @@ class Events {
 };
 
 /// Takes some vectors of neurons through all steps, with their state in registers. Each has `used` neurons.
-template <class Model, bool any_drive, std::size_t vectors, class C>
+template <class Model, Input kind, std::size_t vectors, class C>
 HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const TileInput& input,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
+  constexpr bool any_drive = kind == Input::any;
   double* state = tile_state + Tile::state_index(Model::variables, first_neuron, 0);
   const auto state_of = [state](std::size_t vector, std::size_t index) {
     return state + Tile::state_index(Model::variables, vector * lanes, index);
@@ -163,6 +174,14 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const
       x[vector][index] = hn::Load(d, state_of(vector, index));
   }
 
+  // Between two updates, delivery usually drives the state out of the core's caches.
+  if (first_neuron % max_doubles == 0) {
+    const double* later = state + Tile::state_index(Model::variables, Tile::prefetched_neurons, 0);
+    constexpr std::size_t size = padded(vectors * lanes) * Model::variables;
+#pragma GCC unroll 16
+    for (std::size_t i = 0; i < size; i += max_doubles) prefetch(later + i);
+  }
+
   const V limit = hn::Set(d, input.network.limit);
   std::size_t row = 0;
   do {
@@ -172,8 +191,9 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const
       const std::size_t first = first_neuron + vector * lanes;
       const VectorCoefficients<C> c = {coefficients, first};
       V network_excitatory, network_inhibitory;
-      take_input(input.network, input.rows[row].offset + first, used, vector == 0 || input.network.unit == 0,
-                 network_excitatory, network_inhibitory);
+      take_input<kind>(input.network, input.rows[row].offset + first, used,
+                       vector == 0 || !has_units<kind>(input.network), network_excitatory,
+                       network_inhibitory);
       V excitatory = network_excitatory, inhibitory = network_inhibitory;
       add_drive<any_drive>(input.drive, row, first, excitatory, inhibitory);
       const V bias = any_drive && input.drive.current != nullptr
@@ -208,7 +228,7 @@ HWY_NOINLINE void stop_decays(Tile& tile) {
   }
 }
 
-template <class Model, template <class> class C, bool any_drive>
+template <class Model, template <class> class C, Input kind>
 void advance_neurons(Tile& tile, const TileInput& shared_input, const TileOutput& output) {
   if (static_cast<Step>(shared_input.rows[0].step) % decay_stop_steps == 0) stop_decays(tile);
   // Copies cannot alias the stores, so they stay in registers.
@@ -223,12 +243,12 @@ void advance_neurons(Tile& tile, const TileInput& shared_input, const TileOutput
     const StepRow row = input.rows[0];
     one_step.rows = {&row, 1};
     for (; first + lanes <= size; first += lanes)
-      advance_vectors<Model, any_drive, 1>(c, state, one_step, first, lanes, events);
+      advance_vectors<Model, kind, 1>(c, state, one_step, first, lanes, events);
   }
   for (; first + together * lanes <= size; first += together * lanes)
-    advance_vectors<Model, any_drive, together>(c, state, input, first, lanes, events);
+    advance_vectors<Model, kind, together>(c, state, input, first, lanes, events);
   for (; first < size; first += lanes)
-    advance_vectors<Model, any_drive, 1>(c, state, input, first, std::min(lanes, size - first), events);
+    advance_vectors<Model, kind, 1>(c, state, input, first, std::min(lanes, size - first), events);
   events.report(input.rows, output);
 }
 
@@ -240,7 +260,7 @@ void advance_parrots(Tile& tile, const TileInput& shared_input, const TileOutput
     for (std::size_t first = 0; first < size; first += lanes) {
       const std::size_t used = std::min(lanes, size - first);
       V count, ignored;
-      take_input(input.network, offset + first, used, false, count, ignored);
+      take_input<Input::any>(input.network, offset + first, used, false, count, ignored);
       add_drive<true>(input.drive, row, first, count, ignored);
       if (HWY_LIKELY(hn::AllTrue(d, hn::Eq(count, hn::Zero(d))))) continue;
       const Mask allowed = hn::Le(count, hn::Set(d, max_multiplicity));
@@ -257,6 +277,13 @@ void advance_parrots(Tile& tile, const TileInput& shared_input, const TileOutput
   }
 }
 
+template <class Model>
+void advance_usual_neurons(Tile& tile, const TileInput& input, const TileOutput& output) {
+  if (has_units<Input::any>(input.network))
+    return advance_neurons<Model, SharedCoefficients, Input::counts_and_units>(tile, input, output);
+  advance_neurons<Model, SharedCoefficients, Input::counts_and_doubles>(tile, input, output);
+}
+
 struct Kernels {
   TileKernel only_counts;  ///< For shared coefficients and a drive that has nothing else: the usual case.
   TileKernel shared;
@@ -264,9 +291,9 @@ struct Kernels {
 };
 
 template <class Model>
-constexpr Kernels kernels_of = {advance_neurons<Model, SharedCoefficients, false>,
-                                advance_neurons<Model, SharedCoefficients, true>,
-                                advance_neurons<Model, VaryingCoefficients, true>};
+constexpr Kernels kernels_of = {advance_usual_neurons<Model>,
+                                advance_neurons<Model, SharedCoefficients, Input::any>,
+                                advance_neurons<Model, VaryingCoefficients, Input::any>};
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 

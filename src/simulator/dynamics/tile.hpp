@@ -5,6 +5,7 @@
 #include "simulator/dynamics/input_rows.hpp"
 #include "simulator/dynamics/tile_values.hpp"
 #include "simulator/neurons/neuron_model.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
@@ -27,6 +28,14 @@ struct Tile {
                        : at(neuron, what.variable);
   }
   std::size_t bytes() const;
+
+  /// A kernel asks for the state of the neurons so far ahead ...
+  static constexpr std::size_t prefetched_neurons = 32;
+  /// ... and this for that of the first.
+  void prefetch_start() const {
+    const std::size_t end = std::min(state.size(), prefetched_neurons * model->variables);
+    for (std::size_t i = 0; i < end; i += max_doubles) prefetch(&state[i]);
+  }
 
   const NeuronModel* model;
   std::size_t size;
