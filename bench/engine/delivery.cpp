@@ -1,7 +1,7 @@
 // Times one worker's way from rows of static synapses to its neurons' input, in the engine's own way and in
-// those that lost to it. All must give the same input.
+// those that lost to it, and a host's through InputSums. All must give the same input.
 //
-//   bench_delivery MODEL WORKERS RATE_HZ [STEPS [WAY]]
+//   bench_delivery MODEL WORKERS RATE_HZ [STEPS [WAY...]]
 //
 // It builds the share of one of WORKERS workers, and fires random sources. Run a copy on every core to
 // include the contest for the last-level cache.
@@ -10,6 +10,7 @@
 #include <random>
 #include <utility>
 
+#include "host_delivery.hpp"
 #include "simulator/engine/deliverer.hpp"
 #include "simulator/model/model_file.hpp"
 #include "support/local_network.hpp"
@@ -22,11 +23,13 @@ using Clock = std::chrono::steady_clock;
 struct Way {
   std::string_view name;
   DeliveryLimits limits;
+  bool by_host = false;
 };
 
 constexpr double never = std::numeric_limits<double>::infinity();
 constexpr std::array ways = {
     Way{"default", {}},
+    Way{"host", {}, true},
     Way{"two-pieces", {.fewest_synapses_per_neuron = 0}},
     Way{"many-pieces", {.largest_ring_bytes = 2 << 20, .fewest_synapses_per_neuron = 0}},
     Way{"rest-queued",
@@ -61,8 +64,22 @@ Digest consume(const InputRows& rows, Interval steps, std::size_t neurons) {
   return sum;
 }
 
+/// The same for a host's sums, of the neurons from `first` on. `steps` has an element for each step.
+Digest consume(std::span<const InputSums::Arrived> steps, std::uint32_t first, std::size_t neurons) {
+  std::uint64_t sum = 0;
+  for (const InputSums::Arrived arrived : steps) {
+    for (std::size_t i = 0; i < neurons; ++i)
+      sum += std::bit_cast<std::uint64_t>(arrived.excitatory(first + i)) ^ i;
+    sum *= 3;
+    for (std::size_t i = 0; i < neurons; ++i)
+      sum += std::bit_cast<std::uint64_t>(arrived.inhibitory(first + i)) ^ i;
+    sum *= 3;
+  }
+  return sum;
+}
+
 /// Prints the times, and returns a digest of the input.
-Digest measure(Network& network, double rate_hz, Step steps) {
+Digest measure(Network& network, Host* host, double rate_hz, Step steps) {
   const Model& model = network.model();
   const InputGeometry& geometry = network.geometry();
   const std::span<const SourceId> neurons = network.share().neurons();
@@ -90,17 +107,19 @@ Digest measure(Network& network, double rate_hz, Step steps) {
   Digest digest = 0;
   for (Step first = 1; first < steps; first += model.interval_steps) {
     const Interval interval{first, first + model.interval_steps - 1};
-    time(taking, [&] {
+    const auto consume_all = [&](std::span<const InputSums::Arrived> arrived) {
       Digest sum = 0;
       for (std::size_t at = 0; at < neurons.size(); at += geometry.tile_size()) {
         for (Interval part{0, first - 1}; part.last < interval.last;) {
           part = geometry.part_of_window(part.last + 1, interval.last);
-          sum += consume(input.take(part, at >> geometry.tile_bits, neurons), part,
-                         std::min<std::size_t>(geometry.tile_size(), neurons.size() - at));
+          const std::size_t size = std::min<std::size_t>(geometry.tile_size(), neurons.size() - at);
+          sum += host != nullptr ? consume(arrived.subspan(part.first - first, part.steps()), at, size)
+                                 : consume(input.take(part, at >> geometry.tile_bits, neurons), part, size);
         }
       }
       digest = mix(digest + sum);
-    });
+    };
+    time(taking, [&] { host != nullptr ? host->sums().take(interval, consume_all) : consume_all({}); });
     input.advance_to(interval.last);
     time(later, [&] {
       while (deliverer.catch_up(out)) continue;
@@ -113,9 +132,10 @@ Digest measure(Network& network, double rate_hz, Step steps) {
       }
       time(urgent, [&] {
         constexpr std::size_t rows_per_batch = 256;  // as the exchange gives them
-        for (std::size_t at = 0; at < spikes.size(); at += rows_per_batch)
-          deliverer.read(type, std::span(spikes).subspan(at, std::min(rows_per_batch, spikes.size() - at)),
-                         out);
+        for (std::size_t at = 0; at < spikes.size(); at += rows_per_batch) {
+          const auto batch = std::span(spikes).subspan(at, std::min(rows_per_batch, spikes.size() - at));
+          host != nullptr ? host->read(type, batch) : deliverer.read(type, batch, out);
+        }
       });
     }
   }
@@ -129,7 +149,8 @@ Digest measure(Network& network, double rate_hz, Step steps) {
   return digest;
 }
 
-void run(const Model& model, Rank parts, double rate_hz, Step steps, std::string_view only) {
+void run(const Model& model, Rank parts, double rate_hz, Step steps,
+         const std::vector<std::string_view>& only) {
   test::LocalNetwork others(test::make_machines(parts, parts));
   const auto transport = others.attach(0);
   const auto scheduler = make_system_scheduler();
@@ -137,11 +158,12 @@ void run(const Model& model, Rank parts, double rate_hz, Step steps, std::string
   Communicator communicator(*transport, *scheduler, {});
   std::optional<Digest> expected;
   for (const Way& way : ways) {
-    if (!only.empty() && way.name != only) continue;
+    if (!only.empty() && std::ranges::find(only, way.name) == only.end()) continue;
     const TimePoint start = Clock::now();
     Network network(model, communicator, *workers, {.delivery = way.limits});
     fmt::print("{:<12} built in {:.2f} s; ", way.name, to_seconds(Clock::now() - start));
-    const Digest digest = measure(network, rate_hz, steps);
+    const auto host = way.by_host ? std::make_unique<Host>(network) : nullptr;
+    const Digest digest = measure(network, host.get(), rate_hz, steps);
     if (expected.value_or(digest) != digest) throw Error("that gave different input");
     expected = digest;
   }
@@ -151,10 +173,9 @@ void run(const Model& model, Rank parts, double rate_hz, Step steps, std::string
 }  // namespace spikemux::sim
 
 int main(int argc, char** argv) try {
-  if (argc < 4 || argc > 6)
-    throw spikemux::InputError("usage: bench_delivery MODEL WORKERS RATE_HZ [STEPS [WAY]]");
+  if (argc < 4) throw spikemux::InputError("usage: bench_delivery MODEL WORKERS RATE_HZ [STEPS [WAY...]]");
   spikemux::sim::run(spikemux::sim::load_model(argv[1]), std::stoul(argv[2]), std::stod(argv[3]),
-                     argc > 4 ? std::stoul(argv[4]) : 3000, argc > 5 ? argv[5] : "");
+                     argc > 4 ? std::stoul(argv[4]) : 3000, {argv + std::min(argc, 5), argv + argc});
   return 0;
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -17,12 +17,6 @@ namespace {
 // Sizes are exponents of two here.
 constexpr int double_digits = 53;
 constexpr int float_digits = 24;
-constexpr int finest_quantum = -126;  ///< The smallest normal float32.
-constexpr int highest_limit = 127;
-
-/// So many large weights fit in one sum, or `volleys` times all of a neuron's synapses if that is more.
-constexpr double large_weights = 0x1p16;
-constexpr double volleys = 4;
 /// Room for plastic weights to grow and to shrink.
 constexpr int plastic_room = 4;
 
@@ -33,7 +27,7 @@ struct Needs {
   double large = 0;    ///< An effective weight that few exceed.
   double largest = 0;  ///< One that none does, but by learning.
   double small = 0;
-  int quantum = highest_limit;
+  int quantum = SumGrid::highest_limit;
 };
 
 /// A bound that 99.9% of the draws keep, or `largest`. An unbounded tail need not fit 2^16 times.
@@ -87,7 +81,8 @@ Needs needs_of(const Model& model, const Projection& projection, const Projectio
 double indegree_of(const Projection& projection, const ProjectionBounds& bounds) {
   const double mean = bounds.expected_connections / projection.targets.size;
   if (projection.rule != Rule::from_file) return mean;
-  return std::max(mean, std::min<double>(bounds.expected_connections, projection.sources.size) / volleys);
+  return std::max(mean,
+                  std::min<double>(bounds.expected_connections, projection.sources.size) / SumGrid::volleys);
 }
 
 /// What the model asks of the grid.
@@ -96,7 +91,7 @@ struct Demand {
   double deliveries = 0;  ///< ... with so many terms.
   const Projection* large = nullptr;
   Needs of_large;
-  int quantum = highest_limit;
+  int quantum = SumGrid::highest_limit;
 };
 
 Demand demand_of(const Model& model) {
@@ -115,9 +110,10 @@ Demand demand_of(const Model& model) {
       if (model.populations[p].model->counts_spikes || needs.largest == 0) continue;
       sums[p] += indegree * needs.large;
       synapses[p] += indegree;
-      demand.sum =
-          std::max({demand.sum, volleys * sums[p], large_weights * needs.large, volleys * needs.largest});
-      demand.deliveries = std::max({demand.deliveries, volleys * synapses[p], large_weights});
+      demand.sum = std::max({demand.sum, SumGrid::volleys * sums[p], SumGrid::large_weights * needs.large,
+                             SumGrid::volleys * needs.largest});
+      demand.deliveries =
+          std::max({demand.deliveries, SumGrid::volleys * synapses[p], SumGrid::large_weights});
       if (needs.large > demand.of_large.large) {
         demand.large = &projection;
         demand.of_large = needs;
@@ -130,7 +126,7 @@ Demand demand_of(const Model& model) {
 
 /// The quantum that keeps all digits of the weights that stay doubles.
 int quantum_of_doubles(const Model& model) {
-  int quantum = highest_limit;
+  int quantum = SumGrid::highest_limit;
   for (const Projection& projection : model.projections) {
     const bool is_static = !has_trace(model.synapse_types[projection.type]);
     for (const auto& [population, signs] : projection.given) {
@@ -139,45 +135,24 @@ int quantum_of_doubles(const Model& model) {
       quantum = std::min(quantum, exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room));
     }
   }
-  return std::max(quantum, finest_quantum);
+  return std::max(quantum, SumGrid::finest_quantum);
 }
 
 }  // namespace
 
 InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
   const Demand demand = demand_of(model);
-  if (demand.large == nullptr) {
-    make_planes(0, 0, 1);
-    return;
-  }
-  if (!(demand.sum < std::ldexp(1.0, highest_limit))) {
+  if (demand.large == nullptr) return;
+  if (!(demand.sum < std::ldexp(1.0, SumGrid::highest_limit))) {
     throw InputError(fmt::format("{}: weights of {:.3g} are too large to be summed", demand.large->origin,
                                  demand.of_large.largest));
   }
-  // Digits to spare go half to the limit and half to precision.
-  const int coarse = std::max(exponent_above(demand.sum) - double_digits, finest_quantum);
-  const int fine = std::max(demand.quantum, finest_quantum);
-  const int widest = std::max(1, double_digits - exponent_above(demand.deliveries));
-  const int spare = fine >= coarse ? fine - coarse : std::max(0, widest - (coarse - fine));
-  // With two planes, a third way to spend them is on more terms in the second.
-  const int share = spare / (fine >= coarse ? 2 : 3);
-  const int first = std::min(coarse + share, highest_limit - double_digits);
-  make_planes(first, fine >= coarse ? first : std::max(fine - share, finest_quantum), widest);
-  float_quantum_ = quanta_.back();
-  provide_for_doubles(model, widest);
+  sums_ = SumGrid(demand.sum, demand.deliveries, demand.quantum);
+  float_quantum_ = sums_.quanta().back();
+  provide_for_doubles(model);
 }
 
-/// The exponents of the first and the last quantum, and the largest step from one to the next.
-void InputGrid::make_planes(int first, int last, int widest) {
-  quanta_.clear();
-  for (int exponent = first; exponent > last; exponent -= widest)
-    quanta_.push_back(std::ldexp(1.0, exponent));
-  quanta_.push_back(std::ldexp(1.0, last));
-  inverse_quanta_.clear();
-  for (const double quantum : quanta_) inverse_quanta_.push_back(1 / quantum);
-}
-
-void InputGrid::provide_for_doubles(const Model& model, int widest) {
+void InputGrid::provide_for_doubles(const Model& model) {
   std::set<std::size_t> populations;
   for (const Projection& projection : model.projections) {
     for (const auto& [population, signs] : projection.given) {
@@ -185,10 +160,9 @@ void InputGrid::provide_for_doubles(const Model& model, int widest) {
     }
   }
   if (populations.empty()) return;
-  const int first = std::ilogb(quanta_.front());
-  const int last = std::min(quantum_of_doubles(model), std::ilogb(quanta_.back()));
+  const int last = std::min(quantum_of_doubles(model), std::ilogb(sums_.quanta().back()));
 
-  bool counts = planes() == 1 && first - last <= widest;
+  bool counts = planes() == 1 && sums_.reaches_with_two_planes(last);
   for (const std::size_t population : populations) {
     const auto doubles = counts ? uniform_doubles(model, population) : std::nullopt;
     counts = doubles.has_value();
@@ -197,13 +171,13 @@ void InputGrid::provide_for_doubles(const Model& model, int widest) {
     for (std::size_t sign = 0; counts && sign < 2; ++sign) {
       if ((*doubles)[sign] == 0) continue;
       const double delivered = effective((*doubles)[sign]);
-      const double fine = std::fmod((*doubles)[sign], quanta_.front());
+      const double fine = std::fmod((*doubles)[sign], sums_.quanta().front());
       exact_targets_.back().counted.signs[sign] = {1 / delivered, (*doubles)[sign] - fine - delivered, fine};
     }
   }
   if (counts) return;
   for (ExactTarget& target : exact_targets_) target.counted = {};
-  make_planes(first, last, widest);
+  sums_.refine(last);
   has_any_doubles_ = true;
   for (const Projection& projection : model.projections) {
     if (sim::has_doubles(projection)) has_doubles_[projection.type] = true;

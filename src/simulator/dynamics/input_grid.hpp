@@ -1,11 +1,7 @@
-// Makes the sum of a neuron's inputs independent of their order.
+// A model's SumGrid, which makes the sum of a neuron's inputs independent of their order.
 //
-// An effective weight is a float32 that is a multiple of a power of two, the quantum. Doubles add such
-// numbers exactly up to 2^53 quanta. Excitation and inhibition are summed apart, so a sum only grows, and
-// its last value shows whether it ever left that range. The grid depends on the model alone.
-//
-// Where the weights have more digits between them than that, a sum is kept in several planes, each with a
-// finer quantum than the one before. A weight's digits are dealt out to the planes, which all stay exact.
+// An effective weight is a float32 that is a multiple of the grid's quantum. Excitation and inhibition are
+// summed apart. The grid depends on the model alone.
 #pragma once
 
 #include <array>
@@ -15,6 +11,7 @@
 #include "simulator/dynamics/counted_weights.hpp"
 #include "simulator/model/model.hpp"
 #include "spikemux/row.hpp"
+#include "spikemux/sum_grid.hpp"
 
 namespace spikemux::sim {
 
@@ -27,8 +24,8 @@ class InputGrid {
   /// Throws InputError if the weights are too large.
   explicit InputGrid(const Model& model);
 
-  std::size_t planes() const { return quanta_.size(); }
-  double limit() const { return quanta_.front() * 0x1p53; }
+  std::size_t planes() const { return sums_.planes(); }
+  double limit() const { return sums_.limit(); }
   double quantum() const { return float_quantum_; }
 
   /// Rounds to float32, then to the nearest multiple of the quantum, but never to zero. NaN becomes
@@ -46,11 +43,7 @@ class InputGrid {
   bool has_doubles() const { return has_any_doubles_; }
   /// What effective() is for the others: rounds to the last plane's quantum, which is fine enough for the
   /// given ones.
-  double effective_double(double weight) const {
-    if (!(std::abs(weight) < limit())) return infinity;
-    const double quanta = weight * inverse_quanta_.back();
-    return std::abs(quanta) < 0x1p52 ? std::nearbyint(quanta) * quanta_.back() : weight;
-  }
+  double effective_double(double weight) const { return sums_.round(weight); }
 
   /// For synapses whose `given` double is not 0, effective_double() of factor * value; for the others,
   /// `effective`.
@@ -58,17 +51,7 @@ class InputGrid {
                      const float* effective, double* weights) const;
 
   /// Adds an effective weight, or some of its digits, to a sum whose planes lie `stride` apart.
-  void add(double weight, double* sum, std::size_t stride) const {
-    for (std::size_t plane = 0; plane + 1 < quanta_.size(); ++plane, sum += stride) {
-      const double quanta = weight * inverse_quanta_[plane];  // cut off by a cast: std::trunc is a call
-      const double part = std::abs(quanta) < 0x1p52
-                              ? static_cast<double>(static_cast<std::int64_t>(quanta)) * quanta_[plane]
-                              : weight;
-      *sum += part;
-      weight -= part;
-    }
-    *sum += weight;
-  }
+  void add(double weight, double* sum, std::size_t stride) const { sums_.add(weight, sum, stride); }
 
   /// The same for many, each into its cell of `sums`. It overwrites the weights.
   void add(std::span<double> weights, const std::uint32_t* cells, double* sums, std::size_t stride) const;
@@ -87,12 +70,10 @@ class InputGrid {
     CountedWeights counted = {};  ///< Used if there is one plane.
   };
 
-  void make_planes(int first, int last, int widest);
-  void provide_for_doubles(const Model& model, int widest);
+  void provide_for_doubles(const Model& model);
 
+  SumGrid sums_;
   double float_quantum_ = 1;
-  std::vector<double> quanta_;  // by plane
-  std::vector<double> inverse_quanta_;
   bool has_any_doubles_ = false;
   std::vector<bool> has_doubles_;           // by type
   std::vector<ExactTarget> exact_targets_;  // ascending

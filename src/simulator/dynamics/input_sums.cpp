@@ -48,24 +48,6 @@ void take_parts(std::span<double> weights, double quantum, double* parts) {
   });
 }
 
-/// The parts in a plane have the sum's sign, so there, too, the last value shows whether it stayed exact.
-void add_planes(std::span<const double> quanta, std::size_t count, double* sums, std::size_t stride) {
-  for_all_lanes(count, [=](auto d, std::size_t i) HWY_ATTR {
-    auto total = hn::LoadU(d, sums + i);
-    auto lost = hn::Zero(d);  // what the additions round away, so that the total is rounded only at the end
-    for (std::size_t plane = 1; plane < quanta.size(); ++plane) {
-      const auto part = hn::LoadU(d, sums + plane * stride + i);
-      hn::StoreU(hn::Zero(d), d, sums + plane * stride + i);
-      const auto sum = total + part;
-      const auto taken = sum - total;
-      lost = lost + ((total - (sum - taken)) + (part - taken));
-      total = hn::IfThenElse(hn::Lt(hn::Abs(part), hn::Set(d, quanta[plane] * 0x1p53)), sum,
-                             hn::Set(d, not_exact));
-    }
-    hn::StoreU(total + lost, d, sums + i);
-  });
-}
-
 /// Within a plane, sums of opposite sign add exactly.
 void cancel_signs(double quantum, std::size_t count, double* excitatory, double* inhibitory) {
   for_all_lanes(count, [=](auto d, std::size_t i) HWY_ATTR {
@@ -103,14 +85,13 @@ namespace spikemux::sim {
 
 HWY_EXPORT(round_to_last_plane);
 HWY_EXPORT(take_parts);
-HWY_EXPORT(add_planes);
 HWY_EXPORT(cancel_signs);
 HWY_EXPORT(add_counted);
 
 void InputGrid::round_doubles(std::span<const double> given, const double* values, double factor,
                               const float* effective, double* weights) const {
   HWY_DYNAMIC_DISPATCH(round_to_last_plane)
-  (given, values, factor, effective, quanta_.back(), limit(), weights);
+  (given, values, factor, effective, sums_.quanta().back(), limit(), weights);
 }
 
 void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, double* sums,
@@ -120,7 +101,7 @@ void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, doubl
     const std::span<double> some = weights.subspan(first, std::min(parts.size(), weights.size() - first));
     for (std::size_t plane = 0; plane < planes(); ++plane) {
       const bool is_last = plane + 1 == planes();
-      if (!is_last) HWY_DYNAMIC_DISPATCH(take_parts)(some, quanta_[plane], parts.data());
+      if (!is_last) HWY_DYNAMIC_DISPATCH(take_parts)(some, sums_.quanta()[plane], parts.data());
       const double* terms = is_last ? some.data() : parts.data();
       double* plane_sums = sums + plane * stride;
       for (std::size_t i = 0; i < some.size(); ++i) plane_sums[cells[first + i]] += terms[i];
@@ -144,12 +125,10 @@ void InputGrid::add_up(std::span<const SourceId> neurons, double* excitatory, do
       HWY_DYNAMIC_DISPATCH(add_counted)(target->counted, limit(), count, up, down);
       continue;
     }
-    for (std::size_t plane = 0; plane < planes(); ++plane)
-      HWY_DYNAMIC_DISPATCH(cancel_signs)(quanta_[plane], count, up + plane * stride, down + plane * stride);
+    for (std::size_t plane = 0; plane < planes(); ++plane) HWY_DYNAMIC_DISPATCH(cancel_signs)
+    (sums_.quanta()[plane], count, up + plane * stride, down + plane * stride);
   }
-  if (planes() == 1) return;
-  for (double* sums : {excitatory, inhibitory})
-    HWY_DYNAMIC_DISPATCH(add_planes)(quanta_, neurons.size(), sums, stride);
+  for (double* sums : {excitatory, inhibitory}) sums_.add_up(sums, neurons.size(), stride);
 }
 
 }  // namespace spikemux::sim

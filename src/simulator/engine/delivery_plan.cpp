@@ -6,9 +6,6 @@
 namespace spikemux::sim {
 namespace {
 
-/// The largest weight is below 2^29 units, so at most one in eight deliveries makes a 32-bit sum carry.
-constexpr int weight_digits = 29;
-constexpr int float_digits = 24;
 /// Learning weights may fall to this share of the small ones before they have digits below the unit.
 constexpr double learning_room = 0.5;
 
@@ -31,9 +28,7 @@ double unit_for(const Model& model, const InputGrid& grid, std::span<const TypeB
     largest = std::max(largest, 1.0);
   }
   if (largest == 0 || !std::isfinite(small)) return 0;
-  const double unit = std::max(grid.quantum(), std::ldexp(1.0, std::ilogb(largest) + 1 - weight_digits));
-  const double finest_digit = std::max(grid.quantum(), std::ldexp(1.0, std::ilogb(small) + 1 - float_digits));
-  return unit <= finest_digit && unit <= 0x1p90 ? unit : 0;
+  return SumCells::unit_for(small, largest, grid.quantum());
 }
 
 }  // namespace

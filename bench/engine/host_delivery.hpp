@@ -1,0 +1,63 @@
+// A host with plain synapses of its own, which adds their input through spikemux::InputSums.
+#pragma once
+
+#include <vector>
+
+#include "simulator/engine/delivery_batch.hpp"
+#include "simulator/engine/network.hpp"
+#include "spikemux/input_sums.hpp"
+#include "spikemux/row_prefetch.hpp"
+
+namespace spikemux::sim {
+
+class Host {
+ public:
+  /// Copies the network's synapses.
+  explicit Host(Network& network) : sums_(copy_synapses(network)) {}
+
+  InputSums& sums() { return sums_; }
+
+  void read(SynapseType type, std::span<const RowSpike> rows) {
+    const Synapse* synapses = synapses_[type].data();
+    for_each_prefetched(rows, SlotArray(synapses), [&](const RowSpike row) {
+      sums_.add(std::span(synapses + row.first, row.count), [step = row.step](const Synapse& synapse) {
+        return InputSums::Input{synapse.target, step + synapse.delay, synapse.weight};
+      });
+    });
+  }
+
+ private:
+  struct Synapse {
+    float weight;
+    std::uint16_t target;
+    std::uint16_t delay;
+  };
+
+  InputSums copy_synapses(Network& network) {
+    const InputGeometry& geometry = network.geometry();
+    if (geometry.neurons >> 16 != 0 || geometry.max_delay >> 16 != 0)
+      throw InputError("too many neurons or too long a delay for the host's synapses");
+    WeightBounds bounds{.small = infinity,
+                        .indegree = static_cast<double>(network.synapses()) / geometry.neurons};
+    DeliveryBatch batch;
+    for (SynapseType type = 0; type < network.stores().size(); ++type) {
+      LargeArray<Synapse>& synapses = synapses_.emplace_back(network.exchange().slot_count(type));
+      network.exchange().for_each_row(0, type, [&](const Row& row) {
+        batch.unpack(network.stores()[type], std::array{RowSpike{row}});
+        for (std::uint32_t i = 0; i < row.count; ++i) {
+          const float weight = batch.weights[i];
+          synapses[row.first + i] = {weight, static_cast<std::uint16_t>(geometry.index(batch.addresses[i])),
+                                     static_cast<std::uint16_t>(geometry.delay(batch.addresses[i]))};
+          if (weight != 0) bounds.small = std::min<double>(bounds.small, std::abs(weight));
+          bounds.large = std::max<double>(bounds.large, std::abs(weight));
+        }
+      });
+    }
+    return {geometry.neurons, geometry.max_delay, bounds};
+  }
+
+  std::vector<LargeArray<Synapse>> synapses_;  // by type
+  InputSums sums_;
+};
+
+}  // namespace spikemux::sim
