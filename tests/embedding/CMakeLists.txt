@@ -10,10 +10,12 @@ set_tests_properties(embedding.subdirectory PROPERTIES LABELS embedding TIMEOUT 
 find_package(OpenMP QUIET COMPONENTS CXX)
 if(SPIKEMUX_MPI AND OpenMP_CXX_FOUND)
   # Built here too, with the project's warnings and for its linters.
-  add_executable(example_izhikevich ${PROJECT_SOURCE_DIR}/examples/embedding/izhikevich.cpp)
-  spikemux_set_flags(example_izhikevich)
-  target_link_libraries(example_izhikevich PRIVATE spikemux::checkpoint spikemux::transport spikemux::mpi
-                                                   OpenMP::OpenMP_CXX)
+  foreach(host izhikevich one_region)
+    add_executable(example_${host} ${PROJECT_SOURCE_DIR}/examples/embedding/${host}.cpp)
+    spikemux_set_flags(example_${host})
+    target_link_libraries(example_${host} PRIVATE spikemux::checkpoint spikemux::transport spikemux::mpi
+                                                  OpenMP::OpenMP_CXX)
+  endforeach()
   add_test(NAME embedding.installed
            COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/installed.sh ${host_tools} ${PROJECT_BINARY_DIR} ${MPIEXEC_EXECUTABLE})
   set_tests_properties(embedding.installed PROPERTIES LABELS embedding TIMEOUT 600 COST 100)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Installs the package, builds the example host against it elsewhere, and checks that neither the layout, nor
-# the compression, nor a kill and a resume change its record or one bit of its neurons.
+# Installs the package, builds the example hosts against it elsewhere, and checks that neither the layout, nor
+# the compression, nor a kill and a resume, nor deadlines change their records or one bit of their neurons.
 set -euo pipefail
 cmake=$1 compiler=$2 source=$3 build=$4 mpiexec=$5
 scratch=$(mktemp -d)
@@ -15,7 +15,7 @@ export OMP_WAIT_POLICY=passive # there may be more threads than cores
 cp -r "$source/examples/embedding" host
 "$cmake" -S host -B host/build -DCMAKE_BUILD_TYPE=Release -DCMAKE_PREFIX_PATH="$scratch/prefix" \
   -DCMAKE_CXX_COMPILER="$compiler" >/dev/null
-"$cmake" --build host/build
+"$cmake" --build host/build --parallel 2
 
 # simulate PROCESSES THREADS FOLDER STEPS COMPRESSION. Each rank notes its process id.
 simulate() {
@@ -58,3 +58,16 @@ for layout in 1x1 2x4 3x7; do
   done
 done
 echo "All 11 runs of $steps steps gave the $expected"
+
+# one_region LAYOUT WAY. The run ends inside an interval.
+one_region() { OMP_NUM_THREADS=${1#*x} "$mpiexec" -n "${1%x*}" host/build/one_region 2000 "$2"; }
+expected=$(one_region 1x1 at-once | grep '^record')
+read -r _ spikes _ <<<"$expected"
+((spikes > 2000)) || fail "The second host hardly fires: $expected"
+for run in "1x1 deadline" "2x4 deadline" "3x7 deadline" "3x7 at-once"; do
+  one_region "${run% *}" "${run#* }" >one_region.log
+  grep -qxF "$expected" one_region.log || fail "$run: $(cat one_region.log), not $expected"
+  waited=$(sed -n 's/^rows that waited: //p' one_region.log)
+  [[ $run == *deadline ]] && ((waited > 0)) || [[ $run == *at-once && $waited == 0 ]] || fail "$run: $waited rows waited"
+done
+echo "All 5 runs of the second host gave the $expected"
