@@ -25,6 +25,7 @@ constexpr std::size_t lines_per_fetch = 8;
 /// Makes the round that follows the one of `size` pairings at `start`, and returns its size. Sets the ages.
 HWY_NOINLINE std::size_t walk_back(StdpWork& work, std::size_t start, std::size_t size) {
   Rounds& rounds = work.rounds;
+  rounds.make_room_for(start + 2 * whole_vectors(size) + lanes);
   const double* weights = &rounds.weights[start];
   const double* gains = &rounds.gains[start];
   std::int64_t* ages = &rounds.ages[start];

@@ -57,7 +57,6 @@ void StdpRule::start(const StdpSynapse& parameters, std::span<const StdpRow> row
   work.horizon = stdp_horizon(parameters, step_ms_);
   work.looked_up = work.depressed = {.row = rows.data()};
 
-  // Only what is written takes memory, and few synapses reach the later rounds.
   std::size_t lanes = max_doubles;
   for (const StdpRow& row : rows) lanes += padded(row.weights.size());
   make_room(work.traces, lanes);
@@ -65,11 +64,7 @@ void StdpRule::start(const StdpSynapse& parameters, std::span<const StdpRow> row
   make_room(work.exponents, lanes);
   make_room(work.searches, lanes);
   make_room(work.rounds.walks, lanes);
-  const std::size_t pairings = (Rounds::most + 1) * lanes;
-  make_room(work.rounds.weights, pairings);
-  make_room(work.rounds.gains, pairings);
-  make_room(work.rounds.ages, pairings);
-  make_room(work.rounds.have_more, pairings);
+  work.rounds.make_room_for(lanes);
 }
 
 void StdpRule::depress(std::size_t rows, float* copy) {

@@ -10,6 +10,15 @@
 
 namespace spikemux::sim {
 
+/// Keeps the contents.
+template <class T>
+void make_room(LargeArray<T>& array, std::size_t size) {
+  if (size <= array.size()) return;
+  LargeArray<T> larger(size + size / 2, RaggedEnd::small_pages);
+  std::ranges::copy(array, larger.begin());
+  array = std::move(larger);
+}
+
 /// A synapse's place on its walk back through the recent spikes. The high half is the origin. The low half is
 /// the spike's word in the history's `recent`, plus `walk_bit`. That bit puts the low half above any step, so
 /// one comparison of 64 bits tells whether a step in another number's high half is after the origin.
@@ -27,6 +36,13 @@ struct Rounds {
   LargeArray<std::int64_t> ages;       ///< The low half: steps from the origin to the spike.
   LargeArray<std::uint8_t> have_more;  ///< For each vector: the lanes that are also in the next round.
   LargeArray<Walk> walks;              ///< Only of the newest round.
+
+  void make_room_for(std::size_t pairings) {
+    make_room(weights, pairings);
+    make_room(gains, pairings);
+    make_room(ages, pairings);
+    make_room(have_more, pairings);
+  }
 };
 
 /// A synapse's pairings that the recent spikes do not cover. They come before any in the rounds.
@@ -86,11 +102,5 @@ struct StdpWork {
     if (next != end) chains.push_back({weight, gain, origin, next, end});
   }
 };
-
-/// Does not keep the contents.
-template <class T>
-void make_room(LargeArray<T>& array, std::size_t size) {
-  if (size > array.size()) array = LargeArray<T>(size + size / 4, RaggedEnd::small_pages);
-}
 
 }  // namespace spikemux::sim
