@@ -2,64 +2,124 @@
 
 ## The problem
 
-`cortex_62k_stdp` makes 2.6e9 plastic deliveries per second of model time. Each needs its target's recent spikes, a
+`cortex_62k_stdp` and `hpc_56k` make 3e9 plastic deliveries per second of model time. Each needs its target's recent spikes, a
 decayed trace, and on average one potentiation with a power of the weight. A synapse's potentiations are a serial
-chain: mostly 0 to 2 links, but 14 on average onto the 85 Hz neurons. The budget was 6 ns per delivery, the aim 4.
+chain: mostly 0 to 2 links, but 14 on average onto the 85 Hz neurons. In 0.2.1 such a delivery cost four static ones.
+Every weight must keep its bits, so the arithmetic is given.
 
-## What was measured
+## The roofline
 
-`bench_dynamics --benchmark_filter=transmit`, rows of 275 synapses in calls of 4,400 or more, on a 3 GHz AMD EPYC
-with AVX-512. The machine was shared, and a busy one is about 1.5 times slower, so the table has the best of nine
-or more runs, or the typical figure where marked.
+| For one plastic delivery | Needs | Which takes at least |
+| --- | --- | --- |
+| Memory | 10 bytes read and 8 written: 0.16 lines | 2.1 ns at machine A's 4.8 GB/s a core; 3.7 if writes count too |
+| Address translation | 2 to 4 pages a row of 35 or 280 synapses | Page walks, nested in a virtual machine, that even a prefetch waits for |
+| Arithmetic | 63 vector operations a potentiation, 25 for the target's trace, 20 to depress and round | 1.4 ns with AVX-512 and 2.8 with AVX2, at the 3.1 operations a cycle that a probe reached at 3.25 GHz |
+| Moving data | One line of the target's spikes, one cell of the ring, and packing | About as many instructions again |
 
-| Design | ns per synapse |
-| --- | ---: |
-| Scalar look-up in one cache line per target, scalar queue, vector `exp` and `log` | 18 to 23 |
-| Vector look-up and queue, with Highway's `Compress` | 68 |
-| The same with an own table of permutations | 10.5 |
-| That with four `exp` side by side and GCC's scheduling pass | 10.1 |
-| Look-ups that span rows, and short polynomials to base 2 (without the row above) | 6.1 |
-| Comparison masks stored as they are, and counted in vectors: **chosen** | 5.6 (typically 6.7; 9 with all cores busy) |
-| That with AVX-512's compress instruction | 7.2 |
-| Rounds of 64, compaction in a loop of its own, or fetching fused with `log` | no change |
+Where two threads share a core, the last two rows double. That is so on the Zen 3 machine, going by its speeds: there every
+loop's time follows its number of instructions. The counts are from the source and the disassembly; the virtual machines have
+no performance counters.
 
-| Synapses in a row, rows in a call | 275, 1 | 40, 200 | 40, 1 | 4, 1000 | 1, 1000 | 1, 1 |
-| --- | ---: | ---: | ---: | ---: | ---: | ---: |
-| ns per synapse | 6.4 | 5.5 | 11 | 7.5 | 17 | 101 |
+## The kernel
 
-Two losing designs are in `bench/dynamics/stdp_alternatives.cpp` of commit `75f5a52`, rewritten with today's polynomials and checked bit for bit
-against the winner. On a loaded machine the winner took 5.7 ns, the scalar look-up and queue 31, and a kernel without any vectors 40.
-Only for a lone synapse is the last one the fastest: 54 ns against 98.
+A *pairing* is a synapse and one spike of its target. The table has a probe's ns a synapse, for 4,400 synapses a batch in
+rows of 275, all in the cache. It ran on a loaded Zen 5, on each core in turn: nearly the best of 3,200 times, and the median.
 
-That is why `transmit` takes many rows. With AVX2 the main case took 17 ns while all cores were busy.
+| Design | AVX-512 | AVX2 |
+| --- | ---: | ---: |
+| 0.2.1: search for the first pairing, queue, scatter each result. From `bench_dynamics`, whose busy targets add about 0.3; the best is from an idle machine. | 5.6, 10.0 | |
+| Walk back from the newest spike into ever shorter rounds, then unpack forwards | 4.6, 6.6 | |
+| That with four vectors interleaved by GCC's scheduling pass (`e289dc5`) | 4.2, 6.2 | 6.0, 9.8 |
+| Three numbers a pairing instead of four, and long chains apart: **chosen** | 3.8, 5.8 | 5.5, 8.5 |
+| That where rows of one step share a table of their targets: **chosen for one delay** | 3.3, 5.0 | 4.6, 7.4 |
+| Logarithms in a loop of their own, and AVX-512's compress and expand: **chosen** | 3.3, 4.5 | 4.5, 6.8 |
 
-## Choices
-
-- **One cache line per target** holds its last ten spikes and two traces. Other cases search the full list.
-- **No tables of decays.** A gathered double cost 0.8 ns in a probe, about as much as computing the decay, and
-  `tau_minus` may differ for each neuron.
+- **One cache line per target** holds its last ten spikes and two traces. They serve eight rounds, which also bounds the
+  rounds' memory. Longer chains, and targets that fired twice within the delay, search the full list.
+- **The shared table** costs one look-up for each target and step, so it pays from two synapses a target and step. On `hpc_56k` it
+  saves a tenth of all delivery. One process of `hpc_4m` cannot use it: a worker sees 0.14 synapses for each target and step.
+- **No tables of decays.** A gathered double costs about as much as computing the decay, and `tau_minus` may differ for each neuron.
 - **Powers within 3e-12**, not within 2 ulp. They only scale a weight's small changes, and an effective weight is
-  rounded to 6e-8. Float32 powers would save an estimated 1 to 2 ns more, but their errors would add up in the weights
-  to more than that rounding. They were not built.
+  rounded to 6e-8. Float32 powers would change the records, and their errors would add up in the weights.
 - **The horizon.** A source's trace counts as 0 after 28 `tau_plus`, at 7e-13, also in the reference. That bounds
   the work for a long-silent source.
 - **Old spikes take 4 bytes.** Traces are kept only as far back as a delay can reach.
 
+Scalar kernels took 31 and 40 ns; they are in `bench/dynamics/stdp_alternatives.cpp` of `75f5a52`.
+
+## Around the kernel
+
+Whole runs differ by 10% from one to the next, which hid all of these. So each worker drew a variant at random for every call,
+within one run, and timed it. The figures are the change in time for a learning synapse, with the slowest fifth of the calls left
+out; the same variant twice differed by up to 2%. Zen 5, 32 workers (16 for the last column).
+
+| Change | `hpc_56k` | `cortex_62k_stdp` | One process of `hpc_4m` |
+| --- | ---: | ---: | ---: |
+| The first line of all a batch's rows back to back, so that page walks overlap | −10% | −7% | 0 |
+| Batches of 2,048 synapses, not 4,096 | −2 to −6% | −3 to −5% | 0 to −7% |
+| Pieces of 512 synapses, not 256 | −5% | −4% | −2% |
+| Targets' lines asked for 32 synapses ahead | 0 | −2% | −10% |
+| The ring's cells asked for ahead; taken only with several delays | +3% | −6% | 0 |
+| Not taken: batches of 8,192 | +12% | +10% | +8% |
+| Not taken: rows sorted by step also with several delays | | +1% | |
+| Not taken: the next batch asked for all at once, as in 0.2.1 | +19% | +15% | +13% |
+| Not taken: only the first lines asked for, or the rest with `prefetcht1` | +26%, +13% | +18%, +14% | +24%, +22% |
+
+## Whole runs
+
+32 vCPUs of a Zen 3 (AVX2), seed 2718, three turns each, no checkpoints, equal records. The gains include those of the 32-bit
+ring and the static synapses' path.
+
+| | 0.2.1 | Now | Gain | Wanted |
+| --- | ---: | ---: | ---: | ---: |
+| `hpc_56k`, real-time factor | 2.89 (2.85–2.91) | 1.80 (1.76–1.89) | 1.6× | 2× |
+| `cortex_62k_stdp` | 2.84 (2.84–2.85) | 2.05 (1.99–2.14) | 1.39× | 1.45× |
+| That with `tsodyks2_synapse` in place of STDP | 0.40 (0.39–0.44) | 0.36 (0.35–0.38) | 1.1× | |
+| `bench/engine/learning_process.toml` on 24 workers, core-ns a delivery | 39 (36–43) | 30 (28–31) | 1.3× | |
+
+Both targets are missed on this machine. In the last model, the 3.2 million sources' update empties the caches in every interval.
+
+## Learning rows are not read by deadline
+
+Pieces would touch fewer rows of the ring, but visit each row of synapses twice. Two changes of `cortex_62k_stdp` bound what that
+could give, in core-ns a delivery on the Zen 3:
+
+| Model | Stands for | ns |
+| --- | --- | ---: |
+| As it is | Whole rows | 13.0 (12.9–13.5) |
+| Delays up to 3 ms, not 4.5 | The smaller ring, at no cost | 12.6 (12.4–13.5) |
+| That with its learning synapses in two types | The smaller ring, and two visits | 13.9 (13.9–14.2) |
+
+So pieces would cost 7%. They could still fill the wait for an exchange. But rows as short as `hpc_4m`'s are handed over, and those
+are never kept, and with its one delay all of a row is due at once.
+
+## Saving and loading
+
+Weights lie by source and are stored by target, in eight passes ([synapse-records.md](synapse-records.md)). Each pass chose its
+synapses in a scalar loop, missed the cache for each, and had every worker go through all shared rows. Now vectors choose, lines are asked for
+ahead, and the first pass keeps the runs of slots. For 50 to 56 million synapses on four workers of the loaded Zen 5, one save's
+transposing fell from 21 to 7 core-ns a synapse with long rows, and from 27 to 12 with rows of 35 (one profile each). The rest of a
+save is the disk's.
+
 ## Wrong guesses
 
-- The first design was estimated at 4 ns from its instruction count. It was bound by latency: the processor overlaps
-  hardly two chains of `log` and `exp`. Shortening the chains helped, and interleaving them by hand hardly did.
+- **Every design was estimated at half its time** from its instruction count. A lone thread is bound by latency, since the processor
+  overlaps hardly two chains of `log` and `exp`; two threads on a core get half its units each.
+- **Four vectors in a loop are not interleaved.** GCC kept them a loop, and when unrolled kept them in order, until its scheduling pass was on.
+- **Packing in a loop of its own** was to free the look-up from waiting for its masks. It gained nothing, and neither did rounds that are not packed in place.
+- **A target without spikes had step 0,** which is after the negative origins of a run's first milliseconds. Those rows went to the
+  search, which had 3% of `hpc_56k`'s samples. No spike is now the lowest step.
+- **Lanes past a batch's end read other workers' targets** while those fired. The results were unused; the thread sanitizer found it.
+- **GCC 12 spilled a mask as one byte and read it back as eight,** which showed only as a crash under that sanitizer. `bits_of` now
+  forces the bits into an ordinary register.
+- **Long chains in the rounds** need memory without bound, and a retry in parts when it runs out. Taking them apart was simpler and no slower.
 - Highway 1.0.3 declares the table for `Compress` as a local `constexpr` array, and GCC 12 copies its 2 KB to the
-  stack at every call. Three quarters of the rounds' time was `rep movsq`.
+  stack at every call. Hardware gathers take 16 cycles for eight doubles on Zen 5, and single loads 10.
 - Potentiating silent sources early, at the horizon, would bound the history with the same effective weights. It was
   built and removed, because exported weights would then differ from NEST's. [synapse-records.md](synapse-records.md) has
   what bounds it now.
-- **Loops split at every store whose address is computed**, on the guess that later loads wait for it, gained nothing: 5.3 to 5.7 ns
-  at best in all four variants.
-- **Fetching weights a line at a time inside the kernel**, instead of a batch at once before it, only moved the time: on
-  `cortex_62k_stdp` at 1×32, delivery took 38,600 samples against 39,300, within the spread of three runs.
 
-That whole run's delivery is 28% adding to the pending input, 25% look-up, 13% potentiation, 10% fetching rows and 6% depression.
-Twenty times NEST needs 30% less, and no one part can give that. Float32 powers would change the records.
+## What is left
 
-The aim of 4 ns is missed. The profile is flat: 40% rounds of potentiation, 35% look-up, 8% depression.
+The profile is flat: on `hpc_56k` no loop has more than a sixth. Three passes turn a weight into a ring's cell and amount, and could be one,
+for an estimated 3%. Repeated targets in a row slow the adding by 0.2 ns, which a strided order avoids in a probe.
