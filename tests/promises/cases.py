@@ -6,16 +6,21 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import branching_cases
+import damage_cases
+import earlier_cases
 import evicting_cases
 import failing_cases
+import link_cases
 import output_cases
 import resuming_cases
 import waking_cases
 from client import Claims, Client
 
-PARTS = (resuming_cases, output_cases, failing_cases, waking_cases, evicting_cases)
+PARTS = (resuming_cases, output_cases, branching_cases, damage_cases, earlier_cases, failing_cases)
+PARTS += (waking_cases, evicting_cases, link_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
-SHORT = [case.__name__ for case in (*resuming_cases.CASES, output_cases.entries, output_cases.exports)]
+SHORT = [*(case.__name__ for case in resuming_cases.CASES), "entries", "exports", "branch_across_machines"]
 
 
 def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None) -> bool:
@@ -35,12 +40,13 @@ def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, required=True)
-    parser.add_argument("--earlier", type=Path, help="an earlier release, as a yardstick and as a peer")
+    parser.add_argument("--earlier", type=Path, help="release 0.2.1: a yardstick, a peer, and its folders")
     parser.add_argument("--long", action="store_true", help="the slow and timed cases too; needs root")
     parser.add_argument("--only", nargs="+", choices=CASES, metavar="CASE")
     settings = parser.parse_args()
     program, earlier = settings.program.resolve(), settings.earlier and settings.earlier.resolve()
     names = settings.only or (CASES if settings.long else SHORT)
+    names = [name for name in names if earlier or CASES[name] not in earlier_cases.CASES]
     failed = [name for name in names if not passes(CASES[name], program, earlier)]
     return 1 if failed else 0
 

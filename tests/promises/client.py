@@ -1,17 +1,20 @@
 """A user who gives single commands, and the claims that their answers must meet."""
 
 import contextlib
+import hashlib
 import json
 import re
+import signal
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from machines import HERE, PORTS_PER_MACHINE, free_ports, new_secret
-from processes import PATIENCE_S, wait_until
+from processes import PATIENCE_S, send, wait_until
+from reference import readings
 
 MODEL = HERE / "bursting.toml"
 FAR_END = "--duration 10000000"
@@ -41,6 +44,15 @@ class Claim:
 
 
 Claims = Iterator[Claim]
+Machines = int | Sequence[int]  # The first so many, or their numbers.
+
+
+def _listed(machines: Machines) -> Sequence[int]:
+    return range(machines) if isinstance(machines, int) else machines
+
+
+def statuses(commands: list["Command"]) -> list[int]:
+    return [command.status for command in commands]
 
 
 class Command:
@@ -52,8 +64,11 @@ class Command:
 
     def finish(self) -> "Command":
         self.process.wait(PATIENCE_S)
-        self.output, self.words = ((self._logs / name).read_text() for name in ("output", "words"))
+        self.output, self.words = (self._logs / "output").read_text(), self.words_so_far()
         return self
+
+    def words_so_far(self) -> str:
+        return (self._logs / "words").read_text(errors="replace")
 
     @property
     def status(self) -> int:
@@ -78,19 +93,29 @@ class Client(contextlib.ExitStack):
         self.callback(command.process.kill)
         return command
 
-    def do(self, line: str) -> Command:
-        return self.start(line).finish()
+    def do(self, line: str, program: Path | None = None) -> Command:
+        return self.start(line, program).finish()
 
-    def host_options(self, index: int, count: int) -> str:
-        hosts = ",".join(f"127.0.0.1:{self._first_port + i * PORTS_PER_MACHINE}" for i in range(count))
-        return f"--hosts {hosts} --host-index {index} --secret-file secret"
+    def port(self, machine: int) -> int:
+        return self._first_port + machine * PORTS_PER_MACHINE
 
-    def start_everywhere(self, line: str, count: int) -> list[Command]:
-        """`{}` stands for the host index."""
-        return [self.start(f"{line.format(i)} {self.host_options(i, count)}") for i in range(count)]
+    def host_options(self, machine: int, machines: Machines) -> str:
+        listed = _listed(machines)
+        hosts = ",".join(f"127.0.0.1:{self.port(other)}" for other in listed)
+        return f"--hosts {hosts} --host-index {listed.index(machine)} --secret-file secret"
 
-    def do_everywhere(self, line: str, count: int) -> list[Command]:
-        return [command.finish() for command in self.start_everywhere(line, count)]
+    def start_everywhere(self, line: str, machines: Machines, program: Path | None = None) -> list[Command]:
+        """`{0}` stands for the machine's number."""
+        lines = (f"{line.format(m)} {self.host_options(m, machines)}" for m in _listed(machines))
+        return [self.start(words, program) for words in lines]
+
+    def do_everywhere(self, line: str, machines: Machines, program: Path | None = None) -> list[Command]:
+        return [command.finish() for command in self.start_everywhere(line, machines, program)]
+
+    def crash(self, command: Command, folder: str) -> None:
+        send([command.process.pid], signal.SIGKILL)
+        command.finish()
+        wait_until(lambda: not self.status(folder).get("pids"), "the ranks to die with their launcher")
 
     def status(self, folder: str) -> dict[str, Any]:
         return json.loads(self.do(f"status {folder} --json").output or '{"state": "absent"}')
@@ -100,16 +125,45 @@ class Client(contextlib.ExitStack):
         wait_until(lambda: self.status(folder)["state"] == state, f"the state {state}")
         return self.status(folder)["pids"]
 
+    def saved_step(self, folder: str) -> int:
+        return int(self.status(folder).get("last_saved_step", 0))
+
+    def wait_for_a_save(self, folder: str, past: int) -> None:
+        wait_until(lambda: self.saved_step(folder) > past, f"a save after step {past}")
+
+    def fingerprint(self, folder: str) -> list[tuple[Path, str]]:
+        files = filter(Path.is_file, self.stored(folder, "*"))
+        return [(path, hashlib.sha256(path.read_bytes()).hexdigest()) for path in files]
+
     def report(self, folder: str) -> dict[str, Any]:
         return json.loads((self.root / folder / "report.json").read_text())
 
     def stored(self, folder: str, pattern: str = "*.s[tp]*") -> list[Path]:
         return sorted((self.root / folder).rglob(pattern))
 
-    def is_right(self, folder: str, duration_ms: float, model: str = "model.toml") -> Claims:
+    def is_right(
+        self, folder: str, duration_ms: float, model: str = "model.toml", program: Path | None = None
+    ) -> Claims:
+        """`program` computes the reference."""
         reference = f"reference-{model}-{duration_ms}"
-        self.do(f"reference {model} --out {reference} --duration {duration_ms} --audit")
+        self.do(f"reference {model} --out {reference} --duration {duration_ms} --audit", program)
         digests = [self.report(name)["delivery_digest"] for name in (folder, reference)]
-        records = [self.do(f"spikes {name}").output.splitlines() for name in (folder, reference)]
         yield Claim("the deliveries are the reference's", *digests)
-        yield Claim("the record is the reference's", *records)
+        yield from self.has_the_record_of(folder, reference, model)
+
+    def has_the_record_of(self, folder: str, other: str, model: str = "model.toml") -> Claims:
+        for command in map(" ".join, readings(self.root / model).values()):
+            records = [self.do(f"{command} {name}").output.splitlines() for name in (folder, other)]
+            yield Claim(f"`{command}` gives the same for {folder} as for {other}", *records)
+
+    def use(self, model: str, recorders: bool = True) -> None:
+        """Makes it this client's model.toml."""
+        parts = [model, *["recorders.toml"] * recorders]
+        (self.root / "model.toml").write_text("".join((HERE / part).read_text() for part in parts))
+
+    def add_edges(self, distance: int, weight: float) -> None:
+        """Gives model.toml an edge file, in which the first neurons each reach one so much further on."""
+        with (self.root / "model.toml").open("a") as model:
+            model.write('[[projection]]\nrule = "from_file"\nfile = "edges.csv"\n')
+        rows = (f"{source},{source + distance},{weight},2.5\n" for source in range(1, 200))
+        (self.root / "edges.csv").write_text("source,target,weight,delay\n" + "".join(rows))

@@ -12,8 +12,10 @@ LAYOUT_OPTIONS = ("processes", "threads", "workers", "compression", "routing", "
 
 
 def _has_cause(evidence: Evidence, ending: Exit) -> bool:
-    """Whether a stop was asked for, or the command sat through a whole timeout that a fault had begun."""
+    """Whether the machine was evicted, a stop was asked for, or a fault lasted for a whole timeout."""
     history = evidence.history
+    if ending.machine in evidence.evicted_at(ending.end):
+        return True
     if any(ending.begin <= stop.begin <= ending.end for stop in history.faults(["stop"])):
         return True
     timeout_s = evidence.timeout_s(ending.begin)
@@ -45,8 +47,7 @@ def failures_say_how_to_go_on(evidence: Evidence) -> Violations:
     """A command that exits with 3 names what was last saved and the command that goes on."""
     for ending in evidence.history.of(Exit):
         if ending.status == 3 and not evidence.under_mpi(ending.begin):
-            lines = evidence.history.within(Line, ending.begin, ending.end)
-            text = "\n".join([line.text for line in lines if line.machine == ending.machine][-5:])
+            text = evidence.last_words(ending)
             if "saved" not in text or " resume " not in text:
                 yield ending, f"its last words were: {text}"
 
@@ -55,11 +56,30 @@ def a_stop_saves_one_step(evidence: Evidence) -> Violations:
     """After a signal to one process, all machines have stopped at one step and saved it."""
     history = evidence.history
     for stop in history.faults(["stop"]):
-        later = [sample for sample in history.within(Sample, stop.begin, math.inf) if sample.idle]
+        members = set(history.machines()) - evidence.evicted_at(stop.begin)
+        later = [s for s in history.within(Sample, stop.begin, math.inf) if s.idle and s.machine in members]
         first = {sample.machine: sample for sample in reversed(later)}.values()
         outcomes = {(s.state, step) for s in first for step in (s.done_step, s.last_saved_step)}
-        if len(first) != len(history.machines()) or [state for state, _ in outcomes] != ["stopped"]:
+        if len(first) != len(members) or [state for state, _ in outcomes] != ["stopped"]:
             yield stop, f"{len(first)} machines ended as {sorted(outcomes)}"
+
+
+def evicted_machines_stay_out(evidence: Evidence) -> Violations:
+    """An evicted machine that wakes or is resumed says so and exits with 3. It never catches up."""
+    history = evidence.history
+    for eviction in history.faults(["eviction"]):
+        lines = history.within(Line, eviction.begin, eviction.end)
+        parting = min((line.end for line in lines if "going on without" in line.text), default=eviction.begin)
+        left_at = max(sample.done_step for sample in history.within(Sample, -math.inf, parting))
+        later = history.within(Sample, parting, eviction.end)
+        for machine in eviction.machines:
+            endings = [e for e in history.of(Exit, machine) if eviction.begin <= e.end <= eviction.end]
+            if not any(e.status == 3 and "evicted" in evidence.last_words(e) for e in endings):
+                yield eviction, f"machine {machine} never said that it was evicted"
+            # A machine that is cut off may know of one more done interval than the others.
+            limit = left_at + evidence.interval_steps
+            if past := [sample for sample in later if sample.machine == machine and sample.done_step > limit]:
+                yield past[0], f"evicted by step {left_at}, it is at {past[0].done_step}"
 
 
 def state_tells_the_cause(evidence: Evidence) -> Violations:
@@ -122,6 +142,7 @@ CHECKS = (
     exit_statuses,
     failures_say_how_to_go_on,
     a_stop_saves_one_step,
+    evicted_machines_stay_out,
     state_tells_the_cause,
     options_are_in_force,
     dead_is_not_alive,

@@ -1,11 +1,13 @@
-"""--evict-after, on machines with networks of their own. All need root."""
+"""--evict-after. The cases with a `Subnet` need root."""
 
 import re
+import shutil
+import signal
 import time
 from pathlib import Path
 
-from client import FAR_END, Claim, Claims, Client
-from processes import wait_until
+from client import FAR_END, Claim, Claims, Client, Command, statuses
+from processes import send, wait_until
 from subnet import Box, Subnet
 
 EVICT_AFTER_S = 3
@@ -76,4 +78,74 @@ def evicting_without_room(client: Client) -> Claims:
     yield from _finish(client, boxes)
 
 
-CASES = (evicting_across_a_cut, evicting_without_room)
+def _begin(client: Client, count: int) -> list[Command]:
+    client.use("delays.toml")
+    commands = client.start_everywhere(f"run model.toml --out run{{}} {OPTIONS} --timeout 8", count)
+    client.wait_for_a_save("run0", 500)
+    return commands
+
+
+def _finish_together(client: Client, count: int) -> Claims:
+    saved = max(client.saved_step(f"run{machine}") for machine in range(count))
+    commands = client.do_everywhere(f"resume run{{}} --duration {saved // 10 + 50}", count)
+    yield Claim("a resume takes all machines back", statuses(commands), [0] * count)
+    yield Claim("from the last save", client.report("run0")["first_step"], slice(saved, saved + 30))
+    yield from client.is_right("run0", saved // 10 + 50)
+
+
+def too_few_to_evict(client: Client) -> Claims:
+    """Half of the machines are left, or a majority that lacks the copy of a part."""
+    for count, lost in ((2, [1]), (4, [0, 2]), (5, [2, 3])):
+        commands = _begin(client, count)
+        for machine in lost:
+            send([commands[machine].process.pid], signal.SIGKILL)
+        left = [machine for machine in range(count) if machine not in lost]
+        time.sleep(1)
+        saved = [client.saved_step(f"run{machine}") for machine in left]
+        ends = statuses([commands[machine] for machine in left])
+        yield Claim(f"without {lost} of {count}, the others exit", ends, [3] * len(left))
+        yield Claim("with the same saved step", [client.saved_step(f"run{m}") for m in left], saved)
+        yield from _finish_together(client, count)
+        for machine in range(count):
+            shutil.rmtree(client.root / f"run{machine}")
+
+
+def rival_majorities(client: Client) -> Claims:
+    """Machines 0 and 2 are evicted, then 4. Later these three, a majority of the list, are resumed alone."""
+    commands = _begin(client, 5)
+    for lost in ([0, 2], [4]):
+        for machine in lost:
+            send([commands[machine].process.pid], signal.SIGKILL)
+        time.sleep(1)
+        client.wait_for_a_save("run1", client.saved_step("run1") + 100)
+    commands[1].process.terminate()
+    yield Claim("two of five have gone on", statuses([commands[1], commands[3]]), [3, 3])
+    saved = [client.saved_step(f"run{machine}") for machine in (0, 2, 4)]
+    rivals = [client.start(f"resume run{machine} {client.host_options(machine, 5)}") for machine in (0, 2, 4)]
+    yield Claim("the evicted machines do not go on", statuses(rivals), [3, 3, 3])
+    yield Claim("and save nothing", [client.saved_step(f"run{machine}") for machine in (0, 2, 4)], saved)
+    yield from _finish_together(client, 5)
+
+
+def evicting_at_a_resume(client: Client) -> Claims:
+    """The first machine does not come back, and the run finishes without it."""
+    commands = _begin(client, 4)
+    commands[0].process.terminate()
+    statuses(commands)
+    saved = client.saved_step("run0")
+    resume = f"resume run{{}} --duration {saved // 10 + 50}"
+    commands = [client.start(f"{resume.format(m)} {client.host_options(m, 4)}") for m in (1, 2, 3)]
+    yield Claim("the others finish", statuses(commands), [0, 0, 0])
+    yield Claim("from the last save", client.report("run1")["first_step"], saved)
+    yield from client.is_right("run1", saved // 10 + 50)
+    yield Claim("the first machine does not claim the end", client.status("run0")["state"], "stopped")
+    yield from _finish_together(client, 4)
+
+
+CASES = (
+    evicting_across_a_cut,
+    evicting_without_room,
+    too_few_to_evict,
+    rival_majorities,
+    evicting_at_a_resume,
+)

@@ -5,7 +5,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from history import Event, Fault, History, Line, Read, Sample
+from history import Event, Exit, Fault, History, Line, Read, Sample
 from reference import Reference
 
 DISK_FAULTS = ("empty_disk", "old_disk", "damaged_disk")
@@ -54,6 +54,15 @@ class Evidence:
 
     def hit_ranks(self, fault: Fault) -> set[int]:
         return set(fault.ranks) | self.ranks_of(fault.machines, fault.begin)
+
+    def evicted_at(self, time: float) -> set[int]:
+        """An eviction is noted from a machine's silence until the others have stopped, to take it back."""
+        evictions = self.history.faults(["eviction"])
+        return {machine for e in evictions if e.begin <= time <= e.end for machine in e.machines}
+
+    def last_words(self, ending: Exit) -> str:
+        lines = self.history.within(Line, ending.begin, ending.end)
+        return "\n".join([line.text for line in lines if line.machine == ending.machine][-5:])
 
     def saved_claims(self) -> list[tuple[float, int]]:
         """Each time at which a step had been reported as saved by any means, in order."""

@@ -1,16 +1,19 @@
 """Faults that end a run, and peers that it must turn away. Most take seconds, and judge wall time."""
 
+import itertools
 import re
+import shutil
 import signal
 import subprocess
 import time
 
-from client import FAR_END, Claim, Claims, Client
+from client import FAR_END, Claim, Claims, Client, statuses
 from disks import Disks
 from machines import HERE
 from processes import send, wait_until
 
 RUN = "run model.toml --audit --threads 1"
+FAKETIME = "/usr/$LIB/faketime/libfaketimeMT.so.1"
 # Its one interval takes several seconds.
 SLOW_MODEL = """
 simulation = { duration_ms = 1000 }
@@ -206,8 +209,9 @@ def automatic_saves(client: Client) -> Claims:
 def alone_with_a_finished_run(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run{{}} --duration 100 --timeout 10", 3)
     begin = time.monotonic()
-    yield Claim("one machine may resume a finished run", client.do("resume run1").status, 0)
+    yield Claim("one machine may resume a finished run", client.do("resume run1 --duration 100").status, 0)
     yield Claim("in a fifth of the timeout", time.monotonic() - begin, slice(0, 4))
+    yield Claim("if it names the end", client.do("resume run1 --timeout 1").status, 3)
     yield Claim("but not extend it", client.do("resume run0 --duration 200 --timeout 1").status, 3)
     client.do_everywhere("resume run{} --duration 150 --timeout 10", 3)
     yield from client.is_right("run0", 150)
@@ -233,6 +237,41 @@ def peers_that_do_not_belong(client: Client) -> Claims:
     yield from client.is_right("run0", 200)
 
 
+def replacements_with_slow_clocks(client: Client) -> Claims:
+    """Two machines are replaced three times, with clocks ahead, right and behind. Needs libfaketime."""
+    commands = client.start_everywhere(f"{RUN} --out run{{}} --checkpoint-every 3 --timeout 20 {FAR_END}", 3)
+    client.wait_for_a_save("run2", 100)
+    for machine, hours in itertools.product((1, 0), (1, 0, -1)):
+        client.crash(commands[machine], f"run{machine}")
+        shutil.rmtree(client.root / f"run{machine}")
+        saved = client.saved_step("run2")
+        clock = f"env LD_PRELOAD={FAKETIME} DONT_FAKE_MONOTONIC=1 FAKETIME={hours:+}h"
+        resume = f"resume run{machine} {client.host_options(machine, 3)}"
+        new = commands[machine] = client.start(resume, wrapper=clock)
+        wait_until(lambda: client.saved_step("run2") > saved + 100 or new.process.poll(), "a save")  # noqa: B023
+        yield Claim(f"one at {hours:+} h takes part", new.finish().words if new.process.poll() else "", "")
+        if new.process.poll():
+            return
+    commands[2].process.terminate()
+    yield Claim("the run can be stopped", statuses(commands), [3, 3, 3])
+    end_ms = client.saved_step("run2") // 10 + 50
+    client.do_everywhere(f"resume run{{}} --duration {end_ms}", 3)
+    yield from client.is_right("run0", end_ms)
+
+
+def newcomer_with_other_options(client: Client) -> Claims:
+    commands = client.start_everywhere(f"{RUN} --out run{{}} --checkpoint-every 3 {FAR_END}", 3)
+    client.wait_for_a_save("run2", 100)
+    client.crash(commands[0], "run0")
+    resume = f"resume run0 {client.host_options(0, 3)}"
+    yield Claim("even host 0 cannot change a waiting run", client.do(f"{resume} --compression off").status, 2)
+    commands[0] = client.start(resume)
+    client.wait_for_a_save("run2", client.saved_step("run2") + 100)
+    commands[1].process.terminate()
+    yield Claim("the others wait for the corrected command", statuses(commands), [3, 3, 3])
+    yield Claim("and keep their options", client.report("run0")["options"]["compression"], "auto")
+
+
 CASES = (
     full_disk,
     rank_that_keeps_dying,
@@ -246,4 +285,6 @@ CASES = (
     automatic_saves,
     alone_with_a_finished_run,
     peers_that_do_not_belong,
+    replacements_with_slow_clocks,
+    newcomer_with_other_options,
 )

@@ -1,6 +1,7 @@
 """The faults, aimed at the processes, folders and network of one `Site`."""
 
 import contextlib
+import itertools
 import random
 import shutil
 import signal
@@ -8,6 +9,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 from history import Fault, Log, Refusal
 from machines import PORTS_PER_MACHINE, Machine, Site, free_ports, new_secret
@@ -23,6 +25,9 @@ class Faults:
         self._hold_s = hold_s
         self._timeout_s = timeout_s
         self._log = Log(site.root / "faults.jsonl")
+        # In turn, since a machine that is slowed again may have the smallest share already.
+        first = seed % len(site.machines)
+        self._to_slow_down = itertools.cycle(site.machines[first:] + site.machines[:first])
 
     def kill(self) -> None:
         self._kill(1)
@@ -101,6 +106,33 @@ class Faults:
         """All go down, and come back with another layout."""
         self.crash_all()
         self._resume_otherwise()
+
+    def slow_machine(self) -> None:
+        """One machine computes for a quarter of the time, until neurons move. A fault may strike the move."""
+        machine = next(self._to_slow_down)
+        pids, moves = machine.ranks(), machine.times_said("moving neurons")
+
+        def has_moved() -> bool:
+            send(pids, signal.SIGSTOP)
+            time.sleep(0.03)
+            send(pids, signal.SIGCONT)
+            return machine.times_said("moving neurons") > moves
+
+        with self._logged("slow_machine", machines=[machine.index]):
+            wait_until(has_moved, "a rebalancing", 0.01)
+        self._random.choice([self.kill, self.crash, self.pause, self.empty_disk, lambda: None])()
+
+    def eviction(self) -> None:
+        """The run goes on without a machine, and perhaps a second one. A stop and a resume take them back."""
+        site = self._site
+        with contextlib.ExitStack() as evictions:
+            for _ in range(self._random.choice([1, 2])):
+                machine = self._random.choice([site.members()[0], *site.members()])
+                evictions.enter_context(self._evicted(machine))
+                self._random.choice([self.kill, self.pause, lambda: None])()
+                site.wait_for_a_new_save()
+            self.stop()
+        site.boot_all()
 
     def pause_machine(self) -> None:
         machine = self._any_machine()
@@ -220,6 +252,28 @@ class Faults:
         alive = {pid for machine in self._site.machines for pid in machine.processes()}
         send([pid for pid in pids if pid in alive], signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def _evicted(self, machine: Machine) -> Iterator[None]:
+        """The machine crashes, sleeps, or has hanging ranks, and comes back once the others have gone on."""
+        sleepers = self._random.choice([[], machine.processes(), machine.ranks()])
+        told = machine.times_said("was evicted")
+        with self._logged("eviction", machines=[machine.index]):
+            if sleepers:
+                send(sleepers, signal.SIGSTOP)
+            else:
+                machine.crash()
+            self._site.evicted.append(machine)
+            for _ in range(2):  # The first may be a save that was under way.
+                self._site.wait_for_a_new_save()
+            if sleepers:
+                send([pid for pid in sleepers if pid in machine.processes()], signal.SIGCONT)
+            else:
+                self._site.boot(machine)
+            wait_until(lambda: machine.times_said("was evicted") > told + 1, "an evicted machine to leave")
+            machine.crash()
+            yield
+        self._site.evicted.remove(machine)
+
     def _resume_otherwise(self) -> None:
         self._site.layout = self._site.layout.redrawn(self._random, len(self._site.machines))
         self._site.boot_all()
@@ -287,8 +341,8 @@ class Faults:
             time.sleep(seconds)
 
     def _damage(self, machine: Machine) -> None:
-        """Flips a bit in, or cuts short, about half of the stored files."""
-        for path in sorted([*machine.folder.rglob("*.state"), *machine.folder.rglob("*.spikes")]):
+        """Flips a bit in, or cuts short, about half of the files."""
+        for path in sorted(filter(Path.is_file, machine.folder.rglob("*"))):
             data = bytearray(path.read_bytes())
             if data and self._random.random() < 0.5:
                 position = self._random.randrange(len(data))

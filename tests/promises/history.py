@@ -63,11 +63,15 @@ class Sample(Event):
 
 @dataclass
 class Read(Event):
-    """The output of `spikes`. `step` is the last step that it named, or None for a finished run."""
+    """The output of `spikes`, or of `traces` for a `recorder`.
+
+    `step` is the last step that it named, or None for a finished run.
+    """
 
     step: int | None
     count: int
     sha256: str
+    recorder: str | None = None
 
 
 @dataclass

@@ -45,6 +45,13 @@ def new_secret(path: Path) -> Path:
     return path
 
 
+def with_recorders(model: Path, folder: Path) -> Path:
+    """Writes a copy of the model with recorders into the folder."""
+    copy = folder / model.name
+    copy.write_text(model.read_text() + (HERE / "recorders.toml").read_text())
+    return copy
+
+
 @dataclass
 class Machine:
     index: int
@@ -78,6 +85,9 @@ class Machine:
         answer = subprocess.run([self.program, "status", self.folder, "--json"], capture_output=True)
         return json.loads(answer.stdout) if answer.returncode == 0 else {"state": "absent", "pids": []}
 
+    def times_said(self, words: str) -> int:
+        return self.history.read_text().count(words)
+
     def ranks(self) -> list[int]:
         """The pids in rank order; only such as really belong to this run."""
         ours = self.processes()
@@ -97,6 +107,7 @@ class Site:
         self.disks = Disks() if privileged else None
         self.launcher: str | None = None
         self.common_options: list[str] = []
+        self.evicted: list[Machine] = []
         secret = new_secret(root / "secret")
         first = free_ports(count * PORTS_PER_MACHINE)
         ports = [first + i * PORTS_PER_MACHINE for i in range(count)]
@@ -118,7 +129,7 @@ class Site:
 
     def boot(self, machine: Machine, fresh: bool = False) -> None:
         wrapper = ["--wrapper", f"{self.launcher} -n {self.layout.processes}"] if self.launcher else []
-        machine.boot([*wrapper, *(["--model", str(self.model)] if fresh else [])], self.options())
+        machine.boot([*wrapper, "--model", str(self.model), *["--fresh"] * fresh], self.options())
 
     def boot_all(self, fresh: bool = False) -> None:
         for machine in self.machines:
@@ -134,8 +145,11 @@ class Site:
             if self.disks:
                 self.disks.unmount(machine.folder.parent)
 
+    def members(self) -> list[Machine]:
+        return [machine for machine in self.machines if machine not in self.evicted]
+
     def ranks(self) -> list[int]:
-        return [pid for machine in self.machines for pid in machine.ranks()]
+        return [pid for machine in self.members() for pid in machine.ranks()]
 
     def pids_by_rank(self) -> dict[int, int]:
         """Without the machines that are starting, whose ranks cannot be told yet."""
@@ -143,7 +157,7 @@ class Site:
         found: dict[int, int] = {}
         for i, machine in enumerate(self.machines):
             pids, ours = machine.status()["pids"], machine.processes()
-            if len(pids) == share + (i < extra):
+            if len(pids) == share + (i < extra) and machine not in self.evicted:
                 found |= {r: pid for r, pid in enumerate(pids, i * share + min(i, extra)) if pid in ours}
         return found
 
@@ -157,8 +171,8 @@ class Site:
             status = machine.status()
             return status["state"] == "running" and status["last_saved_step"] > before
 
-        for machine in self.machines:
+        for machine in self.members():
             wait_until(lambda: has_saved(machine), f"a save after step {before}")  # noqa: B023
 
     def wait_for_the_end(self) -> None:
-        wait_until(lambda: not any(machine.is_up() for machine in self.machines), "all commands to end")
+        wait_until(lambda: not any(machine.is_up() for machine in self.members()), "all commands to end")

@@ -47,6 +47,8 @@ class Network:
             calls = f"tcp dport {self._ports[receiver]} tcp sport . tcp dport @calls{sender}"
             answers = f"tcp sport {self._ports[sender]} tcp dport . tcp sport @calls{receiver}"
             rules += [f"add rule ip cuts in {packets} {verdict}" for packets in (calls, answers)]
+            datagrams = f"udp sport {self._ports[sender]} udp dport {self._ports[receiver]}"
+            rules.append(f"add rule ip cuts in {datagrams} drop")
         self._apply(*rules)
         try:
             yield

@@ -52,7 +52,7 @@ def processes_of(folder: Path, program: Path) -> list[int]:
     for entry in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
             arguments = set(os.fsdecode((entry / "cmdline").read_bytes()).split("\0"))
-            ours = str(folder) in arguments and not arguments & {"status", "spikes"}
+            ours = str(folder) in arguments and not arguments & {"status", "spikes", "traces"}
             if ours and (entry / "exe").readlink() == program:
                 found.append(int(entry.name))
     return found

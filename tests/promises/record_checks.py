@@ -16,15 +16,16 @@ GOING_ON = re.compile(r"going on from step (\d+)")
 
 
 def final_record(evidence: Evidence) -> Violations:
-    """The run finishes everywhere, and the first machine then prints the reference's record."""
+    """The run finishes everywhere, and the first machine then prints the reference's spikes and samples."""
     for machine in evidence.history.machines():
         exits = evidence.history.of(Exit, machine)
         if not exits or exits[-1].status != 0:
             yield None, f"machine {machine} never finished"
-    reads = evidence.history.of(Read, 0)
-    whole = evidence.reference.prefixes([evidence.last_step])[evidence.last_step]
-    if not reads or reads[-1].step is not None or (reads[-1].count, reads[-1].sha256) != whole:
-        yield None, "the first machine's last record is not the reference's"
+    for recorder in evidence.reference.texts:
+        reads = [read for read in evidence.history.of(Read, 0) if read.recorder == recorder]
+        whole = evidence.reference.prefixes([evidence.last_step], recorder)[evidence.last_step]
+        if not reads or reads[-1].step is not None or (reads[-1].count, reads[-1].sha256) != whole:
+            yield None, f"the first machine's last record of {recorder or 'spikes'} is not the reference's"
 
 
 def final_report(evidence: Evidence) -> Violations:
@@ -42,18 +43,20 @@ def final_report(evidence: Evidence) -> Violations:
 
 def reads_are_prefixes(evidence: Evidence) -> Violations:
     """Every record, read at any time on any machine, is the reference's up to the step that it names."""
-    reads = evidence.history.of(Read)
-    steps = [evidence.last_step if read.step is None else read.step for read in reads]
-    prefixes = evidence.reference.prefixes(steps)
-    for read, step in zip(reads, steps, strict=True):
-        if (read.count, read.sha256) != prefixes[step]:
-            yield read, f"{read.count} spikes up to step {step} are not the reference's {prefixes[step][0]}"
+    for recorder in evidence.reference.texts:
+        reads = [read for read in evidence.history.of(Read) if read.recorder == recorder]
+        steps = [evidence.last_step if read.step is None else read.step for read in reads]
+        prefixes = evidence.reference.prefixes(steps, recorder)
+        for read, step in zip(reads, steps, strict=True):
+            if (read.count, read.sha256) != prefixes[step]:
+                what = f"{read.count} lines of {recorder or 'spikes'} up to step {step}"
+                yield read, f"{what} are not the reference's {prefixes[step][0]}"
 
 
 def readers_answer(evidence: Evidence) -> Violations:
-    """`status` and `spikes` work whenever the folder holds a run that is intact."""
+    """`status`, `spikes` and `traces` work whenever the folder holds a run that is intact."""
     for refusal in evidence.history.of(Refusal):
-        if refusal.command not in ("status", "spikes"):
+        if refusal.command not in ("status", "spikes", "traces"):
             continue
         samples = evidence.history.of(Sample, refusal.machine)
         running = [s.begin for s in samples if s.state == "running" and s.end <= refusal.begin]

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from history import Exit, Line, Listeners, Log, Read, Refusal, Sample, Start
 from processes import listening_addresses, processes_of
+from reference import readings
 
 LINGER_LIMIT_S = 10.0
 DYING_S = 0.5  # A killed process loses its command line a moment before the kernel closes its files.
@@ -33,9 +34,9 @@ class Recorder:
         self._over = threading.Event()
 
     def record(self) -> None:
-        model = self._settings.model
+        run = ["run", str(self._settings.model), "--out", str(self._folder)]
         resume = ["resume", str(self._folder)]
-        command = ["run", str(model), "--out", str(self._folder)] if model else resume
+        command = run if self._settings.fresh else resume
         self._sample_between_commands()
         watchers = [
             threading.Thread(target=self._repeat, args=(self._sample, self._settings.sample_every)),
@@ -126,12 +127,13 @@ class Recorder:
         return min(newest.values(), default=None)
 
     def _read(self) -> None:
-        begin, answer = self._ask("spikes")
-        if answer is not None:
-            named = re.search(rb"step (\d+)", answer.stderr)
-            step = int(named[1]) if named else None
-            count, sha256 = answer.stdout.count(b"\n"), hashlib.sha256(answer.stdout).hexdigest()
-            self._log.add(Read(self._machine, begin, time.time(), step, count, sha256))
+        for recorder, command in readings(self._settings.model).items():
+            begin, answer = self._ask(*command)
+            if answer is not None:
+                named = re.search(rb"step (\d+)", answer.stderr)
+                step = int(named[1]) if named else None
+                count, sha256 = answer.stdout.count(b"\n"), hashlib.sha256(answer.stdout).hexdigest()
+                self._log.add(Read(self._machine, begin, time.time(), step, count, sha256, recorder))
 
     def _inspect(self) -> None:
         self._read()
@@ -146,7 +148,8 @@ def main() -> None:
     parser.add_argument("--folder", type=Path, required=True, help="the run's folder")
     parser.add_argument("--history", type=Path, required=True, help="the file to append events to")
     parser.add_argument("--machine", type=int, default=0, help="the host index")
-    parser.add_argument("--model", type=Path, help="begin with `run` of this model, instead of `resume`")
+    parser.add_argument("--model", type=Path, required=True)
+    parser.add_argument("--fresh", action="store_true", help="begin with `run`, instead of `resume`")
     parser.add_argument("--wrapper", default="", help="such as 'mpirun -n 4'")
     parser.add_argument("--sample-every", type=float, default=0.1, metavar="SECONDS")
     parser.add_argument("--read-every", type=float, default=0.7, metavar="SECONDS")

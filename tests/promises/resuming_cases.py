@@ -1,12 +1,14 @@
 """Resuming after changes to the options, the files and the machines."""
 
 import ctypes
+import random
 import re
 import shutil
 import struct
 from pathlib import Path
 
 from client import Claim, Claims, Client
+from layouts import Layout
 
 RUN = "run model.toml --audit --duration 200 --checkpoint-every 30 --threads 2 --workers 1"
 LOSS = re.compile("lost|damaged|recomput")
@@ -121,6 +123,36 @@ def other_machines(client: Client) -> Claims:
     yield from client.is_right("run0", 500)
 
 
+def fewer_machines(client: Client) -> Claims:
+    """Each resume finds spikes in flight, and none is given a departed machine's folder."""
+    client.use("delays.toml")
+    client.do_everywhere("run model.toml --out run{} --audit --duration 104.2 --threads 1", 5)
+    for saved, staying in ((1042, [1, 3, 4]), (1142, [3, 4]), (1242, [4])):
+        commands = client.do_everywhere(f"resume run{{}} --duration {saved / 10 + 10}", staying)
+        yield Claim(f"machines {staying} go on alone", [c.words for c in commands if c.status], [])
+        yield Claim("from the last save", client.report("run4")["first_step"], saved)
+    yield from client.is_right("run4", 134.2)
+
+
+def short_hops(client: Client) -> Claims:
+    """Each spike of a burst stays in flight through several checkpoints, and each has another layout.
+
+    An earlier release begins, if there is one: its checkpoints hold sums, and these ones hold spikes.
+    """
+    client.use("delays.toml", recorders=False)
+    client.do("reference model.toml --out reference --duration 150")
+    for name, audit in (("audited", "--audit"), ("plain", "")):
+        draws, layout = random.Random(name), Layout(4)
+        client.do_everywhere(f"run model.toml --out {name}{{}} --duration 102.2 {audit}", 2, client.earlier)
+        for end_ms in (102.3, 105, 107.9, 112.5, 116, 150):
+            layout = layout.redrawn(draws, 2)
+            options = f"--duration {end_ms} --processes {layout.processes} {' '.join(layout.options())}"
+            client.do_everywhere(f"resume {name}{{}} {options}", 2)
+        yield Claim("the last hop begins at the one before", client.report(f"{name}0")["first_step"], 1160)
+    yield from client.has_the_record_of("plain0", "reference")
+    yield from client.is_right("audited0", 150)
+
+
 def shared_folder(client: Client) -> Claims:
     client.do_everywhere(f"{RUN} --out run", 3)
     yield Claim("machines find out that they share the folder", client.stored("run", "copy*"), [])
@@ -138,5 +170,7 @@ CASES = (
     damaged_marks,
     two_lost_disks,
     other_machines,
+    fewer_machines,
+    short_hops,
     shared_folder,
 )

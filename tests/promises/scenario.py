@@ -17,12 +17,13 @@ from pathlib import Path
 import checker
 from faults import Faults
 from layouts import Layout
-from machines import HERE, Site
+from machines import HERE, Site, with_recorders
 from processes import StuckError, wait_until
 
 FAR_END_MS = 10_000_000
 STEPS_PER_MS = 10
 EARLIER_STEPS = 5000
+EVICT_AFTER_S = 5
 PROCESS_FAULTS = ("kill", "pause", "kill_twice", "kill_several", "kill_launcher", "pause_machine", "crash")
 
 
@@ -35,6 +36,7 @@ class Scenario:
     long: tuple[str, ...]
     model: str = "bursting.toml"
     launcher: str | None = None
+    checkpoint_every: str = "1.5"
 
 
 def plain(processes: tuple[int, int], routing: str) -> tuple[Layout, Layout]:
@@ -51,6 +53,10 @@ JOINED = (*ALONE, "empty_disk", "old_disk", "damaged_disk", "stranger")
 OUTAGES = ("power_loss", "cut", "one_way_cut", "scattered_cut", "resetting_cut", "link_cut", "long_cut")
 UNSETTLING = ("stutter", "kill_in_a_wait", "stop_in_a_wait", "crash_and_change")
 MANAGED = ("kill", "pause", "crash", "long_pause", *UNSETTLING)
+LONG_ROWS = (Layout(4, sharing="by-target"), Layout(3, 2, 2, sharing="by-target"))
+PENDING = ("kill_in_a_wait", "stop_in_a_wait", "crash")
+MOVES = ("slow_machine", "slow_machine", "kill")
+LOSSES = ("eviction", "damaged_disk")
 SCENARIOS = {
     "one_machine": Scenario(1, *plain((4, 3), "auto"), (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
     "direct": Scenario(
@@ -63,6 +69,9 @@ SCENARIOS = {
     "crowd": Scenario(9, *plain((75, 66), "routed"), ("kill", "pause"), ("kill", "pause", "pause_machine")),
     "uneven": Scenario(1, *uneven("direct"), UNSETTLING, (*ALONE, *UNSETTLING), "wide.toml"),
     "uneven_machines": Scenario(3, *uneven("routed"), UNSETTLING, (*JOINED, *UNSETTLING), "wide.toml"),
+    "delays": Scenario(3, *LONG_ROWS, PENDING, (*JOINED, *UNSETTLING), "delays.toml", checkpoint_every="6"),
+    "balancing": Scenario(4, *plain((5, 4), "auto"), MOVES, MOVES * 2, "delays.toml", checkpoint_every="90"),
+    "evicting": Scenario(5, *plain((7, 5), "auto"), LOSSES, LOSSES * 2, "delays.toml", checkpoint_every="6"),
     "mpi": Scenario(1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="mpirun"),
     "slurm": Scenario(
         1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="srun --mpi=none --kill-on-bad-exit"
@@ -74,6 +83,8 @@ def set_end(site: Site, settings: argparse.Namespace, duration_ms: int) -> None:
     site.common_options = [*([] if settings.no_audit else ["--audit"]), "--duration", str(duration_ms)]
     site.common_options += ["--checkpoint-every", settings.checkpoint_every]
     site.common_options += ["--timeout", str(settings.timeout)]
+    if settings.scenario == "evicting":
+        site.common_options += ["--evict-after", str(EVICT_AFTER_S)]
 
 
 def begin_with_earlier_release(site: Site, settings: argparse.Namespace, faults: Faults) -> None:
@@ -131,7 +142,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--privileged", action="store_true", help="cut the power and the network too; needs root"
     )
-    parser.add_argument("--checkpoint-every", default="1.5", metavar="MS")
+    parser.add_argument("--checkpoint-every", metavar="MS", help="in place of the scenario's")
+    parser.add_argument("--traces", action="store_true", help="add recorders to the model, and read them too")
     parser.add_argument("--no-audit", action="store_true", help="leave out --audit, as most users do")
     parser.add_argument("--routing", help="in place of the scenario's")
     parser.add_argument("--machines", type=int, help="in place of the scenario's")
@@ -139,6 +151,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keep", type=Path, help="a new folder for the histories and disks")
     settings = parser.parse_args()
     settings.timeout = 10 if settings.long else 100
+    settings.checkpoint_every = settings.checkpoint_every or SCENARIOS[settings.scenario].checkpoint_every
     return settings
 
 
@@ -155,6 +168,8 @@ def main() -> int:
     root = Path(os.path.realpath(settings.keep or tempfile.mkdtemp(prefix="promises-")))
     root.mkdir(parents=True, exist_ok=True)
     program, model = settings.program.resolve(), settings.model or HERE / scenario.model
+    if settings.traces:
+        model = with_recorders(model, root)
     site = Site(program, model, root, scenario.machines, scenario.first, settings.privileged)
     site.launcher = settings.launcher or scenario.launcher
     try:

@@ -15,6 +15,7 @@ from reference import Reference
 from timeline import witnessed
 
 RECORD = b"1 3\n2 20\n1 50\n2 149\n"
+TRACE = b"id,time_ms,V_m\n1,4.5,-70\n1,9,-69.5\n"
 REPORT = {"record_digest": "aa", "delivery_digest": "bb", "spikes": 4, "synaptic_events": 8, "neurons": 2}
 REPORT |= {"synapses": 4, "intervals": 10, "last_step": 150, "interval_steps": 15, "step_ms": 0.1}
 OPTIONS = ["--audit", "--shares", "1,3", "--timeout", "10", "--checkpoint-every", "1.5"]
@@ -28,8 +29,8 @@ def sample(machine: int, time: float, state: str, step: int, missing: list[int] 
     return Sample(machine, time, time, idle, step, state, step, step, missing or [], [] if idle else [7])
 
 
-def read(machine: int, time: float, step: int | None, text: bytes) -> Read:
-    return Read(machine, time, time, step, text.count(b"\n"), hashlib.sha256(text).hexdigest())
+def read(machine: int, time: float, step: int | None, text: bytes, recorder: str | None = None) -> Read:
+    return Read(machine, time, time, step, text.count(b"\n"), hashlib.sha256(text).hexdigest(), recorder)
 
 
 def honest() -> list[Event]:
@@ -48,6 +49,8 @@ def honest() -> list[Event]:
         sample(0, 28.5, "waiting", 75, [1]),
         Fault(-1, 30, 31, "stop"),
         read(0, 50, None, RECORD),
+        read(0, 7.5, 45, b"id,time_ms,V_m\n1,4.5,-70\n", "V"),
+        read(0, 51, None, TRACE, "V"),
     ]
     for m, failed in enumerate((13.0, 21.0)):
         report = REPORT | {"first_step": 90, "last_saved_step": 150, "resend_rounds": 0}
@@ -81,12 +84,14 @@ def change_report(**values: Any) -> Doctoring:
 
 DOCTORED: list[tuple[str, Doctoring]] = [
     ("final_record", change(Read, 50, sha256=hashlib.sha256(RECORD.replace(b"50", b"51")).hexdigest())),
+    ("final_record", add(read(0, 52, None, TRACE.replace(b"69.5", b"69.6"), "V"))),
     ("final_record", change(Exit, 45, status=3)),
     ("final_report", change_report(delivery_digest="bc")),
     ("final_report", change_report(resend_rounds=1)),
     ("final_report", change(Exit, 45, report=None)),
     ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n"))),
     ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n2 20\n2 20\n"))),
+    ("reads_are_prefixes", add(read(0, 8, 45, TRACE, "V"))),
     ("readers_answer", add(Refusal(0, 8, 8, "spikes", 1, "a segment is missing"))),
     ("saved_never_goes_back", change(Sample, 13, last_saved_step=30)),
     ("resumes_at_saved", change_report(first_step=75)),
@@ -100,6 +105,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("exit_statuses", change(Fault, 20, end=5)),
     ("failures_say_how_to_go_on", change(Line, 13, text="failed")),
     ("a_stop_saves_one_step", change(Sample, 31, last_saved_step=75)),
+    ("evicted_machines_stay_out", add(Fault(-1, 3, 21, "eviction", machines=[1]))),
     ("state_tells_the_cause", change(Sample, 13, state="stopped")),
     ("state_tells_the_cause", change(Sample, 45, state="failed")),
     ("options_are_in_force", change_report(options={"shares": "equal"})),
@@ -119,7 +125,9 @@ DOCTORED: list[tuple[str, Doctoring]] = [
 
 
 def judge(events: list[Event]) -> dict[str, list[str]]:
-    return checker.judge(Evidence(witnessed(History(events)), Reference(REPORT, RECORD)), timed=True)
+    return checker.judge(
+        Evidence(witnessed(History(events)), Reference(REPORT, {None: RECORD, "V": TRACE})), timed=True
+    )
 
 
 class CheckerTest(unittest.TestCase):
@@ -203,6 +211,13 @@ class CheckerTest(unittest.TestCase):
             )
         ):
             self.assertEqual("name_both_ends" in judge([*honest(), *events]), rejected, number)
+
+    def test_an_evicted_machine_may_exit_but_not_advance(self) -> None:
+        events = [e for e in honest() if not isinstance(e, Fault) or e.kind != "pause"]
+        events += [Fault(-1, 3, 21, "eviction", [0, 1]), Line(0, 9, 9, "going on without a machine")]
+        events += [Line(machine, 12, 12, "this machine was evicted") for machine in (0, 1)]
+        self.assertEqual(judge(events), {})
+        self.assertIn("evicted_machines_stay_out", judge([*events, sample(1, 10, "running", 75)]))
 
     def test_every_check_has_a_doctored_history(self) -> None:
         checks = {check.__name__ for check in (*checker.CHECKS, *checker.TIMED_CHECKS)}

@@ -1,0 +1,113 @@
+"""Branches from a step at which a burst is in flight."""
+
+import re
+import shutil
+import signal
+
+from client import FAR_END, Claim, Claims, Client, statuses
+from processes import send
+
+WARM = "run model.toml --audit --duration 104.2 --checkpoint-every 30 --threads 2 --workers 1"
+PULSE = """
+[[stimulus]]
+model = "dc_generator"
+target = "E"
+amplitude = 150.0
+start = {start}
+
+[[stimulus]]
+model = "noise_generator"
+target = "I"
+std = 200.0
+start = {start}
+"""
+
+
+def _add_pulse(client: Client, start_ms: float) -> None:
+    model = (client.root / "model.toml").read_text()
+    (client.root / "pulse.toml").write_text(model + PULSE.format(start=start_ms))
+
+
+def branch_across_machines(client: Client) -> Claims:
+    """The origin's first disk is lost, and the branch has one more machine."""
+    client.use("delays.toml")
+    _add_pulse(client, 104.2)
+    client.do_everywhere(f"{WARM} --out warm/{{}}", 3)
+    shutil.rmtree(client.root / "warm/0")
+    before = client.fingerprint("warm")
+    branch = "branch warm/{0} --out new{0} --model pulse.toml --duration 130 --processes 5"
+    yield Claim("the branch finishes", statuses(client.do_everywhere(branch, 4)), [0] * 4)
+    yield Claim("from the origin's last step", client.report("new0")["first_step"], 1042)
+    yield Claim("the origin is only read", client.fingerprint("warm"), before)
+    shutil.rmtree(client.root / "warm")
+    client.do_everywhere("branch new{0} --out twig{0} --duration 150", 4)
+    yield from client.is_right("twig0", 150, "pulse.toml")
+
+
+def branch_under_faults(client: Client) -> Claims:
+    """No audit, since that changes what a checkpoint holds. The origin has crashed."""
+    client.use("delays.toml")
+    commands = client.start_everywhere(f"run model.toml --out warm{{}} --checkpoint-every 3 {FAR_END}", 3)
+    client.wait_for_a_save("warm0", 1000)
+    yield Claim("a running origin is refused", client.do("branch warm0 --out early").status, 2)
+    for machine, command in enumerate(commands):
+        client.crash(command, f"warm{machine}")
+    saved = max(client.saved_step(f"warm{machine}") for machine in range(3))
+    _add_pulse(client, saved // 10 + 4)
+    commands = client.start_everywhere(f"branch warm{{0}} --out new{{0}} --model pulse.toml {FAR_END}", 3)
+    send(client.wait_for("running", "new1"), signal.SIGKILL)
+    client.wait_for_a_save("new0", saved + 100)
+    client.crash(commands[0], "new0")
+    for folder in ("new0", "warm0", "warm1", "warm2"):
+        shutil.rmtree(client.root / folder)
+    commands[0] = client.start(f"resume new0 {client.host_options(0, 3)}")
+    client.wait_for_a_save("new0", client.saved_step("new1") + 100)
+    commands[2].process.terminate()
+    yield Claim("the branch outlives its origin and a disk", statuses(commands), [3, 3, 3])
+    end_ms = client.saved_step("new0") // 10 + 20
+    client.do_everywhere(f"resume new{{}} --duration {end_ms}", 3)
+    client.do(f"reference pulse.toml --out reference --duration {end_ms}")
+    yield from client.has_the_record_of("new0", "reference")
+
+
+def branch_with_other_parameters(client: Client) -> Claims:
+    client.use("bursting.toml")
+    client.do(f"{WARM} --out warm --processes 2")
+    for change in ("projection.2.indegree=21", "simulation.seed=8", "population.I.size=200"):
+        refusal = client.do(f"branch warm --out other --duration 200 --set {change}")
+        yield Claim(f"{change} is refused", refusal.status, 2)
+        yield Claim("by name", refusal.words, re.compile("projection|seed|size"))
+    changes = "--duration 200 --set synapse_type.learning.params.lambda=0 --set population.E.params.I_e=50"
+    client.do(f"branch warm --out frozen {changes}")
+    client.do(f"branch warm --out spread {changes} --processes 3 --compression off")
+    yield from client.has_the_record_of("spread", "frozen")
+    warm, frozen = (
+        client.do(f"weights {name} --synapse-type learning").output for name in ("warm", "frozen")
+    )
+    yield Claim("`lambda = 0` keeps the learned weights", *(sorted(t.splitlines()) for t in (frozen, warm)))
+    shared = [client.do(f"spikes {name} --to 104.2").output.splitlines() for name in ("frozen", "warm")]
+    yield Claim("the branch has the origin's record", *shared)
+
+
+def branch_that_loses_its_files(client: Client) -> Claims:
+    """Its model would give another record from step 0."""
+    client.do(f"{WARM} --out warm --processes 2")
+    for name in ("whole", "mended", "orphan"):
+        client.do(f"branch warm --out {name} --duration 200 --set population.E.params.I_e=50")
+    for path in (*client.stored("mended"), *client.stored("orphan")):
+        path.unlink()
+    yield Claim("it turns to its origin", client.do("resume mended").status, 0)
+    yield from client.has_the_record_of("mended", "whole")
+    shutil.rmtree(client.root / "warm")
+    client.do(f"{WARM} --out warm --seed 8")
+    yield Claim("but not to another run in its place", client.do("resume orphan").status, 2)
+    shutil.rmtree(client.root / "warm")
+    yield Claim("without one it is refused", client.do("resume orphan").status, 2)
+
+
+CASES = (
+    branch_across_machines,
+    branch_under_faults,
+    branch_with_other_parameters,
+    branch_that_loses_its_files,
+)
