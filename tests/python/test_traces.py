@@ -132,3 +132,10 @@ def test_a_branch_keeps_its_origins_samples_and_may_record_more(model, tmp_path)
     assert np.array_equal(branch.traces("later"), whole.traces("later", 101))
     assert np.array_equal(branch.traces("w"), np.concatenate([warm.traces("w"), whole.traces("w", 101)]))
     assert spikemux.compare(branch, whole)
+
+
+def test_the_plan_counts_the_memory_of_sampled_weights(network):
+    network.document["population"][0]["size"] = 1_000_000
+    without = spikemux.plan(network)["memory_bytes"]["peak_rss"]
+    network.add_recorder("w", "weight_sampler", "E", synapse_type="learning", interval=100)
+    assert spikemux.plan(network)["memory_bytes"]["peak_rss"] - without > 10_000_000 * 100

@@ -17,6 +17,9 @@ constexpr double process_bytes = 10e6;
 constexpr double worker_bytes = 0.5e6;
 /// A neuron's place in lists and in a checkpoint's index.
 constexpr double listed_neuron_bytes = 100;
+/// Measured: a sample's copies on their way to the disk, with those of the few intervals that can queue
+/// there.
+constexpr double sample_bytes = 200;
 /// A row of an edge file, while the file is being read and afterwards.
 constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
@@ -164,6 +167,35 @@ double bytes_per_entry(double spikes_per_step, Compression compression) {
   return spikes_per_step > 0 ? (std::max(0.0, -std::log2(spikes_per_step)) + 1.5) / 8 : 0;
 }
 
+double learning_synapses_onto(const Model& model, SynapseType type, std::span<const SourceId> neurons) {
+  double synapses = 0;
+  for (const Projection& projection : model.projections) {
+    const NeuronRange targets = projection.targets;
+    if (projection.type != type || !learns(model.synapse_types[type]) || targets.size == 0) continue;
+    const auto reached = std::ranges::lower_bound(neurons, targets.first + targets.size) -
+                         std::ranges::lower_bound(neurons, targets.first);
+    synapses +=
+        bounds_of(model, projection).expected_connections * static_cast<double>(reached) / targets.size;
+  }
+  return synapses;
+}
+
+/// In one interval, in all processes.
+double most_samples(const Model& model) {
+  double samples = 0;
+  for (const Recorder& recorder : model.recorders) {
+    const auto of_meter = [&](const Multimeter& meter) {
+      return static_cast<double>(recorder.neurons.size() * meter.recordables.size());
+    };
+    const auto of_sampler = [&](const WeightSampler& sampler) {
+      return learning_synapses_onto(model, sampler.type, recorder.neurons);
+    };
+    samples += std::visit(Cases{of_meter, of_sampler}, recorder.model) *
+               std::ceil(static_cast<double>(model.interval_steps) / recorder.interval);
+  }
+  return samples;
+}
+
 }  // namespace
 
 Plan plan(const Model& model, Rank processes, Worker workers, const EngineOptions& options, double rate_hz) {
@@ -212,9 +244,9 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       input_bytes(delivery.ring.steps < geometry.max_delay ? census.synapses + pending : 0) -
       input_bytes(later.queued);
 
-  const double while_running = result.buffer_bytes + result.neuron_bytes +
-                               SourceTraces::predict_bytes(traces) +
-                               workers * weight_list_bytes(census.learning / workers);
+  const double while_running =
+      result.buffer_bytes + result.neuron_bytes + SourceTraces::predict_bytes(traces) +
+      most_samples(model) / parts * sample_bytes + workers * weight_list_bytes(census.learning / workers);
   const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
   result.peak_rss =
       process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes +

@@ -10,7 +10,7 @@ WeightSamplers::WeightSamplers(Network& network, Workers& workers) {
       if (!learns(network.model().synapse_types[sampler.type])) return;
       samplers_.push_back({&recorder, find_synapses(network, workers, sampler.type, recorder.neurons)});
     };
-    std::visit(EachOf{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
+    std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "simulator/neurons/neuron_model.hpp"
+#include "simulator/stimuli/signal.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::sim {
@@ -46,13 +47,5 @@ struct Recorder {
   Step start = 0;
   Step stop = max_step;
 };
-
-/// For std::visit with one function for each alternative, so that leaving one out does not compile.
-template <class... Cases>
-struct EachOf : Cases... {
-  using Cases::operator()...;
-};
-template <class... Cases>
-EachOf(Cases...) -> EachOf<Cases...>;
 
 }  // namespace spikemux::sim

@@ -16,11 +16,10 @@ const Recorder& recorder_named(const Model& model, const std::string& name) {
 
 std::vector<std::string_view> value_names(const Recorder& recorder) {
   std::vector<std::string_view> names;
-  std::visit(EachOf{[&](const Multimeter& meter) {
-                      for (const Recordable* recordable : meter.recordables)
-                        names.push_back(recordable->name);
-                    },
-                    [&](const WeightSampler& /*sampler*/) { names.emplace_back("weight"); }},
+  std::visit(Cases{[&](const Multimeter& meter) {
+                     for (const Recordable* recordable : meter.recordables) names.push_back(recordable->name);
+                   },
+                   [&](const WeightSampler& /*sampler*/) { names.emplace_back("weight"); }},
              recorder.model);
   return names;
 }

@@ -43,12 +43,12 @@ std::span<const Sample> Recorders::sample(Step step) {
       const SourceId neuron = recorder.neurons[nth];
       std::uint32_t index = 0;
       const auto add = [&](double value) { samples_.push_back({step, recorder.id, neuron, index++, value}); };
-      std::visit(EachOf{[&](const Multimeter& meter) {
-                          for (const Recordable* what : meter.recordables) add(neurons_.read(neuron, *what));
-                        },
-                        [&](const WeightSampler& /*sampler*/) {
-                          for (const double* weight : weights_[position][nth]) add(*weight);
-                        }},
+      std::visit(Cases{[&](const Multimeter& meter) {
+                         for (const Recordable* what : meter.recordables) add(neurons_.read(neuron, *what));
+                       },
+                       [&](const WeightSampler& /*sampler*/) {
+                         for (const double* weight : weights_[position][nth]) add(*weight);
+                       }},
                  recorder.model);
     }
   }
