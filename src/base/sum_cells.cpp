@@ -32,7 +32,10 @@ bool count_units(std::span<const float> weights, float per_unit, std::uint32_t* 
 
 template <class Sum>
 LargeArray<Sum> make_cells(std::size_t cells) {
-  return LargeArray<Sum>(SumCells::bytes_for(cells * sizeof(Sum)) / sizeof(Sum));
+  LargeArray<Sum> sums(cells);
+  // A page that is read before it is written is mapped twice, and the second time interrupts every worker.
+  std::ranges::fill(sums, 0);
+  return sums;
 }
 
 /// Calls add(sum, i) for each of a batch's cells.

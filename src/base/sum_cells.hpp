@@ -29,12 +29,6 @@ class SumCells {
   static double unit_for(double small, double largest, double quantum);
   /// Room for a row of so many cells. An odd number of cache lines keeps rows out of each other's cache sets.
   static std::uint32_t padded(std::uint32_t cells) { return ((cells + 31) / 16 | 1) * 16; }
-  /// What cells of so many bytes take. Deliveries hit all of their pages all the time, so all but a few are
-  /// made to get a huge page.
-  static std::size_t bytes_for(std::size_t used) {
-    constexpr std::size_t gets_huge_page = 1 << 20;
-    return used < gets_huge_page / 2 ? used : std::max(used, gets_huge_page);
-  }
 
   /// `unit` is a power of two, or 0 for sums of doubles, whose weights must lie on a SumGrid of one plane.
   /// Prefetching is worth it unless the cells are in the second-level cache.

@@ -122,7 +122,7 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
     if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
   } catch (const DiskError&) {  // for the run to report
   }
-  return {mark.saved, mark.held};
+  return {mark.saved, mark.held, mark.ended};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

@@ -39,14 +39,21 @@ SynapseType synapse_type_named(const sim::Model& model, const std::string& name)
 /// A folder that is asked for its record.
 class Recorded {
  public:
-  /// Refuses a folder whose record is shorter than its report says.
+  /// Refuses a folder whose record is shorter than its report says, or without a report, than its mark does.
   explicit Recorded(const Path& folder) : folder_(run_in(folder)), ending_(launch::read_ending(folder)) {
     const Step held = RecordReader(*make_system_disk(), folder).last_step();
-    if (!ending_ || held >= ending_->last_step) return;
+    const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+    lacks_report_ = !ending_ && stored.ended;
+    if (lacks_report_ && held == 0 && stored.saved == 0) {
+      throw InputError(folder.string() +
+                       " holds no record; the whole record is on the machine with host index 0");
+    }
+    const Step ended_at = ending_ ? ending_->last_step : lacks_report_ ? stored.saved : 0;
+    if (held >= ended_at) return;
     throw InputError(
         fmt::format("{} holds the record only up to step {} of {}; the whole record is on the machine with "
                     "host index 0, and resume restores it if it was lost there",
-                    folder.string(), held, ending_->last_step));
+                    folder.string(), held, ended_at));
   }
 
   const Path& folder() const { return folder_; }
@@ -54,12 +61,15 @@ class Recorded {
 
   void note_if_unfinished(Step last_read) const {
     if (has_finished()) return;
-    launch::say(fmt::format("the run has not finished; this is the record up to step {}", last_read));
+    launch::say(fmt::format("{}; this is the record up to step {}",
+                            lacks_report_ ? "report.json is missing or damaged" : "the run has not finished",
+                            last_read));
   }
 
  private:
   Path folder_;
   std::optional<launch::Ending> ending_;
+  bool lacks_report_ = false;
 };
 
 }  // namespace

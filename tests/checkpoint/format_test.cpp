@@ -88,9 +88,10 @@ TEST_F(Formats, MutatedFilesAreReadOrRefusedEvenWithRightChecksums) {
 
   finish(2, 1, 10);
   std::mt19937_64 random(1);
-  for (const Bytes& seed : {content_of(files_in(folder(), ".state").at(0)), bare(pack(expected.record)),
-                            bare(pack(simulate_plainly({.sources = 13}, 7).samples)),
-                            Bytes(name_bytes.begin(), name_bytes.end())}) {
+  for (const Bytes& seed :
+       {content_of(files_in(folder(), ".state").at(0)), bare(pack(expected.record)),
+        bare(pack(simulate_plainly({.sources = 13}, 7).samples)), Bytes(name_bytes.begin(), name_bytes.end()),
+        content_of(files_in(version_one(), ".state").at(0))}) {
     ASSERT_GT(read_anything(seed), 0);
     int accepted = 0;
     constexpr int rounds = 10'000;

@@ -73,6 +73,7 @@ Bytes resealed_part(ByteView input) {
                                                   body_offset, content.size());
   OneFileDisk disk(content);
   seal(*disk.create("part"), FileKind::part, body_end, content.subspan(body_end));
+  std::ranges::copy(input.first(body_offset), disk.bytes.begin());  // so that it keeps its format version
   return disk.bytes;
 }
 

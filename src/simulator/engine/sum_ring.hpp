@@ -19,7 +19,7 @@ struct RingShape {
 
   std::size_t cell_bytes() const { return unit > 0 ? sizeof(std::uint32_t) : sizeof(double); }
   std::size_t step_bytes(std::uint32_t neurons) const { return 2 * cell_bytes() * SumCells::padded(neurons); }
-  std::size_t bytes(std::uint32_t neurons) const { return SumCells::bytes_for(steps * step_bytes(neurons)); }
+  std::size_t bytes(std::uint32_t neurons) const { return steps * step_bytes(neurons); }
 };
 
 class SumRing {
