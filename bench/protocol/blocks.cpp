@@ -32,7 +32,7 @@ class Senders {
   Bytes frame_from(Rank rank) const {
     Frames sender = frames(rank);
     sender.begin(interval_, fired_[rank]);
-    const ByteView frame = sender.write({interval_, {}}, {rank, 1}, {});
+    const ByteView frame = sender.write({interval_, {}}, {rank, 1}, sender.arrived(), {});
     return {frame.begin(), frame.end()};
   }
 

@@ -65,6 +65,8 @@ struct ExchangeOptions {
   /// Scales the time that Sharing::automatic assumes for a hand-over. 4 suits Dispatcher::deliver.
   double handover_cost = 1;
   Storage storage = Storage::by_slot;
+  /// One for each pool, or none: see hubs.hpp. Direct routing ignores them.
+  std::vector<Machine> hubs = {};
 };
 
 struct ExchangeStats {

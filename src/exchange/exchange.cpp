@@ -12,6 +12,8 @@
 #include "exchange/tables/builder.hpp"
 #include "exchange/tables/check_id.hpp"
 #include "exchange/tables/inbox.hpp"
+#include "spikemux/digest.hpp"
+#include "spikemux/hubs.hpp"
 
 namespace spikemux {
 namespace {
@@ -44,17 +46,25 @@ const ExchangeOptions& checked(const ExchangeOptions& options, const Communicato
         "Storage::sorted needs one thread for each worker, and goes with neither Compression::off nor "
         "Sharing::by_source");
   }
+  check_hubs(options.hubs, communicator.machines().count());
   return options;
+}
+
+group::Shape shape_for(const ExchangeOptions& options) {
+  group::Shape shape{.hubs = options.hubs};
+  if (options.fewest_early_deliveries == 0) shape.most_held_bytes = 0;
+  return shape;
 }
 
 /// Collective.
 void compare_options(const ExchangeOptions& options, Communicator& communicator) {
-  const std::array<std::pair<const char*, std::uint64_t>, 5> settings{{
+  const std::array<std::pair<const char*, std::uint64_t>, 6> settings{{
       {"placement", options.placement.digest()},
       {"number of threads", options.threads},
       {"number of synapse types", options.synapse_types},
       {"compression", static_cast<std::uint64_t>(options.compression)},
       {"sharing", static_cast<std::uint64_t>(options.sharing)},
+      {"hubs", checksum(std::as_bytes(std::span(options.hubs)))},
   }};
   // The largest complement is the smallest value's, so one reduction gives both extremes.
   std::vector<std::uint64_t> values;
@@ -105,7 +115,7 @@ class Exchange::Impl {
       : communicator(its_communicator),
         workers(its_workers),
         options(checked(its_options, communicator, workers.size())),
-        router(communicator, options.placement) {
+        router(communicator, options.placement, shape_for(options)) {
     if (options.storage == Storage::by_slot) {
       builder.emplace(options, workers);
     } else {

@@ -26,7 +26,7 @@ inline void read_as_frame(ByteView bytes) {
   routing::SourceSet::Words bitmap = routing::SourceSet::empty_bitmap(run.sources);
   std::fill(bitmap.begin(), bitmap.end(), 0x55);
   const routing::SourceSet some(bitmap, run.sources);
-  frames.write(head, {1, 3}, {some, some, some});
+  frames.write(head, {1, 3}, frames.arrived(), {some, some, some});
   std::vector<Spike> spikes;
   for (std::size_t block = 0; block < frames.packed_blocks(); ++block) {
     frames.unpack_block(block, {some, some, routing::SourceSet::all(), some}, spikes);

@@ -33,6 +33,8 @@ std::vector<Bytes> valid_inputs() {
     Bytes& frame = inputs.emplace_back();
     ByteWriter writer(frame);
     routing::FrameHead(run.interval, {}).write(writer);
+    writer.varint(0);
+    writer.varint(3);
     for (int origin = 0; origin < 3; ++origin) {
       std::vector<routing::Key> keys;
       for (std::uint32_t i = 0; i < spikes; ++i) keys.push_back(i * i / 20 + origin);

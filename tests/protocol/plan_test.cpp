@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "spikemux/errors.hpp"
+#include "spikemux/hubs.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::group {
@@ -81,6 +83,23 @@ TEST(Plan, ServesRanksThatAreDealtOutToMachines) {
   std::vector<Machine> machine_of_rank(47);
   for (Rank rank = 0; rank < 47; ++rank) machine_of_rank[rank] = rank % 5;
   check_routed(Machines({"a", "b", "c", "d", "e"}, machine_of_rank));
+}
+
+TEST(Plan, ReachesEveryoneOnceByWayOfHubs) {
+  for (Machine count = 1; count <= 70; ++count) {
+    std::vector<double> costs(count);
+    for (Machine machine = 0; machine < count; ++machine) costs[machine] = machine * 7 % 11;
+    const std::vector<Machine> hubs = choose_hubs(costs);
+    check_hubs(hubs, count);
+    check_routed(test::make_machines(count, count), {.hubs = hubs});
+    check_routed(test::make_machines(3 * count + 1, count), {.hubs = hubs});
+  }
+}
+
+TEST(Plan, HubsAreTheCheapestOfTheirPools) {
+  EXPECT_EQ(choose_hubs(std::vector<double>{2, 1, 3, 1, 5, 6, 9, 8, 8, 7}), (std::vector<Machine>{1, 3, 9}));
+  EXPECT_THROW(check_hubs(std::vector<Machine>{0, 1}, 10), UsageError);
+  EXPECT_THROW(check_hubs(std::vector<Machine>{0, 10}, 10), UsageError);
 }
 
 TEST(Plan, DirectReachesEveryoneOnce) {

@@ -159,6 +159,49 @@ TEST(RouterStages, TakeTheFramesOfLaterOnesWhileAnEarlierOneIsLate) {
   });
 }
 
+TEST(RouterStages, SpreadWithinAMachineWhileAnotherIsLate) {
+  // Twelve processes on each machine, so that its tree has two levels. One of the third machine's is late.
+  constexpr Rank late = 30;
+  std::atomic<Rank> served = 0;
+  run_group({36, 3}, [&](Communicator& group) {
+    const Workload work{Placement::round_robin(36'000, 36), 15, 1000};
+    SpikeRouter router(group, work.placement, {.most_held_bytes = 0});
+    router.subscribe(work.wanted(group.rank()));
+    while (group.rank() == late && served < 24) std::this_thread::sleep_for(1ms);
+    router.begin(work.interval(0), work.fired(group.rank(), 0), {.any = group.rank() == late ? 1U : 0U});
+    if (group.rank() < 24) {
+      while (router.packed_blocks() < 24) router.relay(true);
+      ++served;
+    }
+    EXPECT_EQ(router.complete().any, 1U);
+    std::vector<Spike> received;
+    for (std::size_t block = 0; block < router.packed_blocks(); ++block) router.unpack(block, received);
+    EXPECT_TRUE(work.is_right(group.rank(), 0, received));
+    for (Step k = 1; k < 5; ++k) EXPECT_TRUE(work.exchange(router, group.rank(), k));
+    router.close();
+  });
+}
+
+TEST(RouterStages, HubsServeTheirPoolsWhileAnotherIsLate) {
+  // Four pools of three machines, with two processes each. The last pool has a late one.
+  constexpr Rank late = 19;
+  std::atomic<Rank> served = 0;
+  run_group({24, 12}, [&](Communicator& group) {
+    const Workload work{Placement::round_robin(24'000, 24), 15, 2000, 60};
+    SpikeRouter router(group, work.placement, {.most_held_bytes = 0, .hubs = {1, 3, 8, 11}});
+    router.subscribe(work.wanted(group.rank()));
+    while (group.rank() == late && served < 18) std::this_thread::sleep_for(1ms);
+    router.begin(work.interval(0), work.fired(group.rank(), 0), {.any = group.rank() == late ? 1U : 0U});
+    if (group.rank() < 18) {
+      while (router.packed_blocks() < 16) router.relay(true);
+      ++served;
+    }
+    EXPECT_EQ(router.complete().any, 1U);
+    for (Step k = 1; k < 5; ++k) EXPECT_TRUE(work.exchange(router, group.rank(), k));
+    router.close();
+  });
+}
+
 TEST(RouterMisuse, GivesAUsageError) {
   run_group({1, 1}, [](Communicator& group) {
     EXPECT_THROW(SpikeRouter(group, Placement::round_robin(10, 2)), UsageError);

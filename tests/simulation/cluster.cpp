@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "spikemux/hubs.hpp"
+
 namespace spikemux::simulation {
 namespace {
 
@@ -19,6 +21,15 @@ Machines draw_machines(Chance& chance) {
     machine_of_rank[rank] = rank < names.size() ? rank : chance.below(names.size());
   }
   return {std::move(names), std::move(machine_of_rank)};
+}
+
+/// For a third of the models. They take nothing from a run's chance, so a seed keeps its faults.
+std::vector<Machine> draw_hubs(std::uint64_t seed, Machine machines) {
+  if (mix(seed) % 3 != 0) return {};
+  std::vector<double> costs;
+  for (Machine machine = 0; machine < machines; ++machine)
+    costs.push_back(static_cast<double>(mix(seed + machine) % 100));
+  return choose_hubs(costs);
 }
 
 Placement draw_placement(Chance& chance, SourceId neurons, Rank processes) {
@@ -52,7 +63,8 @@ Plan Cluster::draw_plan(Machines machines) {
       .placement = draw_placement(chance_, around_.model.neurons, machines.processes()),
       .threads = chance_.between(1, 3),
       .compression = chance_.pick({Compression::automatic, Compression::on, Compression::off}),
-      .fewest_early_deliveries = 0};
+      .fewest_early_deliveries = 0,
+      .hubs = draw_hubs(around_.model.seed, machines.count())};
   const When when = chance_.one_in(10) ? chance_.pick({When::automatic, When::never}) : When::periodic;
   return {std::move(machines),
           chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),

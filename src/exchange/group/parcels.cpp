@@ -55,7 +55,7 @@ void ParcelPost::send(std::size_t stage) {
   shrink_after_burst(message_);
 }
 
-void ParcelPost::read(const Transfer& transfer, ByteView message) {
+std::uint32_t ParcelPost::read(const Transfer& transfer, ByteView message) {
   const Layout& layout = member_.layout();
   ByteReader reader(message);
   preamble_->read(transfer.peer, reader);
@@ -68,6 +68,7 @@ void ParcelPost::read(const Transfer& transfer, ByteView message) {
       throw FormatError("a parcel came to the wrong process");
     }
   }
+  return transfer.origins.count;
 }
 
 }  // namespace spikemux::group

@@ -35,7 +35,7 @@ class ParcelPost final : Round::Content {
 
  private:
   void send(std::size_t stage) override;
-  void read(const Transfer& transfer, ByteView message) override;
+  std::uint32_t read(const Transfer& transfer, ByteView message) override;
 
   Member& member_;
   Lane lane_;

@@ -3,8 +3,13 @@
 #include <algorithm>
 #include <optional>
 
+#include "spikemux/hubs.hpp"
+
 namespace spikemux::group {
 namespace {
+
+/// A hub sends its pool an extra frame once it has so much, and not only the rest after the slowest.
+constexpr double early_share_of_hubs = 0.7;
 
 bool holds(Arc arc, std::uint32_t index) { return index - arc.first < arc.count; }
 
@@ -111,35 +116,72 @@ void Layout::add_butterfly(Plan& plan, const Units& units, Arc group, std::uint3
   }
 }
 
-Plan Layout::routed(Rank rank, const Shape& shape) const {
-  const Position self = position_of(rank);
-  const auto machines = static_cast<std::uint32_t>(machine_starts_.size() - 1);
+Plan Layout::by_way_of(Position parent, Arc own) const {
+  return {{{{rank_at(parent), own}}, {{rank_at(parent), all_but(own)}}, true}};
+}
+
+Plan Layout::pooling(const std::vector<Arc>& children, Plan plan) const {
+  if (children.empty()) return plan;
+  plan.emplace(plan.begin());
+  plan.emplace_back();
+  for (const Arc child : children) {
+    plan.front().receives.push_back({rank_at(child.first), child});
+    plan.back().sends.push_back({rank_at(child.first), all_but(child)});
+  }
+  return plan;
+}
+
+Machine Layout::machine_at(Position position) const {
+  return static_cast<Machine>(std::ranges::upper_bound(machine_starts_, position) - machine_starts_.begin() -
+                              1);
+}
+
+Plan Layout::between_machines(Machine machine, const Shape& shape) const {
+  const Units each(&machine_starts_);
   Plan plan;
-  if (machines == 1 && size() <= shape.most_unpooled) {
-    add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.radix);
+  if (shape.hubs.empty()) {
+    add_butterfly(plan, each, {0, machines()}, machine, shape.radix);
     return plan;
   }
 
-  const Units units(&machine_starts_);
-  const auto machine = static_cast<Machine>(
-      std::upper_bound(machine_starts_.begin(), machine_starts_.end(), self) - machine_starts_.begin() - 1);
-  const Branch branch = find_branch(units.positions({machine, 1}), self, shape.fan_in);
-  const auto all_but = [&](Arc arc) { return Arc{wrap(arc.first + arc.count), size() - arc.count}; };
-  Stage pool;
-  Stage spread;
-  for (const Arc child : branch.children) {
-    pool.receives.push_back({rank_at(child.first), child});
-    spread.sends.push_back({rank_at(child.first), all_but(child)});
-  }
+  const std::size_t pools = shape.hubs.size();
+  const auto pool_at = [&](std::size_t index) {
+    const Machine first = first_in_pool(index, pools, machines());
+    return Arc{first, first_in_pool(index + 1, pools, machines()) - first};
+  };
+  std::size_t own = 0;
+  while (!holds(pool_at(own), machine)) ++own;
+  const Arc pool = pool_at(own);
+  if (machine != shape.hubs[own]) return by_way_of(each.start(shape.hubs[own]), each.positions({machine, 1}));
 
-  if (!branch.children.empty()) plan.push_back(pool);
-  if (branch.parent) {
-    const Rank parent = rank_at(*branch.parent);
-    plan.push_back({{{parent, branch.subtree}}, {{parent, all_but(branch.subtree)}}, true});
-  } else {
-    add_butterfly(plan, units, {0, machines}, machine, shape.radix);
+  Stage& swap = plan.emplace_back();
+  for (std::size_t distance = 1; distance < pools; ++distance) {
+    const std::size_t other = (own + distance) % pools;
+    const Rank peer = rank_at(each.start(shape.hubs[other]));
+    swap.sends.push_back({peer, each.positions(pool)});
+    swap.receives.push_back({peer, each.positions(pool_at(other))});
   }
-  if (!branch.children.empty()) plan.push_back(spread);
+  std::vector<Arc> members;
+  for (Machine member = pool.first; holds(pool, member); ++member) {
+    if (member != machine) members.push_back(each.positions({member, 1}));
+  }
+  plan = pooling(members, std::move(plan));
+  if (!members.empty()) plan.back().early_origins = static_cast<Rank>(size() * early_share_of_hubs);
+  return plan;
+}
+
+Plan Layout::routed(Rank rank, const Shape& shape) const {
+  const Position self = position_of(rank);
+  if (machines() == 1 && size() <= shape.most_unpooled) {
+    Plan plan;
+    add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.radix);
+    return plan;
+  }
+  const Machine machine = machine_at(self);
+  const Branch branch = find_branch(Units(&machine_starts_).positions({machine, 1}), self, shape.fan_in);
+  Plan plan = pooling(branch.children, branch.parent ? by_way_of(*branch.parent, branch.subtree)
+                                                     : between_machines(machine, shape));
+  if (!branch.children.empty() && machines() > 1) plan.back().early_origins = 1;
   return plan;
 }
 

@@ -1,6 +1,7 @@
 // Who passes whose data to whom, so that everybody's reaches everybody exactly once.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "spikemux/machines.hpp"
@@ -27,6 +28,9 @@ struct Stage {
   std::vector<Transfer> sends;
   std::vector<Transfer> receives;
   bool from_above = false;  ///< It receives from a process that has everybody's data, this one's too.
+  /// Set if it spreads data from elsewhere, and may send what has come ahead of the rest: once that is the
+  /// data of so many processes.
+  std::optional<Rank> early_origins = {};
 };
 
 /// One process's part. Walked backwards, with the directions swapped, it leads from anyone to any origin.
@@ -38,6 +42,9 @@ struct Shape {
   /// A run on one machine pools at its first rank if it has more processes than this. They then share cores,
   /// and a tree needs the fewest messages and links.
   Rank most_unpooled = 64;
+  /// A relay spreads frames within its machine ahead of the rest once they have more bytes than this.
+  std::size_t most_held_bytes = 2048;
+  std::vector<Machine> hubs = {};  ///< As in ExchangeOptions.
 };
 
 class Layout {
@@ -48,7 +55,9 @@ class Layout {
   Rank rank_at(Position position) const { return rank_at_[position]; }
   Position position_of(Rank rank) const { return position_of_[rank]; }
   Position at(Arc arc, std::uint32_t i) const { return wrap(arc.first + i); }
-  bool contains(Arc arc, Rank rank) const { return wrap(position_of(rank) + size() - arc.first) < arc.count; }
+  /// The inverse of at(). At least arc.count for a position outside.
+  std::uint32_t index_in(Arc arc, Position position) const { return wrap(position + size() - arc.first); }
+  bool contains(Arc arc, Rank rank) const { return index_in(arc, position_of(rank)) < arc.count; }
 
   Plan direct(Rank rank) const;
   Plan routed(Rank rank, const Shape& shape = {}) const;
@@ -59,6 +68,15 @@ class Layout {
   /// Neighbouring ranks or machines that act as one, through their first rank.
   class Units;
   Position wrap(Position position) const { return position < size() ? position : position - size(); }
+  Arc all_but(Arc arc) const { return {wrap(arc.first + arc.count), size() - arc.count}; }
+  std::uint32_t machines() const { return static_cast<std::uint32_t>(machine_starts_.size() - 1); }
+  Machine machine_at(Position position) const;
+  Plan between_machines(Machine machine, const Shape& shape) const;
+  /// The plan of a process that leaves the others to `parent`, and has the data of `own`.
+  Plan by_way_of(Position parent, Arc own) const;
+  /// Gathers the data of `children` from their first positions before `plan`, and gives them all other after
+  /// it.
+  Plan pooling(const std::vector<Arc>& children, Plan plan) const;
   void add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self,
                      std::uint32_t radix) const;
 

@@ -13,13 +13,15 @@ Round::Round(Member& member, Lane lane, const Plan& plan)
     receives_.insert(receives_.end(), stage.receives.begin(), stage.receives.end());
     stage_sizes_.push_back(stage.receives.size());
   }
-  messages_.resize(receives_.size());
 }
 
 void Round::begin(Content& content) {
   content_ = &content;
   missing_ = receives_;
+  origins_to_come_.clear();
+  for (const Transfer& transfer : missing_) origins_to_come_.push_back(transfer.origins.count);
   lacking_ = stage_sizes_;
+  taken_ = 0;
   sent_stages_ = 0;
   send_due();
 }
@@ -38,18 +40,24 @@ bool Round::look(bool wait) { return member_.expect(lane_, missing_, lacking_[se
 
 void Round::relay() {
   while (!missing_.empty()) {
-    Bytes& message = messages_[missing_.size() - 1];
-    const std::size_t index = member_.take_any(lane_, missing_, message);
+    if (taken_ == messages_.size()) messages_.emplace_back();
+    const std::size_t index = member_.take_any(lane_, missing_, messages_[taken_]);
     if (index == missing_.size()) return;
-    const Transfer transfer = missing_[index];
-    missing_.erase(missing_.begin() + static_cast<std::ptrdiff_t>(index));
-    std::size_t stage = 0;
-    for (std::size_t end = lacking_[0]; end <= index;) end += lacking_[++stage];
-    --lacking_[stage];
-    if (trace_ != nullptr) trace_->add(Trace::Kind::received, transfer.peer);
-    content_->read(transfer, message);
-    send_due();
+    const std::uint32_t origins = content_->read(missing_[index], messages_[taken_++]);
+    if (origins > origins_to_come_[index]) throw FormatError("a peer sent the same origin twice");
+    origins_to_come_[index] -= origins;
+    if (origins_to_come_[index] == 0) strike_off(index);
   }
+}
+
+void Round::strike_off(std::size_t index) {
+  if (trace_ != nullptr) trace_->add(Trace::Kind::received, missing_[index].peer);
+  missing_.erase(missing_.begin() + static_cast<std::ptrdiff_t>(index));
+  origins_to_come_.erase(origins_to_come_.begin() + static_cast<std::ptrdiff_t>(index));
+  std::size_t stage = 0;
+  for (std::size_t end = lacking_[0]; end <= index;) end += lacking_[++stage];
+  --lacking_[stage];
+  send_due();
 }
 
 std::size_t Round::buffer_bytes() const {

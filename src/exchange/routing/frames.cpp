@@ -53,6 +53,7 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   group::shrink_after_burst(own_keys_);
   group::shrink_after_burst(own_block_);
   blocks_[own_] = own_block_;
+  arrived_.assign(1, {own_, 1});
   packed_.clear();
   if (!fired.empty()) packed_.push_back(own_);
 }
@@ -75,13 +76,20 @@ void Frames::make_keys(Interval interval, std::span<const Spike> fired) {
   }
 }
 
-ByteView Frames::write(const FrameHead& head, group::Arc origins, const Filter& filter) {
+ByteView Frames::write(const FrameHead& head, group::Arc origins, std::span<const group::Arc> arcs,
+                       const Filter& filter) {
   frame_.clear();
   ByteWriter writer(frame_);
-  head.write(writer);
-  for (std::uint32_t i = 0; i < origins.count; ++i) {
-    const group::Position origin = layout_.at(origins, i);
-    writer.array(filter.empty() ? blocks_[origin] : select(origin, filter[i]));
+  for (const group::Arc arc : arcs) {
+    const std::uint32_t start = layout_.index_in(origins, arc.first);
+    if (start >= origins.count) continue;
+    if (frame_.empty()) head.write(writer);
+    writer.varint(start);
+    writer.varint(arc.count);
+    for (std::uint32_t i = start; i < start + arc.count; ++i) {
+      const group::Position origin = layout_.at(origins, i);
+      writer.array(filter.empty() ? blocks_[origin] : select(origin, filter[i]));
+    }
   }
   return frame_;
 }
@@ -102,15 +110,27 @@ ByteView Frames::select(group::Position origin, const SourceSet& set) {
   return scratch_block_;
 }
 
-void Frames::read(const group::Transfer& transfer, ByteView frame, FrameHead& head) {
+std::uint32_t Frames::read(const group::Transfer& transfer, ByteView frame, FrameHead& head) {
   ByteReader reader(frame);
   head.read(transfer.peer, reader);
-  for (std::uint32_t i = 0; i < transfer.origins.count; ++i) {
-    const group::Position origin = layout_.at(transfer.origins, i);
-    blocks_[origin] = reader.view();
-    if (!blocks_[origin].empty()) packed_.push_back(origin);
+  std::uint32_t origins = 0;
+  while (!reader.empty()) {
+    const std::uint64_t start = reader.varint();
+    const std::uint64_t count = reader.varint();
+    if (start >= transfer.origins.count || count > transfer.origins.count - start ||
+        packed_.size() + count > layout_.size()) {
+      throw FormatError("a frame has blocks that are not its sender's to send");
+    }
+    const group::Arc arc = arrived_.emplace_back(group::Arc{
+        layout_.at(transfer.origins, static_cast<std::uint32_t>(start)), static_cast<std::uint32_t>(count)});
+    for (std::uint32_t i = 0; i < arc.count; ++i) {
+      const group::Position origin = layout_.at(arc, i);
+      blocks_[origin] = reader.view();
+      if (!blocks_[origin].empty()) packed_.push_back(origin);
+    }
+    origins += arc.count;
   }
-  if (!reader.empty()) throw FormatError("a frame is longer than its blocks");
+  return origins;
 }
 
 template <class ForEachKey>

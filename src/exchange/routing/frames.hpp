@@ -1,7 +1,8 @@
 // The content of one interval's frames: this process's block and those that it received, from which it makes
 // the frames that it sends and the spikes that it delivers.
 //
-// A frame is a FrameHead and then, for each origin of its transfer in turn, a block with its length.
+// A frame is a FrameHead and then arcs of its transfer's origins: each has its start among them, its length,
+// and for each origin a block with its length.
 #pragma once
 
 #include <span>
@@ -33,10 +34,14 @@ class Frames {
 
   /// Starts an interval with this process's spikes.
   void begin(Interval interval, std::span<const Spike> fired);
-  /// Valid until the next call.
-  ByteView write(const FrameHead& head, group::Arc origins, const Filter& filter);
-  /// `frame` must stay in place until the interval's last call.
-  void read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
+  /// A frame with those of `arcs` that lie within `origins`, or no bytes if none does. Valid until the next
+  /// call.
+  ByteView write(const FrameHead& head, group::Arc origins, std::span<const group::Arc> arcs,
+                 const Filter& filter);
+  /// `frame` must stay in place until the interval's last call. Returns how many origins it has.
+  std::uint32_t read(const group::Transfer& transfer, ByteView frame, FrameHead& head);
+  /// The origins whose blocks are here, in the order in which they came.
+  std::span<const group::Arc> arrived() const { return arrived_; }
   /// The blocks that have come. While one thread reads frames, others may unpack blocks that it has counted.
   std::size_t packed_blocks() const { return packed_.size(); }
   std::size_t packed_count(std::size_t block) const;
@@ -65,6 +70,7 @@ class Frames {
   Bytes own_block_;
   std::vector<ByteView> blocks_;         // by position
   std::vector<group::Position> packed_;  // origins with spikes, as they came; never reallocated
+  std::vector<group::Arc> arrived_;
   std::vector<Key> scratch_keys_;
   Bytes scratch_block_;
   Bytes frame_;

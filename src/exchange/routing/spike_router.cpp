@@ -36,6 +36,7 @@ class SpikeRouter::Impl final : group::Round::Content {
       : communicator_(communicator),
         member_(communicator.impl().member),
         scheduler_(communicator.scheduler()),
+        most_held_bytes_(shape.most_held_bytes),
         plan_(make_plan(member_, is_direct(member_), shape)),
         frames_(member_.layout(), member_.rank(), std::move(placement)),
         round_(member_, group::spike_lane, plan_),
@@ -79,6 +80,9 @@ class SpikeRouter::Impl final : group::Round::Content {
     const TimePoint start = now();
     if (wait) times_.waiting += start - asked;
     under_way_->relay();
+    for (std::size_t stage = 0; stage < plan_.size() && !is_complete(); ++stage) {
+      if (may_spread_early(stage)) spread(stage);
+    }
     pause(start);
   }
 
@@ -102,6 +106,12 @@ class SpikeRouter::Impl final : group::Round::Content {
   std::size_t buffer_bytes() const { return buffer_bytes_; }
 
  private:
+  struct Progress {
+    std::size_t arcs = 0;  ///< Of frames_.arrived().
+    Rank origins = 0;
+    std::size_t bytes = 0;
+  };
+
   TimePoint open(Interval interval, Ballot ballot, std::vector<Bytes>* incoming) {
     check_interval(interval);
     const Epoch epoch = member_.check();
@@ -109,6 +119,8 @@ class SpikeRouter::Impl final : group::Round::Content {
     interval_ = interval;
     head_ = routing::FrameHead(interval, ballot);
     incoming_ = incoming;
+    read_ = {};
+    spread_.assign(plan_.size(), {});
     return now();
   }
 
@@ -138,25 +150,48 @@ class SpikeRouter::Impl final : group::Round::Content {
     buffer_bytes_ = std::max(buffer_bytes_, held_bytes);
   }
 
+  bool may_spread_early(std::size_t stage) const {
+    const Progress& spread = spread_[stage];
+    const std::optional<Rank>& origins = plan_[stage].early_origins;
+    return origins && read_.origins - spread.origins >= *origins &&
+           read_.bytes - spread.bytes > most_held_bytes_;
+  }
+
+  /// Sends the stage's peers what has come since the last call.
+  void spread(std::size_t stage) {
+    const std::span<const group::Arc> news = frames_.arrived().subspan(spread_[stage].arcs);
+    const std::vector<group::Transfer>& sends = plan_[stage].sends;
+    for (std::size_t i = 0; i < sends.size(); ++i) {
+      const ByteView frame = frames_.write(head_, sends[i].origins, news, subscriptions_.filters[stage][i]);
+      if (!frame.empty()) member_.send(group::spike_lane, sends[i].peer, frame);
+    }
+    spread_[stage] = {frames_.arrived().size(), read_.origins, read_.bytes};
+  }
+
   void send(std::size_t stage) override {
+    if (plan_[stage].early_origins) return spread(stage);
     const std::vector<group::Transfer>& sends = plan_[stage].sends;
     const std::vector<routing::Filter>& filters = subscriptions_.filters[stage];
     ByteView frame;
     for (std::size_t i = 0; i < sends.size(); ++i) {
       const bool as_before =
           i > 0 && filters[i].empty() && filters[i - 1].empty() && sends[i].origins == sends[i - 1].origins;
-      if (!as_before) frame = frames_.write(head_, sends[i].origins, filters[i]);
+      if (!as_before) frame = frames_.write(head_, sends[i].origins, {&sends[i].origins, 1}, filters[i]);
       member_.send(group::spike_lane, sends[i].peer, frame);
     }
   }
 
-  void read(const group::Transfer& transfer, ByteView frame) override {
-    frames_.read(transfer, frame, head_);
+  std::uint32_t read(const group::Transfer& transfer, ByteView frame) override {
+    const std::uint32_t origins = frames_.read(transfer, frame, head_);
+    read_.origins += origins;
+    read_.bytes += frame.size();
+    return origins;
   }
 
   Communicator& communicator_;
   group::Member& member_;
   Scheduler& scheduler_;
+  std::size_t most_held_bytes_;
   group::Plan plan_;
   routing::Frames frames_;
   group::Round round_;
@@ -172,6 +207,8 @@ class SpikeRouter::Impl final : group::Round::Content {
   // Of the exchange under way.
   group::Round* under_way_ = &round_;
   Interval interval_;
+  Progress read_;
+  std::vector<Progress> spread_;  // by stage
   routing::FrameHead head_{{}, {}};
   std::vector<Bytes>* incoming_ = nullptr;  // if it is addressed
 };
