@@ -8,6 +8,7 @@
 #include <numeric>
 #include <thread>
 
+#include "delayed_transport.hpp"
 #include "support/local_network.hpp"
 #include "support/loopback.hpp"
 
@@ -35,7 +36,10 @@ TcpOptions options_from_hosts(const Setup& setup) {
 int run_rank(const Setup& setup, TcpOptions options, const std::function<void(Communicator&)>& body) {
   const Rank rank = options.rank;
   try {
-    const auto transport = make_tcp_transport(std::move(options));
+    std::unique_ptr<Transport> transport = make_tcp_transport(std::move(options));
+    if (setup.delay_us > 0)
+      transport =
+          std::make_unique<DelayedTransport>(std::move(transport), std::chrono::microseconds(setup.delay_us));
     const auto scheduler = make_system_scheduler();
     const auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(setup.timeout_s));
     Communicator communicator(*transport, *scheduler, {.routing = setup.routing, .timeout = timeout});
@@ -87,6 +91,7 @@ void Setup::add_options(CLI::App& app) {
   app.add_option("--processes", processes, "On all hosts together");
   app.add_flag("--tcp-only", tcp_only, "Use no shared memory");
   app.add_option("--routing", routing)->transform(CLI::CheckedTransformer(routings));
+  app.add_option("--delay-us", delay_us, "Added to every message's way");
   app.add_option("--timeout", timeout_s, "Seconds");
   app.add_option("--sources", sources, "Of each process");
   app.add_option("--spikes", spikes, "Of each process in each interval");

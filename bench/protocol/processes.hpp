@@ -22,6 +22,7 @@ struct Setup {
   std::string secret_file;
   bool tcp_only = false;
   Routing routing = Routing::automatic;
+  unsigned delay_us = 0;
   double timeout_s = 120;
   std::uint32_t sources = 15'625;  ///< Of each process, as are the spikes of an interval.
   std::uint32_t spikes = 117;
