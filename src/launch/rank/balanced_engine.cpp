@@ -1,8 +1,10 @@
 #include "launch/rank/balanced_engine.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "launch/rank/calibration.hpp"
+#include "spikemux/hubs.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -56,7 +58,7 @@ Digest BalancedEngine::connect() {
     agree_on_shares();
     shares = agreed_.shares == equal_shares(communicator_.size()) ? Shares() : agreed_.shares;
   }
-  if (!engine_ || shares != options_.shares) build(std::move(shares));
+  if (!engine_ || shares != options_.shares || agreed_.hubs != options_.hubs) build(std::move(shares));
   if (first_build_time_ == Duration()) first_build_time_ = Clock::now() - began;
   return engine_->connect();
 }
@@ -70,6 +72,7 @@ void BalancedEngine::agree_on_shares() {
   ByteWriter writer(own);
   writer.put(agreed_.number);
   writer.array(agreed_.shares);
+  writer.array(agreed_.hubs);
   const auto keep_newer = [](Bytes& total, ByteView other) {
     const auto key = [](ByteView bytes) {
       return std::pair(ByteReader(bytes).get<std::uint64_t>(), checksum(bytes));
@@ -78,12 +81,12 @@ void BalancedEngine::agree_on_shares() {
   };
   const Bytes newest = communicator_.all_reduce(Channel::main, std::move(own), keep_newer);
   ByteReader reader(newest);
-  agreed_ = {reader.get<std::uint64_t>(), reader.array<double>()};
+  agreed_ = {reader.get<std::uint64_t>(), reader.array<double>(), reader.array<Machine>()};
 
   // A machine that took another's place may have less memory.
   const bool fits = agreed_.number > 0 && agreed_.shares.at(communicator_.rank()) <= job_.largest_share;
   if (all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] == 0) {
-    agreed_ = {agreed_.number + 1, calibrate()};
+    agreed_ = calibrate();
     return agree_on_shares();  // so that no rounding can differ between machines
   }
   monitor_.set_moving(false);
@@ -91,19 +94,44 @@ void BalancedEngine::agree_on_shares() {
   judge_.reset();
   // A run that promises to write no checkpoint has none to move at.
   if (job_.settings.checkpoint_when != CheckpointPolicy::When::never)
-    judge_.emplace(communicator_.machines(), agreed_.shares);
+    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs);
 }
 
-Shares BalancedEngine::calibrate() {
+BalancedEngine::NumberedShares BalancedEngine::calibrate() {
   const Rank processes = communicator_.size();
   const CalibrationSize size = calibration_size(job_.model, job_.settings.engine, processes, workers_.size());
   const auto own_span = static_cast<std::uint64_t>(size.span.count());
   const Duration span(all_reduce(communicator_, Channel::main, {own_span}, Reduction::max)[0]);
-  if (span == Duration()) return equal_shares(processes);
+  if (span == Duration()) return {agreed_.number + 1, equal_shares(processes)};
   Calibration calibration(workers_, size.bytes_per_worker);
   communicator_.barrier(Channel::main);  // Machines may share memory or cores, so all work at once.
-  const Capacity own{expected_cost(calibration.time_delivery(span), workers_.size()), job_.largest_share};
-  return balance(communicator_.machines(), gather(communicator_, own));
+  const double cost = expected_cost(calibration.time_delivery(span), workers_.size());
+  // Most bursts of theft miss so short a time, so the machine's whole past counts.
+  const Capacity own{cost * weight_of_theft(CoreTime::now().stolen_since({})), job_.largest_share};
+  const std::vector<Capacity> ranks = gather(communicator_, own);
+  std::vector<Machine> hubs = pick_hubs(ranks, size.interval);
+  Shares shares = balance(communicator_.machines(), ranks, hubs);
+  if (shares == equal_shares(processes)) hubs.clear();  // Hubs that compute like the others gain nothing.
+  return {agreed_.number + 1, std::move(shares), std::move(hubs)};
+}
+
+std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks, Duration interval) {
+  const Machines& machines = communicator_.machines();
+  if (job_.settings.routing != Routing::automatic || options_.compression == Compression::off) return {};
+  std::array<Duration, 5> barriers{};
+  for (Duration& time : barriers) {
+    const TimePoint began = Clock::now();
+    communicator_.barrier(Channel::main);
+    time = Clock::now() - began;
+  }
+  std::ranges::sort(barriers);
+  const bool pays = hubs_pay(machines.count(), barriers[barriers.size() / 2], interval);
+  if (all_reduce(communicator_, Channel::main, {pays ? 1U : 0U}, Reduction::sum)[0] * 2 <= ranks.size())
+    return {};
+  std::vector<double> costs;
+  for (Machine machine = 0; machine < machines.count(); ++machine)
+    costs.push_back(ranks[machines.ranks_on(machine).front()].cost);
+  return choose_hubs(costs);
 }
 
 void BalancedEngine::build(Shares shares) {
@@ -114,6 +142,7 @@ void BalancedEngine::build(Shares shares) {
     add_times_and_counts(earlier_, engine_->stats());
   }
   options_.shares = std::move(shares);
+  options_.hubs = agreed_.hubs;
   steps_ = 0;
   const Monitor::Building building(monitor_);
   engine_.emplace(job_.model, communicator_, workers_, options_);
@@ -125,7 +154,7 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   steps_ += interval.last - interval.first + 1;
   if (!judge_) return engine_->advance(interval, ballot, record);
   const TimePoint now = Clock::now();
-  if (!period_) period_ = {now, interval.first - 1, computed()};
+  if (!period_) period_ = {now, interval.first - 1, computed(), CoreTime::now()};
   const bool is_short =
       interval.last - period_->step < least_intervals_per_period * job_.model.interval_steps;
   if (is_short || now - period_->time < move_time_ / 2) ballot.any |= period_goes_on;
@@ -136,11 +165,13 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
 
 void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
-  const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
+  const double stolen = CoreTime::now().stolen_since(start.cores);
+  const double own_compute_s = to_seconds(computed() - start.computed) * (1 - stolen);
+  const MoveJudge::Period own{own_compute_s * weight_of_theft(stolen), to_seconds(move_time_),
                               job_.largest_share};
   const double periods_left = static_cast<double>(job_.model.last_step - step) / (step - start.step);
   if (auto better = judge_->note(gather(communicator_, own), periods_left)) {
-    agreed_ = {agreed_.number + 1, std::move(*better)};
+    agreed_ = {agreed_.number + 1, std::move(*better), agreed_.hubs};
     monitor_.set_moving(true);
   }
 }

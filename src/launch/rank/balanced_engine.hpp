@@ -8,6 +8,7 @@
 #include "launch/rank/job.hpp"
 #include "launch/rank/monitor.hpp"
 #include "launch/rank/shares.hpp"
+#include "launch/system/stolen_time.hpp"
 
 namespace spikemux::launch {
 
@@ -39,6 +40,7 @@ class BalancedEngine final : public Simulation {
   struct NumberedShares {
     std::uint64_t number = 0;  ///< 0 before the first.
     Shares shares;
+    std::vector<Machine> hubs = {};
   };
 
   /// Where the period began that the ranks will compare next.
@@ -46,10 +48,12 @@ class BalancedEngine final : public Simulation {
     TimePoint time;
     Step step = 0;
     Duration computed{};
+    CoreTime cores;
   };
 
   void agree_on_shares();
-  Shares calibrate();
+  NumberedShares calibrate();
+  std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
   void build(Shares shares);
   void compare_times(Step step);
   Duration computed() const;

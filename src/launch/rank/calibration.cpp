@@ -47,7 +47,9 @@ CalibrationSize calibration_size(const sim::Model& model, const sim::EngineOptio
   const double span_ns =
       part_of_run * plan.synapses / processes / workers * (build_ns + spikes * delivery_ns);
   return {Duration(span_ns < shortest_ns ? 0 : std::llround(std::min(span_ns, longest_ns))),
-          static_cast<std::size_t>(std::clamp<double>(plan.synapse_bytes / workers, 1 << 20, 128 << 20))};
+          static_cast<std::size_t>(std::clamp<double>(plan.synapse_bytes / workers, 1 << 20, 128 << 20)),
+          Duration(std::llround(plan.synapses / processes / workers * spikes * delivery_ns *
+                                model.interval_steps / std::max<Step>(1, model.last_step)))};
 }
 
 // Much of a difference in so short a time is chance: a machine that took twice as long here went on to

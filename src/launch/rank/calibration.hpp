@@ -12,6 +12,7 @@ namespace spikemux::launch {
 struct CalibrationSize {
   Duration span{};  ///< Under 1% of the run, or 0 if that is too short to tell anything.
   std::size_t bytes_per_worker = 0;
+  Duration interval{};  ///< A guess at its computing time.
 };
 
 CalibrationSize calibration_size(const sim::Model& model, const sim::EngineOptions& options, Rank processes,

@@ -1,6 +1,7 @@
 #include "launch/rank/shares.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace spikemux::launch {
@@ -8,7 +9,10 @@ namespace {
 
 /// The part of an equal share's time that goes to each spike received, however few neurons a rank owns.
 constexpr double fixed_work = 0.2;
-constexpr double smallest_share = 0.1;
+/// So small that most sources have no target on the rank, and their spikes cost it nothing.
+constexpr double smallest_share = 0.02;
+/// A hub computes for a fifth of the others' time.
+constexpr double weight_of_hub = 5;
 /// Equal machines differ by so much from one measurement to the next.
 constexpr double noise = 0.1;
 
@@ -53,8 +57,22 @@ Shares equal_shares(Rank processes) {
 
 double work_of(double share) { return fixed_work + (1 - fixed_work) * share; }
 
-Shares balance(const Machines& machines, std::span<const Capacity> ranks) {
-  const std::vector<Capacity> evened = evened_by_machine(machines, ranks);
+bool hubs_pay(Machine machines, Duration barrier, Duration compute) {
+  constexpr Machine fewest_machines = 64;
+  // A faster network spends no computing time to speak of on a message.
+  constexpr std::chrono::milliseconds shortest_barrier(1);
+  // Hubs save about a quarter of an exchange, and the others take over their neurons.
+  return machines >= fewest_machines && barrier >= shortest_barrier &&
+         barrier / 4 > compute / std::sqrt(machines);
+}
+
+double weight_of_theft(double stolen) { return 1 + 25 * stolen * stolen; }
+
+Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::span<const Machine> hubs) {
+  std::vector<Capacity> evened = evened_by_machine(machines, ranks);
+  for (const Machine hub : hubs) {
+    for (const Rank rank : machines.ranks_on(hub)) evened[rank].cost *= weight_of_hub;
+  }
   const Shares equal = equal_shares(machines.processes());
   const double equal_time = slowest_time(equal, evened);
   double too_short = 0;
@@ -76,7 +94,7 @@ std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double peri
   }
   const double gain_s = sums_.empty() ? 0
                                       : (1 - noise) * slowest_time(present_, latest) -
-                                            slowest_time(balance(machines_, sums_), latest);
+                                            slowest_time(balance(machines_, sums_, hubs_), latest);
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
   if (lost_s_ == 0) {
     sums_ = std::move(latest);
@@ -84,7 +102,7 @@ std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double peri
   }
   for (Rank rank = 0; rank < ranks.size(); ++rank) sums_[rank].cost += latest[rank].cost;
 
-  Shares better = balance(machines_, sums_);
+  Shares better = balance(machines_, sums_, hubs_);
   double move_s = 0;
   for (Rank rank = 0; rank < ranks.size(); ++rank)
     move_s = std::max(move_s, ranks[rank].move_s * work_of(better[rank]) / work_of(present_[rank]));

@@ -23,9 +23,17 @@ struct Capacity {
 /// The computing time for `share`, as a multiple of that for a share of 1.
 double work_of(double share);
 
+/// Whether to relay by way of hubs, given the time of a barrier and of an interval's computing. See
+/// journal/the-tail.md.
+bool hubs_pay(Machine machines, Duration barrier, Duration compute);
+
+/// How many times more a rank holds the others up if the part `stolen` of its time is taken from it. That
+/// happens in bursts, and each interval waits for whichever machine is in one.
+double weight_of_theft(double stolen);
+
 /// With these, all ranks compute equally long, as far as their memory allows. Ranks of one machine get the
-/// same. All are 1 unless that is clearly slower.
-Shares balance(const Machines& machines, std::span<const Capacity> ranks);
+/// same. All are 1 unless that is clearly slower. `hubs` get time to relay.
+Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::span<const Machine> hubs = {});
 
 /// Follows a run's computing times, period by period, and says when to move to other shares.
 ///
@@ -41,7 +49,8 @@ class MoveJudge {
     double largest_share = 1;
   };
 
-  MoveJudge(const Machines& machines, Shares present) : machines_(machines), present_(std::move(present)) {}
+  MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {})
+      : machines_(machines), present_(std::move(present)), hubs_(std::move(hubs)) {}
 
   /// `periods_left` is the rest of the run, as a multiple of this period. Returns the shares to move to.
   std::optional<Shares> note(std::span<const Period> ranks, double periods_left);
@@ -49,6 +58,7 @@ class MoveJudge {
  private:
   const Machines& machines_;
   Shares present_;
+  std::vector<Machine> hubs_;
   std::vector<Capacity> sums_;  // over the periods since staying last cost nothing
   double lost_s_ = 0;
 };

@@ -34,6 +34,7 @@ struct EngineOptions {
   std::uint32_t fewest_early_deliveries = ExchangeOptions().fewest_early_deliveries;
   std::vector<double> shares = {};  ///< Of the neurons, by rank. Empty for equal ones.
   DeliveryLimits delivery = {};
+  std::vector<Machine> hubs = {};
 
   Placement placement(const Model& model, Rank processes) const {
     return shares.empty() ? Placement::round_robin(model.neurons(), processes)

@@ -39,7 +39,8 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
           .compression = options.compression,
           .sharing = options.sharing,
           .expected_connections = static_cast<std::uint64_t>(connections / placement.processes()),
-          .fewest_early_deliveries = options.fewest_early_deliveries};
+          .fewest_early_deliveries = options.fewest_early_deliveries,
+          .hubs = options.hubs};
 }
 
 Step delay_bound(const Model& model) {
