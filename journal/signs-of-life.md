@@ -50,6 +50,18 @@ for each rank. In return the time hardly depends on the fault:
 
 No healthy rank was named while those 32 scattered cuts healed. In the release that happened after one heal in eight of a small side.
 
+On 256 one-core machines under `cortex_4m`, once each, from the standstill until the last machine's status file was exact:
+
+| Fault | Last machine |
+| --- | ---: |
+| One paused | 1.71 s |
+| One cut off, both ways or one way | 1.71 s, 1.67 s |
+| Half cut off | 1.53 s |
+| Three scattered ones cut off together | 3.43 s |
+
+The order for that last cut took 4.4 s to reach all machines. Until it had, the sides could still hear of each other, and named the
+ends of the links that were cut so far. They were exact 0.15 s after it had.
+
 ## Why it has this form
 
 - **A rank speaks only of itself.** That it is slow, or the end of a cut link, is in its own sign. So a machine that was
@@ -65,6 +77,8 @@ No healthy rank was named while those 32 scattered cuts healed. In the release t
   left from an earlier stall. Its signs were believed a second into the cut, its neighbours took their links for cut, and the names
   were right only after 2.1 s. The fault simulation had passed over 15,000 seeds with that. Signs now count as no newer than the last
   thing that their bearer heard.
+- That an alarm rules out slow ranks. In one seed of 100,000 a lost probe raised one for a moment, in a long wait for a slow rank,
+  and a process named its neighbour instead. Only an alarm in a wait's first second now holds that naming back.
 - That both ends of a link should probe in every tick of an alarm. It nearly doubled the packets, for less than 0.1 s.
 - That a stall should begin by probing all neighbours. Starting with only the awaited ones leaves a slow interval about one
   packet for each link.

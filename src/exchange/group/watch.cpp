@@ -318,11 +318,12 @@ std::optional<Watch::Expiry> Watch::check_limits() {
 
 std::vector<Rank> Watch::culprits() const {
   if (!silent_.empty()) return silent_;
-  // Ranks that look slow in an alarm may only be catching up, or waiting for silent ones yet to show.
   const Duration unexplained = std::min(waited(), clock_ - somebody_silent_at_);
-  std::vector<Rank> ranks;
-  if (!alarmed_since_ && unexplained >= settles_within) ranks = signs_.in_state(RankState::slow, unexplained);
-  return ranks.empty() && unexplained >= deadlocked_after ? awaited_ : ranks;
+  // Ranks that look slow only since an alarm may be catching up, or waiting for silent ones yet to show.
+  const Duration calm = unexplained - (clock_ - alarmed_since_.value_or(clock_));
+  if (calm < settles_within && unexplained < deadlocked_after) return {};
+  const std::vector<Rank> slow = signs_.in_state(RankState::slow, unexplained);
+  return slow.empty() && unexplained >= deadlocked_after ? awaited_ : slow;
 }
 
 }  // namespace spikemux::group
