@@ -1,5 +1,7 @@
 # Where pending input lives
 
+This is the choice of 0.2.1. `delivery-by-deadline.md` has the later one, which keeps the queues and replaces the ring.
+
 ## The problem
 
 A delivery adds a weight to the sum for one neuron, sign and step of arrival. With delays of 1.5 to 4.5 ms that is 90 doubles
