@@ -17,3 +17,6 @@ socket that held its memory. This was found by reading the code. No machine with
 - Not chosen: interleaving everything, which would make half of each worker's own input remote; and `mbind` for the shared
   synapses, which needs the workers' nodes inside the library. All workers scatter synapses into that array from the start of
   the build, so first touch already deals its huge pages among them.
+
+Huge pages were checked in `/proc/PID/smaps` on 6 workers: they hold 99% of the resident memory of `microcircuit` and of `cortex_500k_fanout`. The rest is mostly the
+neurons' state, which is read in order and prefetched.

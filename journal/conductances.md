@@ -39,3 +39,14 @@ the conductance exceeds 2.8 `C_m` / h, which is 7,000 nS by default.
 
 `src/simulator/neurons/iaf_cond_exp-inl.hpp`, and two lines in `list-inl.hpp`. The parser, the vector kernel, the
 reference, checkpoints and `from_nest()` needed no change.
+
+## Speed
+
+`bench/features/conductances.py`, 500 ms on 4 threads of a busy machine, in turns with NEST 3.10. Both gave the same number of spikes.
+
+| Neurons | Multimeter on 1,000 | NEST, s | spikemux, s |
+| ---: | --- | ---: | ---: |
+| 4,000 | no | 1.4, 2.1, 4.4 | 0.04, 0.08, 0.12 |
+| 4,000 | yes | 1.3, 1.4, 2.6 | 0.05, 0.06, 0.37 |
+| 20,000 | no | 7.3, 10.2 | 0.10, 0.48 |
+| 20,000 | yes | 7.4, 8.7 | 0.10, 0.11 |

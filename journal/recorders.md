@@ -27,3 +27,19 @@ A sample names its synapse by the target and a count, since source, target and a
 
 Going through all learned weights, as a checkpoint does, would take as long as one for each sample. So the sampled slots are found once,
 when the network is built.
+
+## What sampling costs
+
+The aim was under 2% for 1,000 neurons of `cortex_62k` every millisecond. **That is missed.** With 32 workers on 32 virtual cores of Zen 3, over 4 s of model
+time, in nine pairs of runs each:
+
+| | Longer than without the recorder |
+| --- | ---: |
+| Samples sorted by comparing | 15% (3–22) |
+| Sorted by counting (chosen) | 10% (2–18) |
+
+The workers' own part is small. The rest is the background task that sorts, packs, merges and writes, about 100 ns a sample on that machine. With no core
+to spare it holds up one worker, and so all. In a profile about a third of it is page faults, since each batch passes through several fresh buffers. Frames of
+bare values, kept in reused buffers and stored as they are, would remove most of it, and need another block format.
+
+A weight sample is large: 4.4 million weights took 880 MB on their way to the disk, which `plan` counts.
