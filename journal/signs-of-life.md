@@ -94,7 +94,9 @@ So one comparison is safe everywhere. A successor whose clock was three days beh
 was turned away when it woke. A verdict lists the launchers that its origin knew, so it cannot bind a later one.
 
 The wrong guess here was that a launcher which finds a higher number should always go above it. One that had slept through its
-own replacement, in the middle of the meeting, then pushed its successor out. It goes above only a number that was known before it began.
+own replacement, in the middle of the meeting, then pushed its successor out. It now goes above only if the run answers it
+within 2 s; otherwise its disk and clock decide, and a second try succeeds. And the numbers of the first meeting are not enough to go above: a
+machine that had already rejoined once could not be replaced by one with a slow clock, until the answer held the newest epoch on the disk.
 
 Another showed in 2 of the first 20,000 seeds with evictions. An evicted machine woke, and wrote its probe into a shared folder. Its epoch
 was above the new generation's, so at the next recovery healthy processes took it for one that they had missed. An attendance now counts only

@@ -20,13 +20,14 @@ Bytes seal_attendance(Epoch epoch, const Machines& machines, const Launchers& la
 }
 
 RollCall read_attendance(Epoch begun, const Machines& machines, ByteView sealed) {
-  const RollCall unattended{.newest = begun};
+  RollCall unattended{.newest = begun};
   if (sealed.size() != (machines.count() + 2) * sizeof(std::uint64_t)) return unattended;
   ByteReader input(sealed);
   RollCall roll{.newest = input.get<Epoch>(), .is_attended = true};
   while (roll.launchers.size() < machines.count()) roll.launchers.push_back(input.get<std::uint64_t>());
   const bool is_intact = std::ranges::equal(seal_attendance(roll.newest, machines, roll.launchers), sealed);
-  return is_intact && roll.newest >= begun ? roll : unattended;
+  if (!is_intact || roll.newest < begun) return unattended;
+  return roll;
 }
 
 RollCall call_roll(Communicator& communicator, const RollCall& remembered, const RollCall& stored) {

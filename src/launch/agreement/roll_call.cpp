@@ -199,7 +199,9 @@ void RollCall::tell(Machine host, bool wants_answer) {
   if (transport_.backlog(host) > most_backlog_bytes) return;
   const auto known = cards_.find(host);
   own_.wants_answer = wants_answer;
-  const Bytes message = own_.encode(hosts_, scheduler_.now(), known != cards_.end() && !known->second.terms);
+  const bool is_newcomer = known != cards_.end() && !known->second.terms;
+  if (is_newcomer && clerk_.refresh) clerk_.refresh(own_);
+  const Bytes message = own_.encode(hosts_, scheduler_.now(), is_newcomer);
   const ByteView part = message;
   transport_.send(host, {&part, 1});
 }

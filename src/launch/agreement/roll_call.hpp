@@ -31,6 +31,8 @@ class RollCall final : private Receiver {
     std::function<void(Machine from, const std::string& objection)> on_objection = {};
     /// Gets the messages that are not cards. It must not throw.
     std::function<void(Machine from, ByteView message)> on_other_message = {};
+    /// Brings the holdings up to date, before a member without terms is told them.
+    std::function<void(Card& own)> refresh = {};
   };
 
   /// Of the ranks that a settled member has started.

@@ -5,9 +5,11 @@
 #include "launch/agreement/roll_call.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/start/model_courier.hpp"
+#include "launch/start/terms.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/signals.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -27,6 +29,14 @@ RollCall::Ranks look_at_ranks(const Deputy& deputy) {
   return ranks;
 }
 
+/// It is above the numbers of the launchers that have joined since the terms were drafted.
+void note_newest_epoch(const Path& folder, Card& own) try {
+  Holdings holdings = Holdings::of(own);
+  holdings.newest_epoch = newest_epoch(*make_system_disk(), folder);
+  own.holdings = holdings.encode();
+} catch (const DiskError&) {  // for the ranks to report
+}
+
 }  // namespace
 
 bool Deputy::serve(Transport& transport) const {
@@ -39,7 +49,8 @@ bool Deputy::serve(Transport& transport) const {
       transport, *scheduler, std::move(own), job.settings.evict_after,
       {.store = [&](const Card& changed) { write_history(job.folder, seat, changed.run, changed.history); },
        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
-       .on_other_message = std::bind_front(&ModelCourier::on_message, &courier)});
+       .on_other_message = std::bind_front(&ModelCourier::on_message, &courier),
+       .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder))});
 
   SignalQueue signals;
   RollCall::Ranks seen;

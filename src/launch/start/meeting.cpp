@@ -13,6 +13,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration ask_again_after = 1s;
+constexpr Duration answered_within = 2s;
 constexpr int questions_per_source = 5;
 
 }  // namespace
@@ -49,10 +50,19 @@ Launchers Meeting::launchers() const {
   RunTerms terms = RunTerms::of(card().terms.value());
   const std::uint64_t wish = Holdings::of(card()).launcher;
   std::uint64_t& number = terms.launchers.at(member_);
-  // Terms that are younger than this member, and yet name another, name its successor: it has slept.
-  const bool has_successor = number > wish && card().terms.value().drafted > began_;
-  number =
-      has_successor ? wish : std::max({wish, number == wish ? wish : number + 1, terms.newest_epoch + 1});
+  // A member that has slept through the meeting must not go above its successor. It knows that from terms
+  // that are younger than itself and name another, or from a late answer: a run that is going answers at
+  // once.
+  const bool is_overtaken = card().terms.value().drafted > began_ && number > wish;
+  if (is_overtaken || (number != wish && scheduler_->now() - began_ > answered_within)) {
+    number = wish;
+    return terms.launchers;
+  }
+  Epoch newest = std::max(terms.newest_epoch, number == wish ? 0 : number);
+  for (const auto& [member, theirs] : roll_call_.cards()) {
+    newest = std::max(newest, Holdings::of(theirs).newest_epoch);
+  }
+  number = std::max(wish, newest + 1);
   return terms.launchers;
 }
 

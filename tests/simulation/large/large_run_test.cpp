@@ -89,10 +89,10 @@ TEST(LargeRuns, LetGroupsThatKeepHalfOfTheirNeighboursFindEachOther) {
 }
 
 TEST(LargeRuns, OpenNoLinksForAMachineThatIsCutOffHoweverLongItLasts) {
-  const LargeRun whole(make_machines(100, 100), {}, [](LargeRun& run) {
+  const LargeRun whole(make_machines(256, 256), {}, [](LargeRun& run) {
     run.start();
     const std::size_t usual = run.save().costs.links;
-    EXPECT_EQ(run.cut_off({40}, 9s).costs.links, usual);
+    EXPECT_EQ(run.cut_off({100}, 9s).costs.links, usual);
     EXPECT_LE(run.save().costs.links, usual + 16);
     EXPECT_EQ(run.save().costs.links, usual);
   });

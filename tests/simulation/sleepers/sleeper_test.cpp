@@ -197,6 +197,32 @@ TEST(Sleeper, IsTurnedAwayThoughItsProcessesAreNew) {
   });
 }
 
+TEST(Sleeper, DoesNotPassAnOldFailureToALaterJob) {
+  for (const Duration pause : {0ms, 2500ms}) {
+    Scene::play(3, 1, [pause](Scene& scene) {
+      const Step saved = scene.advance();
+      for (const Machine machine : {1, 2}) scene.switch_off(scene[machine]);
+      scene.wait(300ms);
+      scene.on_stage = [&survivor = scene[0].leader()](Process& process, Stage stage) {
+        if (&process == &survivor && stage == Stage::rollback) process.fails_next_write = true;
+      };
+      scene.launch(scene[1]);
+      scene.wait(1s);
+      ASSERT_THAT(scene[0].leader().failure, HasSubstr("a simulated failure"));
+      ASSERT_EQ(scene[1].leader().failure, "");  // it has heard, and ignores it
+      Box& sleeper = scene.replace(1);
+      for (const Machine machine : {0, 1}) scene.switch_off(scene[machine]);
+      scene.wait(pause);
+      scene.launch(scene[2]);
+      scene.wait(2500ms - pause);
+      scene.wake(sleeper);
+      scene.wait(2s);
+      scene.launch(scene[0]);
+      expect_successor_restores(scene, 1, saved);
+    });
+  }
+}
+
 TEST(Sleeper, DoesNotPassAnOldFailureToALaterJobHoweverLateItsSuccessorIs) {
   for (const Duration late : {0s, 3s, 7s}) {
     Scene::play(3, 1, [late](Scene& scene) {
