@@ -34,6 +34,13 @@ the leader first, so many empty machines get large edge files more slowly than f
 
 The code did not shrink. The gossip and the meeting had 488 lines. The roll call, the meeting and what they carry have about 1,100.
 
+## On 255 machines
+
+`cortex_4m` for 600 ms on one-core virtual machines, with `--evict-after 10`, once. The first machine was destroyed after the
+first save. The others named it 1.2 s after they stopped, started new ranks after 12.3 s, and simulated again after 34.2 s, to
+the release's record. So the aim of 5 s past `--evict-after` is missed, with 24 s: the build took 19.7 s of them.
+Only wiring that survives an eviction would meet the aim there.
+
 ## What failed
 
 - **A vote outlived its disk.** A machine with an empty disk was given no vote from the start. But a leader could count a
