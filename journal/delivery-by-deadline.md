@@ -80,6 +80,8 @@ Sorting the rows costs about 12% of the build, and is skipped where rows are rea
 - **A ring on small pages tripled the update's time,** and a huge page seemed to mend it. The likelier cause is that the update
   reads a page before it writes it, which maps it twice and interrupts every core. The ring is now written once when it is made.
 - **Converting 32-bit sums to doubles in a pass of its own** left its cache misses exposed. The neurons' kernel now reads them.
+- **Appending to the queues** takes about 2 ns, a third of `cortex_500k_fanout`'s work. Buffers of 64 entries that fit L1
+  together made it 20% slower. Taking all places in one loop and filling them in a second gained nothing.
 - **5 bytes a synapse** would need delays as differences in a sorted row, with a fallback for gaps, and a second copy during the
   build. It would gain `cortex_62k` a sixth, and was not built.
 - **Rows with state are read whole.** `stdp-kernel.md` has the measurement for STDP. For `tsodyks2_synapse` a kept row would have to
