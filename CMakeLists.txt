@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.22)
-project(spikemux VERSION 0.2.1 LANGUAGES C CXX)
+project(spikemux VERSION 0.3.0 LANGUAGES C CXX)
 
 option(SPIKEMUX_SIMULATOR "Build the simulator and its command line, not only the library" ${PROJECT_IS_TOP_LEVEL})
 option(SPIKEMUX_TESTS "Build the tests" OFF)
