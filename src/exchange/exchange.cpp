@@ -368,7 +368,10 @@ Ballot Exchange::end_exchange(Worker worker) {
 }
 
 bool Exchange::overlap_pays() const {
-  return impl_->inbox && impl_->communicator.size() > 1 && impl_->inbox->comes_in_parts();
+  const Machines& machines = impl_->communicator.machines();
+  // Within a machine frames take microseconds, so only a long interval has much waiting to fill.
+  const unsigned parts = machines.count() > 1 ? 1 : 8;
+  return impl_->inbox && machines.processes() > 1 && impl_->inbox->fills_parts(parts);
 }
 
 Interval Exchange::interval() const { return impl_->interval; }

@@ -69,7 +69,7 @@ class AddressedInbox final : public Inbox {
   }
 
   std::size_t parts() const override { return senders_.load() > 0 ? 1 : 0; }
-  bool comes_in_parts() const override { return false; }
+  bool fills_parts(unsigned /*parts*/) const override { return false; }
   bool has_unread(Worker worker) const override { return positions_[worker].sender < senders_.load(); }
   void rewind(Worker worker) override { positions_[worker] = {}; }
   std::uint64_t entries() const override { return entries_; }

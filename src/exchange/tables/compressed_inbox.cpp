@@ -36,8 +36,7 @@ CompressedInbox::CompressedInbox(const Tables& tables, SpikeRouter& router, cons
       sources_(options.placement.sources()),
       fewest_early_spikes_(spikes_for(options.fewest_early_deliveries, tables, options.placement)),
       workers_(workers),
-      parts_(options.placement.processes()),
-      comes_in_parts_(fewest_early_spikes_ == 0) {}
+      parts_(options.placement.processes()) {}
 
 void CompressedInbox::connect() { router_.subscribe(tables_.wanted(sources_, workers_).words()); }
 
@@ -56,8 +55,7 @@ void CompressedInbox::admit() {
     counted_spikes_ += router_.packed_count(counted_blocks_++);
   const std::size_t spikes = counted_spikes_ - admitted_spikes_;
   if (router_.is_complete()) {
-    comes_in_parts_.store(static_cast<double>(counted_spikes_) >= fewest_early_spikes_,
-                          std::memory_order_relaxed);
+    last_spikes_.store(counted_spikes_, std::memory_order_relaxed);
   } else if (static_cast<double>(spikes) < fewest_early_spikes_) {
     return;
   }

@@ -19,7 +19,9 @@ class CompressedInbox : public Inbox {
   void begin(Interval interval, std::span<const Spike> fired, Ballot ballot) override;
   void admit() override;
   std::size_t parts() const override { return admitted_.load(); }
-  bool comes_in_parts() const override { return comes_in_parts_.load(std::memory_order_relaxed); }
+  bool fills_parts(unsigned parts) const override {
+    return static_cast<double>(last_spikes_.load(std::memory_order_relaxed)) >= parts * fewest_early_spikes_;
+  }
   void prefetch_for_begin() const override;
   void prefetch_for_gather(Worker worker) const override;
   void rewind(Worker worker) override;
@@ -94,7 +96,7 @@ class CompressedInbox : public Inbox {
   std::vector<std::unique_ptr<Part>> parts_;  // room for one for each process, so that readers see no move
 
   alignas(64) std::atomic<std::size_t> admitted_ = 0;  // of `parts_`
-  std::atomic<bool> comes_in_parts_;
+  std::atomic<std::size_t> last_spikes_ = 0;           // of the last complete exchange
   Interval interval_;
   Reader admitter_;  // for the thread that admits
   std::size_t admitted_blocks_ = 0;

@@ -23,8 +23,8 @@ class Inbox {
   virtual void admit() = 0;
   /// How many were admitted. None is empty.
   virtual std::size_t parts() const = 0;
-  /// Whether intervals like the last complete one have enough spikes to admit some early.
-  virtual bool comes_in_parts() const = 0;
+  /// Whether intervals like the last complete one have enough spikes for so many parts.
+  virtual bool fills_parts(unsigned parts) const = 0;
 
   /// With one step an interval, much of it goes into cache lines passing between the thread that begins the
   /// exchange and the workers. These two ask for all of those lines at once, instead of one after the other.
