@@ -165,10 +165,10 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
 
 void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
-  const double stolen = CoreTime::now().stolen_since(start.cores);
-  const double own_compute_s = to_seconds(computed() - start.computed) * (1 - stolen);
-  const MoveJudge::Period own{own_compute_s * weight_of_theft(stolen), to_seconds(move_time_),
-                              job_.largest_share};
+  const CoreTime cores = CoreTime::now();
+  const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
+                              job_.largest_share,
+                              std::max(cores.stolen_since(start.cores), cores.stolen_since({}))};
   const double periods_left = static_cast<double>(job_.model.last_step - step) / (step - start.step);
   if (auto better = judge_->note(gather(communicator_, own), periods_left)) {
     agreed_ = {agreed_.number + 1, std::move(*better), agreed_.hubs};

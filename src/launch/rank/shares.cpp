@@ -96,11 +96,13 @@ std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double peri
                                       : (1 - noise) * slowest_time(present_, latest) -
                                             slowest_time(balance(machines_, sums_, hubs_), latest);
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
-  if (lost_s_ == 0) {
-    sums_ = std::move(latest);
-    return {};
+  if (lost_s_ == 0) sums_.assign(ranks.size(), {0, 1});
+  for (Rank rank = 0; rank < ranks.size(); ++rank) {
+    const double stolen = ranks[rank].stolen;
+    sums_[rank] = {sums_[rank].cost + latest[rank].cost * (1 - stolen) * weight_of_theft(stolen),
+                   latest[rank].largest_share};
   }
-  for (Rank rank = 0; rank < ranks.size(); ++rank) sums_[rank].cost += latest[rank].cost;
+  if (lost_s_ == 0) return {};
 
   Shares better = balance(machines_, sums_, hubs_);
   double move_s = 0;

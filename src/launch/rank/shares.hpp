@@ -47,6 +47,7 @@ class MoveJudge {
     double compute_s = 0;
     double move_s = 0;  ///< What it would take this rank to save, build and load its present share.
     double largest_share = 1;
+    double stolen = 0;  ///< It bears on the new shares, but only measured time can repay a move.
   };
 
   MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {})
