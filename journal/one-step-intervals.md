@@ -30,6 +30,15 @@ A worker that waits now draws the next steps' Poisson counts (`Workers::run_and_
 Of a step of 50 to 60, delivery takes 26 to 32 on the mean worker and 35 to 45 on the slowest, and the update 8.5. So the wait for the slowest
 worker is now twice all fixed costs. Rows with a later deadline could fill it through the same hook; that was not built.
 
+Whole runs of `microcircuit` without the patch, in turns with release 0.2.1, as real-time factors (medians of 12, with their range):
+
+| Layout | 0.2.1 | Now | Never delivering during the exchange | Always |
+| --- | ---: | ---: | ---: | ---: |
+| 1 × 32 | 0.64 (0.57–0.79) | 0.54 (0.45–0.65) | | |
+| 4 × 8 | 0.64 (0.58–0.75) | 0.58 (0.49–0.78) | 0.55 (0.48–1.44) | 0.63 (0.53–1.15) |
+
+The aim was 1.55 times the release's speed, and this is 1.17. The model lies at the threshold of `overlap_pays()`; the difference is within the noise, so that stayed.
+
 ## What failed
 
 - **Spinning longer before the first `sched_yield`,** which takes 0.6: no difference with 4,096 tries in place of 128.
