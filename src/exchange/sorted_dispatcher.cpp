@@ -37,7 +37,9 @@ class Slack {
   }
 
   bool is_known() const { return bits_.size() > 0; }
-  void prefetch(const Row& row) const { spikemux::prefetch(bits_.data() + (row.first + row.count) / 4); }
+  void prefetch(const Row& row) const {
+    prefetch_bits(bits_.data(), 2 * (row.first + row.count - std::min(row.count, pairs_at_once)));
+  }
   std::size_t bytes() const { return bits_.bytes(); }
 
   /// The length of the row up to its last synapse with at most so many thirds, of 0 to 2.
@@ -46,7 +48,7 @@ class Slack {
     const std::uint64_t one_waits = thirds == 0 ? low_bits : 0;
     const std::uint64_t two_wait = thirds <= 1 ? low_bits : 0;
     for (std::uint32_t end = row.count;;) {
-      const std::uint32_t length = std::min(end, bits_at_once / 2);
+      const std::uint32_t length = std::min(end, pairs_at_once);
       end -= length;
       const std::uint64_t pairs = bits_from(bits_.data(), 2 * (row.first + end));
       const std::uint64_t waiting = (pairs >> 1 & (pairs | two_wait)) | (pairs & one_waits);
@@ -56,6 +58,8 @@ class Slack {
   }
 
  private:
+  static constexpr std::uint32_t pairs_at_once = bits_at_once / 2;
+
   LargeArray<std::uint8_t> bits_;
 };
 

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "spikemux/large_array.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 
@@ -26,6 +27,12 @@ inline std::uint64_t bits_from(const std::uint8_t* string, std::uint64_t positio
   std::uint64_t word = 0;
   std::memcpy(&word, string + position / 8, sizeof word);
   return word >> position % 8;
+}
+
+/// What bits_from() reads, which one time in nine lies on two cache lines.
+inline void prefetch_bits(const std::uint8_t* string, std::uint64_t position) {
+  prefetch(string + position / 8);
+  prefetch(string + position / 8 + sizeof(std::uint64_t) - 1);
 }
 
 /// Byte by byte: a word that overlaps the one written just before would stall the processor.

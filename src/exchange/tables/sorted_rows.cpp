@@ -133,9 +133,8 @@ void SortedRows::find_with(std::span<const Spike> spikes, Batcher& batcher) cons
   }
   for (Hit& hit : hits) {
     hit.position = samples[hit.sample] + std::uint64_t{hit.sample} * per_sample;
-    prefetch(unary + hit.position / 8);
-    prefetch(unary + hit.position / 8 + sizeof(std::uint64_t) - 1);
-    if (low_bits > 0) prefetch(lows_.data() + Slot{samples[hit.sample]} * low_bits / 8);
+    prefetch_bits(unary, hit.position);
+    if (low_bits > 0) prefetch_bits(lows_.data(), Slot{samples[hit.sample]} * low_bits);
   }
 
   Batcher::Appender out(batcher, hits.size());
