@@ -35,6 +35,7 @@ void run_process(const Workload& workload, const Setting& setting) {
              name_of(result.sharing));
   fmt::print("core-ns for each of an interval's {:.0f} deliveries: {:.2f} = {:.2f} frames + {:.2f} delivery",
              result.deliveries, result.frames_ns + result.deliver_ns, result.frames_ns, result.deliver_ns);
+  fmt::print(" ({:.2f} at best)", result.fastest_ns);
   if (result.floor_ns > 0) fmt::print("; reading the rows alone {:.2f}", result.floor_ns);
   fmt::print("\n");
   fmt::print(

@@ -146,6 +146,7 @@ class Trial {
     }
     result_.frames_ns = median(frames_ns);
     result_.deliver_ns = median(deliver_ns);
+    if (!deliver_ns.empty()) result_.fastest_ns = std::ranges::min(deliver_ns);
     result_.deliveries = static_cast<double>(result_.stats.deliveries) / workload_.intervals;
     result_.extra_bytes = static_cast<double>(process.extra_bytes());
     process.deliver_waiting();

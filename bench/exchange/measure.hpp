@@ -29,6 +29,7 @@ struct Measurement {
   double deliveries = 0;   ///< In an interval.
   double frames_ns = 0;    ///< Encoding, relaying and decoding, on one core while the others wait.
   double deliver_ns = 0;   ///< From the decoded spikes to the neurons' input.
+  double fastest_ns = 0;   ///< The same in the fastest interval, which other jobs disturb least.
   double floor_ns = 0;     ///< Finding and reading the rows, and delivering nothing.
   double build_ns = 0;     ///< For each connection, inside the library.
   double setup_bytes = 0;  ///< The peak resident memory of the build, less the synapses.
