@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/wide_vectors.hpp"
 #include "simulator/engine/delivery_batch.hpp"
 #include "simulator/engine/network.hpp"
 #include "spikemux/input_sums.hpp"
@@ -13,15 +14,31 @@ namespace spikemux::sim {
 class Host {
  public:
   /// Copies the network's synapses.
-  explicit Host(Network& network) : sums_(copy_synapses(network)) {}
+  explicit Host(Network& network)
+      : sums_(copy_synapses(network)),
+        has_short_rows_(network.synapses() <
+                        std::uint64_t{16} * network.exchange().options().placement.sources()) {}
 
   InputSums& sums() { return sums_; }
 
   void read(SynapseType type, std::span<const RowSpike> rows) {
     const Synapse* synapses = synapses_[type].data();
+    const auto input_of = [](const Synapse& synapse, Step step) {
+      return InputSums::Input{synapse.target, step + synapse.delay, synapse.weight};
+    };
+    if (has_short_rows_) {
+      const auto locate = [=](Slot slot) { return synapses + slot; };
+      for_each_prefetched(rows, locate, [&](const RowSpike row) {
+        for (const Synapse& synapse : std::span(synapses + row.first, row.count))
+          sums_.add(input_of(synapse, row.step));
+      });
+      return;
+    }
     for_each_prefetched(rows, SlotArray(synapses), [&](const RowSpike row) {
-      sums_.add(std::span(synapses + row.first, row.count), [step = row.step](const Synapse& synapse) {
-        return InputSums::Input{synapse.target, step + synapse.delay, synapse.weight};
+      // As in a host that is compiled for its processor.
+      with_wide_vectors([=, this] {
+        sums_.add(std::span(synapses + row.first, row.count),
+                  [=](const Synapse& synapse) { return input_of(synapse, row.step); });
       });
     });
   }
@@ -58,6 +75,7 @@ class Host {
 
   std::vector<LargeArray<Synapse>> synapses_;  // by type
   InputSums sums_;
+  bool has_short_rows_;
 };
 
 }  // namespace spikemux::sim

@@ -38,9 +38,9 @@ class InputSums {
   /// The sums that arrive in one step.
   class Arrived {
    public:
-    double excitatory(std::uint32_t neuron) const { return at(neuron, unit_); }
+    double excitatory(std::size_t neuron) const { return at(neuron, unit_); }
     /// Of the negative weights.
-    double inhibitory(std::uint32_t neuron) const { return at(sign_cells_ + neuron, -unit_); }
+    double inhibitory(std::size_t neuron) const { return at(sign_cells_ + neuron, -unit_); }
 
    private:
     friend InputSums;
