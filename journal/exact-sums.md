@@ -57,3 +57,29 @@ added once to the exact sum from the network.
 - Highway's scalar `DemoteTo` saturates where its vector versions give infinity. Weights past 2^127 are now set to
   infinity after the conversion.
 - The worry that float32 weights would break a match with NEST was unfounded: all 12 records match.
+
+## The same sums for hosts
+
+A host needed `Order::canonical` for identical bits, at 5 to 7 times the cost of a delivery.
+
+| Option | Why not, or why |
+| --- | --- |
+| Publish only the grid, and let hosts add doubles | Not built. Its cells are twice as large as the simulator's counts, and every host would write its own check of the limit. |
+| Publish the simulator's whole pending input | Not built. Its tiles, windows and queues are tied to packed addresses. |
+| Share the grid and the cells, and give hosts a plain ring of those | **Chosen:** `SumGrid`, `SumCells` and `InputSums`. |
+
+The library does not depend on Highway, so the two vector loops that moved are plain loops, compiled once for each width
+(`base/wide_vectors.hpp`). They choose on a float's bits, so that the compiler need not fear a trap. GCC 12 reports them
+vectorised at 16, 32 and 64 bytes. Before and after the move the simulator's times lay within each other's scatter.
+
+`bench_delivery MODEL WORKERS 5 3000 default host`, on a machine with a load of 40 to 140, so only pairs compare. The host
+has plain 8-byte synapses, and its input equals the simulator's bit for bit.
+
+| Model, workers | Synapses in a row | Host's time over the simulator's: median (range) |
+| --- | ---: | --- |
+| `cortex_62k`, 32 | 340 | 0.96 (0.81 to 1.79), seven pairs |
+| `cortex_4m`, 256, for 900 steps | 43 | 1.01 (0.72 to 1.10), three pairs |
+| `cortex_4m`, 2,048 | 5.4 | 1.31 (1.02 to 1.42), seven pairs |
+
+The first host took 1.4 times the simulator's time on long rows. The sums were not the cause: it unpacked its own synapses
+with 16-byte vectors. It is now compiled for its processor, as a real one would be.

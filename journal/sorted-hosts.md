@@ -1,0 +1,64 @@
+# Synapses that a host keeps sorted by thread
+
+## The problem
+
+A kernel of NEST's kind has an array for each thread and type, sorted by source. `OwnOrderDispatcher` served it with a handle
+for each synapse: 859 MB for the users' process, of 4M sources and 172M synapses on 48 threads. The aim was 128 MB, and a
+delivery no slower than through `Dispatcher::deliver`.
+
+## Options
+
+| Table | MB for that process | Why not, or why |
+| --- | ---: | --- |
+| The tables of `Sharing::by_target` | 985, from 123 on six threads | Too large, and its slots do not ascend with the source across forms. |
+| A count of 4 bits for each source, and sampled sums | 121, computed | Not built. Long rows and sparse types would each need another form. |
+| An Elias-Fano code of the sources | 79 | **Chosen.** One form serves any fan-out. |
+
+It is one more kind of table under the same inbox, so the background exchange needed no change. A spike costs a look-up for
+each type whose range includes its source. One code over all types would avoid that, but would then need a second structure to
+find the place in each type's array.
+
+## The look-up
+
+CPU ns for each delivery in the look-up alone, from `perf` on `bench_exchange process --threads 6 --workers 6 --processes 16
+--host sorted`. The machine had a load of 35 to 50, which makes all of it slow.
+
+| Step | ns |
+| --- | ---: |
+| First version, with the nth zero found by sums of bytes | 50 |
+| Prefetch both cache lines that a word may lie on | 37 |
+| Spikes sorted by source | 35.5, within the scatter; kept, since it takes 0.6 and one sorted list is faster still |
+| Looking up and appending in separate passes | 32; dropped with the next step |
+| `pdep` where it is fast, and both ends of a row from one word | 15 to 18 |
+
+- Wrong guess: that each row's store held up the next look-up. The time was mostly the count of instructions.
+- The same word across two lines cost the delays' look-up 18 ns against 13.
+- What is left is memory: an interval's 30,000 spikes touch most of a worker's 1.6 MB.
+
+The whole delivery, in core-ns of the fastest of 300 intervals on 8 threads and workers, three runs in turns:
+
+| `--host` | ns |
+| --- | --- |
+| `dispatcher` | 42.8, 29.6, 29.6 |
+| `sorted` | 48.8, 30.1, 30.2 |
+| `deadline` | 47.4, 39.3, 40.5 |
+
+So it ties, and does not win. With `--processes 1` it lost, 24 to 19.
+
+## Deadlines
+
+Rows have one or two synapses here, so reading a synapse's delay is the very cache miss that should wait. Two bits for each
+synapse, 43 MB, say by how many thirds of the shortest delay its own is longer. A row is cut after its last synapse that may be
+due, which is right in any order and best if the host sorts by delay. The waiting rows take another 46 MB. It adds a third to
+the work and hides it only behind a real wait, so the host must ask for it by giving its delays.
+
+## In NEST
+
+The figures are in [the guide](../docs/embedding.md#what-a-kernel-of-nests-kind-has-to-change).
+
+- With only the connection and its target prefetched, delivery took as long as NEST's own: 1.12 against 1.10 CPU s. A delivery
+  there is a chain of three misses, and the last is in the neuron's input buffer. Prefetching that too halved it.
+- So the host needs to see rows ahead. The first interface called it once for each row, and now gives it batches.
+- `finish` and `connect` used to start a parallel region of their own. NEST builds its tables inside one, so with sorted
+  storage they need no other worker.
+- STDP gains little: its time is in NEST's history, `exp` and `pow`.
