@@ -39,6 +39,9 @@ next start counted from an earlier one. Then one of two machines came back with 
 took itself for replaced and stopped with status 3, and nothing was lost. [Epochs and the clock](epochs-and-the-clock.md)
 has the mend.
 
+With moves, evictions and the exchange beside computing, four runs of 100,000 new seeds had 2, 1, 0 and 0 failures, and no wrong
+spike. [Signs of life](signs-of-life.md) has the two causes and their mends. The last run, at 342ea9c, struck 299,089 faults.
+
 ## What it found, all since fixed
 
 | Finding | Seen as |
