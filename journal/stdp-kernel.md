@@ -61,6 +61,7 @@ out; the same variant twice differed by up to 2%. Zen 5, 32 workers (16 for the 
 | Targets' lines asked for 32 synapses ahead | 0 | −2% | −10% |
 | The ring's cells asked for ahead; taken only with several delays | +3% | −6% | 0 |
 | Not taken: batches of 8,192 | +12% | +10% | +8% |
+| Not taken: no rounding where all weights are on the grid already, and no separate list of shared targets | −3 to −4% | −1% | |
 | Not taken: rows sorted by step also with several delays | | +1% | |
 | Not taken: the next batch asked for all at once, as in 0.2.1 | +19% | +15% | +13% |
 | Not taken: only the first lines asked for, or the rest with `prefetcht1` | +26%, +13% | +18%, +14% | +24%, +22% |
