@@ -13,10 +13,11 @@ class Layout:
     routing: str = "auto"
     sharing: str = "auto"
     shares: str | None = None  # Releases before this option must not be given it.
+    evict_after: int | None = None  # Likewise.
 
     def options(self) -> list[str]:
         """All but the processes, which `mpirun` and `srun` take instead."""
-        values = {f"--{field.name}": getattr(self, field.name) for field in fields(self)[1:]}
+        values = {f"--{f.name.replace('_', '-')}": getattr(self, f.name) for f in fields(self)[1:]}
         return [word for name, value in values.items() if value is not None for word in (name, str(value))]
 
     def redrawn(self, draws: random.Random, machines: int) -> "Layout":

@@ -23,7 +23,6 @@ from processes import StuckError, wait_until
 FAR_END_MS = 10_000_000
 STEPS_PER_MS = 10
 EARLIER_STEPS = 5000
-EVICT_AFTER_S = 5
 PROCESS_FAULTS = ("kill", "pause", "kill_twice", "kill_several", "kill_launcher", "pause_machine", "crash")
 
 
@@ -54,6 +53,8 @@ OUTAGES = ("power_loss", "cut", "one_way_cut", "scattered_cut", "resetting_cut",
 UNSETTLING = ("stutter", "kill_in_a_wait", "stop_in_a_wait", "crash_and_change")
 MANAGED = ("kill", "pause", "crash", "long_pause", *UNSETTLING)
 LONG_ROWS = (Layout(4, sharing="by-target"), Layout(3, 2, 2, sharing="by-target"))
+BALANCING = (Layout(5, shares="auto"), Layout(4, 2, compression="off"))
+EVICTING = (Layout(7, evict_after=5), Layout(5, 2, compression="off"))
 PENDING = ("kill_in_a_wait", "stop_in_a_wait", "crash")
 MOVES = ("slow_machine", "slow_machine", "kill")
 LOSSES = ("eviction", "damaged_disk")
@@ -70,8 +71,8 @@ SCENARIOS = {
     "uneven": Scenario(1, *uneven("direct"), UNSETTLING, (*ALONE, *UNSETTLING), "wide.toml"),
     "uneven_machines": Scenario(3, *uneven("routed"), UNSETTLING, (*JOINED, *UNSETTLING), "wide.toml"),
     "delays": Scenario(3, *LONG_ROWS, PENDING, (*JOINED, *UNSETTLING), "delays.toml", checkpoint_every="6"),
-    "balancing": Scenario(4, *plain((5, 4), "auto"), MOVES, MOVES * 2, "delays.toml", checkpoint_every="90"),
-    "evicting": Scenario(5, *plain((7, 5), "auto"), LOSSES, LOSSES * 2, "delays.toml", checkpoint_every="6"),
+    "balancing": Scenario(4, *BALANCING, MOVES, MOVES * 2, "delays.toml", checkpoint_every="90"),
+    "evicting": Scenario(5, *EVICTING, LOSSES, LOSSES * 2, "delays.toml", checkpoint_every="6"),
     "mpi": Scenario(1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="mpirun"),
     "slurm": Scenario(
         1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="srun --mpi=none --kill-on-bad-exit"
@@ -83,13 +84,11 @@ def set_end(site: Site, settings: argparse.Namespace, duration_ms: int) -> None:
     site.common_options = [*([] if settings.no_audit else ["--audit"]), "--duration", str(duration_ms)]
     site.common_options += ["--checkpoint-every", settings.checkpoint_every]
     site.common_options += ["--timeout", str(settings.timeout)]
-    if settings.scenario == "evicting":
-        site.common_options += ["--evict-after", str(EVICT_AFTER_S)]
 
 
 def begin_with_earlier_release(site: Site, settings: argparse.Namespace, faults: Faults) -> None:
     """The earlier release saves for a while, and then crashes or stops."""
-    layout, site.layout = site.layout, replace(site.layout, shares=None)
+    layout, site.layout = site.layout, replace(site.layout, shares=None, evict_after=None)
     site.install(settings.earlier.resolve())
     site.boot_all(fresh=True)
     wait_until(lambda: site.saved_step() > EARLIER_STEPS, "the earlier release to save")
