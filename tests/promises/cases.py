@@ -11,6 +11,7 @@ import damage_cases
 import earlier_cases
 import evicting_cases
 import failing_cases
+import hub_cases
 import link_cases
 import output_cases
 import resuming_cases
@@ -18,7 +19,7 @@ import waking_cases
 from client import Claims, Client
 
 PARTS = (resuming_cases, output_cases, branching_cases, damage_cases, earlier_cases, failing_cases)
-PARTS += (waking_cases, evicting_cases, link_cases)
+PARTS += (waking_cases, evicting_cases, link_cases, hub_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [*(case.__name__ for case in resuming_cases.CASES), "entries", "exports", "branch_across_machines"]
 

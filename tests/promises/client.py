@@ -83,7 +83,7 @@ class Client(contextlib.ExitStack):
         self.program = program
         self.earlier = earlier
         self.root = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="promises-")))
-        self._first_port = free_ports(6 * PORTS_PER_MACHINE)
+        self.reserve_machines(6)
         new_secret(self.root / "secret")
         (self.root / "model.toml").write_text(MODEL.read_text())
 
@@ -95,6 +95,9 @@ class Client(contextlib.ExitStack):
 
     def do(self, line: str, program: Path | None = None) -> Command:
         return self.start(line, program).finish()
+
+    def reserve_machines(self, count: int) -> None:
+        self._first_port = free_ports(count * PORTS_PER_MACHINE)
 
     def port(self, machine: int) -> int:
         return self._first_port + machine * PORTS_PER_MACHINE
