@@ -28,10 +28,10 @@ once subscriptions are counted. So both directories stay. Listing rows by type, 
 array to read: it decodes a byte or two for each row. One flat loop over all spikes' records, to spare a mispredicted
 branch for each spike, was about a tenth slower: each row then waits for the one before.
 
-**Strips or records.** They take the same time where strips are full, and strips half the memory. The old rule made a
-strip of every block that was half full. At 55% that mixed the forms from block to block, and `on`, which happened to use
-records only, was 1.37 times as fast. Now a type takes one form, strips from 70% on, and only blocks that stand out differ.
-At 86% records are still 6% faster. Asking for 90% did not gain that back, probably because a few stray strips made every spike
+**Dense blocks or records.** They take the same time where dense blocks are full, and dense blocks half the memory. The old rule made a
+dense block of every block that was half full. At 55% that mixed the forms from block to block, and `on`, which happened to use
+records only, was 1.37 times as fast. Now a type takes one form, dense blocks from 70% on, and only blocks that stand out differ.
+At 86% records are still 6% faster. Asking for 90% did not gain that back, probably because a few stray dense blocks made every spike
 look in both indices.
 
 ## Many types
@@ -46,13 +46,13 @@ Both sharings then took about 24 ns a delivery, whatever their rows, and no mode
 | By source, claiming types | 9 |
 
 Claiming types failed for records: every worker had to fetch and search all of a source's, and 29 ns became 35. So only
-strips are divided that way.
+dense blocks are divided that way.
 
 ## The choice of sharing
 
-A model of time decides: 16 ns for a look-up, 56 for a row, 15 for each further strip of a source, 3 for a delivery
+A model of time decides: 16 ns for a look-up, 56 for a row, 15 for each further dense block of a source, 3 for a delivery
 that changes workers, and 12 µs for each worker and interval. We searched the constants for the least lost time over 212
-points on 2 to 8 workers. Without the term for strips one point lost 24%. Terms for short batches, or a lower cost for
+points on 2 to 8 workers. Without the term for dense blocks one point lost 24%. Terms for short batches, or a lower cost for
 records, gained too little.
 
 The simulator's delivery phase suggested that hand-overs cost it twice as much, and we briefly told the model so. But its

@@ -47,7 +47,7 @@ void Barrier::arrive_and_wait() {
 
 namespace {
 
-using Job = std::function<void(Worker)>;
+using WorkerFunction = std::function<void(Worker)>;
 
 /// Keeps the first error.
 template <class Work>
@@ -80,11 +80,11 @@ class ThreadPool final : public Workers {
   }
 
   Worker size() const override { return static_cast<Worker>(errors_.size()); }
-  void run(const Job& job) override { run_round(job, nullptr); }
-  void run_and_idle(const Job& job, const Waits& waits) override { run_round(job, &waits); }
+  void run(const WorkerFunction& job) override { run_round(job, nullptr); }
+  void run_and_idle(const WorkerFunction& job, const Waits& waits) override { run_round(job, &waits); }
 
  private:
-  void run_round(const Job& job, const Waits* waits) {
+  void run_round(const WorkerFunction& job, const Waits* waits) {
     if (threads_.empty()) return job(0);
     // A write would take the line out of every worker's cache.
     if (job_ != &job) job_ = &job;
@@ -138,7 +138,7 @@ class ThreadPool final : public Workers {
 
   Gate start_;
   std::vector<Gate> done_;  // by worker
-  const Job* job_ = nullptr;
+  const WorkerFunction* job_ = nullptr;
   const Waits* waits_ = nullptr;
   std::vector<std::exception_ptr> errors_;
   alignas(64) std::vector<Worker> busy_;  // as far as worker 0 knows

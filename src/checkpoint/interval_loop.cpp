@@ -29,12 +29,12 @@ std::size_t spill_spikes_of(Rank processes) {
 }  // namespace
 
 IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
-                           const RunOptions& options, RunObserver& observer, Progress& progress)
+                           const RunOptions& options, RunObserver& observer, RunSoFar& so_far)
     : context_(context),
       simulation_(simulation),
       options_(options),
       observer_(observer),
-      progress_(progress),
+      so_far_(so_far),
       scheduler_(context.communicator.scheduler()),
       first_step_(start.step),
       period_steps_(period_steps_of(options)),
@@ -79,17 +79,17 @@ bool IntervalLoop::advance() {
   } else {
     saver_.submit(cut_record());
   }
-  progress_.result.checkpoint += scheduler_.now() - began;
+  so_far_.result.checkpoint += scheduler_.now() - began;
   return true;
 }
 
 Ballot IntervalLoop::cast_ballot() {
   Ballot ballot;
-  if (observer_.stop_requested()) progress_.stop_requested = true;
-  if (progress_.stop_requested) ballot.any |= vote_stop;
+  if (observer_.stop_requested()) so_far_.stop_requested = true;
+  if (so_far_.stop_requested) ballot.any |= vote_stop;
   if (is_spill_due()) ballot.any |= vote_spill;
   if (options_.checkpoints.when == When::automatic) {
-    const bool still_saving = progress_.result.last_saved_step < checkpoint_step_;
+    const bool still_saving = so_far_.result.last_saved_step < checkpoint_step_;
     if (still_saving || !cadence_.due(scheduler_.now())) ballot.any |= vote_not_yet;
   }
   return ballot;
@@ -109,7 +109,7 @@ bool IntervalLoop::checkpoint_agreed(const Ballot& tally) const {
 }
 
 void IntervalLoop::checkpoint() {
-  Job job = cut_record();
+  SaveJob job = cut_record();
   add_state(job);
   const std::uint64_t copied_bytes = context_.copy_holder() ? job.part->item_bytes() : 0;
   cadence_.on_checkpoint(checkpoint_time_, scheduler_.now() - checkpoint_time_, copied_bytes);
@@ -117,17 +117,17 @@ void IntervalLoop::checkpoint() {
 }
 
 Counts IntervalLoop::end() {
-  RunResult& result = progress_.result;
+  RunResult& result = so_far_.result;
   const bool advanced = step_ > first_step_;
   if (advanced) simulation_.close();
   const TimePoint closed = scheduler_.now();
-  result.simulate = closed - *progress_.first_interval;
+  result.simulate = closed - *so_far_.first_interval;
   result.last_step = step_;
   result.finished = step_ == options_.last_step;
 
   saver_.expect_end();
   saver_.submit(cut_record());  // to be collected while the state is written
-  Job job{.step = step_, .ends_run = true};
+  SaveJob job{.step = step_, .ends_run = true};
   if (advanced && (options_.checkpoints.when != When::never || !result.finished)) {
     add_state(job);
   } else if (advanced) {
@@ -139,13 +139,13 @@ Counts IntervalLoop::end() {
   const TimePoint now = scheduler_.now();
   result.final_save = now - closed;
   if (result.last_saved_step < step_) {
-    result.longest_unsaved = std::max(result.longest_unsaved, now - progress_.unsaved_since);
+    result.longest_unsaved = std::max(result.longest_unsaved, now - so_far_.unsaved_since);
   }
   return counts;
 }
 
-Job IntervalLoop::cut_record() {
-  Job job{.step = step_, .spikes = std::exchange(record_, {}), .samples = std::exchange(samples_, {})};
+SaveJob IntervalLoop::cut_record() {
+  SaveJob job{.step = step_, .spikes = std::exchange(record_, {}), .samples = std::exchange(samples_, {})};
   cut_step_ = step_;
   record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
   samples_.reserve(std::min(job.samples.size() + job.samples.size() / 4, spill_spikes_));
@@ -153,7 +153,7 @@ Job IntervalLoop::cut_record() {
 }
 
 /// One checkpoint at a time is under way, which bounds the disk space.
-void IntervalLoop::add_state(Job& job) {
+void IntervalLoop::add_state(SaveJob& job) {
   saver_.await_saved(checkpoint_step_);
   report_saved();
   checkpoint_step_ = step_;
@@ -164,12 +164,12 @@ void IntervalLoop::add_state(Job& job) {
 }
 
 void IntervalLoop::report_saved() {
-  RunResult& result = progress_.result;
+  RunResult& result = so_far_.result;
   const Step saved = saver_.saved_step();
   if (saved == result.last_saved_step) return;
   result.last_saved_step = saved;
-  result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - progress_.unsaved_since);
-  progress_.unsaved_since = checkpoint_time_;
+  result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
+  so_far_.unsaved_since = checkpoint_time_;
   observer_.on_saved(saved);
 }
 

@@ -7,7 +7,7 @@
 namespace spikemux::checkpoint {
 
 /// What one call of run() has seen, over all its epochs.
-struct Progress {
+struct RunSoFar {
   RunResult result;
   std::optional<TimePoint> first_interval;
   TimePoint unsaved_since;  ///< When the state of the last saved checkpoint was taken.
@@ -17,7 +17,7 @@ struct Progress {
 class IntervalLoop {
  public:
   IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
-               const RunOptions& options, RunObserver& observer, Progress& progress);
+               const RunOptions& options, RunObserver& observer, RunSoFar& so_far);
 
   /// Collective. Returns the whole run's counts once the last step, or that of a stop, is saved.
   Counts run();
@@ -30,15 +30,15 @@ class IntervalLoop {
   bool checkpoint_agreed(const Ballot& tally) const;
   void checkpoint();
   Counts end();
-  Job cut_record();
-  void add_state(Job& job);
+  SaveJob cut_record();
+  void add_state(SaveJob& job);
   void report_saved();
 
   const Context& context_;
   Simulation& simulation_;
   const RunOptions& options_;
   RunObserver& observer_;
-  Progress& progress_;
+  RunSoFar& so_far_;
   Scheduler& scheduler_;
   const Step first_step_;
   const std::uint64_t period_steps_;

@@ -57,8 +57,8 @@ class Runner {
         damage = found;
       }
       if (damage) distrust(*damage);
-      recovery_.recoveries = progress_.result.recoveries + 1;
-      if (progress_.first_interval) recovery_.reported.saved = progress_.result.last_saved_step;
+      recovery_.recoveries = so_far_.result.recoveries + 1;
+      if (so_far_.first_interval) recovery_.reported.saved = so_far_.result.last_saved_step;
       observer_.on_rollback();
     }
   }
@@ -80,8 +80,8 @@ class Runner {
     const StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
     announce(start);
-    Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, progress_).run();
-    RunResult result = progress_.result;
+    Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_).run();
+    RunResult result = so_far_.result;
     result.recorded_spikes = counts.recorded_spikes;
     result.record_digest = counts.record_digest;
     result.totals = std::move(counts.totals);
@@ -115,12 +115,12 @@ class Runner {
   }
 
   void announce(const StartingPoint& start) {
-    RunResult& result = progress_.result;
-    progress_.unsaved_since = communicator_.scheduler().now();
-    if (!progress_.first_interval) {
-      progress_.first_interval = progress_.unsaved_since;
+    RunResult& result = so_far_.result;
+    so_far_.unsaved_since = communicator_.scheduler().now();
+    if (!so_far_.first_interval) {
+      so_far_.first_interval = so_far_.unsaved_since;
       result.first_step = start.step;
-      result.start = progress_.unsaved_since - called_;
+      result.start = so_far_.unsaved_since - called_;
     }
     result.recoveries = start.recoveries;
     result.last_saved_step = start.saved;
@@ -129,7 +129,7 @@ class Runner {
   }
 
   void distrust(const Damage& damage) {
-    const Step saved = progress_.result.last_saved_step;
+    const Step saved = so_far_.result.last_saved_step;
     damages_ = saved > std::exchange(saved_at_damage_, saved) ? 1 : damages_ + 1;
     if (damages_ > max_damages_without_progress) {
       throw DiskError(fmt::format("the disk keeps spoiling files; the last: {}", damage.what()));
@@ -146,7 +146,7 @@ class Runner {
   RunObserver& observer_;
   TimePoint called_;
   RecoveryOptions recovery_;
-  Progress progress_;
+  RunSoFar so_far_;
   int damages_ = 0;
   Step saved_at_damage_ = 0;
 };

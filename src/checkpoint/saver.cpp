@@ -72,7 +72,7 @@ Saver::Saver(const Context& context, const StartingPoint& start)
 
 Saver::~Saver() { stop_tasks(); }
 
-void Saver::submit(Job job) {
+void Saver::submit(SaveJob job) {
   if (tasks_.empty()) {
     for (const auto loop : {&Saver::pack_jobs, &Saver::collect_backlog, &Saver::commit_jobs}) {
       tasks_.push_back(spawn(loop));
@@ -130,7 +130,7 @@ void Saver::stop_tasks() {
 
 void Saver::pack_jobs() {
   while (await(packer, [&] { return !jobs_.empty(); })) {
-    Job job = pop(jobs_);
+    SaveJob job = pop(jobs_);
     if (job.step > packed_step_) add_to_backlog(job);
     if (!job.part && !job.ends_run) continue;
     Commit commit{std::move(job), packed_counts_, copy_backlog(std::numeric_limits<std::size_t>::max())};
@@ -139,7 +139,7 @@ void Saver::pack_jobs() {
   }
 }
 
-void Saver::add_to_backlog(Job& job) {
+void Saver::add_to_backlog(SaveJob& job) {
   const StepRange range = {std::exchange(packed_step_, job.step), job.step};
   for (const Spike spike : job.spikes) packed_counts_.record_digest += digest_of(spike);
   packed_counts_.recorded_spikes += job.spikes.size();
@@ -190,7 +190,7 @@ void Saver::commit_jobs() {
 }
 
 void Saver::commit(const Commit& commit) {
-  const Job& job = commit.job;
+  const SaveJob& job = commit.job;
   std::optional<CheckpointId> stored;
   if (job.part) {
     stored = store_part(context_, *job.part, commit.tail.range, commit.tail.blocks, commit.counts,

@@ -18,7 +18,7 @@
 namespace spikemux::checkpoint {
 
 /// All processes submit the same jobs in the same order, each with its own data.
-struct Job {
+struct SaveJob {
   Step step = 0;
   std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
   std::vector<Sample> samples = {};       ///< Likewise.
@@ -35,7 +35,7 @@ class Saver {
   ~Saver();
 
   /// Waits only if the disks or the network have fallen far behind.
-  void submit(Job job);
+  void submit(SaveJob job);
   /// Puts off what only tidies up: all now wait for the last jobs.
   void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
@@ -60,7 +60,7 @@ class Saver {
   };
 
   struct Commit {
-    Job job;
+    SaveJob job;
     Counts counts;
     Backlog tail;
   };
@@ -77,7 +77,7 @@ class Saver {
   T pop(std::deque<T>& queue);
 
   void pack_jobs();
-  void add_to_backlog(Job& job);
+  void add_to_backlog(SaveJob& job);
   Backlog copy_backlog(std::size_t enough_bytes);
   void collect_backlog();
   void commit_jobs();
@@ -95,7 +95,7 @@ class Saver {
   std::deque<CheckpointId> kept_;  // the committer's
 
   std::mutex mutex_;  // for the fields below
-  std::deque<Job> jobs_;
+  std::deque<SaveJob> jobs_;
   std::deque<Commit> commits_;
   std::deque<Batch> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;

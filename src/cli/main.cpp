@@ -211,12 +211,12 @@ class CommandLine {
 
   void add_hosts(CLI::App& app) {
     add_text(app, "--hosts", "HOST[:PORT],...", "The machines, each of which runs this command",
-             [this](const std::string& text) { request_.seat.hosts = text; });
+             [this](const std::string& text) { request_.host_options.hosts = text; });
     add_text(app, "--host-index", "I", "This machine's position in --hosts, from 0",
              [this](const std::string& text) {
-               request_.seat.index = whole_number<Machine>("--host-index", text);
+               request_.host_options.index = whole_number<Machine>("--host-index", text);
              });
-    add_path(app, "--secret-file", "FILE", request_.seat.secret_file,
+    add_path(app, "--secret-file", "FILE", request_.host_options.secret_file,
              "The same random text on every machine");
     using enum launch::TransportChoice;
     add_choice(app, "--transport", request_.transport, {{"tcp", tcp}, {"mpi", mpi}},

@@ -11,18 +11,18 @@ int simulate(Request request) {
   hold_signals();
   allow_many_descriptors();
   const TaskEnvironment task = read_task_environment();
-  if (request.transport == TransportChoice::mpi && !request.seat.hosts.empty()) {
+  if (request.transport == TransportChoice::mpi && !request.host_options.hosts.empty()) {
     throw InputError("--hosts is for TCP; with --transport mpi, mpirun or srun places the ranks");
   }
   if (!request.interface.empty() &&
-      (request.transport == TransportChoice::mpi || !request.seat.hosts.empty())) {
+      (request.transport == TransportChoice::mpi || !request.host_options.hosts.empty())) {
     throw InputError(
         "--interface is for TCP under mpirun or srun; MPI chooses its own network, and with --hosts their "
         "addresses do");
   }
   // A single task, or one for each machine with --hosts, is a launcher like any other.
   const bool is_rank =
-      request.transport == TransportChoice::mpi || (task.size > 1 && request.seat.hosts.empty());
+      request.transport == TransportChoice::mpi || (task.size > 1 && request.host_options.hosts.empty());
   return is_rank ? run_as_task(std::move(request), task) : run_as_launcher(std::move(request));
 }
 

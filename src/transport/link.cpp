@@ -52,7 +52,7 @@ bool TcpLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) {
 
 bool TcpLink::is_flushed() const { return Link::is_flushed() && unsent_bytes(fd()) == 0; }
 
-TcpLink::Progress TcpLink::check_progress(TimePoint now) {
+TcpLink::SendProgress TcpLink::check_progress(TimePoint now) {
   const bool was_open = progress_.acknowledged_bytes < written_bytes_;
   // The kernel's count may include the end of the handshake.
   const std::uint64_t open =

@@ -49,7 +49,7 @@ class Link {
 class TcpLink final : public Link {
  public:
   /// What the peer's kernel has acknowledged. It does so for a paused or slow process too, while it has room.
-  struct Progress {
+  struct SendProgress {
     std::uint64_t acknowledged_bytes = 0;
     std::optional<TimePoint> stuck_since;  ///< Nothing if all is acknowledged.
     bool has_worked = false;  ///< It has caught up with the sender, or carried the longest of messages.
@@ -61,7 +61,7 @@ class TcpLink final : public Link {
   bool serve_socket(Receiver& receiver, std::span<std::byte> scratch) override;
   bool is_flushed() const override;
   /// Asks the kernel, unless nothing is open.
-  Progress check_progress(TimePoint now);
+  SendProgress check_progress(TimePoint now);
 
  private:
   std::size_t write(std::span<const ByteView> parts) override;
@@ -69,7 +69,7 @@ class TcpLink final : public Link {
 
   std::uint64_t written_bytes_ = 0;
   std::optional<std::uint64_t> sent_at_last_check_;
-  Progress progress_;
+  SendProgress progress_;
 };
 
 /// A word that a process shares with all its local peers, and sets while it sleeps. The first peer that has

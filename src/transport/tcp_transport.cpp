@@ -185,7 +185,7 @@ class TcpTransport final : public Transport, LinkOwner {
     bool any_open = false;
     for (Peer& peer : peers_) {
       if (peer.tcp == nullptr) continue;
-      const TcpLink::Progress progress = peer.tcp->check_progress(now);
+      const TcpLink::SendProgress progress = peer.tcp->check_progress(now);
       if (progress.has_worked) peer.patience = least_patience;
       if (!progress.stuck_since) continue;
       any_open = true;

@@ -32,19 +32,19 @@ class Cluster:
         (lab.path / "secret").touch(0o600)
         (lab.path / "secret").write_text("the secret of this test\n")
 
-    def seat(self, machine):
+    def host_options(self, machine):
         hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports_seen_by[machine])
         return "--hosts", hosts, "--host-index", machine, "--secret-file", "secret"
 
     def run(self, machine, *options, model=MODEL):
         folder = self.folders[machine]
         return self.lab.start(
-            "run", model, "--out", folder, "--audit", *self.seat(machine), *options, folder=folder
+            "run", model, "--out", folder, "--audit", *self.host_options(machine), *options, folder=folder
         )
 
     def resume(self, machine, *options):
         folder = self.folders[machine]
-        return self.lab.start("resume", folder, *self.seat(machine), *options, folder=folder)
+        return self.lab.start("resume", folder, *self.host_options(machine), *options, folder=folder)
 
     def start_endless(self, processes, *options):
         layout = ("--processes", processes, "--threads", 2, "--workers", 1, "--checkpoint-every", 30)

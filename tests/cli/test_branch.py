@@ -161,7 +161,9 @@ def test_on_several_machines_and_one_more(lab, stimulated, lost):
         shutil.rmtree(lab.path / f"warm{lost}")
     cluster = Cluster(lab, 4)
     runs = [
-        lab.start("branch", f"warm{each}", "--out", folder, "--model", stimulated, *cluster.seat(each))
+        lab.start(
+            "branch", f"warm{each}", "--out", folder, "--model", stimulated, *cluster.host_options(each)
+        )
         for each, folder in enumerate(cluster.folders)
     ]
     assert [run.end() for run in runs] == [0] * 4

@@ -202,7 +202,7 @@ def test_resume_remembers_the_hosts_and_can_drop_them(lab):
 
 def test_strangers_are_turned_away(lab):
     cluster = Cluster(lab, 2)
-    other_run = [lab.start("run", MODEL, "--out", f"other{m}", *cluster.seat(m)) for m in cluster.all]
+    other_run = [lab.start("run", MODEL, "--out", f"other{m}", *cluster.host_options(m)) for m in cluster.all]
     assert [run.end() for run in other_run] == [0, 0]
     runs = cluster.start_endless(4)
     runs[1].crash()
@@ -256,7 +256,7 @@ def test_garbage_at_the_ports_does_not_disturb(lab, machines):
 def test_a_shared_folder_shows_a_machine_that_died(lab):
     cluster = Cluster(lab, 2, shared_folder=True)
     runs = cluster.start_endless(4)
-    assert "in use" in lab.call("resume", "run", *cluster.seat(1), expect=2).stderr
+    assert "in use" in lab.call("resume", "run", *cluster.host_options(1), expect=2).stderr
     send([runs[1].pid], signal.SIGKILL)
     runs[0].when_waiting_for([2, 3])
     runs[1] = cluster.resume(1)

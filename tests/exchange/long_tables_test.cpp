@@ -7,7 +7,7 @@ namespace spikemux::tables {
 namespace {
 
 TEST(LongTables, SlotsPass2To32) {
-  // Sources 0 to 299 and 1000, so a strip and packed rows, each with 2^25 connections.
+  // Sources 0 to 299 and 1000, so a dense block and packed rows, each with 2^25 connections.
   std::vector<SourceId> sources(301, 1000);
   for (SourceId source = 0; source < 300; ++source) sources[source] = source;
   auto tally = std::make_unique<Tally>(2000, 1);
@@ -28,11 +28,11 @@ TEST(LongTables, SlotsPass2To32) {
   table.number(slot_counts, row_counts);
   EXPECT_EQ(slot_counts, (std::vector<Slot>{Slot{301} << 25, (Slot{301} << 25) + 7}));
 
-  const SourceIndex index{StripIndex(table), SparseIndex(table, *make_thread_pool(2))};
+  const SourceIndex index{DenseIndex(table), SparseIndex(table, *make_thread_pool(2))};
   const auto found_by_spike = [&](SynapseType type, SourceId source) {
     const Spike spike{1, source};
     Batcher batcher(2);
-    index.strips.find({&spike, 1}, {type, type + 1}, table, batcher);
+    index.dense.find({&spike, 1}, {type, type + 1}, table, batcher);
     index.sparse.find({&spike, 1}, {type, type + 1}, batcher);
     batcher.sort_by_type();
     const Row row = batcher.next().rows[0];

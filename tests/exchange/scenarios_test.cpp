@@ -121,7 +121,7 @@ TEST(Scenario, TheDispatcherTellsApartMoreThan256Workers) {
 }
 
 TEST(Scenario, WorkersShareOutManyDenseTypes) {
-  // Two blocks of strips for each type, and packed rows beyond them.
+  // Two dense blocks for each type, and packed rows beyond them.
   Network network = random_network(520, 40, 100'000);
   fire_all(network, 30);
   fire_all(network, 15);

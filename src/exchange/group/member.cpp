@@ -32,7 +32,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, scheduler, transport.machines(), options),
-      ending_(roster_),
+      verdict_spreader_(roster_),
       pump_(transport, scheduler, *this) {
   roster_.repeat_greetings();
   if (layout_.size() > 1) pump_.start();
@@ -43,7 +43,7 @@ Member::~Member() { pump_.stop(); }
 Epoch Member::enter(Epoch floor) {
   const Pump::Lock lock = pump_.lock();
   if (failure_) std::rethrow_exception(failure_);
-  if (ending_.verdict()) throw_verdict(*ending_.verdict());
+  if (verdict_spreader_.verdict()) throw_verdict(*verdict_spreader_.verdict());
   pump_.poll();  // a neighbour's proposal saves one of our own
   if (!is_joining()) ++waits_[index_of(Channel::main)].count;
   roster_.enter(floor);
@@ -70,7 +70,8 @@ void Member::confirm_joined(const Launchers& launchers) {
 
 void Member::end_epoch() {
   const Pump::Lock lock = pump_.lock();
-  if (roster_.entered() != 0 && roster_.epoch() == roster_.entered() && !failure_ && !ending_.verdict())
+  if (roster_.entered() != 0 && roster_.epoch() == roster_.entered() && !failure_ &&
+      !verdict_spreader_.verdict())
     roster_.propose();
 }
 
@@ -83,14 +84,14 @@ void Member::finish() {
   Pump::Lock lock = pump_.lock();
   declare({Verdict::Cause::finished, rank(), 0, {}, {}});
   const TimePoint deadline = scheduler_.now() + std::min(longest_farewell, options_.timeout);
-  while (!ending_.unconfirmed().empty() && !failure_ && scheduler_.now() < deadline) {
+  while (!verdict_spreader_.unconfirmed().empty() && !failure_ && scheduler_.now() < deadline) {
     pump_.sleep(Channel::main, lock);
   }
 }
 
 bool Member::has_finished() const {
   const Pump::Lock lock = pump_.lock();
-  return ending_.verdict() && ending_.verdict()->cause == Verdict::Cause::finished;
+  return verdict_spreader_.verdict() && verdict_spreader_.verdict()->cause == Verdict::Cause::finished;
 }
 
 void Member::abort(int code, const std::string& reason) {
@@ -100,7 +101,7 @@ void Member::abort(int code, const std::string& reason) {
 }
 
 void Member::declare(Verdict verdict) {
-  ending_.declare(std::move(verdict), watch_.watched(), watch_.silent());
+  verdict_spreader_.declare(std::move(verdict), watch_.watched(), watch_.silent());
   pump_.notify_all();
 }
 
@@ -112,7 +113,7 @@ Epoch Member::check() const {
 
 void Member::throw_if_over() const {
   if (failure_) std::rethrow_exception(failure_);
-  if (ending_.verdict()) throw_verdict(*ending_.verdict());
+  if (verdict_spreader_.verdict()) throw_verdict(*verdict_spreader_.verdict());
   if (roster_.entered() == 0) throw UsageError("the communicator is used before join()");
   if (roster_.entered() != roster_.epoch())
     throw EpochEnded("the epoch ended because a process was replaced");
@@ -230,7 +231,8 @@ void Member::share_saved_step(Step step) {
 Liveness Member::liveness() const {
   const Pump::Lock lock = pump_.lock();
   Liveness liveness{roster_.joined(), watch_.done_step(), {}, {}, failure_ != nullptr, watch_.saved_step()};
-  if (ending_.verdict() && ending_.verdict()->cause != Verdict::Cause::finished) liveness.failed = true;
+  if (verdict_spreader_.verdict() && verdict_spreader_.verdict()->cause != Verdict::Cause::finished)
+    liveness.failed = true;
   liveness.datagrams_blocked = watch_.are_datagrams_blocked();
   if (const auto& stall = watch_.stall()) {
     const Wait& wait = waits_[index_of(stall->channel)];
@@ -261,8 +263,8 @@ void Member::dispatch(Rank from, const Message& message) {
   const bool of_this_epoch = header.epoch == roster_.epoch();
   if (header.kind == Kind::verdict) {
     on_verdict(from, decode_verdict(message.payload, layout_.size()));
-  } else if (ending_.verdict()) {
-    if (header.kind == Kind::status) ending_.tell(from, false);
+  } else if (verdict_spreader_.verdict()) {
+    if (header.kind == Kind::status) verdict_spreader_.tell(from, false);
   } else if (header.kind == Kind::answer) {
     watch_.on_answer(from);
   } else if (header.kind == Kind::status) {
@@ -277,15 +279,15 @@ void Member::dispatch(Rank from, const Message& message) {
 }
 
 void Member::on_verdict(Rank from, Verdict verdict) {
-  if (!ending_.believes(from, verdict)) return;
-  const bool was_over = ending_.verdict().has_value();
+  if (!verdict_spreader_.believes(from, verdict)) return;
+  const bool was_over = verdict_spreader_.verdict().has_value();
   const bool wants_reply = verdict.wants_reply;
   // The sender may be the one that is cut off, so what this process saw for itself comes first.
   if (!was_over && verdict.cause == Verdict::Cause::timed_out && !watch_.silent().empty()) {
     time_out({true, watch_.silent(), options_.timeout});
   }
   declare(std::move(verdict));
-  ending_.on_verdict(from, wants_reply);
+  verdict_spreader_.on_verdict(from, wants_reply);
 }
 
 void Member::time_out(const Watch::Expiry& expiry) {
@@ -306,10 +308,10 @@ void Member::on_tick(Duration elapsed) {
   if (since_repeat_ >= Watch::probe_period) {
     since_repeat_ = {};
     roster_.repeat_greetings();
-    ending_.repeat();
-    if (!ending_.verdict()) streams_.query_overdue(watch_.is_suspicious() ? 0 : ack_patience);
+    verdict_spreader_.repeat();
+    if (!verdict_spreader_.verdict()) streams_.query_overdue(watch_.is_suspicious() ? 0 : ack_patience);
   }
-  if (ending_.verdict()) return;
+  if (verdict_spreader_.verdict()) return;
   const std::vector<Rank> unresponsive = watch_.stall() ? streams_.unresponsive() : std::vector<Rank>{};
   if (const auto expiry = watch_.on_tick(elapsed, activities(), unresponsive)) time_out(*expiry);
 }
@@ -338,8 +340,8 @@ void Member::on_failure(std::exception_ptr failure) {
 }
 
 bool Member::may_stop() const {
-  if (failure_ || !ending_.verdict() || ending_.unconfirmed().empty()) return true;
-  return ending_.verdict()->cause == Verdict::Cause::finished;  // finish() has waited already
+  if (failure_ || !verdict_spreader_.verdict() || verdict_spreader_.unconfirmed().empty()) return true;
+  return verdict_spreader_.verdict()->cause == Verdict::Cause::finished;  // finish() has waited already
 }
 
 void Member::on_new_epoch() {
@@ -350,7 +352,7 @@ void Member::on_new_epoch() {
 }
 
 void Member::on_contact(Rank peer) {
-  if (ending_.verdict()) return ending_.tell(peer);
+  if (verdict_spreader_.verdict()) return verdict_spreader_.tell(peer);
   streams_.rewind(peer);
   watch_.on_contact(peer);
 }

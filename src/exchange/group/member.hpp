@@ -3,10 +3,10 @@
 
 #include <span>
 
-#include "exchange/group/ending.hpp"
 #include "exchange/group/plan.hpp"
 #include "exchange/group/pump.hpp"
 #include "exchange/group/streams.hpp"
+#include "exchange/group/verdict_spreader.hpp"
 #include "exchange/group/watch.hpp"
 
 namespace spikemux::group {
@@ -103,7 +103,7 @@ class Member final : Pump::Client, Roster::Listener {
   Roster roster_;
   Streams streams_;
   Watch watch_;
-  Ending ending_;
+  VerdictSpreader verdict_spreader_;
   Pump pump_;
   std::array<Wait, channel_count> waits_;
 

@@ -106,7 +106,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   std::size_t buffer_bytes() const { return buffer_bytes_; }
 
  private:
-  struct Progress {
+  struct Cursor {
     std::size_t arcs = 0;  ///< Of frames_.arrived().
     Rank origins = 0;
     std::size_t bytes = 0;
@@ -151,7 +151,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   }
 
   bool may_spread_early(std::size_t stage) const {
-    const Progress& spread = spread_[stage];
+    const Cursor& spread = spread_[stage];
     const std::optional<Rank>& origins = plan_[stage].early_origins;
     return origins && read_.origins - spread.origins >= *origins &&
            read_.bytes - spread.bytes > most_held_bytes_;
@@ -207,8 +207,8 @@ class SpikeRouter::Impl final : group::Round::Content {
   // Of the exchange under way.
   group::Round* under_way_ = &round_;
   Interval interval_;
-  Progress read_;
-  std::vector<Progress> spread_;  // by stage
+  Cursor read_;
+  std::vector<Cursor> spread_;  // by stage
   routing::FrameHead head_{{}, {}};
   std::vector<Bytes>* incoming_ = nullptr;  // if it is addressed
 };

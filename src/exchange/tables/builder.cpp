@@ -77,7 +77,7 @@ void Builder::count(Thread thread, SynapseType type, std::span<const SourceId> s
 }
 
 Tables Builder::assign_slots(ExchangeStats& stats) {
-  const Reach reach = merge_reach();
+  const ThreadReach reach = merge_reach();
   settle_tallies();
   if (sharing_by_source_is_cheaper(reach)) merge_tallies();
 
@@ -99,8 +99,8 @@ Tables Builder::assign_slots(ExchangeStats& stats) {
   return std::move(tables_);
 }
 
-Builder::Reach Builder::merge_reach() {
-  Reach reach{SourceBitmap(options_.placement.sources()), SourceBitmap(options_.placement.sources())};
+Builder::ThreadReach Builder::merge_reach() {
+  ThreadReach reach{SourceBitmap(options_.placement.sources()), SourceBitmap(options_.placement.sources())};
   const std::span<std::uint64_t> once = reach.one_or_more.words();
   const std::span<std::uint64_t> twice = reach.several.words();
   std::atomic<std::uint64_t> pairs{0};
@@ -140,7 +140,7 @@ void Builder::settle_tallies() {
   });
 }
 
-bool Builder::sharing_by_source_is_cheaper(const Reach& reach) const {
+bool Builder::sharing_by_source_is_cheaper(const ThreadReach& reach) const {
   if (tables_.grouping != Grouping::per_worker || options_.sharing != Sharing::automatic) return false;
   Shape shape{.workers = static_cast<double>(tables_.workers),
               .wanted_sources = static_cast<double>(reach.one_or_more.size())};
@@ -180,20 +180,21 @@ void Builder::merge_tallies() {
   tables_.grouping = Grouping::per_process;
 }
 
-void Builder::build_table(std::size_t table, const Reach& reach, Workers& workers) {
+void Builder::build_table(std::size_t table, const ThreadReach& reach, Workers& workers) {
   std::vector<CountedType> types;
   for (SynapseType type = 0; type < options_.synapse_types; ++type) {
     if (tallies_[table][type].tally) types.push_back({type, tallies_[table][type].tally.get()});
   }
-  const FormRule rule{.listed = options_.compression == Compression::off,
-                      .only_in_strips = options_.compression == Compression::on ? &reach.several : nullptr};
+  const FormRule rule{
+      .listed = options_.compression == Compression::off,
+      .only_in_dense_blocks = options_.compression == Compression::on ? &reach.several : nullptr};
   tables_.rows[table] = RowTable(types, rule, workers);
 }
 
 /// Also turns the tallies' cells into cursors.
 void Builder::index_table(std::size_t table, Workers& workers) {
   const RowTable& rows = tables_.rows[table];
-  if (!tables_.indices.empty()) tables_.indices[table] = {StripIndex(rows), SparseIndex(rows, workers)};
+  if (!tables_.indices.empty()) tables_.indices[table] = {DenseIndex(rows), SparseIndex(rows, workers)};
   for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
     const Section& section = rows.sections()[index];
     LazyTally& counted = tallies_[table][section.type];
@@ -204,7 +205,7 @@ void Builder::index_table(std::size_t table, Workers& workers) {
   });
 }
 
-void Builder::count_forms(const Reach& reach, ExchangeStats& stats) {
+void Builder::count_forms(const ThreadReach& reach, ExchangeStats& stats) {
   stats.plain_sources = reach.one_or_more.size();
   if (options_.compression == Compression::off) return;
 
@@ -218,12 +219,13 @@ void Builder::count_forms(const Reach& reach, ExchangeStats& stats) {
       const Section& section = rows.sections()[index];
       std::uint64_t dense_rows = 0;
       std::uint64_t sparse_rows = 0;
-      rows.for_each_row(section, [&](const Row& row, bool in_strip) {
-        if (in_strip) dense.insert_shared(row.source);
-        dense_rows += in_strip ? 1 : 0;
-        sparse_rows += !in_strip && reach.several.contains(row.source) ? 1 : 0;
+      rows.for_each_row(section, [&](const Row& row, bool in_dense_block) {
+        if (in_dense_block) dense.insert_shared(row.source);
+        dense_rows += in_dense_block ? 1 : 0;
+        sparse_rows += !in_dense_block && reach.several.contains(row.source) ? 1 : 0;
       });
-      row_bytes += static_cast<std::uint64_t>(section.strips * strip_bytes + sparse_rows * packed_row_bytes);
+      row_bytes += static_cast<std::uint64_t>(section.dense_blocks * dense_block_bytes +
+                                              sparse_rows * packed_row_bytes);
       multiplexing_rows += dense_rows + sparse_rows;
     });
   });

@@ -36,22 +36,22 @@ class Builder {
   using Tallies = std::vector<LazyTally>;  // by type
 
   /// Which sources reach how many threads.
-  struct Reach {
+  struct ThreadReach {
     SourceBitmap one_or_more;
     SourceBitmap several;
     std::uint64_t pairs = 0;  ///< (source, thread)
   };
 
   void check(Thread thread, SynapseType type, std::span<const SourceId> sources) const;
-  Reach merge_reach();
+  ThreadReach merge_reach();
   /// Calls `job(table, workers)` for every table: side by side, or for a single one with all workers.
   void for_each_table(const std::function<void(std::size_t, Workers&)>& job);
   void settle_tallies();
-  bool sharing_by_source_is_cheaper(const Reach& reach) const;
+  bool sharing_by_source_is_cheaper(const ThreadReach& reach) const;
   void merge_tallies();
-  void build_table(std::size_t table, const Reach& reach, Workers& workers);
+  void build_table(std::size_t table, const ThreadReach& reach, Workers& workers);
   void index_table(std::size_t table, Workers& workers);
-  void count_forms(const Reach& reach, ExchangeStats& stats);
+  void count_forms(const ThreadReach& reach, ExchangeStats& stats);
 
   const ExchangeOptions& options_;
   Workers& workers_;

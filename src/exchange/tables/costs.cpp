@@ -11,8 +11,8 @@ namespace {
 // Core-nanoseconds, fitted to bench/exchange's sweep. Only their ratios matter.
 constexpr double lookup_ns = 16;
 constexpr double row_ns = 56;
-/// A source's packed rows come with one cache miss, but each further strip takes its own.
-constexpr double further_strip_ns = 15;
+/// A source's packed rows come with one cache miss, but each further dense block takes its own.
+constexpr double further_dense_block_ns = 15;
 /// For a delivery that changes workers.
 constexpr double handover_ns = 3;
 /// Beyond so many, workers no longer share a cache, and their lanes get short.
@@ -27,14 +27,15 @@ constexpr double open_counting_bytes = 32e6;
 /// For finding and starting on the rows of `tables` tables, if every source fires once.
 double reading_ns(const RowCounts& rows, double wanted_sources, double tables) {
   const double lookups = wanted_sources * tables;
-  return lookups * lookup_ns + rows.all * row_ns + std::max(0.0, rows.in_strips - lookups) * further_strip_ns;
+  return lookups * lookup_ns + rows.all * row_ns +
+         std::max(0.0, rows.in_dense_blocks - lookups) * further_dense_block_ns;
 }
 
 }  // namespace
 
 void RowCounts::add(double rows, double room) {
   all += rows;
-  if (rows >= least_fill_for_strips * room) in_strips += rows;
+  if (rows >= least_fill_for_dense_blocks * room) in_dense_blocks += rows;
 }
 
 double chance_of_row(const FanOut& fan_out, double groups) {

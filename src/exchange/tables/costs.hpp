@@ -5,14 +5,14 @@
 
 namespace spikemux::tables {
 
-inline constexpr double strip_bytes = 256 * 4 + 16;
+inline constexpr double dense_block_bytes = 256 * 4 + 16;
 /// Start and source at the receiver, and the sender's entry.
 inline constexpr double uncompressed_row_bytes = 4 + 4 + 8;
 
 /// Those that are not empty.
 struct RowCounts {
   double all = 0;
-  double in_strips = 0;
+  double in_dense_blocks = 0;
 
   /// Adds one type's, of which there could be `room`.
   void add(double rows, double room);
@@ -35,8 +35,8 @@ Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const F
 
 Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape);
 
-/// Into how many ranges workers that share by source should divide the types, if their rows lie in strips.
-/// 0 if they should divide the spikes instead.
+/// Into how many ranges workers that share by source should divide the types, if their rows lie in dense
+/// blocks. 0 if they should divide the spikes instead.
 std::size_t type_claims_for(Worker workers, double rows_per_source);
 
 /// Whether to count straight into one table for the process, which settles on Sharing::by_source.

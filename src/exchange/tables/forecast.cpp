@@ -21,7 +21,7 @@ double rows_of(std::span<const FanOut> fan_outs, double groups) {
   return rows;
 }
 
-/// The chance that a source has a row in one of `groups` tables, and may lie in a strip there.
+/// The chance that a source has a row in one of `groups` tables, and may lie in a dense block there.
 double chance_of_admission(const ExchangeOptions& options, const FanOut& fan_out, double groups) {
   const double filled = chance_of_row(fan_out, groups);
   if (options.compression != Compression::on) return filled;
@@ -45,12 +45,12 @@ double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_o
   for (const FanOut& fan_out : fan_outs) {
     const double filled = chance_of_row(fan_out, groups);
     const double admitted = chance_of_admission(options, fan_out, groups);
-    const double in_strips = admitted >= least_fill_for_strips ? 1 : 0;
-    const double packed = filled - in_strips * admitted;
-    bytes += fan_out.sources * in_strips * strip_bytes / strip_rows;
+    const double in_dense_blocks = admitted >= least_fill_for_dense_blocks ? 1 : 0;
+    const double packed = filled - in_dense_blocks * admitted;
+    bytes += fan_out.sources * in_dense_blocks * dense_block_bytes / dense_block_rows;
     if (packed * fan_out.sources * groups < 1) continue;
     const double mean_count = fan_out.connections / fan_out.sources / groups;
-    const double several = (1 - in_strips) * (1 - mean_count * (1 - filled) / filled);
+    const double several = (1 - in_dense_blocks) * (1 - mean_count * (1 - filled) / filled);
     bytes += fan_out.sources * packed * PackedRows::bytes_per_row(packed, several);
     packed_rows += fan_out.sources * packed;
     range += fan_out.sources;

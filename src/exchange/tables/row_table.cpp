@@ -12,13 +12,13 @@ namespace {
 
 constexpr std::uint64_t max_rows = std::numeric_limits<std::uint32_t>::max() - 1;
 /// Blocks that stand out from the rest of their type take the other form.
-constexpr std::uint32_t fewest_in_strip = strip_rows / 2;
-constexpr std::uint32_t always_a_strip = strip_rows * 7 / 8;
+constexpr std::uint32_t fewest_in_dense_block = dense_block_rows / 2;
+constexpr std::uint32_t always_a_dense_block = dense_block_rows * 7 / 8;
 constexpr std::size_t hints_per_section = 16;
 
 struct Survey {
-  std::vector<std::uint32_t> strip_blocks;
-  std::uint64_t outside_strips = 0;
+  std::vector<std::uint32_t> dense_block_numbers;
+  std::uint64_t outside_dense_blocks = 0;
 };
 
 struct Block {
@@ -26,7 +26,7 @@ struct Block {
   std::uint32_t admitted = 0;
 };
 
-/// Those with rows that may lie in a strip.
+/// Those with rows that may lie in a dense block.
 std::vector<Block> blocks_of(const CountedType& counted, FormRule rule) {
   std::vector<Block> blocks;
   std::uint64_t connections = 0;
@@ -34,9 +34,9 @@ std::vector<Block> blocks_of(const CountedType& counted, FormRule rule) {
   counted.tally->for_each([&](SourceId source, std::uint32_t count) {
     connections += count;
     largest = std::max(largest, count);
-    if (!rule.admits_to_strip(source)) return;
-    if (blocks.empty() || blocks.back().number != source / strip_rows)
-      blocks.push_back({source / strip_rows});
+    if (!rule.admits_to_dense_block(source)) return;
+    if (blocks.empty() || blocks.back().number != source / dense_block_rows)
+      blocks.push_back({source / dense_block_rows});
     ++blocks.back().admitted;
   });
   if (connections != counted.tally->connections() || largest == std::numeric_limits<std::uint32_t>::max()) {
@@ -49,12 +49,13 @@ Survey survey(const CountedType& counted, FormRule rule) {
   const std::vector<Block> blocks = blocks_of(counted, rule);
   double admitted = 0;
   for (const Block block : blocks) admitted += block.admitted;
-  const bool dense = admitted >= least_fill_for_strips * strip_rows * static_cast<double>(blocks.size());
+  const bool dense =
+      admitted >= least_fill_for_dense_blocks * dense_block_rows * static_cast<double>(blocks.size());
   Survey result{{}, counted.tally->size()};
   for (const Block block : blocks) {
-    if (block.admitted < (dense ? fewest_in_strip : always_a_strip)) continue;
-    result.strip_blocks.push_back(block.number);
-    result.outside_strips -= block.admitted;
+    if (block.admitted < (dense ? fewest_in_dense_block : always_a_dense_block)) continue;
+    result.dense_block_numbers.push_back(block.number);
+    result.outside_dense_blocks -= block.admitted;
   }
   return result;
 }
@@ -80,21 +81,21 @@ void RowTable::lay_out(std::span<const CountedType> types, FormRule rule, Worker
   std::uint32_t unpacked = 0;
   sections_.reserve(types.size());
   for (std::size_t i = 0; i < types.size(); ++i) {
-    const std::vector<std::uint32_t>& blocks = surveys[i].strip_blocks;
-    const auto others = static_cast<std::uint32_t>(surveys[i].outside_strips);
-    rows += blocks.size() * strip_rows + others;
+    const std::vector<std::uint32_t>& blocks = surveys[i].dense_block_numbers;
+    const auto others = static_cast<std::uint32_t>(surveys[i].outside_dense_blocks);
+    rows += blocks.size() * dense_block_rows + others;
     check_rows(rows);
     sections_.push_back({.type = types[i].type,
                          .first_row = unpacked,
-                         .strips = static_cast<std::uint32_t>(blocks.size()),
+                         .dense_blocks = static_cast<std::uint32_t>(blocks.size()),
                          .listed = rule.listed ? others : 0,
                          .packed = rule.listed ? 0 : others,
-                         .first_strip = static_cast<std::uint32_t>(strip_blocks_.size()),
+                         .first_dense_block = static_cast<std::uint32_t>(dense_block_numbers_.size()),
                          .slots = types[i].tally->connections()});
     unpacked += sections_.back().unpacked();
-    strip_blocks_.insert(strip_blocks_.end(), blocks.begin(), blocks.end());
+    dense_block_numbers_.insert(dense_block_numbers_.end(), blocks.begin(), blocks.end());
   }
-  strip_blocks_.shrink_to_fit();
+  dense_block_numbers_.shrink_to_fit();
   starts_ = LargeArray<std::uint32_t>(unpacked + std::size_t{1}, RaggedEnd::thrifty);
   if (rule.listed) {
     listed_sources_ = LargeArray<SourceId>(unpacked, RaggedEnd::thrifty);
@@ -113,13 +114,14 @@ void RowTable::fill(std::size_t index, const Tally& tally, FormRule rule) {
       listed_sources_[row++] = source;
     });
   }
-  const std::span<const std::uint32_t> blocks = strip_blocks(section);
-  std::uint32_t strip = 0;
+  const std::span<const std::uint32_t> blocks = dense_block_numbers(section);
+  std::uint32_t dense_block = 0;
   PackedRows packed;
   tally.for_each([&](SourceId source, std::uint32_t count) {
-    while (strip < blocks.size() && blocks[strip] < source / strip_rows) ++strip;
-    if (strip < blocks.size() && blocks[strip] == source / strip_rows && rule.admits_to_strip(source)) {
-      starts_[section.first_row + strip * strip_rows + source % strip_rows] = count;
+    while (dense_block < blocks.size() && blocks[dense_block] < source / dense_block_rows) ++dense_block;
+    if (dense_block < blocks.size() && blocks[dense_block] == source / dense_block_rows &&
+        rule.admits_to_dense_block(source)) {
+      starts_[section.first_row + dense_block * dense_block_rows + source % dense_block_rows] = count;
     } else {
       packed.append(source, count);
     }
@@ -182,7 +184,7 @@ std::size_t RowTable::bytes() const {
   for (const PackedRows& packed : packed_) packed_bytes += packed.bytes().size();
   return packed_bytes + sections_.size() * sizeof(Section) + section_hints_.size() * sizeof(std::uint16_t) +
          starts_.bytes() + listed_sources_.bytes() +
-         (wraps_.size() + strip_blocks_.size()) * sizeof(std::uint32_t);
+         (wraps_.size() + dense_block_numbers_.size()) * sizeof(std::uint32_t);
 }
 
 }  // namespace spikemux::tables

@@ -1,10 +1,11 @@
 // The rows of one group of threads: where the synapses of each source and type lie.
 //
 // Rows are numbered type by type, and have one of three forms:
-//   - A strip is one row for each of 256 consecutive sources, empty or not, and so needs no key.
+//   - A dense block is one row for each of 256 consecutive sources, empty or not, and so needs no key.
 //   - A packed row is any other. Spikes find it through a SparseIndex.
 //   - A listed row names its source. Compression::off has only these, and its senders know their numbers.
-// `starts_` holds the running sum of synapses over strips and listed rows. A type's packed rows lie last.
+// `starts_` holds the running sum of synapses over dense blocks and listed rows. A type's packed rows lie
+// last.
 #pragma once
 
 #include <span>
@@ -18,27 +19,27 @@
 
 namespace spikemux::tables {
 
-inline constexpr unsigned strip_bits = 8;
-inline constexpr std::uint32_t strip_rows = 1U << strip_bits;
-/// A type's rows go into strips if they fill this share of the blocks that they touch. With more empty rows,
-/// packed ones are faster and hardly larger. A look-up is slow where forms alternate, hence one choice for
-/// all.
-inline constexpr double least_fill_for_strips = 0.7;
+inline constexpr unsigned dense_block_bits = 8;
+inline constexpr std::uint32_t dense_block_rows = 1U << dense_block_bits;
+/// A type's rows go into dense blocks if they fill this share of the blocks that they touch. With more empty
+/// rows, packed ones are faster and hardly larger. A look-up is slow where forms alternate, hence one choice
+/// for all.
+inline constexpr double least_fill_for_dense_blocks = 0.7;
 
 /// The rows of one type.
 struct Section {
   SynapseType type = 0;
   std::uint32_t first_row = 0;
-  std::uint32_t strips = 0;
+  std::uint32_t dense_blocks = 0;
   std::uint32_t listed = 0;
   std::uint32_t packed = 0;
-  std::uint32_t first_strip = 0;  ///< In the table's strip_blocks_.
+  std::uint32_t first_dense_block = 0;  ///< In the table's dense_block_numbers_.
   std::uint32_t first_id = 0;
   Slot first_slot = 0;
   Slot slots = 0;
-  Slot slots_before = 0;  ///< In the strips and listed rows of this table's earlier sections.
+  Slot slots_before = 0;  ///< In the dense blocks and listed rows of this table's earlier sections.
 
-  std::uint32_t unpacked() const { return strips * strip_rows + listed; }
+  std::uint32_t unpacked() const { return dense_blocks * dense_block_rows + listed; }
   std::uint32_t rows() const { return unpacked() + packed; }
 };
 
@@ -57,10 +58,10 @@ struct CountedType {
 
 struct FormRule {
   bool listed = false;
-  const SourceBitmap* only_in_strips = nullptr;  ///< Null for all sources.
+  const SourceBitmap* only_in_dense_blocks = nullptr;  ///< Null for all sources.
 
-  bool admits_to_strip(SourceId source) const {
-    return !listed && (only_in_strips == nullptr || only_in_strips->contains(source));
+  bool admits_to_dense_block(SourceId source) const {
+    return !listed && (only_in_dense_blocks == nullptr || only_in_dense_blocks->contains(source));
   }
 };
 
@@ -89,9 +90,9 @@ class RowTable {
     return first;
   }
 
-  /// Each strip's first source, divided by strip_rows.
-  std::span<const std::uint32_t> strip_blocks(const Section& section) const {
-    return std::span(strip_blocks_).subspan(section.first_strip, section.strips);
+  /// Each dense block's first source, divided by dense_block_rows.
+  std::span<const std::uint32_t> dense_block_numbers(const Section& section) const {
+    return std::span(dense_block_numbers_).subspan(section.first_dense_block, section.dense_blocks);
   }
   /// By row.
   std::span<const SourceId> listed_sources() const {
@@ -107,7 +108,7 @@ class RowTable {
             section.first_id + (row - section.first_row), source};
   }
 
-  /// Calls `visit(row, in a strip)` for the rows that are not empty, by ascending source.
+  /// Calls `visit(row, in a dense block)` for the rows that are not empty, by ascending source.
   template <class Visit>
   void for_each_row(const Section& section, Visit&& visit) const {
     std::uint32_t row = section.first_row;
@@ -117,8 +118,9 @@ class RowTable {
     const auto visit_packed_below = [&](std::uint64_t end) {
       for (; packed.is_below(end); packed.advance()) visit(packed.row(), false);
     };
-    for (const std::uint32_t block : strip_blocks(section)) {
-      for (SourceId source = block * strip_rows; source < (block + 1) * strip_rows; ++source, ++row) {
+    for (const std::uint32_t block : dense_block_numbers(section)) {
+      for (SourceId source = block * dense_block_rows; source < (block + 1) * dense_block_rows;
+           ++source, ++row) {
         visit_packed_below(source);
         if (starts_[row + 1] != starts_[row]) visit(read(section, row, source), true);
       }
@@ -139,7 +141,7 @@ class RowTable {
   unsigned hint_bits_ = 0;
   LargeArray<std::uint32_t> starts_{1};  // the low 32 bits, and one more than there are rows
   std::vector<std::uint32_t> wraps_;     // the first row after each multiple of 2^32
-  std::vector<std::uint32_t> strip_blocks_;
+  std::vector<std::uint32_t> dense_block_numbers_;
   LargeArray<SourceId> listed_sources_;
   std::vector<PackedRows> packed_;  // by section
 };

@@ -126,17 +126,17 @@ class TypeSharingInbox final : public CompressedInbox {
 /// Ranges with about equally many synapses, at least one for each worker. None if they would be uneven, or if
 /// looking up every spike for each would not pay.
 std::vector<TypeRange> type_claims(const Tables& tables) {
-  double in_strips = 0;
+  double in_dense_blocks = 0;
   double packed = 0;
   for (const Section& section : tables.rows[0].sections()) {
-    in_strips += section.unpacked();
+    in_dense_blocks += section.unpacked();
     packed += section.packed;
   }
   const std::vector<Slot>& slots = tables.slot_counts;
   const Slot all_slots = tables.slots();
   const std::size_t count = type_claims_for(tables.workers, tables.rows_per_source());
-  // Only strips can be looked up by type.
-  if (count == 0 || packed * static_cast<double>(count) >= 2 * in_strips) return {};
+  // Only dense blocks can be looked up by type.
+  if (count == 0 || packed * static_cast<double>(count) >= 2 * in_dense_blocks) return {};
   if (*std::max_element(slots.begin(), slots.end()) > all_slots / count / 3) return {};
 
   std::vector<TypeRange> claims;

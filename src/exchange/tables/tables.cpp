@@ -59,7 +59,7 @@ void Tables::find(Worker worker, std::span<const Spike> spikes, TypeRange types,
     return;
   }
   const std::size_t table = table_of(worker);
-  indices[table].strips.find(spikes, types, rows[table], batcher);
+  indices[table].dense.find(spikes, types, rows[table], batcher);
   indices[table].sparse.find(spikes, types, batcher);
 }
 

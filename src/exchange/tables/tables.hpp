@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
+#include "exchange/tables/dense_index.hpp"
 #include "exchange/tables/row_table.hpp"
 #include "exchange/tables/sorted_tables.hpp"
 #include "exchange/tables/sparse_index.hpp"
-#include "exchange/tables/strip_index.hpp"
 
 namespace spikemux::tables {
 
@@ -17,7 +17,7 @@ enum class Grouping { per_thread, per_worker, per_process };
 
 /// Leads from a source to its rows in one table, in a time that follows the rows found.
 struct SourceIndex {
-  StripIndex strips;
+  DenseIndex dense;
   SparseIndex sparse;
 };
 
@@ -41,14 +41,14 @@ struct Tables {
 
   Slot slots() const { return std::accumulate(slot_counts.begin(), slot_counts.end(), Slot{0}); }
 
-  /// Means over the wanted sources and all tables, and never 0. Empty rows in strips count.
+  /// Means over the wanted sources and all tables, and never 0. Empty rows in dense blocks count.
   double rows_per_source() const { return per_source(row_counts); }
   double synapses_per_source() const { return per_source(slot_counts); }
 
   std::size_t bytes() const {
     std::size_t total = sorted ? sorted->bytes() : 0;
     for (const RowTable& table : rows) total += table.bytes();
-    for (const SourceIndex& index : indices) total += index.strips.bytes() + index.sparse.bytes();
+    for (const SourceIndex& index : indices) total += index.dense.bytes() + index.sparse.bytes();
     return total;
   }
 

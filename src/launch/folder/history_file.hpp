@@ -2,14 +2,15 @@
 #pragma once
 
 #include "launch/agreement/generation.hpp"
-#include "launch/folder/seat.hpp"
+#include "launch/folder/host_options.hpp"
 
 namespace spikemux::launch {
 
 /// Empty if it is missing or damaged, or of another run or list of hosts.
-std::optional<History> read_history(const Path& folder, const Seat& seat, std::uint64_t run);
+std::optional<History> read_history(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
-/// Durable on return. Does nothing for a seat without hosts.
-void write_history(const Path& folder, const Seat& seat, std::uint64_t run, const History& history);
+/// Durable on return. Does nothing without hosts.
+void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
+                   const History& history);
 
 }  // namespace spikemux::launch

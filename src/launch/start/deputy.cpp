@@ -41,16 +41,18 @@ void note_newest_epoch(const Path& folder, Card& own) try {
 
 bool Deputy::serve(Transport& transport) const {
   Card own = card;
-  own.history =
-      read_history(job.folder, seat, own.run).value_or(own.history);  // an earlier deputy may have died
+  own.history = read_history(job.folder, host_options, own.run)
+                    .value_or(own.history);  // an earlier deputy may have died
   const auto scheduler = make_system_scheduler();
   ModelCourier courier(transport, job.folder, job.manifest.files);
-  RollCall roll_call(
-      transport, *scheduler, std::move(own), job.settings.evict_after,
-      {.store = [&](const Card& changed) { write_history(job.folder, seat, changed.run, changed.history); },
-       .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
-       .on_other_message = std::bind_front(&ModelCourier::on_message, &courier),
-       .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder))});
+  RollCall roll_call(transport, *scheduler, std::move(own), job.settings.evict_after,
+                     {.store =
+                          [&](const Card& changed) {
+                            write_history(job.folder, host_options, changed.run, changed.history);
+                          },
+                      .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
+                      .on_other_message = std::bind_front(&ModelCourier::on_message, &courier),
+                      .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder))});
 
   SignalQueue signals;
   RollCall::Ranks seen;

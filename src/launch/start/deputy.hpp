@@ -5,7 +5,7 @@
 #include <sys/types.h>
 
 #include "launch/agreement/card.hpp"
-#include "launch/folder/seat.hpp"
+#include "launch/folder/host_options.hpp"
 #include "launch/rank/job.hpp"
 #include "spikemux/transport.hpp"
 
@@ -13,7 +13,7 @@ namespace spikemux::launch {
 
 struct Deputy {
   const Job& job;
-  const Seat& seat;
+  const HostOptions& host_options;
   Card card;                    ///< Settled, in the generation of the ranks.
   std::span<const Rank> ranks;  ///< The launcher's.
   std::uint64_t launcher = 0;   ///< As in their status files.

@@ -18,34 +18,37 @@ namespace spikemux::launch {
 namespace {
 
 /// With hosts only if there are several.
-Seat checked_seat(const Request& request) {
+HostOptions checked_host_options(const Request& request) {
   const bool goes_on = request.origin || !request.model_file;
-  Seat seat = goes_on ? recall_seat(request.origin.value_or(request.folder), request.seat) : request.seat;
-  const Machine hosts = Hosts(seat.hosts).count();
-  if (seat.index >= hosts) {
+  HostOptions host_options =
+      goes_on ? recall_host_options(request.origin.value_or(request.folder), request.host_options)
+              : request.host_options;
+  const Machine hosts = Hosts(host_options.hosts).count();
+  if (host_options.index >= hosts) {
     throw InputError(
         fmt::format("--host-index counts from 0, so it must be less than {}, the number of --hosts", hosts));
   }
   if (hosts == 1) return {};
-  if (!seat.index)
+  if (!host_options.index)
     throw InputError("--hosts needs --host-index: this machine's position in the list, from 0");
-  if (seat.secret_file.empty()) {
+  if (host_options.secret_file.empty()) {
     throw InputError(
         "--hosts needs --secret-file: a private file with the same random text on every machine");
   }
-  if (is_readable_by_all(seat.secret_file)) {
+  if (is_readable_by_all(host_options.secret_file)) {
     say("every user can read the secret, and join the run with it; run: chmod 600 " +
-        shell_word(seat.secret_file));
+        shell_word(host_options.secret_file));
   }
-  return seat;
+  return host_options;
 }
 
 std::string resume_command(const Request& request) {
   std::string command = fmt::format("{} resume {}", request.program, shell_word(request.folder));
-  const Seat& seat = request.seat;
-  if (seat.hosts.empty()) return command;
+  const HostOptions& host_options = request.host_options;
+  if (host_options.hosts.empty()) return command;
   return fmt::format("{} --hosts {} --host-index {} --secret-file {}  # and likewise on the other machines",
-                     command, shell_word(seat.hosts), *seat.index, shell_word(seat.secret_file));
+                     command, shell_word(host_options.hosts), *host_options.index,
+                     shell_word(host_options.secret_file));
 }
 
 Group group_of(const Hosts& hosts, Machine machine) {
@@ -59,10 +62,10 @@ Group group_of(const Hosts& hosts, Machine machine) {
 class Launcher {
  public:
   explicit Launcher(const Request& request)
-      : seat_(request.seat),
-        hosts_(seat_.hosts),
-        machine_(seat_.index.value_or(0)),
-        secret_(alone() ? random_secret() : read_secret(seat_.secret_file)),
+      : host_options_(request.host_options),
+        hosts_(host_options_.hosts),
+        machine_(host_options_.index.value_or(0)),
+        secret_(alone() ? random_secret() : read_secret(host_options_.secret_file)),
         session_(request, group(request)) {}
 
   int run() {
@@ -104,7 +107,7 @@ class Launcher {
   Outcome run_generations() {
     for (Card card = session_.card();;) {
       if (const std::optional<Outcome> outcome = run_generation(card)) return *outcome;
-      card.history = read_history(session_.job().folder, seat_, card.run).value_or(card.history);
+      card.history = read_history(session_.job().folder, host_options_, card.run).value_or(card.history);
     }
   }
 
@@ -120,7 +123,7 @@ class Launcher {
     if (generation.number > 0) tell_of(generation, ranks);
 
     Crew crew{job.folder, starter.machines(), machine, std::bind_front(&RankStarter::be_rank, &starter)};
-    const Deputy deputy{job, seat_, card, ranks, session_.status().status().launcher, getpid()};
+    const Deputy deputy{job, host_options_, card, ranks, session_.status().status().launcher, getpid()};
     if (!alone()) {
       crew.deputy = [&] {
         session_.status().close();
@@ -176,7 +179,7 @@ class Launcher {
                     name_hosts(std::span(generation.hosts).first(1), hosts_.machines(hosts_.count()))));
   }
 
-  Seat seat_;
+  HostOptions host_options_;
   Hosts hosts_;
   Machine machine_;
   Bytes secret_;
@@ -186,7 +189,7 @@ class Launcher {
 }  // namespace
 
 int run_as_launcher(Request request) {
-  request.seat = checked_seat(request);
+  request.host_options = checked_host_options(request);
   return Launcher(request).run();
 }
 

@@ -19,7 +19,7 @@ RankStarter::RankStarter(const Job& job, const Hosts& hosts, Machine machine, By
   if (hosts.count() > 1 || machines().processes() == 1) return;
   for (Rank rank = 0; rank < machines().processes(); ++rank) {
     options_.endpoints.push_back(
-        {loopback_address, listeners_.emplace_back(listen_on_free_port(Reach::loopback)).port});
+        {loopback_address, listeners_.emplace_back(listen_on_free_port(ListenOn::loopback)).port});
   }
 }
 

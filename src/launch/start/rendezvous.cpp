@@ -78,7 +78,7 @@ Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const st
                        Digest binding, Duration timeout)
     : rank_(task.rank) {
   for (Listener& listener : listeners_)
-    listener = listen_on_free_port(task.one_machine ? Reach::loopback : Reach::network);
+    listener = listen_on_free_port(task.one_machine ? ListenOn::loopback : ListenOn::network);
   leave_note(folder, task, address, binding, listeners_);
   if (task.rank == 0) write_table(folder, task.size, timeout);
   const std::string table =

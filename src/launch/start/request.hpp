@@ -1,8 +1,8 @@
 // The run that a command asks for.
 #pragma once
 
+#include "launch/folder/host_options.hpp"
 #include "launch/folder/options.hpp"
-#include "launch/folder/seat.hpp"
 #include "simulator/model/model_file.hpp"
 
 namespace spikemux::launch {
@@ -17,7 +17,7 @@ struct Request {
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   bool resume_if_started = false;
   Options options;
-  Seat seat;
+  HostOptions host_options;
   TransportChoice transport = TransportChoice::automatic;
   std::string interface;  ///< The network interface for TCP between ranks of mpirun or srun, if one is named.
 };

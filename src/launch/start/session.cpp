@@ -208,7 +208,7 @@ Card Session::first_card() const {
   const Holdings holdings{damage_.empty() ? stored_ : std::nullopt,
                           std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
   const std::uint64_t run = stored_ ? stored_->run : 0;
-  return {read_history(job_.folder, request_.seat, run).value_or(History::blank(group_.members)), run,
+  return {read_history(job_.folder, request_.host_options, run).value_or(History::blank(group_.members)), run,
           holdings.encode()};
 }
 
@@ -218,7 +218,7 @@ RollCall::Clerk Session::clerk(const Machines& machines) const {
   };
   RollCall::Clerk clerk;
   clerk.store = [this](const Card& own) {
-    if (own.run != 0) write_history(job_.folder, request_.seat, own.run, own.history);
+    if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
   };
   clerk.draft = [this, check](const auto& cards) {
     RunTerms terms = RunTerms::draft(cards, group_.members);
@@ -309,7 +309,7 @@ void Session::adopt(Manifest agreed) {
   lock_->exclusively([&] {
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
-    remember_seat(job_.folder, request_.seat);
+    remember_host_options(job_.folder, request_.host_options);
   });
 }
 

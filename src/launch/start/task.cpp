@@ -182,7 +182,7 @@ class StartedRank {
 }  // namespace
 
 int run_as_task(Request request, TaskEnvironment task) {
-  request.seat = {};
+  request.host_options = {};
   return StartedRank(std::move(request), std::move(task)).run();
 }
 

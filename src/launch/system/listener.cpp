@@ -11,11 +11,11 @@
 
 namespace spikemux::launch {
 
-Listener listen_on_free_port(Reach reach) {
+Listener listen_on_free_port(ListenOn where) {
   Descriptor opened(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
   sockaddr_in address{};
   address.sin_family = AF_INET;
-  address.sin_addr.s_addr = htonl(reach == Reach::loopback ? INADDR_LOOPBACK : INADDR_ANY);
+  address.sin_addr.s_addr = htonl(where == ListenOn::loopback ? INADDR_LOOPBACK : INADDR_ANY);
   socklen_t size = sizeof address;
   auto* generic = reinterpret_cast<sockaddr*>(&address);
   checked(bind(opened.get(), generic, size), "find a free port");

@@ -83,13 +83,13 @@ double search(StdpWork& work, const StdpRow& row, std::size_t i, std::uint32_t t
 template <class Delays, class See>
 HWY_INLINE void look_up(StdpWork& work, std::size_t rows, const std::uint32_t* targets, Delays delays,
                         See see_at) {
-  StdpWork::Progress& progress = work.looked_up;
-  std::uint8_t* paired = &work.paired[progress.lane / lanes];
+  StdpWork::Position& position = work.looked_up;
+  std::uint8_t* paired = &work.paired[position.lane / lanes];
   RoundWriter round{work.rounds.weights.data(), work.rounds.gains.data(), work.rounds.walks.data(),
-                    progress.pairing};
+                    position.pairing};
   std::size_t first = 0;
   std::size_t lane = 0;
-  for (const StdpRow& row : std::span(progress.row, rows)) {
+  for (const StdpRow& row : std::span(position.row, rows)) {
     // Without a trace, nothing potentiates.
     const std::int64_t last_step = row.trace.first == 0 ? row.step : row.trace.last_step;
     const Numbers step = hn::Set(d64, std::int64_t{row.step} << 32);
@@ -115,7 +115,7 @@ HWY_INLINE void look_up(StdpWork& work, std::size_t rows, const std::uint32_t* t
     for (auto [i, unknown] : std::span(work.searches.data(), searches)) {
       for (; unknown != 0; unknown &= unknown - 1) {
         const std::size_t at = i + std::countr_zero(unknown);
-        work.traces[progress.lane + lane + at] =
+        work.traces[position.lane + lane + at] =
             search(work, row, at, targets[first + at], hn::ExtractLane(delays(first + i), at - i));
         work.exponents[lane + at] = 0;
       }
@@ -123,7 +123,7 @@ HWY_INLINE void look_up(StdpWork& work, std::size_t rows, const std::uint32_t* t
     first += row.weights.size();
     lane += whole_vectors(row.weights.size());
   }
-  progress = {progress.row + rows, progress.lane + lane, round.size};
+  position = {position.row + rows, position.lane + lane, round.size};
 }
 
 }  // namespace

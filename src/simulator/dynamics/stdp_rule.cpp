@@ -15,13 +15,13 @@ namespace spikemux::sim::HWY_NAMESPACE {
 
 void depress_rows(StdpWork& work, std::size_t rows, float* copy) {
   using namespace stdp;
-  StdpWork::Progress& progress = work.depressed;
-  const double* traces = &work.traces[progress.lane];
-  const std::uint8_t* paired = &work.paired[progress.lane / lanes];
-  const double* potentiated = &work.rounds.weights[progress.pairing];
+  StdpWork::Position& position = work.depressed;
+  const double* traces = &work.traces[position.lane];
+  const std::uint8_t* paired = &work.paired[position.lane / lanes];
+  const double* potentiated = &work.rounds.weights[position.pairing];
   const hn::Rebind<float, Doubles> floats;
   const V rate = hn::Set(d, work.parameters.lambda * work.parameters.alpha);
-  for (const StdpRow& row : std::span(progress.row, rows)) {
+  for (const StdpRow& row : std::span(position.row, rows)) {
     double* weights = row.weights.data();
     for_each_vector(row.weights.size(), [&](std::size_t i, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
       const std::size_t chosen = *paired++;
@@ -34,7 +34,7 @@ void depress_rows(StdpWork& work, std::size_t rows, float* copy) {
     traces += whole_vectors(row.weights.size());
     copy += row.weights.size();
   }
-  progress = {progress.row + rows, static_cast<std::size_t>(traces - work.traces.data()),
+  position = {position.row + rows, static_cast<std::size_t>(traces - work.traces.data()),
               static_cast<std::size_t>(potentiated - work.rounds.weights.data())};
 }
 

@@ -69,13 +69,13 @@ struct StdpWork {
   Step horizon = 0;
 
   /// How far a pass over the batch has come.
-  struct Progress {
+  struct Position {
     const StdpRow* row = nullptr;
     std::size_t lane = 0;     ///< Every row starts at a whole vector.
     std::size_t pairing = 0;  ///< In round 1.
   };
-  Progress looked_up = {};
-  Progress depressed = {};
+  Position looked_up = {};
+  Position depressed = {};
 
   LargeArray<double> traces = {};        ///< By lane: the target's, as the synapse sees it.
   LargeArray<std::uint8_t> paired = {};  ///< For each vector: the lanes that are in round 1.

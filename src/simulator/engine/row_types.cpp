@@ -33,17 +33,18 @@ std::vector<bool> share_a_source(const Model& model, const std::vector<SynapseTy
   for (const Projection& projection : model.projections) projections.push_back(&projection);
   std::ranges::sort(projections, {}, [](const Projection* each) { return each->sources.first; });
 
-  struct Reach {
+  struct SourcesSoFar {
     SourceId end = 0;  // of the sources so far, the last of which have `type`
     SynapseType type = 0;
   };
-  std::vector<Reach> reaches(firsts.size());
+  std::vector<SourcesSoFar> sources_so_far(firsts.size());
   std::vector<bool> shared(firsts.size());
   for (const Projection* projection : projections) {
     const NeuronRange sources = projection->sources;
-    Reach& reach = reaches[firsts[projection->type]];
-    if (sources.first < reach.end && projection->type != reach.type) shared[firsts[projection->type]] = true;
-    reach = {std::max(reach.end, sources.first + sources.size), projection->type};
+    SourcesSoFar& so_far = sources_so_far[firsts[projection->type]];
+    if (sources.first < so_far.end && projection->type != so_far.type)
+      shared[firsts[projection->type]] = true;
+    so_far = {std::max(so_far.end, sources.first + sources.size), projection->type};
   }
   return shared;
 }

@@ -10,7 +10,7 @@
 namespace spikemux::launch {
 
 /// As on the command line. Without hosts, the run is on this machine alone.
-struct Seat {
+struct HostOptions {
   std::string hosts;
   std::optional<Machine> index;
   Path secret_file;
@@ -18,9 +18,9 @@ struct Seat {
 
 /// `given`, completed with what the folder remembers. If nothing is given, a folder that several machines
 /// wrote, or that other machines' folders were copied into, goes on alone.
-Seat recall_seat(const Path& folder, Seat given);
+HostOptions recall_host_options(const Path& folder, HostOptions given);
 
-/// Also forgets the seats of other lists of hosts.
-void remember_seat(const Path& folder, const Seat& seat);
+/// Also forgets the files of other lists of hosts.
+void remember_host_options(const Path& folder, const HostOptions& host_options);
 
 }  // namespace spikemux::launch

@@ -1,4 +1,4 @@
-#include "launch/folder/seat.hpp"
+#include "launch/folder/host_options.hpp"
 
 #include <fmt/format.h>
 
@@ -10,18 +10,20 @@ namespace {
 
 constexpr int format_version = 2;
 
-Path seat_file(const Path& folder, Machine index) { return folder / fmt::format("machine-{}.json", index); }
+Path machine_file(const Path& folder, Machine index) {
+  return folder / fmt::format("machine-{}.json", index);
+}
 
-std::optional<Seat> read_seat(const Path& file) try {
+std::optional<HostOptions> read_host_options(const Path& file) try {
   const Json json = parse_checked(read_file(file).value_or(""), format_version);
-  return Seat{json.at("hosts"), json.at("host_index").get<Machine>(),
-              json.at("secret_file").get<std::string>()};
+  return HostOptions{json.at("hosts"), json.at("host_index").get<Machine>(),
+                     json.at("secret_file").get<std::string>()};
 } catch (const std::exception&) {
   return {};
 }
 
 /// Those in `folder`, and in the folders up to `depth` below it.
-std::vector<Path> seat_files(const Path& folder, int depth = 0) {
+std::vector<Path> machine_files(const Path& folder, int depth = 0) {
   const auto disk = make_system_disk();
   std::vector<Path> files;
   if (!disk->is_folder(folder)) return files;
@@ -29,25 +31,25 @@ std::vector<Path> seat_files(const Path& folder, int depth = 0) {
     if (name.starts_with("machine-") && name.ends_with(".json")) {
       files.push_back(folder / name);
     } else if (depth > 0) {
-      for (Path& file : seat_files(folder / name, depth - 1)) files.push_back(std::move(file));
+      for (Path& file : machine_files(folder / name, depth - 1)) files.push_back(std::move(file));
     }
   }
   return files;
 }
 
-bool holds_another_machine(const Path& folder, const Seat& own) {
-  const std::vector<Path> files = seat_files(folder, 2);
+bool holds_another_machine(const Path& folder, const HostOptions& own) {
+  const std::vector<Path> files = machine_files(folder, 2);
   return std::any_of(files.begin(), files.end(), [&](const Path& file) {
-    const auto seat = read_seat(file);
-    return seat && seat->hosts == own.hosts && seat->index != own.index;
+    const auto host_options = read_host_options(file);
+    return host_options && host_options->hosts == own.hosts && host_options->index != own.index;
   });
 }
 
 }  // namespace
 
-Seat recall_seat(const Path& folder, Seat given) {
-  const std::vector<Path> files = seat_files(folder);
-  const auto earlier = files.empty() ? std::nullopt : read_seat(files.front());
+HostOptions recall_host_options(const Path& folder, HostOptions given) {
+  const std::vector<Path> files = machine_files(folder);
+  const auto earlier = files.empty() ? std::nullopt : read_host_options(files.front());
   if (!earlier && !files.empty() &&
       given.hosts.empty()) {  // going on alone would recompute the others' state
     throw InputError(fmt::format("{} cannot be read; give --hosts, --host-index and --secret-file",
@@ -67,19 +69,20 @@ Seat recall_seat(const Path& folder, Seat given) {
   return given;
 }
 
-void remember_seat(const Path& folder, const Seat& seat) {
-  // All seats in a folder are of one list, so the first speaks for the others.
-  const std::vector<Path> files = seat_files(folder);
-  if (!files.empty() && read_seat(files.front()).value_or(Seat{"?", {}, {}}).hosts != seat.hosts) {
+void remember_host_options(const Path& folder, const HostOptions& host_options) {
+  // All machine files in a folder are of one list, so the first speaks for the others.
+  const std::vector<Path> files = machine_files(folder);
+  if (!files.empty() &&
+      read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != host_options.hosts) {
     for (const Path& file : files) make_system_disk()->remove(file);
   }
-  if (seat.hosts.empty()) return;
+  if (host_options.hosts.empty()) return;
   const Json json = {{"format", format_version},
-                     {"hosts", seat.hosts},
-                     {"host_index", seat.index.value()},
-                     {"secret_file", std::filesystem::absolute(seat.secret_file).string()}};
+                     {"hosts", host_options.hosts},
+                     {"host_index", host_options.index.value()},
+                     {"secret_file", std::filesystem::absolute(host_options.secret_file).string()}};
   const std::string text = checked_text(json);
-  const Path file = seat_file(folder, *seat.index);
+  const Path file = machine_file(folder, *host_options.index);
   if (read_file(file) != text) replace_file(file, text);
 }
 

@@ -1,4 +1,4 @@
-#include "exchange/group/ending.hpp"
+#include "exchange/group/verdict_spreader.hpp"
 
 #include <fmt/format.h>
 
@@ -7,13 +7,14 @@
 
 namespace spikemux::group {
 
-bool Ending::believes(Rank from, const Verdict& verdict) const {
+bool VerdictSpreader::believes(Rank from, const Verdict& verdict) const {
   if (verdict_) return true;
   if (roster_.joined() == 0) return roster_.is_among(verdict.launchers);
   return verdict.joined == roster_.joined() || roster_.is_neighbour(from);
 }
 
-void Ending::declare(Verdict verdict, const std::vector<Rank>& others, const std::vector<Rank>& silent) {
+void VerdictSpreader::declare(Verdict verdict, const std::vector<Rank>& others,
+                              const std::vector<Rank>& silent) {
   if (verdict_) return;
   if (verdict.launchers.empty()) verdict.launchers = roster_.launchers();
   verdict_ = std::move(verdict);
@@ -25,19 +26,19 @@ void Ending::declare(Verdict verdict, const std::vector<Rank>& others, const std
   for (const Rank rank : silent) unconfirmed_.erase(rank);
 }
 
-void Ending::on_verdict(Rank from, bool wants_reply) {
+void VerdictSpreader::on_verdict(Rank from, bool wants_reply) {
   unconfirmed_.erase(from);
   if (wants_reply) tell(from, false);
 }
 
-void Ending::tell(Rank to, bool wants_reply) {
+void VerdictSpreader::tell(Rank to, bool wants_reply) {
   if (!verdict_) return;
   verdict_->joined = roster_.joined();
   verdict_->wants_reply = wants_reply;
   roster_.post(to, Kind::verdict, encode(*verdict_));
 }
 
-void Ending::repeat() {
+void VerdictSpreader::repeat() {
   for (const Rank rank : unconfirmed_) tell(rank);
 }
 

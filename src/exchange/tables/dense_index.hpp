@@ -1,4 +1,4 @@
-// Leads from a source to its rows in one table's strips, of whatever types.
+// Leads from a source to its rows in one table's dense blocks, of whatever types.
 #pragma once
 
 #include <span>
@@ -9,19 +9,19 @@
 
 namespace spikemux::tables {
 
-class StripIndex {
+class DenseIndex {
  public:
-  StripIndex() = default;
-  explicit StripIndex(const RowTable& table);
+  DenseIndex() = default;
+  explicit DenseIndex(const RowTable& table);
 
   /// Adds the rows that a few hundred spikes reach, in the spikes' order.
   void find(std::span<const Spike> spikes, TypeRange types, const RowTable& table, Batcher& batcher) const;
   std::size_t bytes() const {
-    return blocks_.size() * sizeof(std::uint32_t) + strips_.size() * sizeof(Strip);
+    return blocks_.size() * sizeof(std::uint32_t) + dense_blocks_.size() * sizeof(DenseBlock);
   }
 
  private:
-  struct Strip {
+  struct DenseBlock {
     std::uint32_t first_row;
     std::uint16_t section;
     std::uint16_t type;
@@ -35,12 +35,12 @@ class StripIndex {
     SourceId source;
   };
 
-  static std::span<const Strip> narrow(std::span<const Strip> strips, TypeRange types);
+  static std::span<const DenseBlock> narrow(std::span<const DenseBlock> dense_blocks, TypeRange types);
   static void add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher);
 
-  // The strips of block b are strips_[blocks_[b]] up to strips_[blocks_[b + 1]], by type.
+  // The blocks numbered b are dense_blocks_[blocks_[b]] up to dense_blocks_[blocks_[b + 1]], by type.
   std::vector<std::uint32_t> blocks_;
-  std::vector<Strip> strips_;
+  std::vector<DenseBlock> dense_blocks_;
 };
 
 }  // namespace spikemux::tables

@@ -8,9 +8,9 @@
 
 namespace spikemux::group {
 
-class Ending {
+class VerdictSpreader {
  public:
-  explicit Ending(Roster& roster) : roster_(roster) {}
+  explicit VerdictSpreader(Roster& roster) : roster_(roster) {}
 
   const std::optional<Verdict>& verdict() const { return verdict_; }
   /// Tells `others` once, and the neighbours until they confirm it, unless they are `silent`.
