@@ -36,6 +36,9 @@ SynapseType synapse_type_named(const sim::Model& model, const std::string& name)
   return static_cast<SynapseType>(found - names.begin());
 }
 
+constexpr std::string_view where_the_record_is =
+    "the whole record is on the machine with host index 0, or after an eviction on the first that remained";
+
 /// A folder that is asked for its record.
 class Recorded {
  public:
@@ -44,16 +47,13 @@ class Recorded {
     const Step held = RecordReader(*make_system_disk(), folder).last_step();
     const StoredSteps stored = stored_steps(*make_system_disk(), folder);
     lacks_report_ = !ending_ && stored.ended;
-    if (lacks_report_ && held == 0 && stored.saved == 0) {
-      throw InputError(folder.string() +
-                       " holds no record; the whole record is on the machine with host index 0");
-    }
+    if (lacks_report_ && held == 0 && stored.saved == 0)
+      throw InputError(fmt::format("{} holds no record; {}", folder.string(), where_the_record_is));
     const Step ended_at = ending_ ? ending_->last_step : lacks_report_ ? stored.saved : 0;
     if (held >= ended_at) return;
-    throw InputError(
-        fmt::format("{} holds the record only up to step {} of {}; the whole record is on the machine with "
-                    "host index 0, and resume restores it if it was lost there",
-                    folder.string(), held, ended_at));
+    throw InputError(fmt::format(
+        "{} holds the record only up to step {} of {}; {}, and resume restores it if it was lost there",
+        folder.string(), held, ended_at, where_the_record_is));
   }
 
   const Path& folder() const { return folder_; }
