@@ -20,6 +20,20 @@ def test_a_described_model_runs_on_several_processes_and_equals_the_reference(ne
     assert "differ at spike" in spikemux.compare(run, other).summary
 
 
+def test_shares_and_evict_after_reach_the_run_and_its_resume(network: spikemux.Model, tmp_path: Path) -> None:
+    shares = np.array([1.0, 3.0])
+    run = spikemux.run(network, tmp_path / "run", duration=100, processes=2, shares=shares, evict_after=2.5)
+    assert list(map(float, run.report()["shares"].split(","))) == pytest.approx([0.5, 1.5], abs=0.02)
+    assert run.report()["options"]["evict-after"] == "2.5"
+    spikemux.resume(run, duration=200, shares="equal", evict_after="never")
+    assert (run.report()["shares"], run.report()["options"]["evict-after"]) == ("1.00,1.00", "never")
+    assert spikemux.compare(run, spikemux.reference(network, tmp_path / "reference"))
+    with pytest.raises(spikemux.InputError, match="each of the 2 processes"):
+        spikemux.resume(run, shares=[1, 2, 3])
+    with pytest.raises(spikemux.InputError, match="--evict-after"):
+        spikemux.resume(run, evict_after=-1)
+
+
 def test_a_branch_with_a_later_stimulus_equals_a_run_from_the_start(network, tmp_path):
     warm = spikemux.run(network, tmp_path / "warm", duration=50)
     same = spikemux.branch(warm, tmp_path / "same", duration=120)
