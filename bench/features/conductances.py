@@ -1,3 +1,4 @@
+#!/usr/bin/env python3
 """Times iaf_cond_exp, with and without a multimeter, in turns with NEST. Needs PyNEST and the package."""
 
 import argparse
