@@ -49,6 +49,7 @@ On 32 cores of Zen 3, with a copy on each, `cortex_4m` took 10.4 in two pieces, 
 
 - A ring of up to 2 MB always. A larger one only from 5,000 synapses a neuron: it makes a trip through memory in every
   interval, which 3.3 deliveries a cell repay and 0.4 do not. The bound lies between the two models, and was not searched for.
+  Such a ring must hold all that follows a row's first piece, unless the pieces are long.
 - Two pieces on several machines. That costs 15% more than whole rows, and takes 60% of the work off the path between two
   exchanges. On one machine there is no wait to fill: at 4×8, pieces cost `cortex_62k` 8%.
 - Further pieces only while each has 6 synapses or more. Shorter ones go to the queues together.
@@ -73,6 +74,9 @@ Sorting the rows costs about 12% of the build, and is skipped where rows are rea
 - **"No queue" is not "no traffic".** The first version read a piece for each interval into a ring of 1.9 MB, and was chosen from
   probes on lightly loaded machines. On 32 busy cores it made `cortex_500k_fanout` 1.5 times slower than the release, and on 256
   machines it computed longer than the release. A shared last-level cache keeps nothing for a millisecond.
+- **A ring of 8 MB for any densely wired model** made `bench/whole_runs/multi_area.py`, which had not been used for tuning, 1.45
+  times slower than the release on 32 cores: its lognormal weights need doubles, and its delays of up to 65 ms turned the whole ring
+  through memory for few deliveries. At an eighth of the size on 4 workers it had been 1.5 times faster.
 - **The first probe said that scalar code beats vectors** (8 against 13 ms). The vector code read 24 records whatever the
   piece, so it missed the cache on lines that nobody had prefetched.
 - **Two visits first seemed far worse than three** (9.4 against 6.5 ms). GCC had dropped a function that only prefetched.

@@ -56,13 +56,11 @@ Layout layout_with(DeliveryLimits limits, Rank processes = 2) {
 const std::vector<Layout> deadline_layouts = {
     layout_with({}),                        // the rest in one piece
     layout_with({.cached_ring_bytes = 0}),  // the same, in a ring that holds just that
-    layout_with(
-        {.cached_ring_bytes = 0, .largest_ring_bytes = 48 << 10, .shortest_piece = 0}),  // many pieces
-    layout_with(
-        {.cached_ring_bytes = 0, .largest_ring_bytes = 48 << 10, .shortest_piece = 1e9}),  // the rest queued
-    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 0}),                        // all queued
-    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 90 << 10}, 1),              // no wait to fill
-    layout_with({.cached_ring_bytes = 0, .later_rows = 5})};                               // too many to keep
+    layout_with({.cached_ring_bytes = 0, .long_piece = 0, .shortest_piece = 0}),    // many pieces
+    layout_with({.cached_ring_bytes = 0, .long_piece = 0, .shortest_piece = 1e9}),  // the rest queued
+    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 0}),                 // all queued
+    layout_with({.cached_ring_bytes = 90 << 10, .long_piece = 0}, 1),               // no wait to fill
+    layout_with({.cached_ring_bytes = 0, .later_rows = 5})};                        // too many to keep
 
 void expect_reference_in_every_way(const Model& model) {
   for (const bool audit : {false, true}) {

@@ -33,6 +33,7 @@ class Generator {
             {.cached_ring_bytes = one_of<std::size_t>({0, 16 << 10, 2 << 20}),
              .largest_ring_bytes = one_of<std::size_t>({0, 16 << 20, 16 << 20}),
              .fewest_synapses_per_neuron = 0,
+             .long_piece = one_of({0.0, 48.0}),
              .shortest_cut_row = one_of({0.0, 0.0, 12.0}),
              .shortest_piece = one_of({0.0, 1.0, 1e9}),
              .later_rows = one_of<std::size_t>({8, 1 << 16})},

@@ -9,9 +9,6 @@ namespace {
 /// Learning weights may fall to this share of the small ones before they have digits below the unit.
 constexpr double learning_room = 0.5;
 
-/// Each piece of a row costs a look-up of its page, which so many synapses repay.
-constexpr double long_piece = 48;
-
 /// The unit in which nearly all weights are whole numbers, or 0 if there is none.
 double unit_for(const Model& model, const InputGrid& grid, std::span<const TypeBounds> bounds) {
   double small = std::numeric_limits<double>::infinity();
@@ -61,18 +58,19 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
     ring.unit = hands_over ? 0 : unit_for(model, grid, bounds);
     const std::size_t step_bytes = ring.step_bytes(geometry.neurons);
     const std::size_t cached_steps = limits.cached_ring_bytes / step_bytes;
+    const double fewest_synapses = limits.fewest_synapses_per_neuron * workers * geometry.neurons;
     if (cached_steps >= geometry.max_delay) {
       ring.steps = geometry.max_delay;
     } else if (!hands_over && interval * step_bytes <= limits.largest_ring_bytes &&
-               within_an_interval >= limits.fewest_synapses_per_neuron * workers * geometry.neurons) {
+               within_an_interval >= fewest_synapses) {
       const auto small = static_cast<Step>(std::max<std::size_t>(interval, cached_steps));
-      const bool pieces_are_long = in_rows * small >= long_piece * rows * geometry.max_delay;
-      // Otherwise the ring is to hold all that follows a row's first piece.
+      const bool pieces_are_long = in_rows * small >= limits.long_piece * rows * geometry.max_delay;
+      // Otherwise the ring must hold all that follows a row's first piece, and doubles need twice the
+      // synapses.
       const Step wanted = std::max(interval, geometry.max_delay - (waits ? interval : 0));
-      ring.steps =
-          pieces_are_long
-              ? small
-              : static_cast<Step>(std::min<std::size_t>(wanted, limits.largest_ring_bytes / step_bytes));
+      const bool repays = wanted * step_bytes <= limits.largest_ring_bytes &&
+                          within_an_interval >= (ring.unit > 0 ? 1 : 2) * fewest_synapses;
+      ring.steps = pieces_are_long ? small : repays ? wanted : 0;
     }
     ring.prefetches = ring.unit == 0 || ring.steps > cached_steps || scatters;
   }

@@ -18,6 +18,8 @@ struct DeliveryLimits {
   /// neuron has enough synapses to repay its cells.
   std::size_t largest_ring_bytes = 8 << 20;
   double fewest_synapses_per_neuron = 5000;
+  /// Each piece of a row costs a look-up of its page. So many synapses repay that, and a ring of fewer steps.
+  double long_piece = 48;
   /// Rows with fewer synapses are read whole.
   double shortest_cut_row = 12;
   /// A piece of a row with fewer synapses costs more for its cache misses than they cost in the queues.
