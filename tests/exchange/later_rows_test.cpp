@@ -45,5 +45,20 @@ TEST(LaterRows, TakesBackRowsThatItHasJustGiven) {
   EXPECT_THAT(take_all(later, 60), ElementsAre(Taken{0, 45, 2}, Taken{0, 45, 3}));
 }
 
+TEST(LaterRows, KeepsNoRoomForPastBursts) {
+  constexpr Step lists = 100;
+  constexpr std::size_t burst = 1000;
+  const std::vector<RowSpike> rows(burst);
+  LaterRows later(burst + lists);
+  std::size_t taken = 0;
+  for (Step now = 1; now <= lists * lists; ++now) {
+    for (auto due = later.take_due(now + 1); !due.rows.empty(); due = later.take_due(now + 1))
+      taken += due.rows.size();
+    later.keep({0, now + lists, std::span(rows).first(now % (lists + 3) == 0 ? burst : 1)});
+  }
+  EXPECT_EQ(taken, 99 * lists + 96 * (burst - 1));
+  EXPECT_LE(later.bytes(), 4 * (burst + lists) * sizeof(RowSpike));
+}
+
 }  // namespace
 }  // namespace spikemux

@@ -9,6 +9,9 @@ namespace {
 /// Short rows of this number take about 50 microseconds, which is how long a frame may wait for its relay.
 constexpr std::size_t longest_batch = 1024;
 
+/// A list that used less of its room gives it back. Lists take turns, so each would grow to a burst's size.
+constexpr std::size_t most_room_per_row = 4;
+
 }  // namespace
 
 void LaterRows::keep(const Batch& batch) {
@@ -29,6 +32,7 @@ LaterRows::Batch LaterRows::take_due(Step deadline) {
   if (next_run_ == due_.runs.size()) {
     if (lists_.empty() || lists_.begin()->first >= deadline) return {};
     auto earliest = lists_.extract(lists_.begin());
+    if (due_.rows.capacity() > most_room_per_row * due_.rows.size()) due_ = {};
     due_.rows.clear();
     due_.runs.clear();
     spare_.push_back(std::exchange(due_, std::move(earliest.mapped())));
