@@ -193,6 +193,21 @@ def test_plan(lab):
     assert "peak memory" in lab.call(*words).stdout
 
 
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
+def test_plan_of_many_neurons_with_few_synapses(lab):
+    (lab.path / "sparse.toml").write_text(
+        """
+        simulation = { duration_ms = 10 }
+        population = [{ name = "E", size = 2e6, model = "iaf_psc_exp", record = false }]
+        projection = [{ source = "E", target = "E", rule = "fixed_indegree", indegree = 2 }]
+        """
+    )
+    plan = json.loads(lab.call("plan", "sparse.toml", "--threads", 1, "--rate", 0, "--json").stdout)
+    lab.call("run", "sparse.toml", "--out", "run", "--threads", 1)
+    measured = lab.report()["memory_bytes"]["peak_rss"]
+    assert plan["memory_bytes"]["peak_rss"] == pytest.approx(measured, rel=0.15)
+
+
 def test_progress_is_a_plain_line_in_a_log(lab):
     run = lab.start_endless(2)
     run.when_logged(" left\n")

@@ -15,8 +15,11 @@ namespace {
 /// The program, its libraries and its connections, and each worker's stack and scratch space.
 constexpr double process_bytes = 10e6;
 constexpr double worker_bytes = 0.5e6;
-/// A neuron's place in lists and in a checkpoint's index.
-constexpr double listed_neuron_bytes = 100;
+/// Measured: a neuron's place in lists and in a checkpoint's index.
+constexpr double listed_neuron_bytes = 48;
+/// Measured: the record's buffers take so much for each spike of a second, until they are full.
+constexpr double recorded_spike_bytes = 16;
+constexpr double most_record_bytes = 14e6;
 /// Measured: a sample's copies on their way to the disk, with those of the few intervals that can queue
 /// there.
 constexpr double sample_bytes = 200;
@@ -180,6 +183,13 @@ double learning_synapses_onto(const Model& model, SynapseType type, std::span<co
   return synapses;
 }
 
+/// In a process that gathers the record.
+double record_bytes(const Model& model, double rate_hz) {
+  double recorded = 0;
+  for (const Population& population : model.populations) recorded += population.recorded;
+  return std::min(most_record_bytes, recorded * rate_hz * recorded_spike_bytes);
+}
+
 /// In one interval, in all processes.
 double most_samples(const Model& model) {
   double samples = 0;
@@ -249,7 +259,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       most_samples(model) / parts * sample_bytes + workers * weight_list_bytes(census.learning / workers);
   const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
   result.peak_rss =
-      process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes +
+      process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
       std::max(census.from_files * read_edge_bytes, built + std::max(exchange.setup_bytes, while_running));
 
   const double cells = 2 * neurons * geometry.max_delay;
