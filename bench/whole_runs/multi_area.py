@@ -49,9 +49,10 @@ delay = {{ distribution = "normal", mean = {delay_ms:.2f}, std = {delay_ms / 3:.
 
 def main(neurons: int) -> None:
     print("[simulation]\nseed = 1\nstep_ms = 0.1\nduration_ms = 1000")
-    for area, (layer, share) in itertools.product(range(AREAS), SHARES.items()):
-        print(population(f"area{area}_{layer}", round(share * neurons)))
-    for to_area, to_layer, from_area, from_layer in itertools.product(range(AREAS), SHARES, repeat=2):
+    places = list(itertools.product(range(AREAS), SHARES))
+    for area, layer in places:
+        print(population(f"area{area}_{layer}", round(SHARES[layer] * neurons)))
+    for (to_area, to_layer), (from_area, from_layer) in itertools.product(places, repeat=2):
         source, target = f"area{from_area}_{from_layer}", f"area{to_area}_{to_layer}"
         if from_area == to_area:
             print(projection(source, target, LOCAL_INDEGREE * SHARES[from_layer], 2.0))

@@ -44,6 +44,7 @@ void transmit(StdpRule& rule, const StdpSynapse& parameters, Step step, const st
               Step shared_delay = 0) {
   constexpr std::size_t piece = 3;
   std::vector<StdpRow> rows;
+  rows.reserve(sources.size());
   for (Source* source : sources) rows.push_back({source->trace, step, source->weights});
   rule.start(parameters, rows);
   for (std::size_t first = 0; first < rows.size(); first += piece) {

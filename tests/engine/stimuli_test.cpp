@@ -27,6 +27,7 @@ std::vector<Spike> record_of(const std::string& text, double duration_ms) {
 
 std::vector<Step> steps_of(const std::vector<Spike>& record) {
   std::vector<Step> steps;
+  steps.reserve(record.size());
   for (const Spike spike : record) steps.push_back(spike.step);
   return steps;
 }
@@ -81,7 +82,8 @@ TEST(Stimuli, ChosenNeuronsGetWhatTheyWouldGetAmongAll) {
       {"dc_generator", "amplitude = 0.7\nstart = 1\nstop = 2"},
       {"step_current_generator", "amplitude_times = [1, 2]\namplitude_values = [2, 0.6]"},
       {"noise_generator", "std = 3\ndt = 0.2"}};
-  for (const auto& [model, keys] : stimuli) {
+  for (const auto& [name, keys] : stimuli) {
+    const std::string model = name;  // Clang 14 cannot capture a structured binding
     const std::string text =
         population("first", 5, "parrot_neuron") + detectors(300) + stimulus(model, "n", keys + synapses);
     const std::vector<Spike> all = record_of(text, 5);
