@@ -23,7 +23,33 @@ and one that has nothing to do blocks for all. There is one `deliver()` for each
 
 ## Polling or a thread
 
-RESULTS
+`bench_overlap --processes 4 --machines 4 --tcp-only --delay-us 4000`, with 7 ms of arithmetic, of which 4 can wait. The ways
+take turns. Figures are the mean interval in ms, and the median of four eight-core virtual machines.
+
+| `--cores` of a process | `--stolen`, in bursts of 5 ms | Blocking | Polling (chosen) | A thread |
+| --- | --- | ---: | ---: | ---: |
+| 1 | 0 | 13.0 | 8.1 | 9.8 |
+| 1 | 5% | 14.4 | 8.7 | 10.5 |
+| 2, so one is spare | 0 | 12.0 | 7.7 | 7.8 |
+| 2 | 5% | 14.8 | 9.1 | 8.9 |
+
+A thread needs a spare core to draw level. Part of its loss without one is the benchmark's delay, which wakes it every 50 µs.
+But on real one-core machines a probe gave no clear gain either: 15.6 and 20.5 ms against polling's 17.1 and 18.6 on 64, and
+43 against 39 on 256. Polling also runs unchanged in the fault simulation.
+
+## Half intervals for models with one delay
+
+Such a model has no later pieces. But the spikes of an interval's first half act only in the first half of the next, so each
+half's exchange can hide behind the other's deliveries, and the interval still ends with all spikes received. This is the
+benchmark's way `halves`, here with `--processes 6 --machines 6 --tcp-only --urgent 1`; medians of seven or eight machines:
+
+| `--delay-us` | Blocking | Delivering spikes as they come | Halves |
+| ---: | ---: | ---: | ---: |
+| 100 | 8.2 | 7.7 | 7.9 |
+| 2,000 | 12.2 | 9.8 | 9.5 |
+
+Delivering spikes as they come already gains nearly all. Halves double the messages, which cost 256 one-core machines 5 to 6 ms
+of computing an exchange, so they stay in the benchmark. They were not timed on real machines.
 
 ## What failed
 

@@ -71,6 +71,24 @@ but each interval still meets one that has only now been robbed.
 Hubs cost their machines' computing, and save nothing where messages are cheap. So they are chosen from the time of a barrier,
 and only from 64 machines on, where the probe gained 29%.
 
+## Machines of eight cores
+
+On 32 of them one machine made 47 of the 49 ms on the critical path, and lost 24 to 54% of its time. Without it, the slowest
+machine's work before its sending was 8 ms. Shares learnt of it by the next run, but then others were robbed, and equal runs
+took 35 to 73 ms. So settings took turns every ten intervals within one run. Mean interval and mean computing, in ms:
+
+| Setting | Interval | Computing |
+| --- | ---: | ---: |
+| As built | 89 | 19.1 |
+| Exchange, then deliver | 94 | 16.8 |
+| No early parts | 101 | 17.6 |
+| Spinning for 30 µs, not 2 ms | 86 | 19.4 |
+| No drawing ahead | 85 | 18.7 |
+| Rows read whole | 85 | 16.8 |
+
+Nothing was changed for so small a difference. A robbed machine never waits, so overlap cannot help it, and it pays for each
+further visit to a row.
+
 ## Wrong guesses, and what was not built
 
 - **TCP's 200 ms timer** fitted the p99 so well that a second path for late frames was planned. Nothing is lost, and no path
