@@ -58,11 +58,11 @@ On 32 cores of Zen 3, with a copy on each, `cortex_4m` took 10.4 in two pieces, 
 
 | Change | Gain |
 | --- | --- |
-| 32-bit cells in place of doubles | 15% on `cortex_4m` (6.5 against 7.7 ms an interval in the probe); 0 to 5% on `cortex_62k` |
+| 32-bit cells in place of doubles | 15% on `cortex_4m` (6.5 against 7.7 ms an interval in the probe). On `cortex_62k`, whose doubles fit the caches, they gain 0 to 5% on Zen 3 and lose 10% on Zen 5. |
 | Prefetching only what will be read, by an estimate of the piece, and reading no further | 22% (6.1 against 7.8 ms) |
 | Prefetches in bursts, not spread over the work | 10% (6.1 against 6.8 ms) on Zen 5. Bursts of 1,024 synapses cost Zen 3 10%, hence 384. |
 | Rows in the order of their addresses, not of their steps | 29% (6.8 against 9.5 ms). Twelve sparse sweeps instead of one cost 0 to 10%. |
-| Prefetching the cells of a large ring | 5 to 10%. It costs 5% on a ring that fits L2. |
+| Prefetching the cells | 5 to 10%, and on 32 busy cores also for a ring that should fit L2 |
 | The non-temporal hint for rows | 10% on `cortex_4m` on Zen 3, 4 to 7% on long rows on Zen 5, else nothing |
 | 6 bytes for a queued delivery in place of 8 | About 5% on `cortex_500k_fanout` on Zen 3, in different runs |
 | Spikes in flight in place of sums | See `performance.md`. Loading passes them through the rows again. |
@@ -77,6 +77,9 @@ Sorting the rows costs about 12% of the build, and is skipped where rows are rea
 - **A ring of 8 MB for any densely wired model** made `bench/whole_runs/multi_area.py`, which had not been used for tuning, 1.45
   times slower than the release on 32 cores: its lognormal weights need doubles, and its delays of up to 65 ms turned the whole ring
   through memory for few deliveries. At an eighth of the size on 4 workers it had been 1.5 times faster.
+- **One way for all rows.** Bursts and 32-bit sums were tuned on short rows, and tied with the release on `cortex_62k` on Zen 3,
+  where memory bounds it. The first run on 32 idle cores of Zen 5 was 17% slower than the release: a delivery took 3.5 ns against
+  2.9. Prefetching the cells gave 3.3, the release's paced prefetcher for long rows 3.1, and doubles 2.8. All three are back.
 - **The first probe said that scalar code beats vectors** (8 against 13 ms). The vector code read 24 records whatever the
   piece, so it missed the cache on lines that nobody had prefetched.
 - **Two visits first seemed far worse than three** (9.4 against 6.5 ms). GCC had dropped a function that only prefetched.

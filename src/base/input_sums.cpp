@@ -15,9 +15,6 @@
 namespace spikemux {
 namespace {
 
-/// About the second-level cache.
-constexpr std::size_t most_cached_counts = 1 << 18;
-
 SumGrid grid_for(const WeightBounds& bounds) {
   if (!(bounds.small > 0 && bounds.small <= bounds.large && std::isfinite(bounds.large) &&
         bounds.indegree >= 0)) {
@@ -57,7 +54,7 @@ class InputSums::Ring {
         unit_(grid_.planes() > 1 || bounds.doubles
                   ? 0
                   : SumCells::unit_for(bounds.small, bounds.large, grid_.quanta().back())),
-        counts_(unit_ > 0 ? cells_ : 0, unit_, cells_ > most_cached_counts),
+        counts_(unit_ > 0 ? cells_ : 0, unit_),
         planes_(grid_.planes() * cells_),
         uses_planes_(steps, unit_ == 0 ? 1 : 0) {}
 

@@ -40,12 +40,7 @@ LargeArray<Sum> make_cells(std::size_t cells) {
 
 /// Calls add(sum, i) for each of a batch's cells.
 template <class Sum, class Add>
-void for_each_cell(Sum* sums, const std::uint32_t* cells, std::size_t size, bool prefetches, Add add) {
-  if (!prefetches) {
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < size; ++i) add(sums[cells[i]], i);
-    return;
-  }
+void for_each_cell(Sum* sums, const std::uint32_t* cells, std::size_t size, Add add) {
 #pragma GCC unroll 8
   for (std::size_t i = 0; i < size; ++i) {
     prefetch_to_write(sums + cells[i + SumCells::slack]);
@@ -61,17 +56,15 @@ double SumCells::unit_for(double small, double largest, double quantum) {
   return unit <= finest_digit && unit <= 0x1p90 ? unit : 0;
 }
 
-SumCells::SumCells(std::size_t cells, double unit, bool prefetches)
+SumCells::SumCells(std::size_t cells, double unit)
     : unit_(unit),
-      prefetches_(prefetches),
       counts_(make_cells<std::uint32_t>(unit == 0 ? 0 : cells)),
       doubles_(make_cells<double>(unit == 0 ? cells : 0)) {}
 
 std::span<const SumCells::Spill> SumCells::add(const std::uint32_t* cells, std::span<const float> weights) {
   const auto size = static_cast<std::uint32_t>(weights.size());
   if (unit_ == 0) {
-    for_each_cell(doubles_.data(), cells, size, prefetches_,
-                  [weights](double& sum, std::size_t i) { sum += weights[i]; });
+    for_each_cell(doubles_.data(), cells, size, [weights](double& sum, std::size_t i) { sum += weights[i]; });
     return {};
   }
 
@@ -88,12 +81,11 @@ std::span<const SumCells::Spill> SumCells::add(const std::uint32_t* cells, std::
     const auto weight = static_cast<float>(unit_ * 0x1p32);
     spills_.push_back({static_cast<std::uint32_t>(i), std::copysign(weight, weights[i])});
   };
-  for_each_cell(counts_.data(), cells, size, prefetches_,
-                [amounts, &carry](std::uint32_t& count, std::size_t i) {
-                  const std::uint32_t amount = amounts[i];
-                  if ((count += amount) < amount) [[unlikely]]
-                    carry(i);
-                });
+  for_each_cell(counts_.data(), cells, size, [amounts, &carry](std::uint32_t& count, std::size_t i) {
+    const std::uint32_t amount = amounts[i];
+    if ((count += amount) < amount) [[unlikely]]
+      carry(i);
+  });
   return spills_;
 }
 

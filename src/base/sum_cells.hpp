@@ -31,8 +31,7 @@ class SumCells {
   static std::uint32_t padded(std::uint32_t cells) { return ((cells + 31) / 16 | 1) * 16; }
 
   /// `unit` is a power of two, or 0 for sums of doubles, whose weights must lie on a SumGrid of one plane.
-  /// Prefetching is worth it unless the cells are in the second-level cache.
-  SumCells(std::size_t cells, double unit, bool prefetches);
+  SumCells(std::size_t cells, double unit);
 
   /// The result is valid until the next call.
   std::span<const Spill> add(const std::uint32_t* cells, std::span<const float> weights);
@@ -50,7 +49,6 @@ class SumCells {
 
  private:
   double unit_;
-  bool prefetches_;
   LargeArray<std::uint32_t> counts_;
   LargeArray<double> doubles_;
   std::vector<std::uint32_t> amounts_;  // of a batch, in units

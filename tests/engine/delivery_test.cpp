@@ -107,6 +107,10 @@ TEST(SumRing, KeepsCarries) {
                                            60));
 }
 
+TEST(LongRows, ChangeNoSpike) {
+  expect_reference_in_every_way(model_from(population("n", 300) + projection("n", 900, "0.4"), 60));
+}
+
 double bytes_per_synapse(const std::string& network) {
   const Model model = model_from(network, 20);
   Trial trial(model);

@@ -39,14 +39,12 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
   double within_an_interval = 0;  // synapses that a ring of one interval can serve
   double rows = 0;                // that can be read by pieces ...
   double in_rows = 0;             // ... and their synapses
-  bool scatters = false;          // whether rows with state, which are not sorted, reach all over the ring
   for (SynapseType type = 0; type < sizes.size(); ++type) {
     const TypeSize size = sizes[type];
     // Handed-over rows are not their target's worker's to keep, and the others have state for each spike.
     by_pieces[type] = !hands_over && !has_trace(model.synapse_types[type]) && !grid.has_doubles(type) &&
                       bounds[type].max_delay > interval &&
                       size.synapses > limits.shortest_cut_row * size.rows;
-    scatters |= has_trace(model.synapse_types[type]) && bounds[type].max_delay > bounds[type].min_delay;
     if (by_pieces[type]) {
       rows += size.rows;
       in_rows += size.synapses;
@@ -55,7 +53,11 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
   }
 
   if (grid.planes() == 1) {
-    ring.unit = hands_over ? 0 : unit_for(model, grid, bounds);
+    // Doubles take fewer instructions, so 32-bit sums are only for a ring that would otherwise leave the
+    // caches.
+    const bool doubles_fit =
+        geometry.max_delay * ring.step_bytes(geometry.neurons) <= limits.cached_ring_bytes;
+    ring.unit = hands_over || doubles_fit ? 0 : unit_for(model, grid, bounds);
     const std::size_t step_bytes = ring.step_bytes(geometry.neurons);
     const std::size_t cached_steps = limits.cached_ring_bytes / step_bytes;
     const double fewest_synapses = limits.fewest_synapses_per_neuron * workers * geometry.neurons;
@@ -72,7 +74,6 @@ DeliveryPlan::DeliveryPlan(const Model& model, const InputGrid& grid, const Inpu
                           within_an_interval >= (ring.unit > 0 ? 1 : 2) * fewest_synapses;
       ring.steps = pieces_are_long ? small : repays ? wanted : 0;
     }
-    ring.prefetches = ring.unit == 0 || ring.steps > cached_steps || scatters;
   }
 
   first_piece_steps = waits ? interval : ring.steps;

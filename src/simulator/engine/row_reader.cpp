@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
+#include "simulator/engine/paced_prefetcher.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -12,6 +14,11 @@ namespace {
 /// to be found, and only prefetches that follow each other closely share that wait. But the processor stalls
 /// on more lines than it can have under way.
 constexpr std::size_t batch_synapses = 384;
+
+/// Rows of this mean length have few pages, and come sooner if each prefetch keeps a fixed lead on the
+/// reader.
+constexpr std::size_t long_row = 192;
+constexpr std::size_t lead_synapses = 512;
 
 /// Reading a piece beyond its estimate costs a cache miss, so the estimate has this many deviations to spare.
 constexpr float margin = 1.5;
@@ -61,6 +68,15 @@ std::size_t cut(std::span<const RowSpike> rows, const std::uint32_t* counts, Row
 
 }  // namespace
 
+void RowReader::read_long_rows(const SynapseStore& store, std::span<const RowSpike> rows, const Take& take) {
+  PacedPrefetcher records(rows, store.record(0), store.record_bytes(), lead_synapses);
+  for (const RowSpike& row : rows) {
+    batch_.unpack(store, {&row, 1});
+    records.advance(row.count);
+    take({&row, 1}, batch_);
+  }
+}
+
 std::span<const RowSpike> RowReader::read(const SynapseStore& store, const InputGeometry& geometry,
                                           std::span<const RowSpike> rows, Interval arrivals,
                                           const Take& take) {
@@ -72,6 +88,11 @@ std::span<const RowSpike> RowReader::read(const SynapseStore& store, const Input
   }
   if (whole) {
     std::ranges::transform(rows, likely_.begin(), &RowSpike::count);
+    if (std::accumulate(likely_.data(), likely_.data() + rows.size(), std::size_t{0}) >=
+        long_row * rows.size()) {
+      read_long_rows(store, rows, take);
+      return {};
+    }
   } else {
     estimate_pieces(store, rows, arrivals, likely_.data());
   }

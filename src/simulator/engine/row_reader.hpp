@@ -24,6 +24,8 @@ class RowReader {
                                  std::span<const RowSpike> rows, Interval arrivals, const Take& take);
 
  private:
+  void read_long_rows(const SynapseStore& store, std::span<const RowSpike> rows, const Take& take);
+
   std::vector<std::uint32_t> likely_;  // by row: a count of synapses that its piece hardly exceeds
   std::vector<RowSpike> pieces_;
   std::vector<RowSpike> rests_;

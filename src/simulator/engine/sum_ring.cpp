@@ -49,9 +49,7 @@ SumRing::SumRing(const InputGeometry& geometry, RingShape shape)
       sign_cells_(SumCells::padded(geometry.neurons)),
       cells_(empty_cells()) {}
 
-SumCells SumRing::empty_cells() const {
-  return {std::size_t{2} * sign_cells_ * shape_.steps, shape_.unit, shape_.prefetches};
-}
+SumCells SumRing::empty_cells() const { return {std::size_t{2} * sign_cells_ * shape_.steps, shape_.unit}; }
 
 void SumRing::clear() { cells_ = empty_cells(); }
 

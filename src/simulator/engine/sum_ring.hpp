@@ -13,9 +13,8 @@
 namespace spikemux::sim {
 
 struct RingShape {
-  Step steps = 0;           ///< 0 for no ring.
-  double unit = 0;          ///< A power of two, or 0 if the sums are doubles.
-  bool prefetches = false;  ///< Worth it unless the cells are in the second-level cache.
+  Step steps = 0;   ///< 0 for no ring.
+  double unit = 0;  ///< A power of two, or 0 if the sums are doubles.
 
   std::size_t cell_bytes() const { return unit > 0 ? sizeof(std::uint32_t) : sizeof(double); }
   std::size_t step_bytes(std::uint32_t neurons) const { return 2 * cell_bytes() * SumCells::padded(neurons); }
