@@ -54,7 +54,91 @@ each machine's. And in several cuts every machine named every rank: the packet f
 tracking, which can keep an old caller when a port is used again, so one link probably survived. With a filter that notes
 the caller at each SYN, the same program no longer did so in 16 cuts.
 
-## The last check
+## The check of version 0.3.0
+
+Each run counted as it fell. Every record, trace and delivery digest was the reference's, and no saved step was lost.
+
+**The last check** ran on commit 600fc83, on one computer with a load of up to 110 on 32 cores. All 14 scenarios passed with a new seed
+each: 10 with time limits, 6 privileged, 3 begun by release 0.2.1. Three had five times the neurons, to leave the cached ring of sums.
+They had 65 kills, 107 crashes, 57 pauses, 30 cuts, 11 power losses, 24 empty, old or damaged disks, 5 evictions, 2 moves and 30 stops,
+and gave 37,419 status samples and 13,580 reads. Of the 51 cases' 2,328 claims, 2,326 held.
+
+**One try of `kill_during_a_pause` failed, and the cause is unknown.** Rank 6 was paused and rank 7 killed. Two seconds later all
+machines were running, and advanced from step 1,290 to 2,265. So low a step suggests that the run had stood still until just before,
+and that rank 6 was then woken or killed. The program sends no SIGCONT, and other tests were signalling processes on a computer whose
+process ids wrapped around; but nothing proves that this was the cause. The case keeps no log and compares no record. The other 63 tries on this
+commit held. The case now also claims that the paused rank is still stopped, which will tell the two causes apart.
+
+### What it found
+
+| Finding | Outcome |
+| --- | --- |
+| A machine that had rejoined once could not be replaced by one with an empty disk and a clock that is behind. Release 0.2.1 could. | Fixed in 342ea9c. `replacements_with_slow_clocks` shows it. |
+| On a machine that keeps no record, `spikes` and `traces` printed nothing and exited with 0 if a finished run's `report.json` was damaged or lost | Fixed in b6c54dc. `each_harm_on_each_disk` shows it. |
+| If the lowest host of a resume has an empty disk, it does not know a stored `--evict-after`. The run then waits for a missing machine until the timeout. | Open. Giving the option again helps. |
+| The first resume of a folder of 0.2.1 cannot evict | Open. A shorter list of hosts helps. |
+| `status` shows a run that 0.2.1 is still computing as `failed` | Open. `resume` is refused, as it should be. |
+
+### The earlier scenarios could not see the new delivery
+
+No row of `bursting.toml`'s static synapses is long enough to be read in pieces. So `delays.toml` was written, and four
+bugs were planted to see whether it reaches that code. One short run each:
+
+| Planted bug | `direct` | `delays` | `delays --no-audit` |
+| --- | --- | --- | --- |
+| Rows kept for later outlive a rollback | Missed | Caught | Caught |
+| An audit does not finish them at a save | Missed | Caught | Does not apply |
+| A save without an audit drops them | Missed | Does not apply | Caught |
+| A load drops the first step of the spikes in flight | Missed | Caught | Caught |
+
+CI runs only the last column, since that is what users run. `short_hops` catches the second bug.
+
+### Sixteen virtual machines with two cores each
+
+They ran commit 5ae41e8 with local disks and a timeout of 20 s. Each run was stopped by a signal, finished on 35 processes, and
+passed the checker with its time limits. Branches, hubs and the mishandled messages ran on one computer only.
+
+| | `delays.toml`, traces, no audit | `jumps.toml`, begun by 0.2.1 | `delays.toml` with 5 times the neurons, traces; with and without audit |
+| --- | --- | --- | --- |
+| Processes | 16 of 2 workers; then 32 | 32 | 16 of 2 workers |
+| Steps, status samples, reads | 106,130; 11,972; 2,142 | 36,580; 4,384; 245 | 75,560; 16,085; 2,623 |
+| Kills, pauses, cuts | 3, 3, 3 | 2, 3, 1 | 3, 2, 0 |
+| Empty disks, damaged disks | 1, 1 | 1, 1 | |
+| Power losses of one machine, and of all | 1, 1 | 1, 0 | |
+| Evictions | Machines 0, 5 and 9 across a cut; then 1. All woke, left, and were taken back. | | |
+| Moves | | | 1, after 60 s with a machine at half speed; a kill struck it |
+| Simulating again after a kill, a cut, a machine's return | 0.33, 0.29, 0.77 s | 0.30, 0.39, 0.66 s | |
+
+With `--evict-after 9`, the others went on 12.2 and 12.3 s after the fault was begun. In the audited run, two machines that were
+slowed for 25 s each caused no move.
+
+### The check's own failures
+
+| Failure | Cause |
+| --- | --- |
+| `balancing` waited in vain for a fourth move | It slowed a machine that it had just slowed twice. It now takes them in turn. |
+| `evicting --earlier` never began, and `balancing --earlier` was broken off | Release 0.2.1 was given `--evict-after`, and its folders keep `--shares equal`. |
+| `evicting` on 7 machines could not finish | Its last layout has 5 processes, which the program rightly refused. |
+| With a random clock for each command, two `waking` cases saw a machine name its own ranks | Presumably `status` had another clock than the ranks of its machine. Both pass on one clock. |
+
+### Tests that were replaced since 0.2.1
+
+All changed and deleted lines in `tests/` were read. No limit, seed or count of seeds of a fault test was loosened, but for these:
+
+| Test | How it was laxer | Outcome |
+| --- | --- | --- |
+| `Epochs.ASuccessorWhoseClockIsBehind...` | Its replacement is handed the higher number, and nothing tested who picks it. That hid the first finding. | An opt-in case covers it. |
+| `Sleeper.DoesNotPassAnOldFailureToALaterJob` | Its replacement has no failure that is heard second-hand. | Brought back |
+| The links of a long cut, in `LargeRuns` | 100 machines in place of 256 | Brought back |
+| `Formats.MutatedFiles...` | No part of format 1 | Brought back |
+| `Gossip.*` | Deleted with its subject. A machine of 150 may now send 300 messages in the mean, and the busiest has no bound. Nothing tried a newcomer with other options. | The first is as designed: the lowest host hears from all. An opt-in case covers the second. |
+| `Links.ComeBackAfterARestartWithNothingSent` | Only the called end restarts. | As designed: the end that opened a link keeps it up. |
+| `Liveness.ARestartedRankIsHeard...`, `Status.*SavedStep*` | The saved step may fall in a recovery. | As designed; `saved_never_goes_back` is unchanged. |
+| A lone `resume` of a finished run | It must name the end. | As designed, with an upgrade step |
+| `an_overflow_on_one_rank...` | It ignores lines that tell of a wait, in every build. A needless wait would pass; a second error message would not. | Left |
+| `fault_simulation` | Moves and evictions take some of the faults of the same 3,000 seeds. | All 16 planted bugs of `tests/simulation` were caught on 91b7c7d. |
+
+## The check of commit 35c9957
 
 It ran on commit 35c9957, version 0.2.1, whose one change to the program bears only on runs of more than 64 processes. Each run
 counted as it fell. Every record and delivery digest was the reference's, and no promise was broken.

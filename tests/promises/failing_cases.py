@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 from client import FAR_END, Claim, Claims, Client, statuses
 from disks import Disks
@@ -163,11 +164,14 @@ def _pause_and_kill(client: Client, folders: list[str], paused: int, killed: int
     send([pids[killed]], signal.SIGKILL)
     time.sleep(2)
     statuses = [client.status(folder) for _ in range(10) for folder in folders]
+    process_state = Path(f"/proc/{pids[paused]}/stat")
+    is_stopped = process_state.exists() and ") T " in process_state.read_text()
     send([pids[paused]], signal.SIGCONT)
     steps = sorted({status["done_step"] for status in statuses})
     shown = sorted({(status["state"], *status["waiting_for"]) for status in statuses})
     last_save = max(saved, *(status["last_saved_step"] for status in statuses))
     when = f"{folders[0]}, 2 s after rank {killed} died"
+    yield Claim(f"{when}: nobody has woken or replaced the paused rank", is_stopped, True)
     yield Claim(f"{when}: all wait for the paused rank", shown, [("waiting", paused)])
     yield Claim(f"{when}: all show one done step, the last save", str(steps), str([last_save]))
     wait_until(lambda: all(client.status(f)["done_step"] > steps[-1] for f in folders), "the run to go on")
