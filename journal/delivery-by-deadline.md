@@ -77,6 +77,10 @@ Sorting the rows costs about 12% of the build, and is skipped where rows are rea
 - **A ring of 8 MB for any densely wired model** made `bench/whole_runs/multi_area.py`, which had not been used for tuning, 1.45
   times slower than the release on 32 cores: its lognormal weights need doubles, and its delays of up to 65 ms turned the whole ring
   through memory for few deliveries. At an eighth of the size on 4 workers it had been 1.5 times faster.
+- **The probes' gain did not carry over to the full cluster.** With all 256 cores at work, the mean machine of 32 × 8 computed for
+  14.4 to 17.0 ms an interval, and 13.9 to 16.4 with the release. Within one run, whole rows took 16.8 ms and pieces 19.1. The likely
+  cause is again the ring, which so many neighbours push out of the cache. Queues were not timed there; a choice by measurement
+  during the run would be the next thing to try.
 - **One way for all rows.** Bursts and 32-bit sums were tuned on short rows, and tied with the release on `cortex_62k` on Zen 3,
   where memory bounds it. The first run on 32 idle cores of Zen 5 was 17% slower than the release: a delivery took 3.5 ns against
   2.9. Prefetching the cells gave 3.3, the release's paced prefetcher for long rows 3.1, and doubles 2.8. All three are back.
