@@ -62,3 +62,9 @@ The figures are in [the guide](../docs/embedding.md#what-a-kernel-of-nests-kind-
 - `finish` and `connect` used to start a parallel region of their own. NEST builds its tables inside one, so with sorted
   storage they need no other worker.
 - STDP gains little: its time is in NEST's history, `exp` and `pow`.
+
+## On an idle machine
+
+The times above were taken under load, and hid a gap. On 24 bound workers of an idle machine (`--threads 24`, three runs in turns),
+a delivery took 46 core-ns through `SortedDispatcher` and 34 to 37 through `Dispatcher::deliver`. A host's sums took 1.04 to 1.85
+times the simulator's time on long rows. Neither gap has been looked into.
