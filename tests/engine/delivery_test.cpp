@@ -166,7 +166,8 @@ TEST(Deadlines, KeepAFullBurstWithLongDelaysInBoundedMemory) {
     EXPECT_EQ(trial.outcome, reference_outcome(model, false));
     return static_cast<double>(trial.stats[0].neuron_bytes);
   };
-  EXPECT_LT(peak_bytes(400), 1.1 * peak_bytes(100));
+  // The smaller burst must reach the bound too, whenever its spikes come.
+  EXPECT_LT(peak_bytes(1600), 1.1 * peak_bytes(400));
 }
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace {
 
 /// For so many beats after its last card, a host counts as present.
 constexpr std::uint32_t beats_present = 4;
+/// A host that answers every call has sent a card within so many.
+constexpr std::uint32_t beats_answering = 2;
 /// A host that reads nothing gets no more cards.
 constexpr std::size_t most_backlog_bytes = 64 << 10;
 
@@ -131,6 +133,12 @@ void RollCall::lead() {
   }
   if (settled != nullptr && can_run(*settled, present)) return;
   if (!std::ranges::all_of(own_.missing, [&](Machine host) { return is_silent(host); })) return;
+  // A host that fell silent just after the missing ones still counts as present, and must not make a
+  // majority.
+  const auto answers = [&](const auto& entry) {
+    return entry.first == self_ || silences_[entry.first].since_card <= beats_answering;
+  };
+  if (!own_.missing.empty() && !std::ranges::all_of(present, answers)) return;
 
   Terms terms = own_.terms ? *own_.terms : settled != nullptr ? *settled->terms : clerk_.draft(present);
   if (settled == nullptr) terms.drafted = scheduler_.now();
