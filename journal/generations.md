@@ -56,3 +56,10 @@ Only wiring that survives an eviction would meet the aim there.
   could go back to step 0 unasked, over a cut that may heal in a minute. It fails instead, and stays resumable.
 - **Not built: wiring the next generation during the wait.** It would hide the build wherever `--evict-after` is longer than that,
   for twice the memory, and with no calibration. The build is long only on machines of one or a few cores.
+
+## A majority with a silent member
+
+One run of `half_of_the_machines_never_go_on` failed. Two of four machines were paused across a beat, so one still counted as present
+when the other's second had run out, and the rest entered a generation of three that could not run. No result was at risk, but they
+said that they were going on. The leader now leaves a host out only while all others have answered within two beats. No test forces
+that timing.
