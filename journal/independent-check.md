@@ -68,6 +68,9 @@ machines were running, and advanced from step 1,290 to 2,265. So low a step sugg
 and that rank 6 was then woken or killed. The program sends no SIGCONT, and other tests were signalling processes on a computer whose
 process ids wrapped around; but nothing proves that this was the cause. The case keeps no log and compares no record. The other 63 tries on this
 commit held. The case now also claims that the paused rank is still stopped, which will tell the two causes apart.
+The cause was very probably a hangup. When a shell ends, Linux sends SIGHUP and SIGCONT to each of its process groups that has a stopped
+member, and those two signals to the paused rank give the same picture. So the tests now start every command in a session of its own,
+and a failed case keeps its logs.
 
 ### What it found
 

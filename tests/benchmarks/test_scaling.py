@@ -1,5 +1,4 @@
 import json
-import socket
 import subprocess
 import sys
 import tomllib
@@ -11,21 +10,15 @@ import pytest
 import stand_in
 import study
 import summary
+from ports import reserve_ports
 
 MODELS = Path(__file__).resolve().parents[2] / "models"
 
 
-def free_ports(count):
-    """The first of so many free ports in a row, below those that the system hands out."""
-    for first in range(21_000, 32_000, count):
-        with ExitStack() as stack:
-            try:
-                for port in range(first, first + count):
-                    stack.enter_context(socket.socket()).bind(("127.0.0.1", port))
-            except OSError:
-                continue
-            return first
-    raise RuntimeError("no free ports")
+@pytest.fixture
+def until_the_end():
+    with ExitStack() as stack:
+        yield stack
 
 
 def test_the_stand_in_at_full_size_has_the_full_models_wiring():
@@ -45,9 +38,9 @@ def test_the_stand_in_keeps_its_fan_out_and_rate(tmp_path, processes, threads):
     assert 4 < report["spikes"] / 3000 < 7
 
 
-def test_the_study_and_its_summary_on_loopback(tmp_path):
+def test_the_study_and_its_summary_on_loopback(tmp_path, until_the_end):
     ports_each = 2 * study.PORT_RANGES
-    first = free_ports(4 * ports_each)
+    first = reserve_ports(4 * ports_each, until_the_end)
     hosts = ",".join(f"127.0.0.1:{first + i * ports_each}" for i in range(4))
     (tmp_path / "secret").write_text("the secret of this test, and of nothing else")
     (tmp_path / "secret").chmod(0o600)

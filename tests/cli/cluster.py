@@ -2,35 +2,27 @@
 
 import contextlib
 import functools
-import random
 import socket
 import threading
 
 from lab import ENDLESS, MODEL
+from ports import reserve_ports
 
 PORTS_PER_MACHINE = 8
-
-
-def reserve_ports(lab):
-    """Free ports below those that the system hands out. An abstract socket keeps other tests off them."""
-    while True:
-        first = random.SystemRandom().randrange(20000, 32000, PORTS_PER_MACHINE)
-        with contextlib.suppress(OSError):
-            lab.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0spikemux-test-ports-{first}")
-            for port in range(first, first + PORTS_PER_MACHINE):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
 
 
 class Cluster:
     def __init__(self, lab, machines, shared_folder=False):
         self.lab = lab
         self.all = range(machines)
-        self.ports = [reserve_ports(lab) for _ in self.all]
+        self.ports = [self.new_ports() for _ in self.all]
         self.ports_seen_by = {machine: list(self.ports) for machine in self.all}
         self.folders = ["run" if shared_folder or machine == 0 else f"disk{machine}" for machine in self.all]
         (lab.path / "secret").touch(0o600)
         (lab.path / "secret").write_text("the secret of this test\n")
+
+    def new_ports(self):
+        return reserve_ports(PORTS_PER_MACHINE, self.lab)
 
     def host_options(self, machine):
         hosts = ",".join(f"127.0.0.1:{port}" for port in self.ports_seen_by[machine])
@@ -81,7 +73,7 @@ class Cable:
         self.always = threading.Event()
         self.always.set()
         for caller, gates in ((0, (self.zero_to_one, self.always)), (1, (self.always, self.zero_to_one))):
-            first = cluster.ports_seen_by[caller][1 - caller] = reserve_ports(cluster.lab)
+            first = cluster.ports_seen_by[caller][1 - caller] = cluster.new_ports()
             for offset in range(PORTS_PER_MACHINE):
                 server = cluster.lab.enter_context(socket.create_server(("127.0.0.1", first + offset)))
                 self._in_background(

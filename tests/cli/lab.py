@@ -54,6 +54,8 @@ class Command:
         with self.log_file.open("w") as log:
             log.write(f"$ {' '.join(words)}\n")
             log.flush()
+            # In the caller's session, a paused rank would get SIGHUP and SIGCONT when the shell ends.
+            options["start_new_session"] = True
             self.process = subprocess.Popen(
                 words, stdin=subprocess.DEVNULL, stdout=log, stderr=log, cwd=lab.path, **options
             )

@@ -8,7 +8,7 @@ import socket
 from pathlib import Path
 
 import pytest
-from cluster import Cluster, reserve_ports
+from cluster import Cluster
 from lab import ENDLESS, MODEL, send, until
 
 
@@ -94,7 +94,7 @@ def test_a_machine_that_was_replaced_before_it_joined_wakes_and_fails_alone(lab)
     send([sleeper.pid], signal.SIGSTOP)
 
     cluster.folders[1] = "new"
-    cluster.ports_seen_by[0][1] = cluster.ports_seen_by[1][1] = reserve_ports(lab)
+    cluster.ports_seen_by[0][1] = cluster.ports_seen_by[1][1] = cluster.new_ports()
     runs = [cluster.run(machine, *options) for machine in cluster.all]
     runs[1].when_saved_again()
     send([sleeper.pid], signal.SIGCONT)

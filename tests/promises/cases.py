@@ -32,6 +32,7 @@ def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None
         for claim in case(client):
             verdicts.append(claim.holds() and not claim.doctored().holds())
             if not verdicts[-1]:
+                client.has_failed = True
                 verdict = "VACUOUS" if claim.holds() else "VIOLATED"
                 print(f"{verdict}: {claim.promise}: {shorten.repr(claim.seen)}; {shorten.repr(claim.wanted)}")
     print(f"{case.__name__}: {sum(verdicts)} of {len(verdicts)} claims hold", flush=True)

@@ -4,15 +4,18 @@ import contextlib
 import hashlib
 import json
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
+import time
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from machines import HERE, PORTS_PER_MACHINE, free_ports, new_secret
+from machines import HERE, PORTS_PER_MACHINE, new_secret
+from ports import reserve_ports
 from processes import PATIENCE_S, send, wait_until
 from reference import readings
 
@@ -57,9 +60,13 @@ def statuses(commands: list["Command"]) -> list[int]:
 
 class Command:
     def __init__(self, arguments: list[str], folder: Path) -> None:
-        self._logs = Path(tempfile.mkdtemp(dir=folder))
+        self._logs = Path(tempfile.mkdtemp(dir=folder, prefix=f"command-{time.time():.3f}-"))
+        (self._logs / "command").write_text(" ".join(arguments) + "\n")
         with (self._logs / "output").open("w") as output, (self._logs / "words").open("w") as words:
-            self.process = subprocess.Popen(arguments, cwd=folder, stdout=output, stderr=words)
+            # In the caller's session, a paused rank would get SIGHUP and SIGCONT when the shell ends.
+            self.process = subprocess.Popen(
+                arguments, cwd=folder, stdout=output, stderr=words, start_new_session=True
+            )
         self.output = self.words = ""
 
     def finish(self) -> "Command":
@@ -76,16 +83,24 @@ class Command:
 
 
 class Client(contextlib.ExitStack):
-    """Works in a folder of its own, and kills what it started when it is closed."""
+    """Works in a folder of its own, which stays after a failure. Closing it kills what it started."""
 
     def __init__(self, program: Path, earlier: Path | None) -> None:
         super().__init__()
         self.program = program
         self.earlier = earlier
-        self.root = Path(self.enter_context(tempfile.TemporaryDirectory(prefix="promises-")))
+        self.root = Path(tempfile.mkdtemp(prefix="promises-"))
+        self.has_failed = False
+        self.push(self._remove_unless_failed)
         self.reserve_machines(6)
         new_secret(self.root / "secret")
         (self.root / "model.toml").write_text(MODEL.read_text())
+
+    def _remove_unless_failed(self, error_type: type[BaseException] | None, *_: object) -> None:
+        if self.has_failed or error_type:
+            print(f"the logs and folders are in {self.root}", flush=True)
+        else:
+            shutil.rmtree(self.root)
 
     def start(self, line: str, program: Path | None = None, wrapper: str = "") -> Command:
         command = Command([*wrapper.split(), str(program or self.program), *line.split()], self.root)
@@ -97,7 +112,7 @@ class Client(contextlib.ExitStack):
         return self.start(line, program).finish()
 
     def reserve_machines(self, count: int) -> None:
-        self._first_port = free_ports(count * PORTS_PER_MACHINE)
+        self._first_port = reserve_ports(count * PORTS_PER_MACHINE, self)
 
     def port(self, machine: int) -> int:
         return self._first_port + machine * PORTS_PER_MACHINE

@@ -12,7 +12,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from history import Fault, Log, Refusal
-from machines import PORTS_PER_MACHINE, Machine, Site, free_ports, new_secret
+from machines import PORTS_PER_MACHINE, Machine, Site, new_secret
+from ports import reserve_ports
 from processes import PATIENCE_S, listening_addresses, send, wait_until
 
 
@@ -214,7 +215,8 @@ class Faults:
     def stranger(self) -> None:
         """A machine with the wrong secret asks to take the last one's place."""
         last = self._site.machines[-1]
-        hosts = ",".join([*self._site.hosts[:-1], f"127.0.0.1:{free_ports(PORTS_PER_MACHINE)}"])
+        port = reserve_ports(PORTS_PER_MACHINE, self._site.held_ports)
+        hosts = ",".join([*self._site.hosts[:-1], f"127.0.0.1:{port}"])
         folder, secret = self._site.root / "stranger", new_secret(self._site.root / "wrong-secret")
         options = ["--hosts", hosts, "--host-index", str(last.index), "--secret-file", str(secret)]
         with self._logged("stranger"):

@@ -1,13 +1,10 @@
 """Several "machines" on this one: each is a folder, some loopback ports and a recorder."""
 
-import atexit
 import contextlib
 import json
 import os
-import random
 import secrets
 import signal
-import socket
 import subprocess
 import sys
 from dataclasses import dataclass
@@ -17,26 +14,11 @@ from typing import Any
 from disks import Disks
 from layouts import Layout
 from network import Network
+from ports import reserve_ports
 from processes import processes_of, send, wait_until
 
 HERE = Path(__file__).resolve().parent
 PORTS_PER_MACHINE = 16
-
-
-def free_ports(count: int) -> int:
-    """The first of `count` free ports in a row, below those that the kernel hands out.
-
-    Until this process ends, an abstract socket for each 8 keeps other tests off them, those in cli/ too.
-    """
-    while True:
-        first = random.SystemRandom().randrange(10_000, 30_000, 8)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as claims:
-            for port in range(first, first + count, 8):
-                claims.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0spikemux-test-ports-{port}")
-            for port in range(first, first + count):
-                socket.create_server(("127.0.0.1", port)).close()
-            atexit.register(claims.pop_all().close)
-            return first
 
 
 def new_secret(path: Path) -> Path:
@@ -109,7 +91,8 @@ class Site:
         self.common_options: list[str] = []
         self.evicted: list[Machine] = []
         secret = new_secret(root / "secret")
-        first = free_ports(count * PORTS_PER_MACHINE)
+        self.held_ports = contextlib.ExitStack()
+        first = reserve_ports(count * PORTS_PER_MACHINE, self.held_ports)
         ports = [first + i * PORTS_PER_MACHINE for i in range(count)]
         self.hosts = [f"127.0.0.1:{port}" for port in ports]
         self.machines = []
@@ -144,6 +127,7 @@ class Site:
             machine.crash()
             if self.disks:
                 self.disks.unmount(machine.folder.parent)
+        self.held_ports.close()
 
     def members(self) -> list[Machine]:
         return [machine for machine in self.machines if machine not in self.evicted]
