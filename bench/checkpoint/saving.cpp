@@ -5,6 +5,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "../protocol/delayed_transport.hpp"
 #include "checkpoint/scratch.hpp"
 #include "spikemux/run.hpp"
 #include "spikemux/workers.hpp"
@@ -24,6 +25,7 @@ struct Settings {
   std::uint32_t spikes = 500;
   Step intervals = 10'000;
   Step save_every = 0;
+  unsigned delay_ms = 0;
 };
 
 class IdleHost final : public Simulation {
@@ -82,8 +84,14 @@ RunResult time_run(const char* label, const Settings& settings, const Path& fold
   const auto disk = make_system_disk();
   const auto scheduler = make_system_scheduler();
   RunResult result;
-  test::run_ranks(test::make_machines(settings.processes, settings.machines), [&](Transport& transport) {
-    Communicator communicator(transport, *scheduler, {});
+  test::LocalNetwork network(test::make_machines(settings.processes, settings.machines));
+  test::run_threads(settings.processes, [&](Rank rank) {
+    std::unique_ptr<Transport> transport = network.attach(rank);
+    if (settings.delay_ms > 0) {
+      transport = std::make_unique<DelayedTransport>(std::move(transport),
+                                                     std::chrono::milliseconds(settings.delay_ms));
+    }
+    Communicator communicator(*transport, *scheduler, {});
     RunOptions options{folder / std::to_string(communicator.machines().of(communicator.rank())),
                        Placement::round_robin(settings.sources, settings.processes), interval_steps,
                        settings.intervals * interval_steps};
@@ -135,6 +143,7 @@ int main(int argc, char** argv) {
   app.add_option("--spikes", settings.spikes, "For each process and interval");
   app.add_option("--intervals", settings.intervals);
   app.add_option("--save-every", settings.save_every, "In intervals; 0 for automatic");
+  app.add_option("--delay", settings.delay_ms, "Of every message, in ms");
   CLI11_PARSE(app, argc, argv);
 
   const test::Scratch scratch;

@@ -7,17 +7,32 @@
 
 namespace spikemux::checkpoint {
 
+/// A checkpoint's cost is the time that the simulation loses from its start until it is saved, against the
+/// pace before it. That covers the pause, and what syncing and copying take from the cores and the links.
 class Cadence {
  public:
+  /// The simulation has reached `step` at `time`.
+  struct Moment {
+    TimePoint time;
+    Step step = 0;
+  };
+
   /// Until the first checkpoint has been timed, it assumes a fast copy of `state_bytes` into the page cache.
-  Cadence(TimePoint start, std::uint64_t state_bytes) { on_checkpoint(start, Duration(state_bytes / 3), 0); }
+  Cadence(Moment start, std::uint64_t state_bytes)
+      : saved_(start), due_(start.time + period_for(Duration(state_bytes / 3))) {}
 
   bool due(TimePoint now) const { return now >= due_; }
 
-  /// A checkpoint began at `start`, held the simulation up for `held`, and sends `copied_bytes` elsewhere.
-  void on_checkpoint(TimePoint start, Duration held, std::uint64_t copied_bytes) {
-    const Duration cost = held + copied_bytes * copy_cost_per_byte;
-    due_ = start + std::clamp<Duration>(cost * 100 / budget_percent, shortest, longest);
+  void on_begun(Moment start, Duration held) {
+    begun_ = start;
+    held_ = held;
+    step_time_ = (start.time - saved_.time) / std::max<Step>(1, start.step - saved_.step);
+  }
+
+  void on_saved(Moment now) {
+    saved_ = now;
+    const Duration lost = now.time - begun_.time - (now.step - begun_.step) * step_time_;
+    due_ = begun_.time + period_for(std::max(held_, lost));
   }
 
  private:
@@ -25,9 +40,15 @@ class Cadence {
   static constexpr Duration shortest = std::chrono::seconds(9);
   static constexpr Duration longest = std::chrono::seconds(270);
   static constexpr int budget_percent = 3;
-  /// Copying happens in the background, but may take its processor time from the simulation.
-  static constexpr Duration copy_cost_per_byte = std::chrono::nanoseconds(1);
 
+  static Duration period_for(Duration cost) {
+    return std::clamp<Duration>(cost * 100 / budget_percent, shortest, longest);
+  }
+
+  Moment begun_;
+  Moment saved_;
+  Duration held_{};
+  Duration step_time_{};  // between the last two checkpoints
   TimePoint due_;
 };
 

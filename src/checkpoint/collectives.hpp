@@ -14,6 +14,10 @@ Bytes to_bytes(const std::vector<T>& values) {
   return bytes;
 }
 
+inline bool holds_anywhere(Communicator& communicator, Channel channel, bool holds_here) {
+  return all_reduce(communicator, channel, {holds_here ? 1U : 0U}, Reduction::max)[0] != 0;
+}
+
 /// `merge(total, part)` combines two lists, and must be associative and commutative.
 template <Plain T, class Merge>
 std::vector<T> reduce_lists(Communicator& communicator, Channel channel, const std::vector<T>& values,

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "checkpoint/collectives.hpp"
 #include "checkpoint/mark.hpp"
 
 namespace spikemux::checkpoint {
@@ -11,15 +12,16 @@ CheckpointId id_at(const Context& context, Step step) {
   return {step, context.communicator.size(), context.epoch};
 }
 
-Outflow outflow_of(File& file, Rank to, Window window) {
-  const auto next_chunk = [&file, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
-    chunk.resize(std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
+Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_short) {
+  const auto next_chunk = [&, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
+    is_cut_short = offset < size && copying.is_obsolete && copying.is_obsolete();
+    chunk.resize(is_cut_short ? 0 : std::min<std::uint64_t>(stream_chunk_bytes, size - offset));
     if (!chunk.empty() && file.read(offset, chunk) != chunk.size()) {
       throw DiskError("a checkpoint's file shrank while it was being copied");
     }
     offset += chunk.size();
   };
-  return {to, next_chunk, window};
+  return {to, next_chunk, copying.window};
 }
 
 Inflow inflow_to(File& file, Rank from) {
@@ -31,8 +33,9 @@ Inflow inflow_to(File& file, Rank from) {
           }};
 }
 
-/// The disks write while the network copies.
-void publish_with_copies(const Context& context, const CheckpointId& id, NewFile& own, Window window) {
+/// The disks write while the network copies. False if the checkpoint was given up.
+bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile& own,
+                         const Copying& copying) {
   std::deque<NewFile> copies;
   if (const std::optional<Rank> holder = context.copy_holder()) {
     std::vector<Inflow> inflows;
@@ -41,12 +44,16 @@ void publish_with_copies(const Context& context, const CheckpointId& id, NewFile
       inflows.push_back(inflow_to(copies.back().file(), rank));
     }
     const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
-    stream(context.communicator, Channel::checkpoint, outflow_of(own.file(), *holder, window),
+    bool is_cut_short = false;
+    stream(context.communicator, Channel::checkpoint, outflow_of(own.file(), *holder, copying, is_cut_short),
            std::move(inflows));
+    if (copying.is_obsolete && holds_anywhere(context.communicator, Channel::checkpoint, is_cut_short))
+      return false;
     for (NewFile& copy : copies) copy.file().begin_sync();
   }
   own.publish();
   for (NewFile& copy : copies) copy.publish();
+  return true;
 }
 
 /// A later epoch's files are never touched: this process may have been paused and replaced.
@@ -66,17 +73,22 @@ std::unique_ptr<PartWriter> begin_part(const Context& context, Step step) {
                                       context.placement, context.rank());
 }
 
-CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail_range, ByteView tail,
-                        const Counts& counts, Window window) {
+std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
+                                       StepRange tail_range, ByteView tail, const Counts& counts,
+                                       const Copying& copying) {
   const CheckpointId id = id_at(context, tail_range.last);
-  part.seal({.checkpoint = id,
-             .part = context.rank(),
-             .tail_after = tail_range.after,
-             .model = context.model,
-             .placement = context.placement.digest(),
-             .sources = context.placement.sources()},
-            counts, tail);
-  publish_with_copies(context, id, part.output(), window);
+  part->seal({.checkpoint = id,
+              .part = context.rank(),
+              .tail_after = tail_range.after,
+              .model = context.model,
+              .placement = context.placement.digest(),
+              .sources = context.placement.sources()},
+             counts, tail);
+  if (!publish_with_copies(context, id, part->output(), copying)) {
+    part.reset();
+    remove_own_files(context, id);
+    return std::nullopt;
+  }
   context.disk.sync_folder(context.folder_of(id));
   if (context.leads()) context.disk.sync_folder(checkpoints_in(context.folder));
   return id;

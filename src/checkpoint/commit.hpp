@@ -10,9 +10,18 @@ namespace spikemux::checkpoint {
 
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step);
 
+struct Copying {
+  Window window = Window::full_speed;
+  /// Set on all processes or on none. It is asked before each chunk, and a yes makes all give the checkpoint
+  /// up.
+  std::function<bool()> is_obsolete = {};
+};
+
 /// Seals the part, and makes it durable here and on the next site. `tail` ends at the checkpoint's step.
-CheckpointId store_part(const Context& context, PartWriter& part, StepRange tail_range, ByteView tail,
-                        const Counts& counts, Window window);
+/// Returns nothing, and leaves no file, if the checkpoint was given up.
+std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
+                                       StepRange tail_range, ByteView tail, const Counts& counts,
+                                       const Copying& copying = {});
 
 /// Its return also shows that all processes have come this far.
 Counts sum_over_processes(const Context& context, const Counts& own);

@@ -39,7 +39,7 @@ IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, S
       first_step_(start.step),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
-      cadence_(scheduler_.now(), simulation.state_bytes()),
+      cadence_({scheduler_.now(), start.step}, simulation.state_bytes()),
       step_(first_step_),
       cut_step_(first_step_),
       checkpoint_step_(start.saved),
@@ -111,8 +111,8 @@ bool IntervalLoop::checkpoint_agreed(const Ballot& tally) const {
 void IntervalLoop::checkpoint() {
   SaveJob job = cut_record();
   add_state(job);
-  const std::uint64_t copied_bytes = context_.copy_holder() ? job.part->item_bytes() : 0;
-  cadence_.on_checkpoint(checkpoint_time_, scheduler_.now() - checkpoint_time_, copied_bytes);
+  job.yields_to_end = options_.checkpoints.when == When::automatic;
+  cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_.submit(std::move(job));
 }
 
@@ -154,7 +154,7 @@ SaveJob IntervalLoop::cut_record() {
 
 /// One checkpoint at a time is under way, which bounds the disk space.
 void IntervalLoop::add_state(SaveJob& job) {
-  saver_.await_saved(checkpoint_step_);
+  saver_.await_commit(checkpoint_step_);
   report_saved();
   checkpoint_step_ = step_;
   checkpoint_time_ = scheduler_.now();
@@ -170,6 +170,7 @@ void IntervalLoop::report_saved() {
   result.last_saved_step = saved;
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
   so_far_.unsaved_since = checkpoint_time_;
+  cadence_.on_saved({scheduler_.now(), step_});
   observer_.on_saved(saved);
 }
 

@@ -33,7 +33,6 @@ class PartWriter final : public ItemWriter {
   /// After the last add(). `tail` holds blocks of spikes.
   void seal(const PartHeader& header, const Counts& counts, ByteView tail);
 
-  std::uint64_t item_bytes() const { return end_ - body_offset; }
   NewFile& output() { return output_; }
 
  private:

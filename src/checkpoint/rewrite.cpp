@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
 
 namespace spikemux::checkpoint {
@@ -63,9 +64,9 @@ std::vector<Parcel> next_parcels(const Context& context, Supply& supply, PartWri
 
 CheckpointId rewrite_checkpoint(const Context& context, Step step, const std::vector<Path>& supplied) {
   Communicator& communicator = context.communicator;
-  const std::unique_ptr<PartWriter> part = begin_part(context, step);
+  std::unique_ptr<PartWriter> part = begin_part(context, step);
   Supply supply(context, supplied);
-  while (all_reduce(communicator, Channel::main, {supply.has_more() ? 1U : 0U}, Reduction::max)[0] != 0) {
+  while (holds_anywhere(communicator, Channel::main, supply.has_more())) {
     for (const Parcel& parcel :
          communicator.all_to_all(Channel::main, next_parcels(context, supply, *part))) {
       for (ByteReader input(parcel.bytes); !input.empty();) {
@@ -74,7 +75,7 @@ CheckpointId rewrite_checkpoint(const Context& context, Step step, const std::ve
       }
     }
   }
-  return store_part(context, *part, {step, step}, {}, supply.counts(), Window::full_speed);
+  return store_part(context, std::move(part), {step, step}, {}, supply.counts()).value();
 }
 
 }  // namespace spikemux::checkpoint

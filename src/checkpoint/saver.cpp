@@ -86,8 +86,13 @@ void Saver::expect_end() {
   update([&] { is_ending_ = true; });
 }
 
-void Saver::await_saved(Step step) {
-  await(simulation, [&] { return saved_step() >= step; });
+bool Saver::is_ending() {
+  const std::lock_guard lock(mutex_);
+  return is_ending_;
+}
+
+void Saver::await_commit(Step step) {
+  await(simulation, [&] { return std::max(saved_step(), given_up_step_) >= step; });
 }
 
 Counts Saver::finish(bool verifies_record) {
@@ -189,12 +194,15 @@ void Saver::commit_jobs() {
   while (await(committer, [&] { return !commits_.empty(); })) commit(pop(commits_));
 }
 
-void Saver::commit(const Commit& commit) {
-  const SaveJob& job = commit.job;
+void Saver::commit(Commit commit) {
+  SaveJob& job = commit.job;
   std::optional<CheckpointId> stored;
   if (job.part) {
-    stored = store_part(context_, *job.part, commit.tail.range, commit.tail.blocks, commit.counts,
-                        job.ends_run ? Window::full_speed : Window::beside_spikes);
+    Copying copying{job.ends_run ? Window::full_speed : Window::beside_spikes};
+    if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
+    stored = store_part(context_, std::move(job.part), commit.tail.range, commit.tail.blocks, commit.counts,
+                        copying);
+    if (!stored) return update([&] { given_up_step_ = job.step; });
   }
 
   Mark mark{.epoch = context_.epoch,

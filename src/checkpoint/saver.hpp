@@ -25,6 +25,7 @@ struct SaveJob {
   std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
   Totals totals = {};                     ///< Since the epoch began.
   bool ends_run = false;
+  bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.
 };
 
 /// Lives for one epoch. The waiting calls throw the first error of any task.
@@ -39,7 +40,8 @@ class Saver {
   /// Puts off what only tidies up: all now wait for the last jobs.
   void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
-  void await_saved(Step step);
+  /// Until the checkpoint of that step is saved, or given up.
+  void await_commit(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts. Meanwhile it can read the whole
   /// record, so that damage from the course of the run ends the epoch, and is mended.
   Counts finish(bool verifies_record);
@@ -81,7 +83,8 @@ class Saver {
   Backlog copy_backlog(std::size_t enough_bytes);
   void collect_backlog();
   void commit_jobs();
-  void commit(const Commit& commit);
+  void commit(Commit commit);
+  bool is_ending();
   void keep_two_newest(const CheckpointId& newest);
 
   const Context& context_;
@@ -101,6 +104,7 @@ class Saver {
   std::size_t backlog_bytes_ = 0;
   Step collected_step_;
   bool is_ending_ = false;
+  Step given_up_step_ = 0;
   std::optional<Counts> final_counts_;
   bool stopping_ = false;
   std::exception_ptr error_;

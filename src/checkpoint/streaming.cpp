@@ -13,14 +13,13 @@ class Flows {
 
   bool is_sending() const { return has_more_ || unconfirmed_ > 0; }
 
-  void fill_window() {
-    while (has_more_ && unconfirmed_ < static_cast<unsigned>(out_->window)) {
-      out_->next_chunk(chunk_);
-      has_more_ = !chunk_.empty();
-      unconfirmed_ += has_more_ ? 1 : 0;
-      chunk_.emplace_back();
-      communicator_.send(channel_, out_->to, chunk_);
-    }
+  void send_next() {
+    if (!has_more_) return;
+    out_->next_chunk(chunk_);
+    has_more_ = !chunk_.empty();
+    unconfirmed_ += has_more_ ? 1 : 0;
+    chunk_.emplace_back();
+    communicator_.send(channel_, out_->to, chunk_);
   }
 
   void await_receipt() {
@@ -70,12 +69,16 @@ class Flows {
 
 }  // namespace
 
+// In turn n a process sends chunk n, takes those of half a window ago, and awaits the receipt for its own of
+// a whole window ago. So it waits only for what its peers sent half a window earlier. Awaiting a receipt
+// before taking the next chunk would let a ring move by one chunk for each trip over a link.
 void stream(Communicator& communicator, Channel channel, std::optional<Outflow> out, std::vector<Inflow> in) {
+  const auto window = static_cast<std::uint64_t>(out ? out->window : Window::full_speed);
   Flows flows(communicator, channel, std::move(out));
-  while (flows.is_sending() || !in.empty()) {
-    flows.fill_window();
-    std::erase_if(in, [&](const Inflow& flow) { return !flows.take_next(flow); });
-    flows.await_receipt();
+  for (std::uint64_t turn = 0; flows.is_sending() || !in.empty(); ++turn) {
+    if (turn >= window) flows.await_receipt();
+    flows.send_next();
+    if (turn >= window / 2) std::erase_if(in, [&](const Inflow& flow) { return !flows.take_next(flow); });
   }
 }
 

@@ -12,7 +12,7 @@ namespace spikemux::checkpoint {
 inline constexpr std::size_t stream_chunk_bytes = 128 << 10;
 
 /// How many chunks may be under way. Spike frames share the link, and queue behind them.
-enum class Window : unsigned { beside_spikes = 2, full_speed = 16 };
+enum class Window : unsigned { beside_spikes = 2, full_speed = 32 };
 
 struct Outflow {
   Rank to = 0;
@@ -25,7 +25,7 @@ struct Inflow {
   std::function<void(ByteView)> take_chunk;
 };
 
-/// Sends and receives at the same time, so that the flows may form a ring.
+/// Sends and receives at the same time, so that the flows may form a ring. All of a ring need one window.
 void stream(Communicator& communicator, Channel channel, std::optional<Outflow> out, std::vector<Inflow> in);
 
 }  // namespace spikemux::checkpoint

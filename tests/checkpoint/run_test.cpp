@@ -1,6 +1,7 @@
 // Runs without faults.
 #include <thread>
 
+#include "checkpoint/cadence.hpp"
 #include "checkpoint/toy_run.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 
@@ -167,6 +168,40 @@ TEST_F(Running, SavesAutomaticallyEveryTenSecondsUnlessThatIsDear) {
   const auto cheap = std::count_if(saved.begin(), saved.end(), [](Step step) { return step <= 1500; });
   EXPECT_THAT(cheap, testing::AllOf(testing::Ge(28), testing::Le(40)));
   EXPECT_THAT(saved.size() - cheap, testing::AllOf(testing::Ge(4), testing::Le(6)));
+}
+
+TEST_F(Running, GivesUpAnAutomaticCheckpointThatIsStillBeingCopiedAtTheEnd) {
+  using namespace std::chrono_literals;
+  policy.when = When::automatic;
+  model.largest_item_words = 100'000;
+  std::atomic<Step> reached = 0;
+  after_interval = [&](Communicator& communicator, Step step) {
+    if (communicator.rank() == 0 && step == 10) scheduler.skip(10s);
+    if (communicator.rank() == 0) reached = step;
+  };
+  std::atomic<int> early_copies = 0;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    const bool is_final = path.parent_path().filename().string().starts_with("step0000000050");
+    if (is_final || !path.filename().string().starts_with("copy")) return;
+    early_copies += operation == "create" ? 1 : 0;
+    while (reached < 50) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(20ms);  // for each of 150 chunks
+  };
+  EXPECT_THAT(finish(2, 2, 50).saved, ElementsAre(50));
+  EXPECT_EQ(early_copies, 2);
+  EXPECT_THAT(checkpoints(), SizeIs(1));
+}
+
+TEST(Cadence, CountsTheTimeThatCopyingTakesFromTheSimulation) {
+  using namespace std::chrono_literals;
+  const TimePoint start;
+  for (const auto& [steps_while_saving, due] : {std::pair(390U, 19s), std::pair(100U, 110s)}) {
+    checkpoint::Cadence cadence({start, 0}, 0);
+    cadence.on_begun({start + 10s, 1000}, 100ms);
+    cadence.on_saved({start + 14s, 1000 + steps_while_saving});
+    EXPECT_FALSE(cadence.due(start + due - 1ms));
+    EXPECT_TRUE(cadence.due(start + due));
+  }
 }
 
 TEST_F(Running, ResumesOnAnyLayout) {

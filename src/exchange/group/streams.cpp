@@ -13,11 +13,16 @@ struct Pace {
 // Background channels share each link with spike frames, which queue behind whatever is under way.
 constexpr Pace foreground{256 << 10, 4 << 20, 1 << 20, 1 << 20};
 constexpr Pace background{64 << 10, 512 << 10, 0, 128 << 10};
+// A checkpoint's copy has a window of its own, which is small only while spike frames flow.
+constexpr Pace copying{64 << 10, 4 << 20, 0, 128 << 10};
 
 constexpr unsigned eager_queries = 2;
 constexpr unsigned calls_between_late_queries = 8;
 
-const Pace& pace_of(Lane lane) { return channel_of(lane) == Channel::main ? foreground : background; }
+const Pace& pace_of(Lane lane) {
+  const Channel channel = channel_of(lane);
+  return channel == Channel::main ? foreground : channel == Channel::checkpoint ? copying : background;
+}
 
 /// What a fragment counts for in all limits. The excess bounds how many small ones are kept.
 std::size_t weight_of(ByteView fragment) { return fragment.size() + 1024; }
