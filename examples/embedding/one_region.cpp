@@ -1,14 +1,16 @@
-// A simulator of NEST's shape on top of spikemux. It has one long parallel region, and each thread keeps an
-// array of synapses for each type, sorted by source. The exchange runs beside its deliveries, those with long
-// delays wait for their deadline, and its result is the same on every layout.
+// A simulator of NEST's shape on top of spikemux. Each thread keeps an array of synapses for each type,
+// sorted by source. The exchange runs beside its deliveries, those with long delays wait for their deadline,
+// and its result is the same on every layout. Without a folder it stays in one long parallel region. With one
+// it saves checkpoints, and goes on where it was when it is started again.
 //
-//   OMP_NUM_THREADS=4 mpirun -n 2 ./one_region STEPS [deadline|at-once]
+//   OMP_NUM_THREADS=4 mpirun -n 2 ./one_region STEPS [deadline|at-once] [FOLDER]
 #include <algorithm>
 #include <array>
 #include <iostream>
 #include <spikemux/input_sums.hpp>
 #include <spikemux/mpi_transport.hpp>
 #include <spikemux/openmp_workers.hpp>
+#include <spikemux/run.hpp>
 #include <spikemux/sorted_dispatcher.hpp>
 
 using namespace spikemux;
@@ -29,8 +31,10 @@ struct Synapse {
   std::uint32_t target = 0;  ///< Its index on the thread.
   Step delay = 0;
   double weight = 0;
-  double resources = 1;
-  Step last_spike = 0;
+  struct State {
+    double resources = 1;
+    double last_spike = 0;
+  } state = {};
 };
 
 /// Leaky, with a current that decays. In mV, for steps of 0.1 ms.
@@ -57,7 +61,10 @@ double draw(std::uint64_t neuron, std::uint64_t number, std::uint64_t purpose) {
 class Partition {
  public:
   explicit Partition(std::vector<SourceId> ids)
-      : ids_(std::move(ids)), neurons_(ids_.size()), input_(ids_.size(), max_delay, weight_bounds) {
+      : ids_(std::move(ids)),
+        neurons_(ids_.size()),
+        incoming_(ids_.size()),
+        input_(ids_.size(), max_delay, weight_bounds) {
     for (std::uint32_t target = 0; target < ids_.size(); ++target) {
       for (std::uint32_t n = 0; n < inputs_per_neuron; ++n) {
         const SourceId id = ids_[target];
@@ -68,8 +75,11 @@ class Partition {
         synapses_[excitatory && n % 2 == 0 ? depressing : fixed].push_back({source, target, delay, weight});
       }
     }
+    // Stable, so that a neuron's synapses have one order on every layout, in which they can be saved.
     for (std::vector<Synapse>& synapses : synapses_)
-      std::ranges::sort(synapses, {}, [](const Synapse& each) { return std::pair(each.source, each.delay); });
+      std::ranges::stable_sort(synapses, {},
+                               [](const Synapse& each) { return std::pair(each.source, each.delay); });
+    for (Synapse& synapse : synapses_[depressing]) incoming_[synapse.target].push_back(&synapse.state);
   }
 
   void index(SortedDispatcher& dispatcher, Worker worker, bool by_deadline) const {
@@ -107,89 +117,204 @@ class Partition {
     });
   }
 
+  void reset() {
+    input_.restart_after(0);
+    std::ranges::fill(neurons_, Neuron());
+    for (Synapse& synapse : synapses_[depressing]) synapse.state = {};
+  }
+
+  void save(ItemWriter& items) {
+    for (std::uint32_t index = 0; index < ids_.size(); ++index) {
+      Bytes item;
+      ByteWriter out(item);
+      out.put(neurons_[index]);
+      input_.save(index, out);
+      for (const Synapse::State* state : incoming_[index]) out.put(*state);
+      items.add(ids_[index], item);
+    }
+  }
+
+  void load(Step step, ItemReader& items) {
+    input_.restart_after(step);
+    for (std::uint32_t index = 0; index < ids_.size(); ++index) {
+      Bytes item;
+      items.read(ids_[index], item);
+      ByteReader in(item);
+      neurons_[index] = in.get<Neuron>();
+      input_.load(index, in);
+      for (Synapse::State* state : incoming_[index]) *state = in.get<Synapse::State>();
+    }
+  }
+
   /// Of the neurons and synapses. It adds up over threads and processes.
   Digest digest() const {
     Digest sum = 0;
     for (const Neuron& neuron : neurons_) sum += checksum(bytes_of(neuron));
-    for (const Synapse& synapse : synapses_[depressing]) sum += checksum(bytes_of(synapse.resources));
+    for (const Synapse& synapse : synapses_[depressing]) sum += checksum(bytes_of(synapse.state));
     return sum;
   }
 
  private:
   static double depress(Synapse& synapse, Step step) {
-    const double resources = std::min(1.0, synapse.resources + (step - synapse.last_spike) * 2e-4);
-    synapse.resources = 0.7 * resources;
-    synapse.last_spike = step;
+    const double resources =
+        std::min(1.0, synapse.state.resources + (step - synapse.state.last_spike) * 2e-4);
+    synapse.state = {0.7 * resources, static_cast<double>(step)};
     return synapse.weight * resources;
   }
 
   std::vector<SourceId> ids_;
   std::vector<Neuron> neurons_;
   std::array<std::vector<Synapse>, type_count> synapses_;
+  std::vector<std::vector<Synapse::State*>> incoming_;  // of depressing synapses, by neuron
   InputSums input_;
 };
 
 [[noreturn]] void give_up(const std::exception& error) {
   std::cerr << error.what() << '\n';
-  MPI_Abort(MPI_COMM_WORLD, 1);
+  MPI_Abort(MPI_COMM_WORLD, exit_status_of(error));
   std::abort();
 }
 
-void simulate(Transport& transport, Step steps, bool by_deadline) {
+class Host final : public Simulation {
+ public:
+  Host(Communicator& communicator, bool by_deadline)
+      : communicator_(communicator),
+        by_deadline_(by_deadline),
+        exchange_(communicator, workers_,
+                  {.placement = Placement::round_robin(neuron_count, communicator.size()),
+                   .threads = workers_.size(),
+                   .synapse_types = type_count,
+                   .storage = Storage::sorted}),
+        dispatcher_(exchange_, min_delay),
+        partitions_(workers_.size()) {}
+
+  /// Returns the number of spikes, their digest and totals(), over all processes.
+  Totals run_in_one_region(Step steps) {
+    communicator_.join();
+    std::uint64_t spikes = 0;
+    Digest record = 0;
+#pragma omp parallel num_threads(workers_.size()) reduction(+ : spikes, record)
+    try {
+      const auto worker = static_cast<Worker>(omp_get_thread_num());
+      build(worker);
+#pragma omp barrier
+      if (worker == 0) {
+        exchange_.finish();
+        exchange_.connect();
+      }
+#pragma omp barrier
+      Interval interval;
+      while (interval.last < steps) {  // The exchange keeps the threads in step, so this needs no barrier.
+        interval = {interval.last + 1, std::min(steps, interval.last + min_delay)};
+        for (const Spike spike : simulate(worker, interval, {})) ++spikes, record += digest_of(spike);
+      }
+      dispatcher_.deliver_waiting(worker, receiver(worker, interval));  // before totals() reads the synapses
+    } catch (const std::exception& error) {
+      give_up(error);
+    }
+    exchange_.close();
+    const Totals own = totals();
+    return all_reduce(communicator_, Channel::main, {spikes, record, own[0], own[1]}, Reduction::sum);
+  }
+
+  /// The same result. Here the dispatcher knows of each checkpoint and of the end, and leaves nothing
+  /// waiting.
+  Totals run_with_checkpoints(Step steps, const Path& folder) {
+    workers_.run([&](Worker worker) { build(worker); });
+    exchange_.finish();
+    RunObserver silent;
+    const RunResult result = run(
+        *this, communicator_, *make_system_disk(),
+        {folder, exchange_.options().placement, min_delay, steps, {CheckpointPolicy::When::periodic, 600}},
+        silent);
+    Totals all{result.recorded_spikes, result.record_digest};
+    all.insert(all.end(), result.totals.begin(), result.totals.end());
+    all.resize(4);
+    return all;
+  }
+
+  Digest connect() override {
+    exchange_.connect();
+    return mix(neuron_count) + inputs_per_neuron;  // a real host digests its whole model
+  }
+
+  void reset() override {
+    workers_.run([&](Worker worker) { partitions_[worker]->reset(); });
+    loaded_digest_ = waited_ = 0;
+  }
+
+  void load(Step step, ItemReader& items) override {
+    workers_.run([&](Worker worker) { partitions_[worker]->load(step, items); });
+    loaded_digest_ = state_digest();
+    waited_ = 0;
+  }
+
+  void save(ItemWriter& items) override {
+    workers_.run([&](Worker worker) { partitions_[worker]->save(items); });
+  }
+
+  Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
+    workers_.run([&](Worker worker) {
+      const std::vector<Spike> fired = simulate(worker, interval, ballot);
+#pragma omp critical
+      record.insert(record.end(), fired.begin(), fired.end());
+    });
+    return exchange_.end_exchange();
+  }
+
+  void close() override { exchange_.close(); }
+
+  // Totals add up over processes and resumes, so the run's first is the digest of all final states.
+  Totals totals() const override { return {state_digest() - loaded_digest_, waited_}; }
+
+ private:
+  void build(Worker worker) {
+    const Placement& placement = exchange_.options().placement;
+    const Rank rank = communicator_.rank();
+    std::vector<SourceId> ids;
+    for (std::uint32_t index = worker; index < placement.count_on(rank); index += workers_.size())
+      ids.push_back(placement.source_at(rank, index));
+    partitions_[worker] = std::make_unique<Partition>(std::move(ids));
+    partitions_[worker]->index(dispatcher_, worker, by_deadline_);
+  }
+
+  /// One worker's part of an interval. Returns its spikes.
+  std::vector<Spike> simulate(Worker worker, Interval interval, Ballot ballot) {
+    std::vector<Spike> fired = partitions_[worker]->update(interval);
+    exchange_.contribute(worker, interval, fired, ballot);
+    dispatcher_.deliver(worker, receiver(worker, interval));
+    return fired;
+  }
+
+  SortedDispatcher::Receive receiver(Worker worker, Interval interval) {
+    return [this, worker, first = interval.first](SynapseType type, std::span<const RowSpike> rows) {
+      partitions_[worker]->receive(type, rows);
+      if (rows.front().step < first) waited_ += rows.size();
+    };
+  }
+
+  Digest state_digest() const {
+    Digest sum = 0;
+    for (const std::unique_ptr<Partition>& partition : partitions_) sum += partition->digest();
+    return sum;
+  }
+
+  Communicator& communicator_;
+  bool by_deadline_;
+  OpenMpWorkers workers_;
+  Exchange exchange_;
+  SortedDispatcher dispatcher_;
+  std::vector<std::unique_ptr<Partition>> partitions_;  // by worker
+  Digest loaded_digest_ = 0;
+  std::atomic<std::uint64_t> waited_ = 0;  // rows that were delivered in a later interval than their spike's
+};
+
+void simulate(Transport& transport, Step steps, bool by_deadline, const Path& folder) {
   const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
   Communicator communicator(transport, *scheduler, {});
-  OpenMpWorkers workers;
-  const Placement placement = Placement::round_robin(neuron_count, communicator.size());
-  Exchange exchange(communicator, workers,
-                    {.placement = placement,
-                     .threads = workers.size(),
-                     .synapse_types = type_count,
-                     .storage = Storage::sorted});
-  SortedDispatcher dispatcher(exchange, min_delay);
-  communicator.join();
-
-  std::uint64_t spikes = 0;
-  std::uint64_t waited = 0;
-  Digest record = 0;
-  Digest states = 0;
-#pragma omp parallel num_threads(workers.size()) reduction(+ : spikes, waited, record, states)
-  try {
-    const auto worker = static_cast<Worker>(omp_get_thread_num());
-    std::vector<SourceId> ids;
-    for (std::uint32_t index = worker; index < placement.count_on(communicator.rank());
-         index += workers.size())
-      ids.push_back(placement.source_at(communicator.rank(), index));
-    Partition own(std::move(ids));
-    own.index(dispatcher, worker, by_deadline);
-#pragma omp barrier
-    if (worker == 0) {
-      exchange.finish();
-      exchange.connect();
-    }
-#pragma omp barrier
-
-    Interval interval;
-    const SortedDispatcher::Receive receive = [&](SynapseType type, std::span<const RowSpike> rows) {
-      own.receive(type, rows);
-      waited += rows.front().step < interval.first ? rows.size() : 0;
-    };
-    while (interval.last < steps) {  // The exchange keeps the threads in step, so this needs no barrier.
-      interval = {interval.last + 1, std::min(steps, interval.last + min_delay)};
-      const std::vector<Spike> fired = own.update(interval);
-      exchange.contribute(worker, interval, fired);
-      dispatcher.deliver(worker, receive);
-      spikes += fired.size();
-      for (const Spike spike : fired) record += checksum(bytes_of(spike));
-    }
-    dispatcher.deliver_waiting(worker, receive);
-    states = own.digest();
-  } catch (const std::exception& error) {
-    give_up(error);
-  }
-  exchange.close();
-
-  const std::vector own{spikes, record, states, waited};
-  const std::vector<std::uint64_t> all = all_reduce(communicator, Channel::main, own, Reduction::sum);
+  Host host(communicator, by_deadline);
+  const Totals all =
+      folder.empty() ? host.run_in_one_region(steps) : host.run_with_checkpoints(steps, folder);
   if (communicator.rank() == 0) {
     std::cout << "record: " << all[0] << " spikes, digest " << all[1] << ", states " << all[2]
               << "\nrows that waited: " << all[3] << std::endl;
@@ -200,15 +325,16 @@ void simulate(Transport& transport, Step steps, bool by_deadline) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::string way = argc == 3 ? argv[2] : "deadline";
-  if (argc < 2 || argc > 3 || (way != "deadline" && way != "at-once")) {
-    std::cerr << "usage: one_region STEPS [deadline|at-once]\n";
+  const std::string way = argc >= 3 ? argv[2] : "deadline";
+  if (argc < 2 || argc > 4 || (way != "deadline" && way != "at-once")) {
+    std::cerr << "usage: one_region STEPS [deadline|at-once] [FOLDER]\n";
     return 2;
   }
   int provided = 0;
   MPI_Init_thread(&argc, &argv, mpi_thread_level(), &provided);
   try {
-    simulate(*make_mpi_transport(MPI_COMM_WORLD), std::stoul(argv[1]), way == "deadline");
+    simulate(*make_mpi_transport(MPI_COMM_WORLD), std::stoul(argv[1]), way == "deadline",
+             argc == 4 ? argv[3] : "");
   } catch (const std::exception& error) {
     give_up(error);
   }

@@ -160,7 +160,7 @@ class Exchange {
   /// on without waiting. The last to call begins the exchange.
   void contribute(Worker worker, Interval interval, std::span<const Spike> fired, Ballot ballot = {});
   /// For a worker that cannot contribute. The others then throw `reason` instead of waiting for it, and so
-  /// does every exchange until the next connect().
+  /// does every exchange until the next connect(). An exception that leaves a job of Workers::run needs none.
   void cancel_exchange(std::exception_ptr reason);
   /// Relays the frames that have come. Call it about every 100 microseconds of other work: it never waits for
   /// a frame, and takes under a microsecond if there is none. Returns whether end_exchange() would return at
@@ -200,12 +200,19 @@ class Exchange {
   template <class Visitor>
   Duration deliver(Worker worker, Visitor& visitor);
 
-  /// Collective: the closing round.
+  /// Collective: the closing round, after the last delivery.
   void close();
 
   ExchangeStats stats() const;
 
  private:
+  friend class SortedDispatcher;
+  /// Whether this is the delivery without spikes that follows an early one.
+  bool repeats_interval() const;
+  /// That of the exchange which the worker is in. The others may not have contributed to it yet.
+  Interval interval(Worker worker) const;
+  Communicator& communicator() const;
+
   /// Null if this worker owns the targets of all that it reads, or if it will neither read nor `send_anyway`.
   detail::Handover* begin_delivery(Worker worker, bool send_anyway);
   /// Without rows if there are none at present.

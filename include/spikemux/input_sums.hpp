@@ -90,8 +90,8 @@ class InputSums {
   void save(std::uint32_t neuron, ByteWriter& out);
   /// Drops all input, and goes on after `step`.
   void restart_after(Step step);
-  /// Adds what save() gave after the same step, with the same bounds. Throws a FormatError if it does not
-  /// fit.
+  /// Adds what save() gave after the same step, with the same bounds. It comes between restart_after() and
+  /// the next take(). Throws a FormatError if it does not fit.
   void load(std::uint32_t neuron, ByteReader& in);
 
  private:

@@ -24,6 +24,7 @@ class LaterRows {
   /// `most_rows` bounds the memory that a burst takes.
   explicit LaterRows(std::size_t most_rows) : most_rows_(most_rows) {}
 
+  bool empty() const { return size_ == 0; }
   /// If not, the host should read so many new rows whole.
   bool has_room(std::size_t rows) const { return size_ + rows <= most_rows_; }
   /// Copies the rows. They keep their order, so rows that came by ascending address are read that way again.

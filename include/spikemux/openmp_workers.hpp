@@ -32,12 +32,16 @@ class OpenMpWorkers final : public Workers {
         job(worker);
       } catch (...) {
         errors[worker] = std::current_exception();
+        failure_.note(errors[worker]);
       }
     }
+    failure_.clear();
     for (const std::exception_ptr& error : errors) {
       if (error) std::rethrow_exception(error);
     }
   }
+
+  std::exception_ptr failure() const override { return failure_.get(); }
 
  private:
   [[noreturn]] void refuse_team() const {
@@ -47,6 +51,7 @@ class OpenMpWorkers final : public Workers {
   }
 
   Worker size_;
+  FirstFailure failure_;
 };
 
 }  // namespace spikemux

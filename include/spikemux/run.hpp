@@ -49,7 +49,8 @@ class Simulation {
   virtual void reset() = 0;
   /// Collective: goes to the state that save() gave after `step`, on this layout or another.
   virtual void load(Step step, ItemReader& items) = 0;
-  /// The state after the last interval advanced: one item for each of this process's sources.
+  /// The state after the last interval advanced: one item for each of this process's sources. It is a
+  /// UsageError to return before the spikes of that interval's exchange are delivered.
   virtual void save(ItemWriter& items) = 0;
   /// Collective: simulates the interval, passes `ballot` to its one exchange and returns the tally.
   /// Appends this process's spikes for the record to `record`, in any order. Bits 16 to 31 of Ballot::any

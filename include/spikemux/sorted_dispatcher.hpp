@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -33,9 +34,11 @@ class SortedDispatcher {
 
   /// As Exchange::deliver. Each synapse gets its spikes in step order, on the worker that indexed it.
   Duration deliver(Worker worker, const Receive& receive);
-  /// Delivers all that is waiting for its deadline. Call it before you save, read or change synapses.
+  /// Delivers all that is waiting for its deadline. Call it before you read or change synapses, or save
+  /// without run(). Under run(), deliver() leaves nothing waiting at a checkpoint or at the end.
   void deliver_waiting(Worker worker, const Receive& receive);
-  /// Forgets all that is waiting, for a host that goes back to a saved state.
+  /// Forgets all that is waiting, for a host that goes back to an earlier state. A join() does so
+  /// too. Otherwise it is a UsageError if rows wait and the next interval does not follow theirs.
   void drop_waiting();
 
   /// Beside the exchange's tables and buffers.
@@ -46,10 +49,13 @@ class SortedDispatcher {
   class Visitor;
 
   WorkerState& state_of(Worker worker);
+  /// Without what was waiting in an earlier epoch.
+  WorkerState& state_in_epoch(Worker worker);
 
   Exchange& exchange_;
   Step min_delay_;
   std::vector<WorkerState> workers_;
+  std::shared_ptr<std::function<void()>> save_check_;
 };
 
 }  // namespace spikemux

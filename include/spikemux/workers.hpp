@@ -2,8 +2,10 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <memory>
+#include <mutex>
 
 #include "spikemux/types.hpp"
 
@@ -16,6 +18,9 @@ class Workers {
   /// Calls `job` on all workers at the same time, and returns when all have. Worker 0 is the caller.
   /// Rethrows the exception of the lowest worker that threw one.
   virtual void run(const std::function<void(Worker)>& job) = 0;
+  /// An exception that has left the running job on some worker, if any. Workers that wait for each other in
+  /// the library ask for it, and throw it too. Without it they wait until the progress timeout.
+  virtual std::exception_ptr failure() const { return nullptr; }
 
   /// What workers may do in place of waiting. Only speed may depend on either.
   struct Waits {
@@ -29,6 +34,19 @@ class Workers {
   virtual void run_and_idle(const std::function<void(Worker)>& job, const Waits& /*waits*/) { run(job); }
 };
 
+/// For Workers::failure(). Any thread may call it.
+class FirstFailure {
+ public:
+  void note(std::exception_ptr error);
+  std::exception_ptr get() const;
+  void clear();
+
+ private:
+  std::atomic<bool> has_any_ = false;
+  mutable std::mutex mutex_;
+  std::exception_ptr first_;
+};
+
 /// Workers for a host without threads of its own. `on_start` runs once on each, say to bind it to a core.
 std::unique_ptr<Workers> make_thread_pool(Worker size, const std::function<void(Worker)>& on_start = {});
 
@@ -38,6 +56,8 @@ class alignas(64) Gate {
   std::uint32_t value() const { return value_.load(std::memory_order_acquire); }
   void advance();
   void wait_while(std::uint32_t value);
+  /// False if the value is still the same after a sleep of about `patience`.
+  bool wait_while(std::uint32_t value, Duration patience);
 
  private:
   std::atomic<std::uint32_t> value_{0};

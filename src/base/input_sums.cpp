@@ -93,6 +93,7 @@ class InputSums::Ring {
       uses_planes_[step % steps_] = unit_ == 0 ? 1 : 0;
     }
     now_ = steps.last;
+    has_advanced_ = true;
   }
 
   /// Each sum that is not 0 comes after a key, which counts steps, signs and planes from 1. Key 0 ends them.
@@ -110,6 +111,7 @@ class InputSums::Ring {
   }
 
   void load(std::uint32_t neuron, ByteReader& in) {
+    if (has_advanced_) throw UsageError("restart_after() must come before pending input is loaded");
     check_neuron(neuron);
     while (const std::uint64_t key = in.varint()) {
       if (key > keys()) throw FormatError("a neuron's pending input does not fit the longest delay");
@@ -202,6 +204,7 @@ class InputSums::Ring {
   Step steps_;
   WeightBounds bounds_;
   Step now_;  // the last step taken
+  bool has_advanced_ = false;
   std::size_t cells_;
   std::uint32_t sign_cells_;
   SumGrid grid_;

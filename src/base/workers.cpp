@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <climits>
 #include <exception>
 #include <numeric>
@@ -31,6 +32,39 @@ void Gate::wait_while(std::uint32_t value) {
   sleepers_.fetch_add(1);
   while (value_.load() == value) syscall(SYS_futex, &value_, FUTEX_WAIT_PRIVATE, value, nullptr, nullptr, 0);
   sleepers_.fetch_sub(1);
+}
+
+bool Gate::wait_while(std::uint32_t value, Duration patience) {
+  if (spin_until(longest_spin, [&] { return this->value() != value; })) return true;
+  const std::int64_t ns = std::chrono::nanoseconds(patience).count();
+  const timespec timeout{.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den};
+  sleepers_.fetch_add(1);
+  while (value_.load() == value) {
+    if (syscall(SYS_futex, &value_, FUTEX_WAIT_PRIVATE, value, &timeout, nullptr, 0) != 0 &&
+        errno == ETIMEDOUT)
+      break;
+  }
+  sleepers_.fetch_sub(1);
+  return this->value() != value;
+}
+
+void FirstFailure::note(std::exception_ptr error) {
+  const std::lock_guard lock(mutex_);
+  if (!first_) first_ = std::move(error);
+  has_any_ = true;
+}
+
+std::exception_ptr FirstFailure::get() const {
+  if (!has_any_) return nullptr;
+  const std::lock_guard lock(mutex_);
+  return first_;
+}
+
+void FirstFailure::clear() {
+  if (!has_any_) return;
+  const std::lock_guard lock(mutex_);
+  first_ = nullptr;
+  has_any_ = false;
 }
 
 void Barrier::arrive() {
@@ -81,6 +115,7 @@ class ThreadPool final : public Workers {
 
   Worker size() const override { return static_cast<Worker>(errors_.size()); }
   void run(const WorkerFunction& job) override { run_round(job, nullptr); }
+  std::exception_ptr failure() const override { return failure_.get(); }
   void run_and_idle(const WorkerFunction& job, const Waits& waits) override { run_round(job, &waits); }
 
  private:
@@ -92,7 +127,9 @@ class ThreadPool final : public Workers {
     const std::uint32_t round = start_.value();
     start_.advance();
     attempt(errors_[0], [&] { job(0); });
+    if (errors_[0]) failure_.note(errors_[0]);
     await_others(round, errors_[0] ? nullptr : waits);
+    failure_.clear();
 
     std::exception_ptr first;
     for (std::exception_ptr& error : errors_) {
@@ -128,6 +165,7 @@ class ThreadPool final : public Workers {
       if (job_ == nullptr) return;
       attempt(error, [&] { (*job_)(worker); });
       const Waits* waits = error ? nullptr : waits_;
+      if (error) failure_.note(error);
       if (error) errors_[worker] = std::exchange(error, nullptr);
       done_[worker].advance();
       attempt(error, [&] {
@@ -141,6 +179,7 @@ class ThreadPool final : public Workers {
   const WorkerFunction* job_ = nullptr;
   const Waits* waits_ = nullptr;
   std::vector<std::exception_ptr> errors_;
+  FirstFailure failure_;
   alignas(64) std::vector<Worker> busy_;  // as far as worker 0 knows
   std::vector<std::jthread> threads_;     // last, so that they end first
 };

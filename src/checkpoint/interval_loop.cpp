@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "checkpoint/commit.hpp"
+#include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -45,6 +46,8 @@ IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, S
       checkpoint_step_(start.saved),
       saver_(context, start) {}
 
+IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
+
 Counts IntervalLoop::run() {
   std::exception_ptr error;
   try {
@@ -64,14 +67,25 @@ bool IntervalLoop::advance() {
       (step_ / options_.interval_steps + std::uint64_t{1}) * options_.interval_steps;
   const Interval interval = {step_ + 1,
                              static_cast<Step>(std::min<std::uint64_t>(boundary, options_.last_step))};
-  const Ballot tally = simulation_.advance(interval, cast_ballot(), record_);
+  const Ballot ballot = cast_ballot();
+  const When when = options_.checkpoints.when;
+  const bool is_due =
+      interval.last == options_.last_step || (when == When::periodic && interval.last % period_steps_ == 0);
+  SaveGuard& guard = context_.communicator.impl().save_guard;
+  guard.set_rule([when, is_due](const Ballot& tally) {
+    return is_due || (tally.any & vote_stop) != 0 ||
+           (when == When::automatic && (tally.any & vote_not_yet) == 0);
+  });
+  const Ballot tally = simulation_.advance(interval, ballot, record_);
+  if ((tally.any & ballot.any) != ballot.any)
+    throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
   simulation_.take_samples(samples_);
   step_ = interval.last;
   observer_.on_interval(interval);
   report_saved();
   if ((tally.any & vote_stop) != 0 || step_ == options_.last_step) return false;
 
-  const bool saves = checkpoint_agreed(tally);
+  const bool saves = guard.saves_after(tally);
   if (!saves && (tally.any & vote_spill) == 0) return true;
   const TimePoint began = scheduler_.now();
   if (saves) {
@@ -101,11 +115,6 @@ bool IntervalLoop::is_spill_due() const {
   constexpr std::size_t spikes_per_sample = 6;  // by their stored bytes
   return record_.size() + spikes_per_sample * samples_.size() >=
          (nears_end ? spill_spikes_ / 16 : spill_spikes_);
-}
-
-bool IntervalLoop::checkpoint_agreed(const Ballot& tally) const {
-  if (options_.checkpoints.when == When::automatic) return (tally.any & vote_not_yet) == 0;
-  return options_.checkpoints.when == When::periodic && step_ % period_steps_ == 0;
 }
 
 void IntervalLoop::checkpoint() {
@@ -160,6 +169,7 @@ void IntervalLoop::add_state(SaveJob& job) {
   checkpoint_time_ = scheduler_.now();
   job.part = begin_part(context_, step_);
   simulation_.save(*job.part);
+  context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
 }
 

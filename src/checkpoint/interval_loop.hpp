@@ -18,6 +18,7 @@ class IntervalLoop {
  public:
   IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
                const RunOptions& options, RunObserver& observer, RunSoFar& so_far);
+  ~IntervalLoop();
 
   /// Collective. Returns the whole run's counts once the last step, or that of a stop, is saved.
   Counts run();
@@ -27,7 +28,6 @@ class IntervalLoop {
   bool advance();
   Ballot cast_ballot();
   bool is_spill_due() const;
-  bool checkpoint_agreed(const Ballot& tally) const;
   void checkpoint();
   Counts end();
   SaveJob cut_record();

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/spin.hpp"
+#include "exchange/group/member.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux {
@@ -37,8 +38,13 @@ class Driver::Waiting {
   Trace::Kind phase_before_;
 };
 
-Driver::Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers, Trace* trace)
-    : router_(router), inbox_(inbox), trace_(trace), workers_(workers) {}
+Driver::Driver(SpikeRouter& router, tables::Inbox& inbox, const Workers& workers, Communicator& communicator)
+    : router_(router),
+      inbox_(inbox),
+      host_workers_(workers),
+      communicator_(communicator),
+      trace_(communicator.impl().member.options().trace),
+      workers_(workers.size()) {}
 
 void Driver::prefetch_for_begin() const {
   prefetch_to_write(&begun_);
@@ -97,6 +103,19 @@ void Driver::throw_if_failed() const {
   std::rethrow_exception(failure_);
 }
 
+void Driver::look_for_failure(Duration waited) try {
+  if (const std::exception_ptr error = host_workers_.failure()) std::rethrow_exception(error);
+  if (waited == Duration::zero()) return;
+  const group::Member& member = communicator_.impl().member;
+  if (member.liveness().failed) member.check();
+  if (waited <= member.options().progress_timeout) return;
+  throw UsageError(
+      "a worker has not come to the exchange within the progress timeout: each must contribute() and "
+      "deliver(), or call cancel_exchange()");
+} catch (...) {
+  fail(std::current_exception());
+}
+
 template <class Job>
 bool Driver::try_to_drive(Worker worker, std::uint64_t exchange, Job job) {
   if (begun() < exchange || driving_.load() || driving_.exchange(true)) return false;
@@ -117,6 +136,7 @@ bool Driver::try_to_drive(Worker worker, std::uint64_t exchange, Job job) {
 
 void Driver::poll(Worker worker, std::uint64_t exchange, bool admit) {
   if (is_over(exchange)) return;
+  if (begun() < exchange) return look_for_failure({});
   try_to_drive(worker, exchange, [&] {
     router_.relay(false);
     if (admit && !router_.is_complete()) inbox_.admit();
@@ -132,8 +152,11 @@ void Driver::block_until(Worker worker, std::uint64_t exchange, bool admit, Done
       router_.relay(true);
     }
   };
+  constexpr Duration nap = 50ms;
+  Duration slept{};  // counted, since the clock also runs while the whole process is paused
   for (std::uint32_t seen = news_.value(); !done(); seen = news_.value()) {
-    if (!try_to_drive(worker, exchange, drive)) news_.wait_while(seen);
+    if (try_to_drive(worker, exchange, drive) || news_.wait_while(seen, nap)) continue;
+    if (begun() < exchange) look_for_failure(slept += nap);
   }
 }
 

@@ -17,7 +17,7 @@ namespace spikemux {
 
 class Driver {
  public:
-  Driver(SpikeRouter& router, tables::Inbox& inbox, Worker workers, Trace* trace);
+  Driver(SpikeRouter& router, tables::Inbox& inbox, const Workers& workers, Communicator& communicator);
 
   /// See Inbox::prefetch_for_begin.
   void prefetch_for_begin() const;
@@ -32,6 +32,9 @@ class Driver {
   /// Ends this exchange and all later ones. Only the first failure is kept.
   void fail(std::exception_ptr failure);
   void throw_if_failed() const;
+  /// For a worker that has slept for `waited` since another should have come: fails the exchange if that one
+  /// has thrown, the run has failed, or the progress timeout has passed.
+  void look_for_failure(Duration waited);
 
   std::uint64_t begun() const { return begun_.load(std::memory_order_acquire); }
   /// Whether all its spikes are in the inbox, or it has failed.
@@ -74,6 +77,8 @@ class Driver {
 
   SpikeRouter& router_;
   tables::Inbox& inbox_;
+  const Workers& host_workers_;
+  Communicator& communicator_;
   Trace* trace_;
   std::vector<PerWorker> workers_;
   alignas(64) Duration waiting_alone_{};

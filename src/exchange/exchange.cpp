@@ -157,6 +157,7 @@ class Exchange::Impl {
 
   void check_may_begin() const {
     require(phase == Phase::connected, "exchange() must come between connect() and close()");
+    require(joins == communicator.impl().joins, "connect() must come again after each join()");
     driver->throw_if_failed();
   }
 
@@ -208,9 +209,15 @@ class Exchange::Impl {
   std::vector<Reader> readers;  // by worker
   std::optional<Driver> driver;
   ExchangeStats stats;
+  std::uint64_t joins = 0;  // the communicator's, at connect()
+  const std::shared_ptr<SaveGuard::Check> save_check = communicator.impl().save_guard.add([this] {
+    const bool is_current = phase == Phase::connected && joins == communicator.impl().joins;
+    require(!is_current || all_delivered(), "every worker must deliver() before the state is saved");
+  });
 
   alignas(64) Interval interval;
-  bool is_known_empty = false;  // to all workers alike, before they deliver
+  bool is_known_empty = false;       // to all workers alike, before they deliver
+  std::uint64_t empty_exchange = 0;  // the last that followed an early delivery
   std::vector<Spike> all_fired;
   alignas(64) std::atomic<Worker> contributors = 0;
 };
@@ -252,6 +259,8 @@ const ExchangeOptions& Exchange::options() const { return impl_->options; }
 
 Workers& Exchange::workers() const { return impl_->workers; }
 
+Communicator& Exchange::communicator() const { return impl_->communicator; }
+
 void Exchange::place(Thread thread, SynapseType type, std::span<const SourceId> sources,
                      std::span<Slot> slots) {
   impl_->require(impl_->phase == Phase::placing, "place() must come between assign_slots() and finish()");
@@ -279,7 +288,7 @@ void Exchange::finish() {
   if (self.tables.hands_over()) self.handover.emplace(workers, self.tables.slots());
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
-  self.driver.emplace(self.router, *self.inbox, workers, self.communicator.impl().member.options().trace);
+  self.driver.emplace(self.router, *self.inbox, self.workers, self.communicator);
   self.phase = Phase::finished;
 }
 
@@ -299,6 +308,7 @@ void Exchange::connect() {
   self.inbox->connect();
   self.driver->reset();
   self.contributors = 0;
+  self.joins = self.communicator.impl().joins;
   for (Reader& reader : self.readers) reader.contributed = reader.delivered = self.driver->begun();
   self.phase = Phase::connected;
 }
@@ -313,6 +323,7 @@ Ballot Exchange::exchange(Interval interval, std::span<const Spike> fired, Ballo
     self.require(self.all_delivered(), "every worker must deliver() in `early`");
     end_exchange();
     self.driver->begin_empty();
+    self.empty_exchange = self.driver->begun();
   }
   self.driver->await_end_alone();
   self.driver->throw_if_failed();
@@ -375,6 +386,14 @@ bool Exchange::overlap_pays() const {
 }
 
 Interval Exchange::interval() const { return impl_->interval; }
+
+bool Exchange::repeats_interval() const { return impl_->empty_exchange == impl_->driver->begun(); }
+
+Interval Exchange::interval(Worker worker) const {
+  const std::uint64_t exchange = impl_->exchange_of(worker);
+  const Reader& reader = impl_->readers[worker];
+  return reader.contributed == exchange ? reader.interval : impl_->interval;
+}
 
 detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
   Impl& self = *impl_;
@@ -444,6 +463,7 @@ void Exchange::close() {
   impl_->require(impl_->phase == Phase::connected, "close() must come once, after connect()");
   impl_->driver->await_end_alone();
   impl_->driver->throw_if_failed();
+  impl_->require(impl_->all_delivered(), "every worker must deliver() before close()");
   impl_->phase = Phase::finished;
   const TimePoint start = impl_->router.now();
   impl_->router.close();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "exchange/group/member.hpp"
 #include "exchange/tables/bit_string.hpp"
 #include "exchange/tables/check_id.hpp"
 #include "spikemux/later_rows.hpp"
@@ -68,6 +69,8 @@ class Slack {
 struct alignas(64) SortedDispatcher::WorkerState {
   std::vector<Slack> slack;  // by type, up to the last that has any
   LaterRows waiting{most_waiting_rows};
+  Step last_step = 0;       // of the interval whose rows are waiting
+  std::uint64_t joins = 0;  // the communicator's, at that time
   std::vector<std::uint32_t> lengths;
   std::vector<RowSpike> due;
   std::vector<RowSpike> rests;
@@ -78,6 +81,11 @@ SortedDispatcher::SortedDispatcher(Exchange& exchange, Step min_delay)
   if (exchange.options().storage != Storage::sorted)
     throw UsageError("a SortedDispatcher needs an exchange with Storage::sorted");
   if (min_delay == 0) throw UsageError("the shortest delay is at least one step");
+  save_check_ = exchange.communicator().impl().save_guard.add([this] {
+    if (std::ranges::all_of(workers_, [](const WorkerState& state) { return state.waiting.empty(); })) return;
+    throw UsageError(
+        "deliveries are waiting for their deadline: call deliver_waiting() before the state is saved");
+  });
 }
 
 SortedDispatcher::~SortedDispatcher() = default;
@@ -169,12 +177,34 @@ std::span<const RowSpike> SortedDispatcher::Visitor::cut(SynapseType type, std::
   return {state_.due.data(), due};
 }
 
+SortedDispatcher::WorkerState& SortedDispatcher::state_in_epoch(Worker worker) {
+  WorkerState& state = state_of(worker);
+  const std::uint64_t joins = exchange_.communicator().impl().joins;
+  if (std::exchange(state.joins, joins) != joins) state.waiting.clear();
+  return state;
+}
+
 Duration SortedDispatcher::deliver(Worker worker, const Receive& receive) {
+  WorkerState& state = state_in_epoch(worker);
+  const Interval interval = exchange_.interval(worker);
+  if (!state.waiting.empty() && interval.first != state.last_step + 1 && !exchange_.repeats_interval()) {
+    throw UsageError(
+        fmt::format("deliveries of spikes up to step {} are waiting, but this interval begins at step {}: "
+                    "call deliver_waiting() before you skip steps, and drop_waiting() when you go back",
+                    state.last_step, interval.first));
+  }
+  state.last_step = interval.last;
+
   Visitor visitor(*this, worker, receive);
-  return exchange_.deliver(worker, visitor);
+  const Duration time = exchange_.deliver(worker, visitor);
+  const SaveGuard& guard = exchange_.communicator().impl().save_guard;
+  if (!state.waiting.empty() && guard.saves_after(exchange_.end_exchange(worker)))
+    deliver_waiting(worker, receive);
+  return time;
 }
 
 void SortedDispatcher::deliver_waiting(Worker worker, const Receive& receive) {
+  state_in_epoch(worker);
   Visitor visitor(*this, worker, receive);
   while (visitor.pass_waiting()) continue;
 }

@@ -59,8 +59,9 @@ for layout in 1x1 2x4 3x7; do
 done
 echo "All 11 runs of $steps steps gave the $expected"
 
-# one_region LAYOUT WAY. The run ends inside an interval.
-one_region() { OMP_NUM_THREADS=${1#*x} "$mpiexec" -n "${1%x*}" host/build/one_region 2000 "$2"; }
+# one_region LAYOUT WAY [FOLDER]. The run ends inside an interval.
+one_region() { OMP_NUM_THREADS=${1#*x} "$mpiexec" -n "${1%x*}" host/build/one_region "${steps}" "${@:2}"; }
+steps=2000
 expected=$(one_region 1x1 at-once | grep '^record')
 read -r _ spikes _ <<<"$expected"
 ((spikes > 2000)) || fail "The second host hardly fires: $expected"
@@ -70,4 +71,7 @@ for run in "1x1 deadline" "2x4 deadline" "3x7 deadline" "3x7 at-once"; do
   waited=$(sed -n 's/^rows that waited: //p' one_region.log)
   [[ $run == *deadline ]] && ((waited > 0)) || [[ $run == *at-once && $waited == 0 ]] || fail "$run: $waited rows waited"
 done
-echo "All 5 runs of the second host gave the $expected"
+steps=1000 one_region 2x3 deadline saved >/dev/null
+record=$(one_region 3x2 deadline saved | grep '^record')
+[[ $record == "$expected" ]] || fail "Resumed: $record, not $expected"
+echo "All 6 runs of the second host gave the $expected"

@@ -91,10 +91,22 @@ TEST(Misuse, CallsOutOfOrder) {
     EXPECT_REFUSED(exchange.deliver(0, probe), "deliver()");
     exchange.exchange({1, 15}, {});
     EXPECT_REFUSED(exchange.exchange({16, 30}, {}), "must deliver()");
+    EXPECT_REFUSED(exchange.close(), "must deliver()");
     exchange.deliver(0, probe);
     EXPECT_REFUSED(exchange.deliver(0, probe), "only once");
     exchange.close();
     EXPECT_REFUSED(exchange.exchange({16, 30}, {}), "close()");
+  });
+}
+
+TEST(Misuse, NoConnectAfterAJoin) {
+  with_communicators(1, [](Communicator& communicator) {
+    const std::unique_ptr<Workers> pool = make_thread_pool(1);
+    Exchange exchange(communicator, *pool, {Placement::round_robin(10, 1)});
+    build(exchange, {1});
+    exchange.connect();
+    communicator.join();
+    EXPECT_REFUSED(exchange.exchange({1, 15}, {}), "after each join()");
   });
 }
 

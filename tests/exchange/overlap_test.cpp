@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "exchange/harness.hpp"
+#include "support/local_network.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -139,6 +140,10 @@ TEST_P(Overlap, CallsIdleWorkUntilItIsDone) {
       std::this_thread::sleep_for(20ms);
       host.exchange.exchange({1, 1}, {});
     }
+    host.pool->run([&](Worker worker) {
+      Host::Visitor visitor{host, worker};
+      host.exchange.deliver(worker, visitor);
+    });
     host.exchange.close();
   });
   EXPECT_EQ(calls, 5);
@@ -160,6 +165,47 @@ TEST_P(Overlap, AWorkerThatCannotContributeReleasesTheOthers) {
     });
     EXPECT_EQ(host.items, sources * workers);
   });
+}
+
+TEST_P(Overlap, AnExceptionOnOneWorkerEndsTheJobOnAll) {
+  with_communicators(1, [&](Communicator& communicator) {
+    Host host(communicator, GetParam());
+    for (const Worker failing : {0U, 2U}) {
+      const auto job = [&](Worker worker) {
+        Host::Visitor visitor{host, worker};
+        for (Step step = 1;; ++step) {
+          if (step == 3 && worker == failing) throw std::range_error("the host failed");
+          host.contribute(worker, step);
+          while (worker == 1 && !host.exchange.progress(worker)) std::this_thread::yield();
+          host.exchange.deliver(worker, visitor);
+        }
+      };
+      EXPECT_THROW(host.pool->run(job), std::range_error);
+      host.exchange.connect();
+    }
+  });
+}
+
+/// Worker 1 never contributes, and the others must throw.
+template <class Expected>
+void expect_release(Sharing sharing, Duration timeout, const std::function<void(Communicator&)>& absentee) {
+  const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  run_ranks(make_machines(1), [&](Transport& transport) {
+    Communicator communicator(transport, *scheduler, {.progress_timeout = timeout});
+    communicator.join();
+    Host host(communicator, sharing);
+    host.pool->run([&](Worker worker) {
+      if (worker == 1) return absentee(communicator);
+      Host::Visitor visitor{host, worker};
+      EXPECT_THROW((host.contribute(worker, 1), host.exchange.deliver(worker, visitor)), Expected);
+    });
+  });
+}
+
+TEST_P(Overlap, NoWorkerWaitsForAnotherPastTheProgressTimeoutOrTheRunsEnd) {
+  expect_release<UsageError>(GetParam(), 100ms, [](Communicator&) {});
+  expect_release<PeerAborted>(GetParam(), 1h,
+                              [](Communicator& communicator) { communicator.abort(1, "enough"); });
 }
 
 TEST_P(Overlap, RefusesWorkersThatDisagreeOnTheInterval) {

@@ -216,7 +216,7 @@ TEST(SortedStorage, ABurstThatCannotAllWaitKeepsTheStepOrder) {
   });
 }
 
-TEST(SortedStorage, DropsWhatIsWaiting) {
+TEST(SortedStorage, GoesBackOnlyOnceWhatIsWaitingIsDropped) {
   with_exchange(1, [&](Exchange& exchange) {
     SortedDispatcher dispatcher(exchange);
     dispatcher.index(
@@ -226,7 +226,10 @@ TEST(SortedStorage, DropsWhatIsWaiting) {
     exchange.exchange({1, 1}, std::array{Spike{1, 0}});
     const auto receive = [](auto...) { FAIL(); };
     dispatcher.deliver(0, receive);
+    exchange.exchange({1, 1}, {});
+    EXPECT_THROW(dispatcher.deliver(0, receive), UsageError);
     dispatcher.drop_waiting();
+    dispatcher.deliver(0, receive);
     dispatcher.deliver_waiting(0, receive);
   });
 }

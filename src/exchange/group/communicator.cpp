@@ -49,6 +49,7 @@ Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView atte
       barrier(Channel::main);  // all have consented
       member.confirm_joined(roll.launchers);
       impl_->attendance = group::seal_attendance(epoch, machines(), roll.launchers);
+      ++impl_->joins;
       return epoch;
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.

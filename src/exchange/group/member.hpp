@@ -8,6 +8,7 @@
 #include "exchange/group/streams.hpp"
 #include "exchange/group/verdict_spreader.hpp"
 #include "exchange/group/watch.hpp"
+#include "exchange/save_guard.hpp"
 
 namespace spikemux::group {
 
@@ -121,6 +122,8 @@ class Communicator::Impl {
       : member(transport, scheduler, options) {}
   group::Member member;
   Bytes attendance;  // of the last join
+  std::uint64_t joins = 0;
+  SaveGuard save_guard;
 };
 
 }  // namespace spikemux

@@ -1,0 +1,43 @@
+// What run() and a host's exchanges tell each other, so that no checkpoint leaves out spikes that have come.
+// The host stands between the two, so they meet at the communicator that they share.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "spikemux/ballot.hpp"
+
+namespace spikemux {
+
+class SaveGuard {
+ public:
+  /// Throws if its owner holds spikes that the host's state lacks.
+  using Check = std::function<void()>;
+  /// Whether the state is saved, or the run ends, after an interval with this tally.
+  using Rule = std::function<bool(const Ballot&)>;
+
+  /// The check counts for as long as the caller keeps the result.
+  [[nodiscard]] std::shared_ptr<Check> add(Check check) {
+    std::erase_if(checks_, [](const std::weak_ptr<Check>& each) { return each.expired(); });
+    auto kept = std::make_shared<Check>(std::move(check));
+    checks_.push_back(kept);
+    return kept;
+  }
+  void check() const {
+    for (const std::weak_ptr<Check>& each : checks_) {
+      if (const auto alive = each.lock()) (*alive)();
+    }
+  }
+
+  /// Holds until the next call. Empty outside run().
+  void set_rule(Rule rule) { rule_ = std::move(rule); }
+  bool saves_after(const Ballot& tally) const { return rule_ && rule_(tally); }
+
+ private:
+  std::vector<std::weak_ptr<Check>> checks_;
+  Rule rule_;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,173 @@
+// A host that leaves a call out gets the right record or a UsageError.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "checkpoint/scratch.hpp"
+#include "spikemux/input_sums.hpp"
+#include "spikemux/run.hpp"
+#include "spikemux/sorted_dispatcher.hpp"
+#include "support/local_network.hpp"
+
+namespace spikemux::test {
+namespace {
+
+constexpr SourceId neurons = 40;
+constexpr Step min_delay = 3;
+constexpr Step last_step = 200;
+
+enum class Omission { none, deliver, ballot, restart_after };
+
+struct Plan {
+  bool by_deadline = true;
+  Omission omission = Omission::none;
+  Step stop_after = max_step;
+  Step end_epoch_after = max_step;
+  CheckpointPolicy checkpoints = {CheckpointPolicy::When::periodic, 30};
+};
+
+/// All to all, and each spike depends on all earlier input. It never calls deliver_waiting or drop_waiting.
+class Host final : public Simulation, public RunObserver {
+ public:
+  Host(Communicator& communicator, const Plan& plan)
+      : communicator_(communicator),
+        plan_(plan),
+        exchange_(communicator, *workers_,
+                  {.placement = Placement::round_robin(neurons, 1), .storage = Storage::sorted}),
+        dispatcher_(exchange_, min_delay) {
+    dispatcher_.index(
+        0, 0, Slot{neurons} * neurons, [](Slot slot) { return slot / neurons; },
+        plan.by_deadline ? SortedDispatcher::DelayOf(delay_of) : nullptr);
+    exchange_.finish();
+  }
+
+  Digest connect() override {
+    exchange_.connect();
+    return 1;
+  }
+  void reset() override {
+    states_ = {};
+    input_.restart_after(0);
+  }
+  void load(Step step, ItemReader& items) override {
+    if (plan_.omission != Omission::restart_after) input_.restart_after(step);
+    for (SourceId id = 0; id < neurons; ++id) {
+      Bytes item;
+      items.read(id, item);
+      ByteReader in(item);
+      states_[id] = in.get<Digest>();
+      input_.load(id, in);
+    }
+  }
+  void save(ItemWriter& items) override {
+    for (SourceId id = 0; id < neurons; ++id) {
+      Bytes item;
+      ByteWriter out(item);
+      out.put(states_[id]);
+      input_.save(id, out);
+      items.add(id, item);
+    }
+  }
+  Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
+    if (plan_.omission == Omission::deliver && step_ > 0) deliver();
+    const std::vector<Spike> fired = update(interval);
+    record.insert(record.end(), fired.begin(), fired.end());
+    const Ballot tally =
+        exchange_.exchange(interval, fired, plan_.omission == Omission::ballot ? Ballot() : ballot);
+    if (plan_.omission != Omission::deliver) deliver();
+    return tally;
+  }
+  void close() override { exchange_.close(); }
+
+  void on_interval(Interval interval) override {
+    step_ = interval.last;
+    if (step_ <= plan_.end_epoch_after) return;
+    plan_.end_epoch_after = max_step;
+    communicator_.end_epoch();
+  }
+  bool stop_requested() override { return step_ > plan_.stop_after; }
+
+ private:
+  static Step delay_of(Slot slot) { return min_delay + slot % neurons / 4; }
+
+  std::vector<Spike> update(Interval interval) {
+    std::vector<Spike> fired;
+    input_.take(interval, [&](std::span<const InputSums::Arrived> arrived) {
+      for (Step step = interval.first; step <= interval.last; ++step) {
+        for (SourceId id = 0; id < neurons; ++id) {
+          states_[id] =
+              mix(states_[id] + id + static_cast<Digest>(arrived[step - interval.first].excitatory(id)) + 1);
+          if (states_[id] % 8 == 0) fired.push_back({step, id});
+        }
+      }
+    });
+    return fired;
+  }
+
+  void deliver() {
+    dispatcher_.deliver(0, [&](SynapseType, std::span<const RowSpike> rows) {
+      for (const RowSpike& row : rows) {
+        for (Slot slot = row.first; slot < row.first + row.count; ++slot)
+          input_.add({static_cast<std::uint32_t>(slot % neurons), row.step + delay_of(slot), 1});
+      }
+    });
+  }
+
+  Communicator& communicator_;
+  Plan plan_;
+  std::unique_ptr<Workers> workers_ = make_thread_pool(1);
+  Exchange exchange_;
+  SortedDispatcher dispatcher_;
+  std::array<Digest, neurons> states_{};
+  Step step_ = 0;
+  InputSums input_{neurons, 15, {.small = 1, .large = 1}};
+};
+
+RunResult run_host(const Scratch& folder, const Plan& plan, Step steps = last_step) {
+  RunResult result;
+  const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  run_ranks(make_machines(1), [&](Transport& transport) {
+    Communicator communicator(transport, *scheduler, {});
+    Host host(communicator, plan);
+    result =
+        run(host, communicator, *make_system_disk(),
+            {folder.path(), Placement::round_robin(neurons, 1), min_delay, steps, plan.checkpoints}, host);
+    communicator.leave();
+  });
+  return result;
+}
+
+Digest right_record() { return run_host({}, {.by_deadline = false}).record_digest; }
+
+TEST(ForgetfulHost, ResumesFromTheEndOfAShorterRun) {
+  const Scratch folder;
+  run_host(folder, {}, 100);
+  const RunResult result = run_host(folder, {});
+  EXPECT_EQ(result.first_step, 100U);
+  EXPECT_EQ(result.record_digest, right_record());
+}
+
+TEST(ForgetfulHost, ResumesFromAStop) {
+  const Scratch folder;
+  EXPECT_FALSE(run_host(folder, {.stop_after = 40, .checkpoints = {}}).finished);
+  EXPECT_EQ(run_host(folder, {}).record_digest, right_record());
+}
+
+TEST(ForgetfulHost, GoesBackWhileDeliveriesAreWaiting) {
+  for (const Step step : {10U, 100U}) {
+    const RunResult result = run_host({}, {.end_epoch_after = step});
+    EXPECT_EQ(result.recoveries, 1U);
+    EXPECT_EQ(result.record_digest, right_record());
+  }
+}
+
+TEST(ForgetfulHost, IsToldWhatTheLibraryCannotDoForIt) {
+  const auto expect_refused = [](const Plan& plan, const std::string& text) {
+    EXPECT_THAT([&] { run_host({}, plan); }, testing::ThrowsMessage<UsageError>(testing::HasSubstr(text)));
+  };
+  expect_refused({.omission = Omission::deliver}, "deliver() before the state is saved");
+  expect_refused({.omission = Omission::ballot, .stop_after = 40}, "ballot");
+  expect_refused({.omission = Omission::restart_after, .end_epoch_after = 100}, "restart_after()");
+}
+
+}  // namespace
+}  // namespace spikemux::test
