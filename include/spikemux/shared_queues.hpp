@@ -1,0 +1,185 @@
+// Queues of small items, to which all workers append and which any one of them empties.
+//
+// They free deliveries from cores: a host gives each small tile of targets and each span of arrival times a
+// queue. Whichever worker reads a row appends its deliveries, and whichever worker claims a tile adds them
+// up in its own cache.
+//
+// A queue has a lane for each worker, so appending takes no atomic instruction. A lane is a list of chunks.
+// Whoever empties a chunk fills it next, while its lines are still in that core's cache.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+#include <vector>
+
+#include "spikemux/block_pool.hpp"
+#include "spikemux/prefetch.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux {
+
+/// Only speed and memory depend on the estimates.
+struct QueueShape {
+  Worker workers = 1;
+  std::uint32_t queues = 0;
+  double items_per_lane = 0;    ///< Estimate: what one worker appends to a queue before that is emptied.
+  double items_per_worker = 0;  ///< Estimate: what one worker appends to all queues in an interval.
+  std::size_t long_lane_bytes = 1 << 20;  ///< See take_long_queues().
+};
+
+namespace detail {
+
+class QueueChunks {
+ public:
+  /// The queues in which the worker's lane has grown past QueueShape::long_lane_bytes since the last call.
+  /// Use drain_full() on them to bound the memory of a burst.
+  std::vector<std::uint32_t> take_long_queues(Worker worker) {
+    return std::exchange(workers_[worker].long_queues, {});
+  }
+  /// What drain_full() would find.
+  std::size_t full_bytes(std::uint32_t queue) const;
+  /// Call it on each worker once an interval, before that drains: it lets others have the chunks that this
+  /// one did not need.
+  void share_spare_chunks(Worker worker);
+  /// Empties all queues, while no worker uses them.
+  void clear();
+
+  /// The most so far.
+  std::size_t bytes() const { return pool_.bytes(); }
+  /// What a lane with so many bytes of items takes on average.
+  static double predict_lane_bytes(const QueueShape& shape, std::size_t item_bytes, double bytes);
+
+ protected:
+  /// Appending asks for the line so far ahead, which a chunk must therefore have to spare.
+  static constexpr std::size_t write_lead = 192;
+  static constexpr std::size_t read_lead = 1536;
+
+  /// A full chunk's items are followed by the address of the next.
+  struct alignas(32) Lane {
+    std::byte* next;  ///< Null, like `end`, if there is no chunk.
+    std::byte* end;
+    std::byte* first;
+    std::uint32_t filled;   ///< Counts chunks. The writer publishes them by it.
+    std::uint32_t drained;  ///< Of those.
+  };
+  using Items = std::span<const std::byte>;
+  enum class Take { full_chunks, all, copy_of_all };
+
+  QueueChunks(const QueueShape& shape, std::size_t item_bytes);
+
+  Lane* lanes_of(Worker worker) { return workers_[worker].lanes.data(); }
+  /// Gives the lane a new chunk, and returns its start.
+  std::byte* extend(Worker worker, std::uint32_t queue);
+  /// Valid until the reader appends or collects again. An empty span follows the last.
+  std::span<const Items> collect(Worker reader, std::uint32_t queue, Take take, std::size_t most_bytes);
+  bool stays_cached() const { return stays_cached_; }
+
+ private:
+  struct Walk {
+    std::byte* chunk;
+    std::uint32_t full_chunks;
+    Lane* lane;
+  };
+  struct alignas(64) PerWorker {
+    LargeArray<Lane> lanes;  // by queue
+    std::vector<std::byte*> spare;
+    std::vector<std::uint32_t> long_queues;
+    std::vector<Walk> walks;
+    std::vector<Items> collected;
+  };
+
+  std::size_t capacity_;  // of a chunk, in bytes
+  std::uint32_t long_lane_chunks_;
+  bool stays_cached_;
+  std::vector<PerWorker> workers_;
+  alignas(64) BlockPool pool_;
+};
+
+}  // namespace detail
+
+/// One worker at a time may drain a queue. It gets each writer's items in the order of their appending.
+template <std::size_t item_bytes>
+class SharedQueues : public detail::QueueChunks {
+ public:
+  explicit SharedQueues(const QueueShape& shape) : QueueChunks(shape, item_bytes) {}
+
+  /// A local copy stays in registers.
+  class Writer {
+   public:
+    Writer(SharedQueues& queues, Worker worker)
+        : queues_(queues), lanes_(queues.lanes_of(worker)), worker_(worker) {}
+
+    /// Appends the first `item_bytes` of `item`. Six bytes in eight take one store in place of two.
+    template <Plain Item>
+    void append(std::uint32_t queue, const Item& item) const {
+      static_assert(sizeof item >= item_bytes && sizeof item < item_bytes + 8);
+      Lane& lane = lanes_[queue];
+      std::byte* at = lane.next;
+      if (at == lane.end) [[unlikely]]
+        at = queues_.extend(worker_, queue);
+      lane.next = at + item_bytes;
+      std::memcpy(at, &item, sizeof item);
+      prefetch_to_write(at + write_lead);
+    }
+
+   private:
+    SharedQueues& queues_;
+    Lane* lanes_;
+    Worker worker_;
+  };
+
+  /// Empties a queue to which nobody is appending. `use` gets each item's address, and must not append.
+  template <class Use>
+  void drain(Worker reader, std::uint32_t queue, Use use) {
+    read(collect(reader, queue, Take::all, SIZE_MAX), use);
+  }
+  /// The same for about `most_bytes` of its full chunks, while others may append.
+  template <class Use>
+  void drain_full(Worker reader, std::uint32_t queue, std::size_t most_bytes, Use use) {
+    read(collect(reader, queue, Take::full_chunks, most_bytes), use);
+  }
+  /// As drain(), but leaves the items where they are.
+  template <class Use>
+  void peek(Worker reader, std::uint32_t queue, Use use) {
+    read(collect(reader, queue, Take::copy_of_all, SIZE_MAX), use);
+  }
+
+ private:
+  template <class Use>
+  void read(std::span<const Items> chunks, Use use) const {
+    if (stays_cached()) return read(chunks, use, [](const void* line) { prefetch_to_write(line); });
+    read(chunks, use, [](const void* line) { prefetch_once(line); });
+  }
+
+  /// The prefetches keep their lead from one chunk into the next.
+  template <class Use, class Fetch>
+  [[gnu::noinline]] static void read(std::span<const Items> chunks, Use use, Fetch fetch) {
+    constexpr std::size_t group = std::max<std::size_t>(1, 64 / item_bytes);
+    const auto fetch_front = [&](Items items, std::size_t bytes) {
+      for (std::size_t at = 0; at < std::min(bytes, items.size()); at += 64) fetch(items.data() + at);
+    };
+    const auto use_group = [&](const std::byte* first) {
+#pragma GCC unroll 16
+      for (std::size_t i = 0; i < group; ++i) use(first + i * item_bytes);
+    };
+    fetch_front(chunks.front(), read_lead);
+    for (std::size_t chunk = 0; chunk + 1 < chunks.size(); ++chunk) {
+      const Items items = chunks[chunk];
+      const Items next = chunks[chunk + 1];
+      fetch_front(next, read_lead - std::min(read_lead, items.size()));
+      std::size_t at = 0;
+      for (; at + read_lead < items.size(); at += group * item_bytes) {
+        fetch(items.data() + at + read_lead);
+        use_group(items.data() + at);
+      }
+      for (; at + group * item_bytes <= items.size(); at += group * item_bytes) {
+        fetch(next.data() + std::min(at + read_lead - items.size(), next.size()));
+        use_group(items.data() + at);
+      }
+      for (; at < items.size(); at += item_bytes) use(items.data() + at);
+    }
+  }
+};
+
+}  // namespace spikemux

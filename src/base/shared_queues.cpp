@@ -1,0 +1,147 @@
+#include "spikemux/shared_queues.hpp"
+
+#include <atomic>
+
+namespace spikemux::detail {
+namespace {
+
+constexpr std::size_t line_bytes = 64;
+constexpr double smallest_chunk = 1 << 10;
+constexpr double largest_chunk = 16 << 10;
+/// Small chunks leave little memory unused, and are refilled while their lines are in the cache.
+constexpr double chunks_per_lane = 4;
+/// Up to so much a worker and interval, chunks are still in its cache when it refills them.
+constexpr double cached_bytes = 1 << 20;
+/// From a chunk's last item to its link: a wide store may reach so far.
+constexpr std::size_t link_gap = 8;
+
+std::size_t capacity_for(const QueueShape& shape, std::size_t item_bytes) {
+  const double wanted = shape.items_per_lane * static_cast<double>(item_bytes) / chunks_per_lane;
+  return (static_cast<std::size_t>(std::clamp(wanted, smallest_chunk, largest_chunk)) / item_bytes + 1) *
+         item_bytes;
+}
+
+/// An odd number of lines, so that the chunks' starts spread over all sets of a cache.
+std::size_t whole_lines(std::size_t bytes) {
+  return ((bytes + line_bytes - 1) / line_bytes | 1) * line_bytes;
+}
+
+std::byte* link_after(const std::byte* end) {
+  std::byte* next = nullptr;
+  std::memcpy(&next, end + link_gap, sizeof next);
+  return next;
+}
+
+template <class Lane>
+std::uint32_t full_chunks_of(Lane& lane) {
+  const std::uint32_t drained = std::atomic_ref(lane.drained).load(std::memory_order_acquire);
+  return std::atomic_ref(lane.filled).load(std::memory_order_acquire) - drained;
+}
+
+}  // namespace
+
+QueueChunks::QueueChunks(const QueueShape& shape, std::size_t item_bytes)
+    : capacity_(capacity_for(shape, item_bytes)),
+      long_lane_chunks_(
+          static_cast<std::uint32_t>(std::clamp<std::size_t>(shape.long_lane_bytes / capacity_, 4, 1 << 30))),
+      stays_cached_(shape.items_per_worker * static_cast<double>(item_bytes) <= cached_bytes),
+      workers_(shape.workers),
+      pool_(whole_lines(capacity_ + write_lead)) {
+  for (PerWorker& worker : workers_) worker.lanes = LargeArray<Lane>(shape.queues, RaggedEnd::small_pages);
+}
+
+double QueueChunks::predict_lane_bytes(const QueueShape& shape, std::size_t item_bytes, double bytes) {
+  const std::size_t capacity = capacity_for(shape, item_bytes);
+  const double chunks = bytes / static_cast<double>(capacity) + std::min(0.5, bytes / 2 / item_bytes);
+  return std::max(chunks, std::min(1.0, bytes / item_bytes)) *
+         static_cast<double>(whole_lines(capacity + write_lead));
+}
+
+std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
+  PerWorker& own = workers_[worker];
+  if (own.spare.empty()) own.spare.push_back(pool_.take());
+  std::byte* chunk = own.spare.back();
+  own.spare.pop_back();
+  for (std::size_t at = 0; !own.spare.empty() && at < write_lead; at += line_bytes)
+    prefetch_to_write(own.spare.back() + at);
+
+  Lane& lane = own.lanes[queue];
+  if (lane.end == nullptr) {
+    lane.first = chunk;
+  } else {
+    std::memcpy(lane.end + link_gap, &chunk, sizeof chunk);
+    std::atomic_ref(lane.filled).store(lane.filled + 1, std::memory_order_release);
+    if (full_chunks_of(lane) % long_lane_chunks_ == 0) own.long_queues.push_back(queue);
+  }
+  lane.end = chunk + capacity_;
+  return chunk;
+}
+
+std::size_t QueueChunks::full_bytes(std::uint32_t queue) const {
+  std::size_t chunks = 0;
+  // C++20 has no atomic_ref to a constant.
+  for (const PerWorker& writer : workers_) chunks += full_chunks_of(const_cast<Lane&>(writer.lanes[queue]));
+  return chunks * capacity_;
+}
+
+std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uint32_t queue, Take take,
+                                                         std::size_t most_bytes) {
+  PerWorker& own = workers_[reader];
+  // In a burst, one worker may drain far more than it appends.
+  if (take == Take::full_chunks) share_spare_chunks(reader);
+  own.collected.clear();
+  own.walks.clear();
+  const auto add = [&](std::byte* chunk, const std::byte* end) {
+    own.collected.emplace_back(chunk, end);
+    if (take != Take::copy_of_all) own.spare.push_back(chunk);
+  };
+  for (PerWorker& writer : workers_) prefetch(&writer.lanes[queue]);
+  std::size_t chunks_left = most_bytes / capacity_ + 1;
+  for (PerWorker& writer : workers_) {
+    Lane& lane = writer.lanes[queue];
+    const auto full = static_cast<std::uint32_t>(std::min<std::size_t>(full_chunks_of(lane), chunks_left));
+    chunks_left -= full;
+    if (full > 0 || (take != Take::full_chunks && lane.end != nullptr))
+      own.walks.push_back({lane.first, full, &lane});
+  }
+
+  // The lanes are walked side by side, since each link is a cache miss.
+  for (std::uint32_t depth = 0, more = 1; std::exchange(more, 0) != 0; ++depth) {
+    for (Walk& walk : own.walks) {
+      if (depth >= walk.full_chunks) continue;
+      add(walk.chunk, walk.chunk + capacity_);
+      walk.chunk = link_after(walk.chunk + capacity_);
+      more = 1;
+    }
+  }
+  for (const auto [chunk, full_chunks, lane] : own.walks) {
+    if (take != Take::full_chunks) add(chunk, lane->next);
+    if (take == Take::all) *lane = {};
+    if (take != Take::full_chunks) continue;
+    lane->first = chunk;
+    std::atomic_ref(lane->drained).store(lane->drained + full_chunks, std::memory_order_release);
+  }
+  own.collected.emplace_back();
+  return own.collected;
+}
+
+void QueueChunks::share_spare_chunks(Worker worker) {
+  // Half of them, and the coldest: traffic varies from one interval to the next.
+  constexpr std::size_t always_kept = 32;
+  std::vector<std::byte*>& spare = workers_[worker].spare;
+  if (spare.size() <= always_kept) return;
+  const std::span shared(spare.data(), spare.size() / 2);
+  pool_.give(shared);
+  spare.erase(spare.begin(), spare.begin() + std::ssize(shared));
+}
+
+void QueueChunks::clear() {
+  for (std::uint32_t queue = 0; queue < workers_[0].lanes.size(); ++queue)
+    collect(0, queue, Take::all, SIZE_MAX);
+  for (PerWorker& worker : workers_) {
+    pool_.give(std::exchange(worker.spare, {}));
+    worker.long_queues.clear();
+  }
+}
+
+}  // namespace spikemux::detail
