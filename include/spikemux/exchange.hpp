@@ -101,6 +101,15 @@ struct ExchangeForecast {
   double buffer_bytes = 0;
 };
 
+/// One worker's, for Exchange::read_rows. Its calls are those of a visitor of Exchange::deliver.
+class RowReader {
+ public:
+  virtual ~RowReader() = default;
+  virtual void read(SynapseType type, std::span<const RowSpike> rows) = 0;
+  virtual bool catch_up() { return false; }
+  virtual bool work_ahead() { return false; }
+};
+
 namespace detail {
 struct RowBatch {
   SynapseType type = 0;
@@ -199,6 +208,10 @@ class Exchange {
   /// Unless `Out::hands_over`, both may run before the other workers have contributed.
   template <class Visitor>
   Duration deliver(Worker worker, Visitor& visitor);
+  /// In place of deliver(), for a host whose targets belong to no worker: it only shares out the rows, and
+  /// the host takes the deliveries to their targets, say through SharedQueues. It returns when no row is
+  /// left to begin, while other workers may still be reading theirs.
+  Duration read_rows(Worker worker, RowReader& reader);
 
   /// Collective: the closing round, after the last delivery.
   void close();
@@ -215,6 +228,7 @@ class Exchange {
 
   /// Null if this worker owns the targets of all that it reads, or if it will neither read nor `send_anyway`.
   detail::Handover* begin_delivery(Worker worker, bool send_anyway);
+  void begin_reading(Worker worker);
   /// Without rows if there are none at present.
   detail::RowBatch next_batch(Worker worker);
   bool has_read_all(Worker worker) const;

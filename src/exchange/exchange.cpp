@@ -395,7 +395,18 @@ Interval Exchange::interval(Worker worker) const {
   return reader.contributed == exchange ? reader.interval : impl_->interval;
 }
 
-detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
+Duration Exchange::read_rows(Worker worker, RowReader& reader) {
+  begin_reading(worker);
+  while (reader.catch_up()) progress(worker);
+  for (;;) {
+    for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker))
+      reader.read(batch.type, batch.rows);
+    if (has_read_all(worker)) return end_delivery(worker);
+    if (!reader.work_ahead()) impl_->driver->await_spikes(worker, impl_->readers[worker].delivered, nullptr);
+  }
+}
+
+void Exchange::begin_reading(Worker worker) {
   Impl& self = *impl_;
   const std::uint64_t exchange = self.exchange_of(worker);
   self.driver->prefetch_for_delivery(worker);
@@ -408,9 +419,14 @@ detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
   reader.batch = {};
   reader.has_read_all = false;
   self.inbox->rewind(worker);
+}
+
+detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
+  Impl& self = *impl_;
+  begin_reading(worker);
   if (!self.handover) return nullptr;
   // Until all have contributed, a worker may still be taking the last interval's items from the lanes.
-  self.driver->await_begin(worker, exchange);
+  self.driver->await_begin(worker, self.readers[worker].delivered);
   return send_anyway || !self.is_known_empty ? &*self.handover : nullptr;
 }
 
