@@ -32,8 +32,41 @@ the conductance exceeds 2.8 `C_m` / h, which is 7,000 nS by default.
   the potential between the reversal potentials.
 - Each stage needs (1 - e^-x) / x. Below x = 1/8, which is 625 nS by default, eight terms of its series serve. The choice
   goes by the lane, since a choice by the vector would make a neuron's bits depend on its neighbours, and so on the layout.
-- NEST's equation uses min(V, `V_th`). That is kept for a neuron that starts a step above the threshold, but not for one
+- NEST's equation uses min(V, `V_th`). Up to a step of 0.1 ms, that is kept for a neuron that starts a step above the threshold, but not for one
   that crosses it and falls back within a step.
+
+## Steps above 0.1 ms
+
+At 1 ms the two stages were up to 0.8 mV off, and neurons fired 1 to 2% more than NEST's. The default `tau_syn_ex` is then a fifth of the step, so
+the second weight stops at 0. And a neuron now often rises above the threshold and falls back within a step, where min(V, `V_th`) matters.
+
+| Option | Verdict |
+| --- | --- |
+| An adaptive solver | Lanes cannot choose their own steps cheaply. Not built. |
+| Substeps of at most 0.1 ms, with the two stages as they are | The kink at the threshold leaves an error that I estimate at 0.1 mV. Not built. |
+| Those, and 32 exactly solved stages for a substep that touches the threshold (chosen) | See below. |
+
+The largest error in mV after one step of 0.101 to 5 ms, against Runge-Kutta at 0.1 µs (`Conductances.AreAsExactAtLongStepsAsAtShortOnes`):
+
+| g_ex, g_in in nS | Threshold | Before, at 0.1 ms | Before, at 0.5 or 1 ms | Now |
+| --- | --- | ---: | ---: | ---: |
+| 20, 0 | | 2e-8 | 0.004 | 3e-8 |
+| 300, 100 | | 2e-5 | 0.3 | 2e-5 |
+| 1,000, 1,000 | | 0.002 | 0.6 | 8e-4 |
+| 600, 150 | crossed twice | | | 4e-5 |
+| 1,500, 1,000 | crossed twice | | | 3e-4 |
+| 10,000, 20,000 | crossed twice | | | 0.14 |
+
+The columns "before" are from the report of the fault, over two steps. CPU seconds for 10,000 driven neurons at 22 Hz over 2 s, on a loaded machine:
+
+| | Step of 0.1 ms | Of 1 ms |
+| --- | ---: | ---: |
+| Before | 0.34–0.44 | 0.09–0.15 |
+| A branch to the substeps in the one kernel | 0.50–0.53 | 1.8–2.2 |
+| A kernel for each, and a tighter test for the threshold (chosen) | 0.42–0.49; in four longer runs 0.66–0.79, against 0.62–0.80 before | 1.2–1.8 |
+
+I had expected a rare branch to a call to cost nothing. At 1 ms, 0.45 s are the substeps and the rest is the 32 stages. Most of those are for neurons
+that go on to fire; a first pass could find and spare them, but that is not built.
 
 ## Was it one file?
 

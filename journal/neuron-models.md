@@ -24,7 +24,8 @@ The equations have the operations of release 0.2.1 in their order, so all record
 - A current from stimuli is added to the term that `I_e` gives, and only where it is not 0. So a stimulus that has not begun changes
   no bit, and it does not matter whether a neuron shares its tile with a stimulated one.
 
-## What is not checked
+## What is checked
 
-A missing member, or a parameter that is read but not listed, does not compile. A coefficient that a model forgets to set is 0.
-Structs with named members would catch that too, but the kernel needs them as an array.
+A missing member, or a parameter that is read but not listed, does not compile. A coefficient that a model forgets to set
+is an error when its first neuron is set up, which the tests do for every listed model. Each is an `optional` until then. Filling them
+with NaN would have been shorter, but extreme parameters can give a NaN of their own.

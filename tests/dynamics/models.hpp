@@ -9,9 +9,9 @@
 
 namespace spikemux::sim {
 
-inline Model model_of(std::string_view tables, double duration_ms = 100) {
+inline Model model_of(std::string_view tables, double duration_ms = 100, double step_ms = 0.1) {
   return parse_model(
-      fmt::format("[simulation]\nseed = 7\nstep_ms = 0.1\nduration_ms = {}\n{}", duration_ms, tables),
+      fmt::format("[simulation]\nseed = 7\nstep_ms = {}\nduration_ms = {}\n{}", step_ms, duration_ms, tables),
       "test.toml");
 }
 

@@ -79,7 +79,8 @@ Model varied_model() {
                      population("h", 3, "iaf_psc_delta", "refractory_input = true, I_e = [0, 400, 800]") +
                      population("i", 300, "iaf_psc_alpha", "I_e = " + uniform(200, 400)) +
                      population("j", 70, "iaf_psc_exp") + population("k", 33, "parrot_neuron") +
-                     population("l", 51, "iaf_cond_exp", "V_m = " + uniform(-70, -50)) +
+                     population("l", 51, "iaf_cond_exp",
+                                fmt::format("V_m = {}, g_in = {}", uniform(-70, -50), uniform(-50, 200))) +
                      population("m", 37, "iaf_cond_exp",
                                 fmt::format("g_L = {}, E_in = {}", uniform(0, 30), uniform(-90, -70)));
   for (int i = 0; i < 9; ++i) {
@@ -160,6 +161,11 @@ void expect_as_reference(Model model, SourceId pitch, Step interval_steps) {
 TEST(NeuronGroup, HasTheReferencesBits) { expect_as_reference(varied_model(), 1, 15); }
 TEST(NeuronGroup, HasThemStepByStep) { expect_as_reference(varied_model(), 3, 1); }
 TEST(NeuronGroup, HasThemWithFewNeuronsOfEachPopulation) { expect_as_reference(varied_model(), 11, 7); }
+
+TEST(NeuronGroup, HasThemWithSubsteps) {
+  const std::string drive = poisson("a", 2000, "weight = 20") + poisson("a", 300, "weight = -10");
+  expect_as_reference(model_of(population("a", 21, "iaf_cond_exp") + drive, 420, 1), 1, 3);
+}
 
 TEST(NeuronGroup, HasThemInLongIntervals) { expect_as_reference(varied_model(), 2, 42); }
 

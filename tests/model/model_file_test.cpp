@@ -22,7 +22,7 @@ TEST(ModelFile, FillsInDefaults) {
   EXPECT_EQ(model.interval_steps, 10U);
   EXPECT_EQ(model.populations[1].neurons.first, 10U);
   EXPECT_EQ(model.populations[0].recorded, 10U);
-  EXPECT_EQ(model.populations[0].parameters.size(), 11U);
+  EXPECT_EQ(model.populations[0].parameters.size(), 13U);
   EXPECT_EQ(model.populations[1].parameters.size(), 1U);
   EXPECT_EQ(constant(model.populations[0], CommonParameters::V_th), -55);
   EXPECT_EQ(model.projections[0].type, 0U);

@@ -250,6 +250,8 @@ def test_every_neuron_model_has_the_defaults_of_nest():
         in_nest = nest.GetDefaults(name)
         assert set(model["recordables"]) == set(in_nest.get("recordables", []))
         for key, default in model["parameters"].items():
+            if key in ("I_syn_ex", "I_syn_in"):  # NEST can only record these.
+                continue
             assert default == in_nest[key] or (default is None and in_nest[key] < -1e308), (name, key)
 
 

@@ -67,5 +67,70 @@ TEST(Conductances, OfAnySizeKeepThePotentialBetweenTheReversals) {
   }
 }
 
+/// The default iaf_cond_exp with this threshold, by classical Runge-Kutta in steps of 0.1 microseconds.
+double true_potential(double ms, double ex, double in, double threshold) {
+  const auto slope = [&](double t, double potential) {
+    const double v = std::min(potential, threshold);
+    return (-16.6667 * (v + 70) - ex * std::exp(-t / 0.2) * v - in * std::exp(-t / 2) * (v + 85)) / 250;
+  };
+  constexpr double h = 1e-4;
+  double v = -70;
+  for (long i = 0; i < std::lround(ms / h); ++i) {
+    const double t = static_cast<double>(i) * h, a = slope(t, v), b = slope(t + h / 2, v + h / 2 * a);
+    const double c = slope(t + h / 2, v + h / 2 * b);
+    v += h / 6 * (a + 2 * b + 2 * c + slope(t + h, v + h * c));
+  }
+  return v;
+}
+
+TEST(Conductances, AreAsExactAtLongStepsAsAtShortOnes) {
+  struct Case {
+    double ex, in, threshold, error_mv;
+  };
+  // The errors are about those at a step of 0.1 ms. With a threshold, the neuron rises above it and falls
+  // back within the step.
+  for (const auto [ex, in, threshold, error_mv] :
+       {Case{20, 0, infinity, 1e-7}, Case{300, 100, infinity, 5e-5}, Case{1000, 1000, infinity, 3e-3},
+        Case{-100, -200, infinity, 1e-4}, Case{600, 150, -55, 5e-5}, Case{1500, 1000, -55, 3e-3},
+        Case{1e4, 2e4, -55, 0.2}}) {
+    for (const double step_ms : {0.101, 0.25, 0.5, 1.0, 2.0, 5.0}) {
+      const double expected = true_potential(step_ms, ex, in, threshold);
+      if (expected >= threshold) continue;
+      const std::string params = fmt::format("g_ex = {}, g_in = {}, V_th = {}", ex, in, threshold);
+      const Model model = model_of(population("a", 1, "iaf_cond_exp", params), step_ms, step_ms);
+      EXPECT_NEAR(traces_of(model)[0].potentials[0], expected, error_mv) << params << ", step " << step_ms;
+    }
+  }
+}
+
+TEST(InitialValues, AreWhatAMultimeterWouldReadAtStep0) {
+  for (const NeuronModel& kind : neuron_models()) {
+    for (const Recordable& what : kind.recordables) {
+      const Model model = model_of(population("a", 2, kind.name, fmt::format("{} = [-3.5, 2]", what.name)));
+      const reference::Neurons neurons(model, infinity);
+      EXPECT_EQ(neurons.read(0, what), -3.5) << kind.name << ' ' << what.name;
+      EXPECT_EQ(neurons.read(1, what), 2) << kind.name << ' ' << what.name;
+    }
+  }
+}
+
+TEST(InitialValues, OfConductancesGiveTheSpikesOfNest) {
+  const std::vector<Trace> traces = traces_of(model_of(population(
+      "a", 3, "iaf_cond_exp",
+      "tau_syn_ex = 5, tau_syn_in = 10, I_e = [0, 0, 400], g_ex = [40, 80, 0], g_in = [0, 20, 200]")));
+  EXPECT_THAT(traces[0].spikes, testing::ElementsAre(20, 60));
+  EXPECT_THAT(traces[1].spikes, testing::ElementsAre(10, 38, 76));
+  EXPECT_THAT(traces[2].spikes, testing::ElementsAre(504, 599, 689, 777, 864, 951));
+}
+
+TEST(Coefficients, ThatAModelLeavesUnsetAreAnError) {
+  GivenCoefficients given;
+  given[0] = 1;
+  given[2] = 0;
+  EXPECT_EQ(all_set(given, 1, "forgetful")[0], 1);
+  EXPECT_THAT([&] { all_set(given, 3, "forgetful"); },
+              testing::ThrowsMessage<std::logic_error>("forgetful leaves its coefficient 1 unset"));
+}
+
 }  // namespace
 }  // namespace spikemux::sim

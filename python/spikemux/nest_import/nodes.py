@@ -51,7 +51,8 @@ def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
         status = nest.NodeCollection([node]).get()
         model = original_of(status["model"])
         if model in neuron_models:
-            params = {key: _with_infinity(status[key]) for key in neuron_models[model]["parameters"]}
+            keys = neuron_models[model]["parameters"]  # NEST's status lacks the synaptic currents.
+            params = {key: _with_infinity(status[key]) for key in keys if key in status}
             nodes.neurons[node] = Neuron(status["model"], model, params)
         elif model in stimulus_models:
             nodes.generators[node] = _stimulus(model, stimulus_models[model]["parameters"], status)

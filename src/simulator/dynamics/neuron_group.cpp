@@ -186,8 +186,7 @@ double NeuronGroup::predict_bytes(const Model& model, double share) {
   for (const Population& population : model.populations) {
     double doubles = 1 + population.model->variables;  // the id is kept twice
     for (const NeuronParameter& parameter : population.model->parameters) {
-      if (parameter.key == CommonParameters::V_m.key || parameter.key == CommonParameters::tau_minus.key)
-        continue;
+      if (parameter.is_initial || parameter.key == CommonParameters::tau_minus.key) continue;
       // The positive ones are capacitances and time constants, which enter several coefficients.
       if (varies(population.parameters.at(parameter.key)))
         doubles += parameter.form == NeuronParameter::Form::positive ? 4 : 1;

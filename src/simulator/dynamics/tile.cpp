@@ -153,7 +153,8 @@ class Events {
     std::uint8_t first, row, fires, overflows;
   };
 
-  std::array<Event, max_tile_size / lanes * Drive::most_steps> list_;
+  // No std::array: GCC 12 folds its operator[] across vector targets, and then warns of another's size.
+  Event list_[max_tile_size / lanes * Drive::most_steps];
   std::size_t size_ = 0;
 };
 
@@ -297,12 +298,29 @@ constexpr Kernels kernels_of = {advance_usual_neurons<Model>,
 template <>
 constexpr Kernels kernels_of<ParrotNeuron> = {advance_parrots, advance_parrots, advance_parrots};
 
+/// The mere branch to a model's substeps made its usual step 30% slower.
+template <class Model>
+struct Undivided : Model {
+  template <class C, class X>
+  static HWY_INLINE V advance(D tag, const C& c, X& x, const Arrivals<D>& input) {
+    return Model::advance_undivided(tag, c, x, input);
+  }
+};
+
+template <class Model>
+const Kernels& kernels_for(const Tile& tile) {
+  if constexpr (requires { Model::substeps; }) {
+    if (tile.shared[Model::substeps] == 1) return kernels_of<Undivided<Model>>;
+  }
+  return kernels_of<Model>;
+}
+
 }  // namespace
 
 TileKernel choose_kernel(const Tile& tile, const Drive::Rows& drive) {
   static constexpr auto by_model =
-      for_each_neuron_model([](auto model) { return kernels_of<decltype(model)>; });
-  const Kernels& kernels = by_model[tile.model->number];
+      for_each_neuron_model([](auto model) { return kernels_for<decltype(model)>; });
+  const Kernels& kernels = by_model[tile.model->number](tile);
   if (!tile.varying.empty()) return kernels.varying;
   const bool has_sums =
       drive.excitatory != nullptr || drive.inhibitory != nullptr || drive.current != nullptr;
@@ -333,7 +351,9 @@ Tile::Tile(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons
       bias(values_of(neurons, coefficient::bias)),
       shared(neurons.front().coefficients) {
   if (model->variables == 0) return;
-  for (std::size_t i = 0; i < size; ++i) at(i, variable::potential) = neurons[i].potential;
+  for (std::size_t i = 0; i < size; ++i) {
+    for (std::size_t index = 0; index < model->variables; ++index) at(i, index) = neurons[i].state[index];
+  }
   // The padding never fires.
   for (std::size_t i = size; i < padded(size); ++i)
     at(i, variable::potential) = std::numeric_limits<double>::quiet_NaN();

@@ -18,8 +18,9 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafPscAlpha : CommonParameters {
   static constexpr std::string_view name = "iaf_psc_alpha";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
-  static constexpr std::array parameters = {C_m, tau_m, t_ref,      E_L,        V_th,  V_reset,
-                                            V_m, I_e,   tau_syn_ex, tau_syn_in, V_min, tau_minus};
+  static constexpr std::array parameters = {C_m,     tau_m,     t_ref,    E_L,        V_th,
+                                            V_reset, V_m,       I_e,      tau_syn_ex, tau_syn_in,
+                                            V_min,   tau_minus, I_syn_ex, I_syn_in};
 
   enum Variable : std::size_t { ex_current = variable::common, in_current, ex_slope, in_slope, variables };
   static constexpr std::array<Recordable, 3> recordables = {
@@ -40,11 +41,11 @@ struct IafPscAlpha : CommonParameters {
     coefficients
   };
 
-  static Coefficients coefficients_for(double h, ParameterValues<parameters> p) {
+  static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
     const MembranePropagators membrane(h, p[tau_m], p[C_m]);
     const SynapticPropagators ex(h, p[tau_m], p[C_m], p[tau_syn_ex]);
     const SynapticPropagators in(h, p[tau_m], p[C_m], p[tau_syn_in]);
-    Coefficients c = membrane_coefficients(p, membrane.current_gain);
+    GivenCoefficients c = membrane_coefficients(p, membrane.current_gain);
     c[leak] = membrane.leak;
     c[lowest] = p[V_min] - p[E_L];
     c[step_ms] = h;

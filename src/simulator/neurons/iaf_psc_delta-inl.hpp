@@ -30,9 +30,9 @@ struct IafPscDelta : CommonParameters {
     coefficients
   };
 
-  static Coefficients coefficients_for(double h, ParameterValues<parameters> p) {
+  static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
     const MembranePropagators membrane(h, p[tau_m], p[C_m]);
-    Coefficients c = membrane_coefficients(p, membrane.current_gain);
+    GivenCoefficients c = membrane_coefficients(p, membrane.current_gain);
     c[leak] = membrane.leak;
     c[leak_exponent] = -h / p[tau_m];
     c[lowest] = p[V_min] - p[E_L];

@@ -15,8 +15,8 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafPscExp : CommonParameters {
   static constexpr std::string_view name = "iaf_psc_exp";
   static constexpr WeightEffect weight_effect = WeightEffect::current;
-  static constexpr std::array parameters = {C_m, tau_m, t_ref,      E_L,        V_th,     V_reset,
-                                            V_m, I_e,   tau_syn_ex, tau_syn_in, tau_minus};
+  static constexpr std::array parameters = {C_m, tau_m,      t_ref,      E_L,       V_th,     V_reset, V_m,
+                                            I_e, tau_syn_ex, tau_syn_in, tau_minus, I_syn_ex, I_syn_in};
 
   enum Variable : std::size_t { ex_current = variable::common, in_current, variables };
   static constexpr std::array<Recordable, 3> recordables = {
@@ -31,11 +31,11 @@ struct IafPscExp : CommonParameters {
     coefficients
   };
 
-  static Coefficients coefficients_for(double h, ParameterValues<parameters> p) {
+  static GivenCoefficients coefficients_for(double h, ParameterValues<parameters> p) {
     const MembranePropagators membrane(h, p[tau_m], p[C_m]);
     const SynapticPropagators ex(h, p[tau_m], p[C_m], p[tau_syn_ex]);
     const SynapticPropagators in(h, p[tau_m], p[C_m], p[tau_syn_in]);
-    Coefficients c = membrane_coefficients(p, membrane.current_gain);
+    GivenCoefficients c = membrane_coefficients(p, membrane.current_gain);
     c[leak] = membrane.leak;
     c[ex_decay] = ex.decay;
     c[ex_gain] = ex.current_gain;

@@ -3,10 +3,12 @@
 // To add one, write a file like iaf_psc_exp-inl.hpp and append its struct here. The struct has:
 //   name, parameters       What a model file may say. A parameter of its own needs only a name and a default.
 //   weight_effect          What a weight is added to.
-//   Variable, recordables  Its state beyond the common variables, and what a multimeter can read.
+//   Variable, recordables  Its state beyond the common variables, and what a multimeter can read. A
+//                          parameter made by NeuronParameter::initial() sets a recordable at step 0.
 //   Coefficient            What its equations need beyond the common coefficients ...
-//   coefficients_for()     ... and their values.
+//   coefficients_for()     ... and their values. One that is left unset is an error.
 //   advance()              One step. It returns the potential of the neurons that are not refractory.
+// A model that divides long steps has a coefficient `substeps`, and advance_undivided() for where that is 1.
 #if defined(SPIKEMUX_NEURONS_LIST_INL) == defined(HWY_TARGET_TOGGLE)
 #ifdef SPIKEMUX_NEURONS_LIST_INL
 #undef SPIKEMUX_NEURONS_LIST_INL

@@ -33,9 +33,9 @@ inline constexpr Recordable membrane_potential = {"V_m", "mV", variable::potenti
 
 /// The common coefficients, but for the bias. `p` gives a parameter's value.
 template <class P>
-Coefficients membrane_coefficients(const P& p, double current_gain) {
+GivenCoefficients membrane_coefficients(const P& p, double current_gain) {
   using Common = CommonParameters;
-  Coefficients c{};
+  GivenCoefficients c;
   c[coefficient::current_gain] = current_gain;
   c[coefficient::resting] = p[Common::E_L];
   c[coefficient::threshold] = p[Common::V_th] - p[Common::E_L];

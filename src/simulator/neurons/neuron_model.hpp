@@ -13,7 +13,8 @@ namespace spikemux::sim {
 inline constexpr std::size_t most_variables = 6;
 inline constexpr std::size_t most_coefficients = 20;
 
-/// Every model that has a state begins it with these. All but the potential start at 0.
+/// Every model that has a state begins it with these. A variable starts at 0, unless a parameter is its
+/// initial value.
 namespace variable {
 enum Index : std::size_t {
   refractory_until,  ///< The last step in which the potential is held.
@@ -39,11 +40,16 @@ enum Index : std::size_t {
 inline constexpr std::uint32_t decay_stop_steps = 64;
 
 using Coefficients = std::array<double, most_coefficients>;
+/// As a model works them out. One that it leaves unset is an error.
+using GivenCoefficients = std::array<std::optional<double>, most_coefficients>;
+
+/// The first `count`. Throws std::logic_error if one of them is unset.
+Coefficients all_set(const GivenCoefficients& given, std::size_t count, std::string_view model);
 
 /// A neuron at step 0.
 struct NeuronSetup {
   Coefficients coefficients{};
-  double potential = 0;
+  std::array<double, most_variables> state{};
 };
 
 /// What a multimeter can read: a variable, plus a coefficient if one is given.

@@ -26,12 +26,18 @@ struct NeuronParameter {
   /// For a model with another default. It takes only finite values.
   constexpr NeuronParameter with_default(double value) const { return {name, value, form, key}; }
 
+  /// The value at step 0 of the model's recordable of the same name.
+  static constexpr NeuronParameter initial(std::string_view name) {
+    return {.name = name, .is_initial = true};
+  }
+
   std::string_view name;
   double default_value = 0;
   Form form = Form::any;
   /// Keys the parameter's random draws and its part of the model's digest, so it never changes.
   std::uint32_t key = key_of(name);
   double allowed_infinity = 0;  ///< Any other value must be finite.
+  bool is_initial = false;      ///< It sets the state at step 0, and has no effect later.
 };
 
 struct CommonParameters {
@@ -43,17 +49,20 @@ struct CommonParameters {
   static constexpr NeuronParameter E_L = {"E_L", -70, any, 3};
   static constexpr NeuronParameter V_th = {"V_th", -55, any, 4, infinity};
   static constexpr NeuronParameter V_reset = {"V_reset", -70, any, 5, -infinity};
-  static constexpr NeuronParameter V_m = {"V_m", -70, any, 6};
+  static constexpr NeuronParameter V_m = {.name = "V_m", .default_value = -70, .key = 6, .is_initial = true};
   static constexpr NeuronParameter I_e = {"I_e", 0, any, 7};
   static constexpr NeuronParameter tau_syn_ex = {"tau_syn_ex", 2, positive, 8};
   static constexpr NeuronParameter tau_syn_in = {"tau_syn_in", 2, positive, 9};
   static constexpr NeuronParameter V_min = {"V_min", -infinity, any, 10, -infinity};
   static constexpr NeuronParameter refractory_input = {"refractory_input", 0, flag, 11};
   static constexpr NeuronParameter tau_minus = {"tau_minus", 20, positive, 12, infinity};
+  static constexpr NeuronParameter I_syn_ex = NeuronParameter::initial("I_syn_ex");
+  static constexpr NeuronParameter I_syn_in = NeuronParameter::initial("I_syn_in");
 };
 
 /// One neuron's values of a model's `parameters`, from which its coefficients follow. Asking for any other
-/// does not compile, nor does asking for V_m or I_e: neurons that differ only in those share coefficients.
+/// does not compile, nor does asking for I_e or an initial value: neurons that differ only in those share
+/// coefficients.
 template <const auto& parameters>
 class ParameterValues {
  public:
@@ -66,7 +75,7 @@ class ParameterValues {
 
   struct Position {
     consteval Position(const NeuronParameter& parameter) : value(position_of(parameter)) {
-      if (parameter.name == "V_m" || parameter.name == "I_e") throw std::logic_error("not for coefficients");
+      if (parameter.is_initial || parameter.name == "I_e") throw std::logic_error("not for coefficients");
     }
     std::size_t value;
   };

@@ -49,8 +49,7 @@ Neurons::Neurons(const Model& model, double limit) : limit_(limit), stimuli_(mod
   neurons_.reserve(model.neurons());
   for (const Population& population : model.populations) {
     for (const NeuronSetup& setup : set_up_neurons(model, population, all_of(population.neurons))) {
-      neurons_.push_back({population.model, setup.coefficients});
-      neurons_.back().state[variable::potential] = setup.potential;
+      neurons_.push_back({population.model, setup.coefficients, setup.state});
     }
   }
 }
