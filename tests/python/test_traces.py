@@ -84,6 +84,14 @@ def test_the_nest_format_has_the_same_numbers(run, tmp_path):
     ]
 
 
+def test_the_nest_format_has_the_columns_of_a_weight_recorder(run, tmp_path):
+    run.export_traces("w", tmp_path / "w.dat", "nest")
+    assert (tmp_path / "w.dat").read_text().split("\n")[2] == "sender\ttime_ms\tweights\ttargets"
+    assert np.loadtxt(tmp_path / "w.dat", skiprows=3).tolist() == [
+        list(row) for row in run.traces("w")[["source", "time_ms", "weight", "target"]].tolist()
+    ]
+
+
 def test_a_sonata_report_has_a_column_for_each_element(run, tmp_path):
     run.export_traces("V", tmp_path / "V.h5", "sonata", to_ms=100.5)
     traces = run.traces("V", to_ms=100.5)

@@ -16,7 +16,7 @@ std::string header_of(const TraceTable& table, TraceFormat format) {
   if (format == TraceFormat::csv)
     return fmt::format("{},time_ms,{}\n", table.has_synapses() ? "source,target" : "id",
                        fmt::join(table.names(), ","));
-  if (table.has_synapses()) return fmt::format("{}\ttargets\tweights\n", nest_header);
+  if (table.has_synapses()) return fmt::format("{}\tweights\ttargets\n", nest_header);
   return fmt::format("{}\t{}\n", nest_header, fmt::join(table.names(), "\t"));
 }
 
@@ -37,8 +37,8 @@ void write_text(TraceTable& table, TimeScale time, TraceFormat format, OutputStr
       at = fmt::format_to(at, FMT_COMPILE("{}"), (has_synapses ? row.source : row.neuron) + 1);
       if (has_synapses && is_csv) add(row.neuron + 1);
       at = std::ranges::copy(when, at).out;
-      if (has_synapses && !is_csv) add(row.neuron + 1);
       for (const Sample& sample : std::span(row.values, values)) add(sample.value);
+      if (has_synapses && !is_csv) add(row.neuron + 1);
       *at++ = '\n';
       out.filled_to(at);
     }
