@@ -1,5 +1,8 @@
 cmake_minimum_required(VERSION 3.22)
-project(spikemux VERSION 0.3.0 LANGUAGES C CXX)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS pyproject.toml)
+file(STRINGS pyproject.toml version_line REGEX "^version = ")
+string(REGEX MATCH "[0-9][0-9.]*" spikemux_release "${version_line}")
+project(spikemux VERSION ${spikemux_release} LANGUAGES C CXX)
 
 option(SPIKEMUX_SIMULATOR "Build the simulator and its command line, not only the library" ${PROJECT_IS_TOP_LEVEL})
 option(SPIKEMUX_TESTS "Build the tests" OFF)

@@ -6,11 +6,12 @@ spikemux_add_library(output EXCLUDE "/optional/" PUBLIC spikemux::model
                      PRIVATE spikemux::checkpoint nlohmann_json::nlohmann_json)
 
 if(SPIKEMUX_HDF5)
-  find_package(HDF5 COMPONENTS C)
+  include(${PROJECT_SOURCE_DIR}/cmake/Hdf5.cmake)
+  spikemux_find_hdf5()
 endif()
-if(SPIKEMUX_HDF5 AND HDF5_FOUND)
+if(TARGET spikemux_hdf5)
   target_sources(spikemux_output PRIVATE optional/sonata.cpp optional/sonata_report.cpp)
-  target_link_libraries(spikemux_output PRIVATE HDF5::HDF5)
+  target_link_libraries(spikemux_output PRIVATE spikemux_hdf5)
   target_compile_definitions(spikemux_output PUBLIC SPIKEMUX_HAS_HDF5)
 endif()
 
