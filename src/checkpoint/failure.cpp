@@ -1,9 +1,20 @@
 #include "checkpoint/failure.hpp"
 
 #include "checkpoint/sealed_file.hpp"
-#include "spikemux/run.hpp"
 
 namespace spikemux {
+namespace {
+
+/// Null unless the folder shows a later epoch. Then it ends this one, and gives the EpochEnded to throw.
+std::exception_ptr give_way_to_later_epoch(const checkpoint::Context& context) try {
+  if (checkpoint::newest_epochs_in(context.disk, context.folder).named <= context.epoch) return nullptr;
+  context.communicator.end_epoch();
+  return std::make_exception_ptr(EpochEnded("a later epoch has begun in the folder"));
+} catch (const std::exception&) {  // a disk that cannot even be listed
+  return nullptr;
+}
+
+}  // namespace
 
 int exit_status_of(const std::exception& error) {
   if (const auto* aborted = dynamic_cast<const PeerAborted*>(&error)) return aborted->code;
@@ -11,16 +22,21 @@ int exit_status_of(const std::exception& error) {
   return dynamic_cast<const Fault*>(&error) != nullptr ? 3 : 1;
 }
 
-std::exception_ptr checkpoint::unless_overtaken(const Context& context, const std::exception_ptr& error) try {
+std::exception_ptr checkpoint::unless_overtaken(const Context& context, const std::exception_ptr& error) {
   try {
     std::rethrow_exception(error);
   } catch (const DiskError&) {
-    if (newest_epochs_in(context.disk, context.folder).named <= context.epoch) return error;
+  } catch (const Damage&) {
+  } catch (...) {
+    return error;
   }
-  context.communicator.end_epoch();
-  return std::make_exception_ptr(EpochEnded("a later epoch has begun in the folder"));
-} catch (...) {  // another kind of error, or a disk that cannot even be listed
-  return error;
+  const std::exception_ptr ended = give_way_to_later_epoch(context);
+  return ended ? ended : error;
+}
+
+void checkpoint::NoticesUnlessOvertaken::on_notice(const std::string& text) {
+  if (const std::exception_ptr ended = give_way_to_later_epoch(context_)) std::rethrow_exception(ended);
+  observer_.on_notice(text);
 }
 
 void checkpoint::spread_failure(Communicator& communicator, const std::exception_ptr& error) {

@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "checkpoint/context.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -11,9 +12,22 @@ namespace spikemux::checkpoint {
 /// otherwise with PeerAborted.
 void spread_failure(Communicator& communicator, const std::exception_ptr& error);
 
-/// A later epoch in a shared folder removes this one's unfinished files. For a DiskError beside such an
-/// epoch, this ends the own one and returns EpochEnded, so the next join decides who keeps the rank. Else
-/// `error`.
+/// A later epoch in a shared folder removes this one's files, and merges its segments. For a DiskError or
+/// Damage beside such an epoch, this ends the own one and returns EpochEnded, so the next join decides who
+/// keeps the rank. Else `error`.
 std::exception_ptr unless_overtaken(const Context& context, const std::exception_ptr& error);
+
+/// For a recovery, which tells of damage and goes on. Throws EpochEnded instead of telling what only a later
+/// epoch may have caused.
+class NoticesUnlessOvertaken final : public RunObserver {
+ public:
+  NoticesUnlessOvertaken(const Context& context, RunObserver& observer)
+      : context_(context), observer_(observer) {}
+  void on_notice(const std::string& text) override;
+
+ private:
+  const Context& context_;
+  RunObserver& observer_;
+};
 
 }  // namespace spikemux::checkpoint

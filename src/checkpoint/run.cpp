@@ -89,7 +89,8 @@ class Runner {
   }
 
   StartingPoint recover_or_refuse(const Context& context) try {
-    return recover(context, simulation_, recovery_, observer_);
+    NoticesUnlessOvertaken notices(context, observer_);
+    return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
     if (is_refused) remove_probe(context);  // so the folder stays as it was

@@ -357,6 +357,35 @@ TEST_F(Faults, AFileThatALaterEpochRemovedEndsOnlyTheEpoch) {
   EXPECT_EQ(finish(1, 1, 50).result.recoveries, 1U);
 }
 
+TEST_F(Faults, SegmentsThatALaterEpochRemovedAreNotCalledDamaged) {
+  std::atomic<bool> is_due = true;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    const auto segment = checkpoint::SegmentId::parse(path.stem().string());
+    if (operation != "rename" || !segment || segment->range.after == 0 || !is_due.exchange(false)) return;
+    std::ofstream(folder() / "checkpoints" / checkpoint::Probe{segment->epoch + 1, 0}.name()).flush();
+    for (const std::string& name : disk.list(path.parent_path())) {
+      if (name.ends_with(".spikes")) disk.remove(path.parent_path() / name);
+    }
+  };
+  const Outcome outcome = finish(1, 1, 100);
+  EXPECT_EQ(outcome.result.recoveries, 1U);
+  EXPECT_THAT(outcome.notices, testing::Not(HasSubstr("is damaged")));
+}
+
+TEST_F(Faults, APartThatALaterEpochRemovedDuringARecoveryIsNotCalledDamaged) {
+  finish(2, 1, 50);
+  const Path newest = checkpoints().back();
+  std::atomic<bool> is_due = true;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "sync_folder" || path != newest || !is_due.exchange(false)) return;
+    std::ofstream(folder() / "checkpoints" / checkpoint::Probe{Epoch{1} << 62, 0}.name()).flush();
+    for (const Path& file : files_in(newest, ".state")) disk.remove(file);
+  };
+  const Outcome outcome = finish(1, 1, 100);
+  EXPECT_FALSE(is_due);
+  EXPECT_THAT(outcome.notices, testing::Not(HasSubstr("is damaged")));
+}
+
 TEST_F(Faults, AnotherModelIsRefused) {
   finish(4, 2, 50);
   model.seed = 2;
