@@ -57,6 +57,7 @@ struct Liveness {
   Step saved_step = 0;  ///< The highest that it has heard of; see share_saved_step().
   /// The next machine answers no datagram. Telling the missing ranks then takes connections to many.
   bool datagrams_blocked = false;
+  bool are_only_slow = false;  ///< All of `waiting_for` answer, and no link is cut.
 };
 
 class Trace;

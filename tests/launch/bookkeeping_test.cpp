@@ -7,10 +7,24 @@
 #include "launch/rank/histogram.hpp"
 #include "launch/start/crash_count.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/progress.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 namespace {
+
+TEST(Waits, ForRanksThatOnlyBuildOrFinishAreUsual) {
+  using namespace std::chrono_literals;
+  const auto wait = [](Step done, Duration waited, bool are_only_slow) {
+    return Liveness{.done_step = done, .waiting_for = {1}, .waited = waited, .are_only_slow = are_only_slow};
+  };
+  EXPECT_TRUE(is_usual_wait(wait(0, 20s, true), State::building, 100));
+  EXPECT_TRUE(is_usual_wait(wait(100, 20s, true), State::running, 100));
+  EXPECT_FALSE(is_usual_wait(wait(0, 2s, false), State::building, 100));
+  EXPECT_FALSE(is_usual_wait(wait(0, 2min, true), State::building, 100));
+  EXPECT_FALSE(is_usual_wait(wait(0, 2s, true), State::running, 100));  // for a rank that was restarted
+  EXPECT_FALSE(is_usual_wait(wait(50, 2s, true), State::running, 100));
+}
 
 TEST(Options, WordsNameTheirEnumerators) {
   const Settings some =

@@ -127,6 +127,7 @@ TEST(Liveness, WaitsForASlowPeerPastTheTimeout) {
   run[7].computing = true;
   EXPECT_TRUE(run.agree_on(run.all_but({7}), {7}));
   EXPECT_TRUE(eventually([&] { return run[0].group.liveness().waited > 1500ms; }));
+  EXPECT_TRUE(eventually([&] { return run[0].group.liveness().are_only_slow; }));
   run[7].computing = false;
   EXPECT_TRUE(run.advances());
   run.finish();

@@ -239,6 +239,7 @@ Liveness Member::liveness() const {
     if (wait.blocked && (wait.count == stall->wait || watch_.stall_persists())) {
       liveness.waiting_for = watch_.culprits();
       liveness.waited = watch_.waited();
+      liveness.are_only_slow = watch_.silent().empty();
     }
   }
   return liveness;

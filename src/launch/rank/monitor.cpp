@@ -93,6 +93,7 @@ Liveness Monitor::refresh_status() {
   const bool is_held_up = liveness.done_step == 0 || !liveness.waiting_for.empty();  // 0 in a recovery
   status.done_step = is_held_up ? step_while_held_up(liveness) : liveness.done_step;
   status.waiting_for = liveness.waiting_for;
+  if (is_usual_wait(liveness, status.state, progress_.last_step())) status.waiting_for.clear();
   std::sort(status.waiting_for.begin(), status.waiting_for.end());
   status_.publish();
   return liveness;

@@ -23,6 +23,11 @@ bool speaks_for_machine(Rank rank, const Machines& machines, const std::vector<R
   return rank == (first_free == here.end() ? here.front() : *first_free);
 }
 
+bool is_usual_wait(const Liveness& liveness, State state, Step last_step) {
+  const bool is_between_intervals = state != State::building && liveness.done_step < last_step;
+  return liveness.are_only_slow && !is_between_intervals && liveness.waited < std::chrono::minutes(1);
+}
+
 Progress::Progress(const sim::Model& model, const Machines& machines, Rank rank, bool shows_line)
     : model_(model), machines_(machines), rank_(rank), shows_line_(shows_line) {}
 

@@ -15,10 +15,16 @@ std::string name_interval(const sim::Model& model, Step step);
 /// Whether `rank` is the first on its machine that is not among the `awaited`, who may be unable to speak.
 bool speaks_for_machine(Rank rank, const Machines& machines, const std::vector<Rank>& awaited);
 
+/// Whether the wait is part of every run: some ranks take longer than others to build, load, or check the
+/// record at the end. No wait for a silent rank is, and none that lasts a minute.
+bool is_usual_wait(const Liveness& liveness, State state, Step last_step);
+
 /// Every rank has one, but only one on each machine speaks.
 class Progress {
  public:
   Progress(const sim::Model& model, const Machines& machines, Rank rank, bool shows_line);
+
+  Step last_step() const { return model_.last_step; }
 
   /// Call several times a second.
   void update(const ProcessStatus& status, Duration waited, TimePoint now);
