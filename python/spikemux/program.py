@@ -17,6 +17,7 @@ from typing import IO, Any
 
 import numpy as np
 
+from .cores import on_all_cores
 from .errors import SpikemuxError, error_for
 
 PathLike = str | os.PathLike[str]
@@ -120,16 +121,17 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
                 print(line, end="", file=sys.stderr, flush=True)
 
     # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice.
-    process = subprocess.Popen(
-        [program_path(), *arguments],
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        encoding="utf-8",
-        errors="replace",
-        process_group=0,
-        env=os.environ | {"SPIKEMUX_PARENT": str(os.getpid())},  # it stops even if this process is killed
-    )
+    with on_all_cores():
+        process = subprocess.Popen(
+            [program_path(), *arguments],
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            encoding="utf-8",
+            errors="replace",
+            process_group=0,
+            env=os.environ | {"SPIKEMUX_PARENT": str(os.getpid())},  # it stops if this process is killed
+        )
     with sigterm_passed_on_to(process), process:
         reader = threading.Thread(target=relay, args=[process.stdout], daemon=True)
         reader.start()

@@ -1,12 +1,12 @@
 #include "spikemux/scheduler.hpp"
 
-#include <sched.h>
-
 #include <condition_variable>
 #include <mutex>
 #include <random>
 #include <thread>
 #include <utility>
+
+#include "spikemux/core_set.hpp"
 
 namespace spikemux {
 namespace {
@@ -41,15 +41,13 @@ class SystemTask final : public Task {
 
 class SystemScheduler final : public Scheduler {
  public:
-  SystemScheduler() { sched_getaffinity(0, sizeof cores_, &cores_); }
-
   TimePoint now() override { return std::chrono::steady_clock::now(); }
   void sleep(Duration duration) override { std::this_thread::sleep_for(duration); }
   std::unique_ptr<Signal> make_signal() override { return std::make_unique<SystemSignal>(); }
 
   std::unique_ptr<Task> spawn(std::function<void()> body) override {
     return std::make_unique<SystemTask>([cores = cores_, body = std::move(body)] {
-      sched_setaffinity(0, sizeof cores, &cores);  // the caller may since have been bound to one core
+      cores.bind_this_thread();  // the caller may since have been bound to one core
       body();
     });
   }
@@ -60,7 +58,7 @@ class SystemScheduler final : public Scheduler {
   }
 
  private:
-  cpu_set_t cores_{};
+  CoreSet cores_ = CoreSet::for_new_threads();
 };
 
 }  // namespace

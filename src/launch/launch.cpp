@@ -3,12 +3,14 @@
 #include "launch/start/launcher.hpp"
 #include "launch/start/task.hpp"
 #include "launch/system/signals.hpp"
+#include "spikemux/core_set.hpp"
 
 namespace spikemux::launch {
 
 int simulate(Request request) {
   reserve_standard_streams();
   hold_signals();
+  CoreSet::for_new_threads().bind_this_thread();  // some library may have brought OpenMP in
   allow_many_descriptors();
   const TaskEnvironment task = read_task_environment();
   if (request.transport == TransportChoice::mpi && !request.host_options.hosts.empty()) {

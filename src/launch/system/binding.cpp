@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/mempolicy.h>
-#include <sched.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -10,6 +9,7 @@
 #include <sstream>
 
 #include "launch/system/limits.hpp"
+#include "spikemux/core_set.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -77,11 +77,7 @@ bool Binding::holds() const {
 }
 
 void Binding::apply(const Member& member) const {
-  std::vector<cpu_set_t> set(allowed_.back() / CPU_SETSIZE + 1);
-  const std::size_t size = set.size() * sizeof(cpu_set_t);
-  for (const unsigned core : holds_ ? std::span(&member.core, 1) : allowed_)
-    CPU_SET_S(core, size, set.data());
-  sched_setaffinity(member.thread, size, set.data());  // only speed depends on it
+  CoreSet(holds_ ? std::vector{member.core} : allowed_).bind_thread(member.thread);
 }
 
 }  // namespace spikemux::launch

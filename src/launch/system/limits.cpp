@@ -1,6 +1,5 @@
 #include "launch/system/limits.hpp"
 
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include <fstream>
 
 #include "launch/system/open_files.hpp"
+#include "spikemux/core_set.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -37,16 +37,7 @@ std::vector<double> limits_in(const Path& file) {
 
 }  // namespace
 
-std::vector<unsigned> allowed_cores() {
-  std::vector<cpu_set_t> set(8);  // one holds only 1,024 cores
-  const std::size_t size = set.size() * sizeof(cpu_set_t);
-  checked(sched_getaffinity(0, size, set.data()), "read this process's binding");
-  std::vector<unsigned> cores;
-  for (unsigned core = 0; core < 8 * size; ++core) {
-    if (CPU_ISSET_S(core, size, set.data())) cores.push_back(core);
-  }
-  return cores;
-}
+std::vector<unsigned> allowed_cores() { return CoreSet::for_new_threads().cores(); }
 
 unsigned usable_core_count(const Path& root) {
   auto cores = static_cast<double>(allowed_cores().size());
