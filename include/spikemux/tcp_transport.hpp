@@ -22,6 +22,9 @@ struct TcpOptions {
   std::vector<Endpoint> endpoints;  ///< By rank. If this rank's is a loopback address, it listens only there.
   Bytes secret;                     ///< Not empty. It authenticates peers and messages, but hides nothing.
   Digest run = 0;  ///< Of all that peers must agree on. One with another value is turned away.
+  /// For a run whose processes are started anew in another layout, one machine after the other. A peer of the
+  /// same run with another value is turned away without a word to `on_refusal`, since that is no mistake.
+  Digest generation = 0;
   /// A socket, already bound to this rank's endpoint, to listen on; the transport owns it. Or -1.
   int listener = -1;
   bool shared_memory = true;

@@ -27,11 +27,7 @@ bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
 
 Connector::Connector(const TcpOptions& options, Descriptor given_listener, const Descriptor& sleep_flag,
                      Poller& poller, LinkOwner& owner)
-    : options_(options),
-      sleep_flag_(sleep_flag),
-      poller_(poller),
-      owner_(owner),
-      credentials_(options.rank, options.machines.processes(), options.run, options.secret) {
+    : options_(options), sleep_flag_(sleep_flag), poller_(poller), owner_(owner), credentials_(options) {
   // For each peer a link, two attempts of ours and one of its own; and the rest of the program's files.
   allow_descriptors(4 * std::size_t{options.machines.processes()} + 512);
   if (given_listener) take_over_listener(given_listener.get());
@@ -44,7 +40,7 @@ Connector::Connector(const TcpOptions& options, Descriptor given_listener, const
 
 Address Connector::local_address(Rank rank) const {
   const Endpoint& endpoint = options_.endpoints[rank];
-  const Digest name = checksum(text_bytes(endpoint.host), options_.run);
+  const Digest name = checksum(text_bytes(endpoint.host), options_.run + mix(options_.generation));
   return Address::abstract(fmt::format("spikemux-{:016x}-{}-{}", name, endpoint.port, rank));
 }
 

@@ -138,7 +138,7 @@ void Connector::report_damage(Rank peer, TimePoint now) {
 }
 
 bool Connector::refuse(const Attempt& attempt, Mismatch mismatch, TimePoint now) {
-  if (!is_report_due(next_report_[mismatch], now)) return false;
+  if (mismatch == Mismatch::generation || !is_report_due(next_report_[mismatch], now)) return false;
   if (attempt.dialled) {
     const Endpoint& endpoint = options_.endpoints[*attempt.dialled];
     options_.on_refusal(fmt::format("rank {} cannot use the process at {}:{} as rank {}: {}", options_.rank,

@@ -13,10 +13,7 @@ constexpr int most_in_a_poll = 64;
 }  // namespace
 
 Datagrams::Datagrams(const TcpOptions& options, int tcp_listener, Poller& poller, Resolver& resolver)
-    : options_(options),
-      poller_(poller),
-      resolver_(resolver),
-      credentials_(options.rank, options.machines.processes(), options.run, options.secret) {
+    : options_(options), poller_(poller), resolver_(resolver), credentials_(options) {
   if (Descriptor socket = datagram_socket_beside(tcp_listener)) {
     socket_.emplace(poller, std::move(socket), Token{Token::Kind::datagrams, 0});
   }
@@ -34,10 +31,14 @@ void Datagrams::send(Rank to, ByteView message, TimePoint now) {
 }
 
 bool Datagrams::try_to_send(Rank to, ByteView datagram, TimePoint now) {
-  const std::optional<Address> address =
-      sender_ && sender_->first == to ? sender_->second : resolver_.find(options_.endpoints[to], 0, now);
-  if (address) sendto(socket_->get(), datagram.data(), datagram.size(), 0, address->get(), address->size);
-  return address.has_value();
+  // To every address of the name, since nothing tells which of them lead to the peer.
+  const std::vector<Address> addresses = sender_ && sender_->first == to
+                                             ? std::vector{sender_->second}
+                                             : resolver_.find_all(options_.endpoints[to], now);
+  for (const Address& address : addresses) {
+    sendto(socket_->get(), datagram.data(), datagram.size(), 0, address.get(), address.size);
+  }
+  return !addresses.empty();
 }
 
 void Datagrams::on_timer(TimePoint now) {

@@ -17,6 +17,8 @@ const char* describe(Mismatch mismatch) {
       return "it speaks another version of the protocol";
     case Mismatch::run:
       return "it belongs to another run, or has another model, layout or version";
+    case Mismatch::generation:
+      return "it belongs to an earlier or later layout of this run";
     case Mismatch::rank:
       return "it disagrees about which rank is where; check that all have the same list of hosts";
     case Mismatch::secret:
@@ -25,11 +27,14 @@ const char* describe(Mismatch mismatch) {
   return "";
 }
 
-Credentials::Credentials(Rank rank, Rank processes, Digest run, ByteView secret)
-    : own_{.processes = processes, .from = rank, .run = run} {
+Credentials::Credentials(const TcpOptions& options)
+    : own_{.processes = options.machines.processes(),
+           .from = options.rank,
+           .run = options.run,
+           .generation = options.generation} {
   static_assert(sizeof key_ == crypto_auth_KEYBYTES && sizeof(Proof) == crypto_auth_BYTES);
   if (sodium_init() < 0) throw Fault("cannot start libsodium");
-  crypto_generichash(key_.data(), key_.size(), chars(secret), secret.size(), nullptr, 0);
+  crypto_generichash(key_.data(), key_.size(), chars(options.secret), options.secret.size(), nullptr, 0);
 }
 
 Hello Credentials::greet(Rank peer) const {
@@ -42,7 +47,9 @@ Hello Credentials::greet(Rank peer) const {
 std::optional<Mismatch> Credentials::check(const Hello& theirs, std::optional<Rank> expected) const {
   if (theirs.magic != own_.magic) return Mismatch::protocol;
   if (theirs.version != own_.version) return Mismatch::version;
-  if (theirs.run != own_.run || theirs.processes != own_.processes) return Mismatch::run;
+  if (theirs.run != own_.run) return Mismatch::run;
+  if (theirs.generation != own_.generation) return Mismatch::generation;
+  if (theirs.processes != own_.processes) return Mismatch::run;
   const bool is_peer = theirs.from < own_.processes && theirs.from != own_.from;
   if (!is_peer || theirs.to != own_.from || theirs.from != expected.value_or(theirs.from)) {
     return Mismatch::rank;
@@ -65,6 +72,7 @@ Proof Credentials::sign(Rank to, ByteView datagram) const {
   writer.put(to);
   writer.put(own_.processes);
   writer.put(own_.run);
+  writer.put(own_.generation);
   writer.put(own_.version);
   return hash(std::move(transcript), Purpose::datagram);
 }

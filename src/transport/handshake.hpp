@@ -10,13 +10,13 @@
 #include <array>
 #include <optional>
 
-#include "spikemux/digest.hpp"
+#include "spikemux/tcp_transport.hpp"
 #include "transport/authenticator.hpp"
 
 namespace spikemux {
 
 /// Raise it with any change to the handshake, the framing or the rings.
-inline constexpr std::uint32_t transport_version = 2;
+inline constexpr std::uint32_t transport_version = 3;
 
 /// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
 struct Hello {
@@ -26,7 +26,8 @@ struct Hello {
   Rank from = 0;
   Rank to = 0;
   Digest run = 0;
-  std::array<unsigned char, 32> nonce{};
+  Digest generation = 0;
+  std::array<unsigned char, 24> nonce{};
 };
 static_assert(sizeof(Hello) == 64);
 
@@ -34,7 +35,7 @@ using Proof = std::array<unsigned char, 32>;
 enum class Role : std::uint8_t { dialler, acceptor };
 /// What a hash of the hellos is for. One hash tells nothing about that for another purpose.
 enum class Purpose : std::uint8_t { membership, go_ahead, stream, datagram };
-enum class Mismatch { protocol, version, run, rank, secret };
+enum class Mismatch { protocol, version, run, generation, rank, secret };
 
 /// A connection's hellos, as one end sees them.
 struct Greetings {
@@ -57,7 +58,7 @@ const char* describe(Mismatch mismatch);
 
 class Credentials {
  public:
-  Credentials(Rank rank, Rank processes, Digest run, ByteView secret);
+  explicit Credentials(const TcpOptions& options);
 
   Hello greet(Rank peer) const;
   /// `expected` is the rank that was dialled.

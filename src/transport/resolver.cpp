@@ -3,7 +3,9 @@
 namespace spikemux {
 namespace {
 
-constexpr auto lookup_period = std::chrono::seconds(1);
+/// The time between look-ups of a name that has no address or a failing one, and of one that seems to work.
+constexpr auto retry_period = std::chrono::seconds(1);
+constexpr auto refresh_period = std::chrono::seconds(30);
 constexpr auto exit_limit = std::chrono::milliseconds(200);
 
 }  // namespace
@@ -17,27 +19,43 @@ Resolver::~Resolver() {
 }
 
 std::optional<Address> Resolver::find(const Endpoint& endpoint, unsigned attempt, TimePoint now) {
-  const auto [entry, is_new] = hosts_.try_emplace(endpoint.host);
+  const auto& addresses = addresses_of(endpoint.host, attempt > 0 ? retry_period : Duration::max(), now);
+  if (addresses.empty()) return std::nullopt;
+  Address address = addresses[attempt % addresses.size()];
+  address.set_port(endpoint.port);
+  return address;
+}
+
+std::vector<Address> Resolver::find_all(const Endpoint& endpoint, TimePoint now) {
+  std::vector<Address> addresses = addresses_of(endpoint.host, refresh_period, now);
+  for (Address& address : addresses) address.set_port(endpoint.port);
+  return addresses;
+}
+
+const std::vector<Address>& Resolver::addresses_of(const std::string& name, Duration max_age, TimePoint now) {
+  const auto [entry, is_new] = hosts_.try_emplace(name);
   Host& host = entry->second;
   if (is_new) {
-    host.addresses = parse_host(endpoint.host);
-    if (!host.addresses.empty()) host.next_lookup = TimePoint::max();
+    host.addresses = parse_host(name);
+    host.is_numeric = !host.addresses.empty();
   }
   if (host.lookup.valid() && host.lookup.wait_for(Duration::zero()) == std::future_status::ready) {
     host.thread.join();
     if (auto found = host.lookup.get(); !found.empty()) host.addresses = std::move(found);
   }
-  if ((host.addresses.empty() || attempt > 0) && !host.lookup.valid() && now >= host.next_lookup) {
-    std::packaged_task<std::vector<Address>()> task([name = endpoint.host] { return look_up_host(name); });
+  if (host.addresses.empty()) max_age = retry_period;
+  const bool is_due = !host.looked_up || now - *host.looked_up >= max_age;
+  if (is_due && !host.is_numeric && !host.lookup.valid()) {
+    std::packaged_task<std::vector<Address>()> task([name, cores = cores_] {
+      cores.bind_this_thread();
+      return look_up_host(name);
+    });
     auto lookup = task.get_future();
     host.thread = std::thread(std::move(task));
     host.lookup = std::move(lookup);  // only with a thread to join
-    host.next_lookup = now + lookup_period;
+    host.looked_up = now;
   }
-  if (host.addresses.empty()) return std::nullopt;
-  Address address = host.addresses[attempt % host.addresses.size()];
-  address.set_port(endpoint.port);
-  return address;
+  return host.addresses;
 }
 
 }  // namespace spikemux

@@ -27,7 +27,8 @@ def finish(lab: Lab, cluster: Cluster, machines: list[int]) -> None:
         machines
     )
     assert lab.report(cluster.folders[machines[0]])["layout"]["hosts"] == len(machines)
-    assert not any("is lost" in command.log for command in lab.commands)
+    for false_alarm in ("is lost", "is damaged", "another run"):
+        assert not any(false_alarm in command.log for command in lab.commands)
     lab.check(cluster.folders[machines[0]])
 
 

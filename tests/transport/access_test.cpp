@@ -47,11 +47,27 @@ TEST(Access, BothEndsLearnWhyOnce) {
   }
 }
 
+TEST(Access, AnotherGenerationOfTheRunIsTurnedAwayWithoutAComplaint) {
+  for (const Machine machines : {1, 2}) {
+    Pair pair(machines);
+    const auto move_on = [](TcpOptions& options) { options.generation = 1; };
+    pair.start(0, move_on);
+    pair.start(1);
+    send(*pair.ends[0], 1, {});
+    pair.ends[0]->send_datagram(1, pattern(10, 0));
+    pair.serve_for(100ms);
+    EXPECT_TRUE(pair.boxes[1].links.empty() && pair.boxes[1].messages.empty());
+    pair.start(1, move_on);
+    pair.connect();
+    EXPECT_THAT(pair.refusals, testing::Each(testing::IsEmpty()));
+  }
+}
+
 TEST(Access, StrangersAreBoundedAndLeaveTheLinkAlone) {
   Pair pair(2);
   pair.connect();
   const std::size_t descriptors = open_descriptors().size();
-  const Hello as_rank_0 = Credentials(0, 3, 1, text_bytes("a guess")).greet(1);
+  const Hello as_rank_0 = Credentials(pair.loopback.options(0)).greet(1);
   Bytes with_false_proof;
   ByteWriter(with_false_proof).put(as_rank_0);
   ByteWriter(with_false_proof).raw(pattern(5000, 2));

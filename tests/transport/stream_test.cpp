@@ -10,6 +10,15 @@
 namespace spikemux::test {
 namespace {
 
+Credentials credentials(Rank rank, Rank processes, std::string_view secret) {
+  const ByteView bytes = text_bytes(secret);
+  return Credentials({.rank = rank,
+                      .machines = Machines::in_blocks({"a"}, processes),
+                      .endpoints = {},
+                      .secret = Bytes(bytes.begin(), bytes.end()),
+                      .run = 9});
+}
+
 Bytes framed(Framer& framer, ByteView message) {
   const std::size_t half = message.size() / 2;
   Bytes frame;
@@ -65,8 +74,8 @@ struct KeyedStream : testing::Test {
     return mailbox.messages[0];
   }
 
-  const Credentials zero{0, 2, 9, text_bytes("secret")};
-  const Credentials one{1, 2, 9, text_bytes("secret")};
+  const Credentials zero = credentials(0, 2, "secret");
+  const Credentials one = credentials(1, 2, "secret");
   const Greetings call{Role::dialler, zero.greet(1), one.greet(0)};
   const LinkKeys keys_of_one = one.keys(Purpose::stream, call.as_seen_by_peer());
   const std::vector<Bytes> messages = {pattern(40, 1), pattern(40, 2), pattern(40, 3)};
@@ -158,8 +167,8 @@ TEST(Ring, AChunkPastItsEndIsRefused) {
 }
 
 TEST(Credentials, AProofServesOneConnectionAndOneDirection) {
-  const Credentials zero(0, 2, 9, text_bytes("secret"));
-  const Credentials one(1, 2, 9, text_bytes("secret"));
+  const Credentials zero = credentials(0, 2, "secret");
+  const Credentials one = credentials(1, 2, "secret");
   const Hello call = zero.greet(1);
   const Hello answer = one.greet(0);
   constexpr Purpose purpose = Purpose::membership;
@@ -169,14 +178,13 @@ TEST(Credentials, AProofServesOneConnectionAndOneDirection) {
   EXPECT_FALSE(one.verify(proof, purpose, {Role::acceptor, one.greet(0), call}));
   EXPECT_FALSE(one.verify(proof, purpose, {Role::dialler, answer, call}));
   EXPECT_FALSE(zero.verify(proof, purpose, {Role::dialler, call, answer}));
-  EXPECT_FALSE(
-      Credentials(1, 2, 9, text_bytes("secret2")).verify(proof, purpose, {Role::acceptor, answer, call}));
+  EXPECT_FALSE(credentials(1, 2, "secret2").verify(proof, purpose, {Role::acceptor, answer, call}));
 }
 
 TEST(Credentials, NameWhatDiffers) {
-  const Credentials own(1, 3, 9, text_bytes("secret"));
+  const Credentials own = credentials(1, 3, "secret");
   const auto check = [&](const std::function<void(Hello&)>& change) {
-    Hello hello = Credentials(0, 3, 9, text_bytes("secret")).greet(1);
+    Hello hello = credentials(0, 3, "secret").greet(1);
     change(hello);
     return own.check(hello, std::nullopt);
   };
@@ -184,6 +192,8 @@ TEST(Credentials, NameWhatDiffers) {
   EXPECT_EQ(check([](Hello& hello) { hello.magic[0] = 'x'; }), Mismatch::protocol);
   EXPECT_EQ(check([](Hello& hello) { ++hello.version; }), Mismatch::version);
   EXPECT_EQ(check([](Hello& hello) { ++hello.run; }), Mismatch::run);
+  EXPECT_EQ(check([](Hello& hello) { ++hello.processes; }), Mismatch::run);
+  EXPECT_EQ(check([](Hello& hello) { hello.generation = ++hello.processes; }), Mismatch::generation);
   EXPECT_EQ(check([](Hello& hello) { hello.from = 1; }), Mismatch::rank);
   EXPECT_EQ(check([](Hello& hello) { hello.from = 3; }), Mismatch::rank);
   EXPECT_EQ(check([](Hello& hello) { hello.to = 2; }), Mismatch::rank);

@@ -59,6 +59,11 @@ Group group_of(const Hosts& hosts, Machine machine) {
   return {.member = machine, .members = hosts.count(), .resume_command = {}, .ranks_here = ranks_here};
 }
 
+/// Ranks turn away those of a generation with another digest.
+Digest digest_of(const Generation& generation) {
+  return checksum(std::as_bytes(std::span(generation.hosts)), generation.number);
+}
+
 class Launcher {
  public:
   explicit Launcher(const Request& request)
@@ -155,12 +160,6 @@ class Launcher {
     job.misfit = find_misfit(job.model, job.settings, group);
     job.largest_share = largest_share(job.model, job.settings, group);
     return job;
-  }
-
-  /// The ranks of other generations are turned away by it.
-  Digest digest_of(const Generation& generation) const {
-    return checksum(std::as_bytes(std::span(generation.hosts)),
-                    agreement_digest(session_.job().manifest) + generation.number);
   }
 
   /// The user, and `status`: the ranks have new numbers, and an evicted machine may still hold its files.

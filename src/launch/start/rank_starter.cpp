@@ -2,7 +2,7 @@
 
 namespace spikemux::launch {
 
-RankStarter::RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest run,
+RankStarter::RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest generation,
                          StatusFile& launcher)
     : job_(job),
       machine_(machine),
@@ -12,7 +12,8 @@ RankStarter::RankStarter(const Job& job, const Hosts& hosts, Machine machine, By
       options_{.machines = hosts.machines(job.settings.processes),
                .endpoints = {},
                .secret = std::move(secret),
-               .run = run,
+               .run = agreement_digest(job.manifest),
+               .generation = generation,
                .spin = cores_.plentiful(),
                .on_refusal = say} {
   if (hosts.count() > 1) options_.endpoints = hosts.rank_endpoints(machines());

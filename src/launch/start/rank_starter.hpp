@@ -9,8 +9,9 @@ namespace spikemux::launch {
 
 class RankStarter {
  public:
-  /// `machine` is this one's position in `hosts`, and `run` is TcpOptions::run. Keeps `job` and `launcher`.
-  RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest run,
+  /// `machine` is this one's position in `hosts`, and `generation` is TcpOptions::generation. Keeps `job` and
+  /// `launcher`.
+  RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest generation,
               StatusFile& launcher);
 
   const Machines& machines() const { return options_.machines; }

@@ -1,0 +1,56 @@
+// A machine's name may have several addresses, of which only some lead to it.
+#include <dlfcn.h>
+#include <gmock/gmock.h>
+#include <netdb.h>
+
+#include <atomic>
+
+#include "transport/pair.hpp"
+#include "transport/resolver.hpp"
+
+namespace spikemux::test {
+namespace {
+
+constexpr const char* name = "two-addresses.test";
+std::atomic<int> lookups = 0;
+
+TEST(Names, EveryAddressIsTriedForDatagramsAndLinks) {
+  Pair pair(2);
+  pair.start(1);
+  pair.start(0, [](TcpOptions& options) { options.endpoints[1].host = name; });
+  ASSERT_TRUE(pair.serve([&] {
+    pair.ends[0]->send_datagram(1, pattern(10, 0));
+    return !pair.boxes[1].messages[0].empty();
+  }));
+  EXPECT_EQ(pair.links(1), 0);
+  EXPECT_TRUE(pair.passes(0));
+}
+
+TEST(Names, AreLookedUpAgainForDatagramsOnceTheyAreOld) {
+  const int before = lookups;
+  {
+    Resolver resolver;
+    const TimePoint began = Clock::now();
+    while (resolver.find_all({name, 1}, began).empty()) std::this_thread::yield();
+    EXPECT_EQ(resolver.find_all({name, 1}, began + 5s).size(), 2);
+    EXPECT_EQ(lookups, before + 1);
+    resolver.find_all({name, 1}, began + 1min);
+  }
+  for (const TimePoint end = Clock::now() + patience; lookups == before + 1 && Clock::now() < end;)
+    std::this_thread::yield();
+  EXPECT_EQ(lookups, before + 2);
+}
+
+}  // namespace
+}  // namespace spikemux::test
+
+/// Stands in for the system's resolver. Of the name's two addresses, the test listens only on the second.
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* req, addrinfo** pai) {
+  auto* ask_system = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (std::string_view(name) != spikemux::test::name || (req->ai_flags & AI_NUMERICHOST) != 0) {
+    return ask_system(name, service, req, pai);
+  }
+  ++spikemux::test::lookups;
+  const int error = ask_system("127.0.0.2", service, req, pai);
+  return error != 0 ? error : ask_system("127.0.0.1", service, req, &(*pai)->ai_next);
+}
