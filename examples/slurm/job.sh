@@ -10,10 +10,13 @@
 # SLURM_MPI_TYPE set to another plugin of `srun --mpi=list` if your MPI needs one. For TCP set it to `none`, and
 # name the fast network with --interface.
 #
+# Where a core has two hardware threads, Slurm counts each as a CPU. --threads-per-core=1 makes it count whole cores.
+#
 #SBATCH --job-name=spikemux
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=1
 #SBATCH --cpus-per-task=48
+#SBATCH --threads-per-core=1
 #SBATCH --time=12:00:00
 #SBATCH --signal=USR1@300
 #SBATCH --requeue
@@ -30,7 +33,8 @@ saved_step() {
 
 saved_before=$(saved_step)
 # Some versions of srun do not inherit the cores per task. Slurm restarts no rank, so a dead one ends the step.
-srun --mpi="$plugin" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" --kill-on-bad-exit \
+srun --mpi="$plugin" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
+  --threads-per-core="${SLURM_THREADS_PER_CORE:-1}" --kill-on-bad-exit \
   spikemux run "$model" --out "$folder" --resume "$@"
 status=$?
 

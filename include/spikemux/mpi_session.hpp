@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <mutex>
+#include <string>
 
 #include "spikemux/transport.hpp"
 
@@ -20,6 +21,8 @@ class MpiSession {
 
   Rank rank() const { return rank_; }
   Rank size() const { return size_; }
+  /// mpi_network_warning() as it was at the start.
+  const std::string& network_warning() const { return network_warning_; }
   /// Collective: every process's value, by rank.
   std::vector<std::uint64_t> gather(std::uint64_t own) const;
   /// Collective: make_mpi_transport for all processes of the job.
@@ -31,6 +34,7 @@ class MpiSession {
  private:
   Rank rank_ = 0;
   Rank size_ = 0;
+  std::string network_warning_;
   std::shared_ptr<std::mutex> calls_ = std::make_shared<std::mutex>();
 };
 

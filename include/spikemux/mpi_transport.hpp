@@ -5,6 +5,7 @@
 
 #include <memory>
 #include <mutex>
+#include <string>
 
 #include "spikemux/transport.hpp"
 
@@ -13,6 +14,11 @@ namespace spikemux {
 /// What to ask MPI_Init_thread for: MPI_THREAD_SERIALIZED, or MPI_THREAD_MULTIPLE from Open MPI before 4.1.7
 /// and 5.0.4, where the lower level is not safe with UCX.
 int mpi_thread_level();
+
+/// After MPI_Init_thread: a sentence for the user if the thread level has cost MPI its fast network, or else
+/// nothing. At MPI_THREAD_MULTIPLE, Open MPI drops a UCX that was built without threads, and up to 4.1.6 says
+/// nothing of it.
+std::string mpi_network_warning();
 
 /// Collective. Ranks are those of `communicator`, which is duplicated, so the host's messages never mix
 /// with the library's. Throws Fault when an MPI call fails, here or later.

@@ -10,6 +10,12 @@ if(TARGET spikemux::mpi)
   list(APPEND environment SPIKEMUX_MPIEXEC=${MPIEXEC_EXECUTABLE})
 endif()
 
+# A sanitizer's library must be the first that a program loads.
+if(NOT SPIKEMUX_SANITIZE)
+  add_subdirectory(mocks)
+  list(APPEND environment SPIKEMUX_MOCKS=${CMAKE_CURRENT_BINARY_DIR}/mocks)
+endif()
+
 # One test for each test function, so that ctest can run them side by side. Their cost starts them before the short tests.
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})

@@ -11,6 +11,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("SPIKEMUX", str(ROOT / "build/bin/spikemux"))
 SANITIZED = bool(os.environ.get("SPIKEMUX_SANITIZE"))
+MOCKS = Path(os.environ.get("SPIKEMUX_MOCKS", ROOT / "build/tests/cli/mocks"))
 MODEL = Path(__file__).with_name("plastic.toml")
 INTERVAL_STEPS = 3
 

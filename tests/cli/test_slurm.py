@@ -1,15 +1,19 @@
 """Tasks with the variables that Slurm gives them, on "nodes" that are all this machine."""
 
 import ctypes
+import fcntl
 import os
 import pty
+import signal
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
-from lab import MODEL, Command, Lab, until
+from lab import ENDLESS, MOCKS, MODEL, PROGRAM, ROOT, SANITIZED, Command, Lab, send, until
 
 IN_OPEN, IN_CLOSE = 0x20, 0x18  # inotify merges two opens of a file unless it also reports the close between
+needs_preloading = pytest.mark.skipif(SANITIZED, reason="a sanitizer's library must be loaded first")
 RUN = ("run", MODEL, "--out", "run", "--audit", "--threads", 1, "--duration", 50)
 
 
@@ -79,3 +83,41 @@ def test_locks_that_stay_on_their_node_are_named(lab: Lab) -> None:
     assert [run.end() for run in runs] == [0, 0]
     assert not (lab.path / "run/lock-probe").exists()
     lab.check()
+
+
+@needs_preloading
+def test_a_late_task_on_nfs_leaves_the_copy_of_the_model_alone(lab: Lab) -> None:
+    (lab.path / "run").mkdir()
+    with (lab.path / "run/lock").open("w") as door:
+        fcntl.lockf(door, fcntl.LOCK_EX)
+        late = start_task(lab, 1, 2, *RUN, LD_PRELOAD=MOCKS / "libnfs.so")
+        files = Path(f"/proc/{late.pid}/fd")
+        until(lambda: any(os.path.realpath(file).endswith("run/lock") for file in files.iterdir()))
+        send([late.pid], signal.SIGSTOP)  # It has found no run, and waits to enter.
+        until(lambda: Path(f"/proc/{late.pid}/stat").read_text().rpartition(") ")[2].startswith("T"))
+    first = start_task(lab, 0, 2, *RUN)
+    until((lab.path / "run/run.json").exists)
+    copy = lab.enter_context((lab.path / "run/model/model.toml").open())
+    send([late.pid], signal.SIGCONT)
+    assert [first.end(), late.end()] == [0, 0]
+    assert os.fstat(copy.fileno()).st_nlink == 1
+    lab.check()
+
+
+@needs_preloading
+def test_an_openmp_runtime_in_the_program_takes_no_cores_away(lab: Lab) -> None:
+    binding = {"LD_PRELOAD": "libgomp.so.1", "OMP_PROC_BIND": "true", "OMP_PLACES": "threads"}
+    run = lab.start("run", MODEL, "--out", "run", *ENDLESS, "--threads", 1, env=os.environ | binding)
+    (rank,) = run.when_running()["pids"]
+    for thread in Path(f"/proc/{rank}/task").iterdir():
+        assert os.sched_getaffinity(int(thread.name)) == os.sched_getaffinity(0)
+
+
+def test_the_job_script_asks_for_whole_cores(lab: Lab) -> None:
+    script = ROOT / "examples/slurm/job.sh"
+    assert "\n#SBATCH --threads-per-core=1\n" in script.read_text()
+    (lab.path / "srun").write_text('#!/bin/sh\necho "$@"\n')
+    (lab.path / "srun").chmod(0o755)
+    job = {"PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}", "SLURM_CPUS_PER_TASK": "48"}
+    said = subprocess.check_output(["bash", script, "model", "run"], cwd=lab.path, env=job, text=True)
+    assert "--cpus-per-task=48 --threads-per-core=1" in said

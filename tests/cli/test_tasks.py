@@ -2,10 +2,12 @@
 
 import fcntl
 import os
+import re
 import signal
+import subprocess
 
 import pytest
-from lab import ENDLESS, MODEL, PROGRAM, SANITIZED, is_gone, send, until
+from lab import ENDLESS, MOCKS, MODEL, PROGRAM, SANITIZED, is_gone, send, until
 
 MPIEXEC = os.environ.get("SPIKEMUX_MPIEXEC")
 needs_mpi = pytest.mark.skipif(
@@ -53,6 +55,24 @@ def test_under_mpirun(lab, ranks, transport):
     assert lab.report()["transport"] == name and words in run.log.splitlines()[0]
     lab.check()
     lab.finish()
+
+
+@needs_mpi
+@pytest.mark.parametrize("thread_level", [1, 2])
+def test_a_ucx_without_threads_is_named(lab, thread_level):
+    version = subprocess.run([MPIEXEC, "--version"], capture_output=True, text=True).stdout
+    if not re.search(r"\(Open(RTE| MPI)\) (4\.1\.[0-6]|5\.0\.[0-3])\b", version):
+        pytest.skip("this MPI is not asked for MPI_THREAD_MULTIPLE")
+    mock = ("env", f"LD_PRELOAD={MOCKS}/libucs.so.0", f"MOCK_UCX_THREAD_LEVEL={thread_level}")
+    no_real_ucx = {"OMPI_MCA_pml": "ob1", "OMPI_MCA_osc": "sm"}
+    words = ("run", MODEL, "--out", "run", "--duration", 3)
+    run = lab.start(*words, through=(MPIEXEC, "-n", 2, *mock), env=os.environ | OPEN_MPI | no_real_ucx)
+    assert run.end() == 0
+    assert (
+        run.log.count("since UCX was built without threads")
+        == run.log.count("--enable-mt")
+        == 2 - thread_level
+    )
 
 
 @needs_mpi

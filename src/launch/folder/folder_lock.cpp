@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "launch/system/file_locks.hpp"
+#include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -69,6 +70,7 @@ void FolderLock::exclusively(const std::function<void()>& change) {
   }
   const auto leave = [](const Descriptor* file) { unlock(*file, door); };
   const std::unique_ptr<const Descriptor, decltype(leave)> inside(&file_, leave);
+  forget_missing_names(folder_);
   change();
 }
 

@@ -17,7 +17,7 @@ class FolderLock {
   FolderLock(const Path& folder, Digest command, Rank member,
              const std::function<void(bool alone)>& on_entry);
 
-  /// Runs `change` while no other member enters or changes the folder.
+  /// Runs `change` while no other member enters or changes the folder. It sees all that they did before.
   void exclusively(const std::function<void()>& change);
   /// Meaningful inside exclusively().
   bool alone() const;

@@ -55,7 +55,7 @@ std::string await_file(const Path& file, const std::string& awaited, Duration ti
       throw Fault(fmt::format("waited {} for {}, which all ranks must share", time_text(waited), awaited));
     if (next_complaint.due(waited)) say("waiting for " + awaited);
     if (signals.wait(pause)) throw Interrupted("before the run started");
-    make_system_disk()->list(file.parent_path());  // makes NFS forget that the name was missing
+    forget_missing_names(file.parent_path());
   }
 }
 

@@ -28,6 +28,7 @@ Session::Session(Request request, Group group, bool reference)
   job_.folder = request_.folder;
   if (job_.folder.empty()) throw InputError("the run's folder needs a name");
   request_.options = normalised(request_.options);
+  for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
   if (request_.origin) open_origin();
   new_run_ = request_.model_file && !(request_.resume_if_started && has_manifest(job_.folder));
   new_run_ ? check_new_run() : check_resumption();

@@ -25,6 +25,7 @@ struct Mpi {
   Mpi() { throw InputError("--transport mpi: this spikemux was built without MPI"); }
   Rank rank() const { return 0; }
   Rank size() const { return 0; }
+  std::string network_warning() const { return {}; }
   std::unique_ptr<Transport> make_transport() const { return nullptr; }
   std::vector<Digest> gather(Digest /*own*/) const { return {}; }
   void abort(int /*exit_status*/) const {}
@@ -75,6 +76,7 @@ class StartedRank {
     if (task_.rank == 0)
       say(fmt::format("{} rank{}, over {}", task_.size, task_.size == 1 ? "" : "s",
                       describe_transport(address)));
+    if (task_.rank == 0 && mpi_ && !mpi_->network_warning().empty()) say(mpi_->network_warning());
     if (!mpi_) {
       rendezvous_.emplace(request_.folder, task_, address, own_binding(), session_->timeout());
       bindings_ = rendezvous_->bindings();

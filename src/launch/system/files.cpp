@@ -1,5 +1,6 @@
 #include "launch/system/files.hpp"
 
+#include <dirent.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -32,6 +33,12 @@ void replace_file(const Path& file, std::string_view text) {
     throw;
   }
   disk->sync_folder(file.parent_path());
+}
+
+// NFS asks the server whenever a folder is opened, and drops the names that it knows if the folder has
+// changed.
+void forget_missing_names(const Path& folder) {
+  if (DIR* opened = opendir(folder.empty() ? "." : folder.c_str())) closedir(opened);
 }
 
 std::string shell_word(const Path& path) {

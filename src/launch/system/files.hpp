@@ -15,6 +15,10 @@ std::optional<std::string> read_file(const Path& file);
 /// Readers, and a machine that loses power, see the old text or the new. Several processes may do it at once.
 void replace_file(const Path& file, std::string_view text);
 
+/// Makes this machine see what others have added to `folder`. NFS otherwise remembers for up to a minute that
+/// a name was missing.
+void forget_missing_names(const Path& folder);
+
 /// For a message: the path as a shell needs it.
 std::string shell_word(const Path& path);
 

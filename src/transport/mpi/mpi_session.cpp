@@ -20,6 +20,7 @@ MpiSession::MpiSession() {
   check_mpi(MPI_Comm_size(MPI_COMM_WORLD, &size), "MPI_Comm_size");
   rank_ = rank;
   size_ = size;
+  network_warning_ = mpi_network_warning();
 }
 
 MpiSession::~MpiSession() {

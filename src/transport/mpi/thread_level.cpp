@@ -1,6 +1,6 @@
 #include "transport/mpi/thread_level.hpp"
 
-#include <dlfcn.h>
+#include <fmt/format.h>
 
 #include <array>
 #include <cstdio>
@@ -8,6 +8,7 @@
 
 #include "spikemux/mpi_transport.hpp"
 #include "transport/mpi/communicator_handle.hpp"
+#include "transport/mpi/ucx.hpp"
 
 namespace spikemux {
 namespace {
@@ -19,11 +20,10 @@ std::string library_version() {
   return text.data();
 }
 
-/// Open MPI unloads the components that it has not chosen.
-bool is_ucx_loaded() {
-  void* library = dlopen("libucp.so.0", RTLD_LAZY | RTLD_NOLOAD);
-  if (library != nullptr) dlclose(library);
-  return library != nullptr || dlsym(RTLD_DEFAULT, "ucp_worker_create") != nullptr;
+int provided_thread_level() {
+  int level = MPI_THREAD_SINGLE;
+  check_mpi(MPI_Query_thread(&level), "MPI_Query_thread");
+  return level;
 }
 
 }  // namespace
@@ -46,9 +46,22 @@ int mpi_thread_level() {
   return hides_threads_from_ucx(library_version()) ? MPI_THREAD_MULTIPLE : MPI_THREAD_SERIALIZED;
 }
 
+std::string mpi_network_warning() {
+  if (provided_thread_level() != MPI_THREAD_MULTIPLE || !library_version().starts_with("Open MPI")) return {};
+  const UcxBuild build = tried_ucx_build();
+  if (build == UcxBuild::not_tried || build == UcxBuild::with_threads) return {};
+  return fmt::format(
+      "{}, Open MPI does not use it at MPI_THREAD_MULTIPLE, and may have fallen back to a slower network "
+      "such as TCP; "
+      "use a UCX that was configured with --enable-mt, or Open MPI 4.1.7, 5.0.4 or later, where "
+      "MPI_THREAD_SERIALIZED is enough",
+      build == UcxBuild::without_threads
+          ? "since UCX was built without threads"
+          : "if UCX was built without threads (see ENABLE_MT in `ucx_info -b`)");
+}
+
 void check_thread_level() {
-  int level = MPI_THREAD_SINGLE;
-  check_mpi(MPI_Query_thread(&level), "MPI_Query_thread");
+  const int level = provided_thread_level();
   if (level < MPI_THREAD_SERIALIZED) {
     throw UsageError("the MPI transport needs MPI_Init_thread to provide MPI_THREAD_SERIALIZED or more");
   }
