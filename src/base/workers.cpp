@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/spin.hpp"
+#include "spikemux/core_set.hpp"
 #include "spikemux/errors.hpp"
 #include "spikemux/prefetch.hpp"
 
@@ -99,9 +100,14 @@ class ThreadPool final : public Workers {
   explicit ThreadPool(Worker size) : done_(size) {
     errors_.resize(size);
     busy_.reserve(size);
+    const CoreSet cores = CoreSet::for_new_threads();
     try {
-      for (Worker worker = 1; worker < size; ++worker)
-        threads_.emplace_back([this, worker] { serve(worker); });
+      for (Worker worker = 1; worker < size; ++worker) {
+        threads_.emplace_back([this, worker, cores] {
+          cores.bind_this_thread();
+          serve(worker);
+        });
+      }
     } catch (const std::system_error& error) {
       start_.advance();  // without a job, so those that did start end
       throw Error(fmt::format("cannot start worker {} of {}: {}", threads_.size() + 1, size, error.what()));

@@ -1,1 +1,1 @@
-spikemux_add_test(base spikemux::base)
+spikemux_add_test(base spikemux::base ${CMAKE_DL_LIBS})
