@@ -19,13 +19,13 @@ Table = dict[str, Any]
 ROWS_PER_WRITE = 1 << 16
 
 
-def normal(mean: float, std: float, **keys: float) -> Table:
-    """Further keys: min, max and scale."""
+def normal(mean: float, std: float, **keys: float | str) -> Table:
+    """Further keys: min, max, outside and scale."""
     return {"distribution": "normal", "mean": mean, "std": std, **keys}
 
 
-def lognormal(mean: float, std: float, **keys: float) -> Table:
-    """`mean` and `std` are the logarithm's. Further keys: min, max and scale."""
+def lognormal(mean: float, std: float, **keys: float | str) -> Table:
+    """`mean` and `std` are the logarithm's. Further keys: min, max, outside and scale."""
     return {"distribution": "lognormal", "mean": mean, "std": std, **keys}
 
 

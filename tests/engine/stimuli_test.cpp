@@ -73,6 +73,22 @@ TEST(Stimuli, AChangingRateHoldsFromItsStepOn) {
                                   Pair(21, DoubleNear(2000, 200)), Pair(22, DoubleNear(2000, 200))));
 }
 
+TEST(Stimuli, ArraysGiveEachTargetItsWeightAndDelay) {
+  for (const auto& [name, keys] : {std::pair{"spike_generator", "spike_times = [1, 2]"},
+                                   std::pair{"dc_generator", "amplitude = 1\nstart = 1\nstop = 2"}}) {
+    const auto onto = [model = name, common = std::string(keys)](const std::string& targets) {
+      return stimulus(model, "n", common + "\n" + targets) + "\n";
+    };
+    const std::string singly = onto("neurons = [290]\nweight = 2\ndelay = 0.5") +
+                               onto("neurons = [3]\nweight = 0.5\ndelay = 0.1") +
+                               onto("neurons = [7]\nweight = 3\ndelay = 1.2");
+    const std::string together = onto("neurons = [290, 3, 7]\nweight = [2, 0.5, 3]\ndelay = [0.5, 0.1, 1.2]");
+    const std::vector<Spike> expected = record_of(detectors(300) + singly, 5);
+    EXPECT_FALSE(expected.empty());
+    EXPECT_EQ(record_of(detectors(300) + together, 5), expected);
+  }
+}
+
 TEST(Stimuli, ChosenNeuronsGetWhatTheyWouldGetAmongAll) {
   const std::string synapses = "\nweight = " + uniform(1, 3) + "\ndelay = " + uniform(0.1, 2) + "\n";
   const std::pair<const char*, const char*> stimuli[] = {

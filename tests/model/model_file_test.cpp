@@ -62,6 +62,29 @@ TEST(ModelFile, TheIntervalIsTheSmallestAllowedDelay) {
   EXPECT_EQ(model_with("", {.duration_ms = 3, .assignments = {"simulation.step_ms=0.3"}}).interval_steps, 4U);
 }
 
+TEST(ModelFile, AProjectionTakesAnyConsecutiveIds) {
+  const auto between = [](const std::string& source, const std::string& target) {
+    return model_with(
+        fmt::format("[[projection]]\nrule = 'all_to_all'\nsource = {}\ntarget = {}", source, target));
+  };
+  EXPECT_EQ(between("{ first = 1, last = 10 }", "{ first = 11, last = 15 }").digest,
+            between("'E'", "'P'").digest);
+  const Projection across = between("{ first = 9, last = 12 }", "{ first = 2, last = 2 }").projections[0];
+  EXPECT_THAT(
+      (std::vector{across.sources.first, across.sources.size, across.targets.first, across.targets.size}),
+      ElementsAre(8, 4, 1, 1));
+}
+
+TEST(ModelFile, ClippingIsAnotherModelThanRedrawing) {
+  const auto with = [](const std::string& keys) {
+    return model_with(
+        projection("delay = { distribution = 'normal', mean = 1, std = 1, min = 0.5" + keys + " }"));
+  };
+  EXPECT_EQ(with(", outside = 'redraw'").digest, with("").digest);
+  EXPECT_NE(with(", outside = 'clip'").digest, with("").digest);
+  EXPECT_EQ(with(", outside = 'clip'").interval_steps, 5U);
+}
+
 TEST(ModelFile, KeepsRepeatedAndLateSpikeTimes) {
   const Model model = model_with(
       "[[stimulus]]\nmodel = 'spike_generator'\ntarget = 'P'\nspike_times = [0.3, 0.3, 50.1004, 200]\nstop = "
@@ -147,6 +170,17 @@ TEST(ModelFile, RefusesEachMistakeWithItsLineAndCause) {
       {"[[projection]]\nrule = 'from_file'\nfile = 'none.csv'", "13: cannot read the edge file none.csv"},
       {projection("synapse_type = 'static'"), "15: unknown synapse type 'static'"},
       {projection("receptor_type = 1"), "15: NEST's 'receptor_type' is not supported"},
+      {"[[projection]]\nrule = 'all_to_all'\nsource = { first = 3, last = 16 }",
+       "13: last must be a whole number from 3 to 15"},
+      {"[[projection]]\nrule = 'all_to_all'\nsource = 'E'\ntarget = { first = 1, last = 11 }",
+       "14: the targets must have one neuron model"},
+      {"[[projection]]\nrule = 'fixed_indegree'\nsource = { first = 4, last = 6 }\ntarget = 'E'\nindegree = "
+       "3\nallow_autapses = false\nallow_multapses = false",
+       "15: indegree must be at most 2"},
+      {spikes + "weight = [1, 2]", "14: weight has 2 values, but the stimulus has 10 targets"},
+      {spikes + "neurons = 2\ndelay = [1, 0]", "15: a delay of 0"},
+      {projection("weight = { distribution = 'normal', mean = 0, std = 1, outside = 'cut' }"),
+       "unknown value of outside 'cut'"},
       {projection("weight = 1e39"), "15: a weight of 1e+39 does not fit"},
       {projection("weight = -1e46"), "15: a weight of -1e+46 does not fit"},
       {projection("weight = { distribution = 'lognormal', mean = 88, std = 9 }"), "does not fit in float32"},

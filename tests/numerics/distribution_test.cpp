@@ -43,6 +43,15 @@ TEST(Distribution, DrawsAgainOutsideMinAndMax) {
       [](double x) { return (normal_cdf(x) - normal_cdf(0.5)) / (normal_cdf(2) - normal_cdf(0.5)); });
 }
 
+TEST(Distribution, ClipsTheSameDrawsToMinAndMax) {
+  std::vector<double> expected = sample({.kind = Kind::normal, .mean = 1, .std = 2}, 1000);
+  for (double& value : expected) value = -3 * std::clamp(value, 0.25, 2.0);
+  const Distribution clipped = {
+      .kind = Kind::normal, .mean = 1, .std = 2, .min = 0.25, .max = 2, .scale = -3, .clips = true};
+  for_every_vector_target([&] { EXPECT_EQ(sample(clipped, 1000), expected); });
+  EXPECT_EQ(small_magnitude_of(clipped), 0.75);
+}
+
 TEST(Distribution, ScalesALognormalAfterCuttingIt) {
   const Distribution cut = {
       .kind = Kind::lognormal, .mean = 1, .std = 0.5, .max = std::exp(1.5), .scale = -1};

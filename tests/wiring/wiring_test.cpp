@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <set>
 #include <thread>
 
 #include "numerics/every_target.hpp"
@@ -64,6 +65,23 @@ TEST(Wiring, DoesNotDependOnTheVectorWidth) {
   const Model model = assorted_model();
   const Incoming widest = draw_all(model);
   for_every_vector_target([&] { EXPECT_EQ(draw_all(model), widest); });
+}
+
+TEST(Wiring, RangesThatOverlapInPartKeepTheirBoundsAndHaveNoAutapses) {
+  for (const Rule rule : {Rule::fixed_indegree, Rule::fixed_total_number, Rule::all_to_all}) {
+    // All pairs that there are: targets 0 to 4 have 10 sources, and 5 to 9 have 9.
+    Projection projection = projection_of(rule, {5, 10}, {0, 10}, rule == Rule::fixed_indegree ? 9 : 95);
+    projection.allow_autapses = false;
+    projection.allow_multapses = false;
+    const Incoming incoming = draw_all(model_of(15, {projection}));
+    for (SourceId target = 0; target < 10; ++target) {
+      const std::vector<SourceId> sources = sources_of(incoming[target]);
+      EXPECT_EQ(std::set(sources.begin(), sources.end()).size(),
+                rule == Rule::fixed_indegree || target >= 5 ? 9U : 10U);
+      EXPECT_THAT(sources,
+                  testing::Each(testing::AllOf(testing::Ge(5U), testing::Lt(15U), testing::Ne(target))));
+    }
+  }
 }
 
 TEST(Wiring, DependsOnTheSeedAndTheProjection) {

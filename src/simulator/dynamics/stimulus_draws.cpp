@@ -6,15 +6,30 @@
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+/// Gives the stimulus's own targets their listed values, if there are any.
+void take_listed(const Stimulus& stimulus, std::span<const double> listed, std::span<const SourceId> neurons,
+                 std::span<double> values) {
+  if (listed.empty()) return;
+  for (std::size_t i = 0; i < neurons.size(); ++i) {
+    if (stimulus.targets.contains(neurons[i])) values[i] = listed[stimulus.targets.position_of(neurons[i])];
+  }
+}
+
+}  // namespace
 
 StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
                                    std::span<const SourceId> targets)
     : weights(targets.size(), 1), delays(targets.size()) {
   if (targets.empty()) return;
-  if (!population_of(model, targets.front()).model->counts_spikes)
+  if (!population_of(model, targets.front()).model->counts_spikes) {
     draw(stimulus.weight, {model.seed, Purpose::stimulus_weight, stimulus.stream}, targets, weights);
+    take_listed(stimulus, stimulus.listed_weights, targets, weights);
+  }
   std::vector<double> delays_ms(targets.size());
   draw(stimulus.delay_ms, {model.seed, Purpose::stimulus_delay, stimulus.stream}, targets, delays_ms);
+  take_listed(stimulus, stimulus.listed_delays_ms, targets, delays_ms);
   for (std::size_t i = 0; i < targets.size(); ++i) {
     if (!stimulus.targets.contains(targets[i])) weights[i] = 0;
     delays[i] =

@@ -32,6 +32,12 @@ struct NeuronRange {
   bool contains(SourceId neuron) const { return neuron - first < size; }
 };
 
+/// How many neurons lie in both.
+inline std::uint32_t overlap(NeuronRange a, NeuronRange b) {
+  const SourceId first = std::max(a.first, b.first);
+  return std::max(first, std::min(a.first + a.size, b.first + b.size)) - first;
+}
+
 /// Some neurons of one population.
 struct NeuronSet {
   NeuronRange range;                  ///< The smallest that holds them.
@@ -39,6 +45,11 @@ struct NeuronSet {
 
   bool contains(SourceId neuron) const {
     return range.contains(neuron) && (listed.empty() || std::ranges::binary_search(listed, neuron));
+  }
+  std::size_t size() const { return listed.empty() ? range.size : listed.size(); }
+  /// How many members are below `member`.
+  std::size_t position_of(SourceId member) const {
+    return listed.empty() ? member - range.first : std::ranges::lower_bound(listed, member) - listed.begin();
   }
 };
 
@@ -108,6 +119,9 @@ struct Stimulus {
   Stream stream = 0;
   Distribution weight = Distribution::constant(1);
   Distribution delay_ms;
+  /// One for each target, by ascending id. If not empty, they count and the distribution only spans them.
+  std::vector<double> listed_weights;
+  std::vector<double> listed_delays_ms;
   std::string origin;
 };
 

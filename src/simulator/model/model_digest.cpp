@@ -48,7 +48,10 @@ class Digester {
   }
 
   void add(const NeuronRange& range) { (*this)(range.first, range.size); }
-  void add(const Distribution& d) { (*this)(d.kind, d.mean, d.std, d.min, d.max, d.scale); }
+  void add(const Distribution& d) {
+    (*this)(d.kind, d.mean, d.std, d.min, d.max, d.scale);
+    if (d.clips) add(std::string_view("clip"));
+  }
   void add(const SynapseTypeSpec& type) {
     constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.
     add(type.model.index());
@@ -79,6 +82,8 @@ class Digester {
       if (name != rate.name && name != spike_times.name) (*this)(name, values);
     }
     if (!s.targets.listed.empty()) (*this)(std::string_view("neurons"), s.targets.listed);
+    if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
+    if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);
   }
   void add(const Recorder& r) { (*this)(r.id, r.neurons, r.interval, r.start, r.stop); }
 

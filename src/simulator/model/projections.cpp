@@ -55,13 +55,40 @@ bool read_permission(const Table& table, std::string_view key, Rule rule) {
   return false;
 }
 
+/// A population's name, or a table with the `first` and the `last` id of any consecutive neurons.
+NeuronRange read_neurons(const Field& field, const ModelDraft& draft) {
+  if (!field.node().is_table()) return draft.neurons_of(field);
+  const Table ids = field.table();
+  ids.allow_only({"first", "last"});
+  const std::uint64_t first = ids.get("first").whole_number(1, draft.model.neurons());
+  const std::uint64_t last = ids.get("last").whole_number(first, draft.model.neurons());
+  return {static_cast<SourceId>(first - 1), static_cast<std::uint32_t>(last - first + 1)};
+}
+
+/// The positions of their populations. These have one model, so a weight has one precision for all targets.
+std::vector<std::size_t> target_populations(const Field& field, const Model& model, NeuronRange targets) {
+  const std::size_t first = find_population(model.populations, targets.first);
+  const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
+  std::vector<std::size_t> positions;
+  for (std::size_t position = first; position <= last; ++position) {
+    if (model.populations[position].model != model.populations[first].model) {
+      field.refuse(fmt::format("the targets must have one neuron model, but have {} and {}",
+                               model.populations[first].model->name,
+                               model.populations[position].model->name));
+    }
+    positions.push_back(position);
+  }
+  return positions;
+}
+
 /// `indegree` or `N`, which is spread over so many `targets`.
 std::uint64_t read_count(const Field& field, const Projection& projection, std::uint64_t targets,
                          std::uint64_t limit) {
   const std::uint64_t count = field.whole_number(0, limit);
-  const bool loses_itself =
-      !projection.allow_autapses && projection.sources.first == projection.targets.first;
-  const std::uint64_t distinct = (projection.sources.size - (loses_itself ? 1 : 0)) * targets;
+  const std::uint64_t autapses =
+      projection.allow_autapses ? 0 : overlap(projection.sources, projection.targets);
+  const bool loses_itself = autapses > 0;
+  const std::uint64_t distinct = projection.sources.size * targets - std::min(autapses, targets);
   if (count > 0 && distinct == 0) field.must_be("0 for a single neuron without autapses");
   if (count > distinct && !projection.allow_multapses) {
     field.must_be(
@@ -87,13 +114,14 @@ void read_rule_parameters(const Table& table, Projection& projection) {
 
 void read_drawn(const Table& table, const ModelDraft& draft, Projection& projection) {
   const double step_ms = draft.model.step_ms;
-  projection.sources = draft.neurons_of(table.get("source"));
-  projection.targets = draft.neurons_of(table.get("target"));
+  projection.sources = read_neurons(table.get("source"), draft);
+  projection.targets = read_neurons(table.get("target"), draft);
   read_rule_parameters(table, projection);
   if (const auto weight = table.find("weight")) projection.weight = read_weight(*weight);
-  if (projection.weight.kind == Distribution::Kind::constant) {
-    note_given_weight(draft.model, draft.populations.position_of(table.get("target")), projection.weight.mean,
-                      projection);
+  for (const std::size_t population :
+       target_populations(table.get("target"), draft.model, projection.targets)) {
+    if (projection.weight.kind == Distribution::Kind::constant)
+      note_given_weight(draft.model, population, projection.weight.mean, projection);
   }
   if (const auto delay = table.find("delay")) {
     projection.delay_ms = read_delay(*delay, step_ms);

@@ -89,6 +89,42 @@ const StimulusModel* read_model(const Table& table) {
   return chosen;
 }
 
+/// Reads a weight or delay. An array, which follows the order of `neurons`, goes into `listed`.
+template <class Read>
+Distribution read_for_targets(const Field& field, const std::optional<Field>& neurons,
+                              const NeuronSet& targets, std::vector<double>& listed, Read read) {
+  if (!field.node().is_array()) return read(field);
+  const std::vector<Field> elements = field.elements();
+  if (elements.size() != targets.size()) {
+    field.refuse(fmt::format("{} has {} values, but the stimulus has {} targets", field.key(),
+                             elements.size(), targets.size()));
+  }
+  if (elements.empty()) return Distribution::constant(1);
+  const std::vector<Field> ids =
+      neurons && neurons->node().is_array() ? neurons->elements() : std::vector<Field>();
+  listed.resize(elements.size());
+  for (std::size_t i = 0; i < elements.size(); ++i) {
+    if (!elements[i].node().is_number()) elements[i].must_be("a number, as it stands in an array");
+    const std::size_t position =
+        ids.empty() ? i : targets.position_of(ids[i].whole_number(1, max_sources) - 1);
+    listed[position] = read(elements[i]).mean;
+  }
+  const auto [least, most] = std::ranges::minmax(listed);
+  return {.kind = Distribution::Kind::uniform, .min = least, .max = most};
+}
+
+void read_synapses(const Table& table, Stimulus& stimulus, double step_ms) {
+  const auto neurons = table.find("neurons");
+  if (const auto weight = table.find("weight"))
+    stimulus.weight =
+        read_for_targets(*weight, neurons, stimulus.targets, stimulus.listed_weights, read_weight);
+  stimulus.delay_ms = Distribution::constant(step_ms);
+  if (const auto delay = table.find("delay")) {
+    stimulus.delay_ms = read_for_targets(*delay, neurons, stimulus.targets, stimulus.listed_delays_ms,
+                                         [&](const Field& field) { return read_delay(field, step_ms); });
+  }
+}
+
 Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   const double step_ms = draft.model.step_ms;
   Stimulus stimulus;
@@ -97,9 +133,7 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
   stimulus.targets = read_neuron_set(table.find("neurons"), population);
   read_parameters(table, stimulus, step_ms);
-  if (const auto weight = table.find("weight")) stimulus.weight = read_weight(*weight);
-  const auto delay = table.find("delay");
-  stimulus.delay_ms = delay ? read_delay(*delay, step_ms) : Distribution::constant(step_ms);
+  read_synapses(table, stimulus, step_ms);
   std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
 
   stimulus.signal = stimulus.model->signal(stimulus.settings);

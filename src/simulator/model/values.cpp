@@ -16,6 +16,8 @@ using Kind = Distribution::Kind;
 constexpr Named<Kind> kinds[] = {
     {"normal", Kind::normal}, {"lognormal", Kind::lognormal}, {"uniform", Kind::uniform}};
 
+constexpr Named<bool> clipping[] = {{"redraw", false}, {"clip", true}};
+
 /// Bounds that keep less would cost more than 10,000 draws a value.
 constexpr double least_kept_share = 1e-4;
 
@@ -28,6 +30,7 @@ double unbounded_share_below(const Distribution& d, double value) {
 }
 
 double kept_share(const Distribution& d) {
+  if (d.clips) return 1;
   return unbounded_share_below(d, std::nextafter(d.max, infinity)) - unbounded_share_below(d, d.min);
 }
 
@@ -43,7 +46,7 @@ void read_bounds(const Table& table, Distribution& d) {
 }
 
 Distribution read_distribution_table(const Table& table) {
-  table.allow_only({"distribution", "mean", "std", "min", "max", "scale"});
+  table.allow_only({"distribution", "mean", "std", "min", "max", "outside", "scale"});
   Distribution d{.kind = table.get("distribution").choice("distribution", kinds)};
   if (d.kind == Kind::uniform) {
     table.allow_only({"distribution", "min", "max", "scale"}, "key of a uniform distribution");
@@ -53,6 +56,7 @@ Distribution read_distribution_table(const Table& table) {
     if (d.std < 0) table.get("std").must_be("at least 0");
   }
   read_bounds(table, d);
+  if (const auto outside = table.find("outside")) d.clips = outside->choice("value of outside", clipping);
   if (const auto scale = table.find("scale")) d.scale = scale->number();
   return d;
 }
@@ -63,8 +67,8 @@ double share_below(const Distribution& d, double value) {
   const ValueRange range = range_of(d);
   if (value <= range.low) return 0;
   if (value > range.high) return 1;
-  const double share =
-      (unbounded_share_below(d, value / d.scale) - unbounded_share_below(d, d.min)) / kept_share(d);
+  const double redrawn_below = d.clips ? 0 : unbounded_share_below(d, d.min);
+  const double share = (unbounded_share_below(d, value / d.scale) - redrawn_below) / kept_share(d);
   return d.scale > 0 ? share : 1 - share;
 }
 

@@ -136,7 +136,12 @@ std::size_t try_words(const Distribution& distribution, std::size_t size, const 
       for (std::size_t i = 0; i < size; i += hn::Lanes(dd))
         hn::Store(exp(dd, hn::Load(dd, &values[i])), dd, &values[i]);
     }
-    misses = list_outside(distribution.min, distribution.max, size, values, missed);
+    if (distribution.clips) {
+      for (std::size_t i = 0; i < size; ++i)
+        values[i] = std::clamp(values[i], distribution.min, distribution.max);
+    } else {
+      misses = list_outside(distribution.min, distribution.max, size, values, missed);
+    }
   }
   if (const double scale = distribution.scale; scale != 1) {
     for (std::size_t i = 0; i < size; ++i) values[i] *= scale;

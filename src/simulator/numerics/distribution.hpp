@@ -31,7 +31,7 @@ struct ValueRange {
 /// No draw lies outside it.
 ValueRange range_of(const Distribution& distribution);
 
-/// A magnitude that 99.9% of the draws reach. 0 only if all draws are.
+/// A magnitude that 99.9% of the draws reach, but for those that are clipped to 0. 0 only if all draws are.
 double small_magnitude_of(const Distribution& distribution);
 
 }  // namespace spikemux::sim

@@ -63,7 +63,11 @@ double small_magnitude_of(const Distribution& distribution) {
       bits = std::bit_cast<std::uint64_t>(candidate);
     }
   }
-  return std::bit_cast<double>(bits) * std::abs(distribution.scale);
+  auto small = std::bit_cast<double>(bits);
+  for (const double end : {range.low, range.high}) {  // Any share of the draws may be clipped to an end.
+    if (distribution.clips && end != 0) small = std::min(small, std::abs(end));
+  }
+  return small * std::abs(distribution.scale);
 }
 
 }  // namespace spikemux::sim

@@ -7,7 +7,7 @@ namespace spikemux::sim {
 
 inline constexpr double infinity = std::numeric_limits<double>::infinity();
 
-/// A draw outside min ... max is drawn again, and then multiplied by `scale`.
+/// A draw outside min ... max is drawn again or clipped, and then multiplied by `scale`.
 struct Distribution {
   enum class Kind { constant, uniform, normal, lognormal };
   Kind kind = Kind::constant;
@@ -16,6 +16,7 @@ struct Distribution {
   double min = -infinity;
   double max = infinity;
   double scale = 1;
+  bool clips = false;  ///< A draw outside becomes the nearer bound.
 
   static Distribution constant(double value) { return {.mean = value}; }
 };

@@ -1,8 +1,6 @@
 // A target's pool is the sources that a rule may connect to it. A rank counts from 0 within a pool.
 #pragma once
 
-#include <algorithm>
-
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
@@ -14,11 +12,8 @@ inline std::uint32_t pool_size(const Projection& projection, SourceId target) {
 
 /// The sum of the targets' pool sizes.
 inline std::uint64_t pairs_onto(const Projection& projection, NeuronRange targets) {
-  const NeuronRange sources = projection.sources;
-  const std::uint64_t pairs = std::uint64_t{sources.size} * targets.size;
-  const SourceId first = std::max(sources.first, targets.first);
-  const SourceId end = std::min(sources.first + sources.size, targets.first + targets.size);
-  return projection.allow_autapses || end <= first ? pairs : pairs - (end - first);
+  const std::uint64_t pairs = std::uint64_t{projection.sources.size} * targets.size;
+  return projection.allow_autapses ? pairs : pairs - overlap(projection.sources, targets);
 }
 
 /// For one_to_one.
