@@ -11,6 +11,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import cache
 from io import BufferedReader
 from pathlib import Path
 from typing import IO, Any
@@ -68,6 +69,7 @@ def call(*arguments: PathLike) -> str:
     return result.stdout
 
 
+@cache
 def known_models() -> dict[str, dict[str, Any]]:
     """What the program can simulate, by kind and name."""
     return dict(json.loads(call("models")))

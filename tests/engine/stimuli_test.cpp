@@ -76,8 +76,8 @@ TEST(Stimuli, AChangingRateHoldsFromItsStepOn) {
 TEST(Stimuli, ArraysGiveEachTargetItsWeightAndDelay) {
   for (const auto& [name, keys] : {std::pair{"spike_generator", "spike_times = [1, 2]"},
                                    std::pair{"dc_generator", "amplitude = 1\nstart = 1\nstop = 2"}}) {
-    const auto onto = [model = name, common = std::string(keys)](const std::string& targets) {
-      return stimulus(model, "n", common + "\n" + targets) + "\n";
+    const auto onto = [model = name, common = std::string(keys) + "\n"](const std::string& targets) {
+      return stimulus(model, "n", common + targets).append("\n");
     };
     const std::string singly = onto("neurons = [290]\nweight = 2\ndelay = 0.5") +
                                onto("neurons = [3]\nweight = 0.5\ndelay = 0.1") +

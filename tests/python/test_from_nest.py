@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 import spikemux
+from spikemux.nest_rules.nodes import node_rules
+from spikemux.nest_rules.synapses import synapse_rules
 
 nest = pytest.importorskip("nest")
 
@@ -215,6 +217,47 @@ def test_all_that_cannot_be_expressed_is_named():
     ]:
         assert name in str(refusal.value)
     assert "receptor_type" in str(refusal.value)
+
+
+def test_every_value_of_a_plain_node_or_synapse_has_a_rule_with_its_default():
+    for name, rules in node_rules().items():
+        status = nest.Create(name).get()
+        assert list(rules.obstacles(status)) == [], name
+        for key in rules.defaults().keys() - {"V_min", "file_extension", "precision"}:
+            assert np.array_equal(status[key], rules.defaults()[key]), (name, key)
+    for name in synapse_rules().keys() & nest.synapse_models:
+        assert list(synapse_rules()[name].values.obstacles(nest.GetDefaults(name))) == [], name
+
+
+def test_a_value_without_a_rule_is_refused(monkeypatch):
+    monkeypatch.delitem(node_rules()["iaf_psc_exp"].harmless, "rho")
+    nest.Create("iaf_psc_exp")
+    with pytest.raises(spikemux.UnsupportedError, match="rho of iaf_psc_exp"):
+        spikemux.from_nest()
+
+
+@pytest.mark.parametrize("window", [{"start": np.inf}, {"start": 1e300}, {"stop": 1e300}, {"stop": 1e12}])
+def test_extreme_windows_and_resets_give_the_spikes_that_nest_gives(window, tmp_path):
+    params = {"I_e": 1e6, "tau_m": [0.01, 10.0], "V_reset": [-np.finfo(float).max, -70.0], "C_m": [1.0, 5e5]}
+    neurons, recorder = nest.Create("iaf_psc_exp", 2, params), nest.Create("spike_recorder")
+    nest.Connect(nest.Create("dc_generator", params={"amplitude": 1e6, **window}), neurons)
+    nest.Connect(neurons, recorder)
+    model = spikemux.from_nest(duration_ms=40)
+    expected = nest_spikes(recorder, 40)
+    assert [node for _, node in expected].count(1) > 1
+    assert own_spikes(model, tmp_path / "run") == expected
+
+
+def test_one_waveform_with_many_weights_is_one_stimulus(tmp_path):
+    neurons, recorder = nest.Create("iaf_psc_exp", 50), nest.Create("spike_recorder")
+    times = np.arange(1, 100) * 1.0
+    waveform = {"amplitude_times": times, "amplitude_values": 500 + 200 * np.sin(times / 20)}
+    synapses = {"weight": nest.random.uniform(0.5, 1.5), "delay": nest.random.uniform(0.1, 3)}
+    nest.Connect(nest.Create("step_current_generator", params=waveform), neurons[3::2], syn_spec=synapses)
+    nest.Connect(neurons, recorder)
+    model = spikemux.from_nest(duration_ms=100)
+    assert len(model.document["stimulus"]) == 1
+    assert own_spikes(model, tmp_path / "run") == nest_spikes(recorder, 100) != []
 
 
 def test_recorders_can_be_left_out_but_not_the_past():

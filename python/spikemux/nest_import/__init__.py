@@ -1,6 +1,6 @@
 """Turns the network in a live PyNEST kernel into a model."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Mapping
 from itertools import groupby
 from typing import Any
@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from ..errors import InputError, UnsupportedError
 from ..model import Model, Table
+from ..nest_rules.sections import stimulus_targets, synapse_type_names
 from ..program import PathLike
 from ..runs import plan
 from .connections import Connections, read_connections
@@ -78,7 +79,7 @@ def _has_simulated(nest: Any) -> bool:
     return bool(nest.biological_time > 0 or nest.GetKernelStatus("time_simulate") > 0)
 
 
-def _add_populations(model: Model, nodes: Nodes, connections: Connections, names: dict[int, str]) -> None:
+def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, names: dict[int, str]) -> None:
     """A population records its first neurons, so one without a name ends where recording begins or ends."""
 
     def is_recorded(node: int) -> bool:
@@ -90,6 +91,7 @@ def _add_populations(model: Model, nodes: Nodes, connections: Connections, names
 
     groups = [(key, list(members)) for key, members in groupby(nodes.neurons, traits)]
     uses = Counter(key[0] for key, _ in groups)
+    drives = np.concatenate([np.empty((0, 4)), *connections.drives])
     first_id = 1
     for (label, neuron_model, _), members in groups:
         name = label if uses[label] == 1 else f"{label} {members[0]}-{members[-1]}"
@@ -97,23 +99,13 @@ def _add_populations(model: Model, nodes: Nodes, connections: Connections, names
         recorded = max((nth for nth, node in enumerate(members, 1) if is_recorded(node)), default=0)
         record = {0: False, len(members): True}.get(recorded, recorded)
         model.add_population(name, len(members), neuron_model, record=record, params=params)
-        for (generator, weight, delay, _), ids in _targets_by_drive(connections, members, first_id).items():
-            neurons = None if len(ids) == len(members) else ids
-            keys = nodes.generators[generator]
-            model.add_stimulus(target=name, neurons=neurons, weight=weight, delay=delay, **keys)
+        onto = drives[(drives[:, 1] >= members[0]) & (drives[:, 1] <= members[-1])]
+        for generator in np.unique(onto[:, 0]):
+            _, targets, weights, delays = onto[onto[:, 0] == generator].T
+            ids = np.searchsorted(model.nest_ids, targets) + 1
+            for keys in stimulus_targets(ids, weights, delays, first_id, len(members)):
+                model.add_stimulus(target=name, **keys, **nodes.generators[int(generator)])
         first_id += len(members)
-
-
-def _targets_by_drive(
-    connections: Connections, members: list[int], first_id: int
-) -> dict[tuple[int, float, float, int], list[int]]:
-    """The model's ids, by generator, weight, delay, and how many such connections the neuron had before."""
-    targets = defaultdict(list)
-    for neuron, node in enumerate(members, first_id):
-        for drive, count in Counter(connections.drives.get(node, [])).items():
-            for repeat in range(count):
-                targets[*drive, repeat].append(neuron)
-    return dict(sorted(targets.items()))
 
 
 def _merged(neurons: list[Table]) -> Table:
@@ -137,17 +129,12 @@ def _add_multimeters(model: NestModel, nodes: Nodes, connections: Connections) -
         for place in np.unique(places):
             target = populations[place]["name"]
             own_name = name if places[0] == places[-1] else f"{name} {target}"
-            model.add_recorder(
-                model="multimeter", target=target, neurons=ids[places == place], **keys | {"name": own_name}
-            )
+            model.add_recorder(target=target, neurons=ids[places == place], **keys | {"name": own_name})
 
 
 def _add_synapses(model: NestModel, connections: Connections) -> None:
-    uses = Counter(kind.name for kind in connections.edges)
-    seen: Counter[str] = Counter()
-    for kind, parts in connections.edges.items():
-        seen[kind.name] += 1
-        name = kind.name if uses[kind.name] == 1 else f"{kind.name} {seen[kind.name]}"
+    names = synapse_type_names([kind.name for kind in connections.edges])
+    for name, (kind, parts) in zip(names, connections.edges.items(), strict=True):
         if name != "static_synapse":
             model.add_synapse_type(name, kind.model, params=dict(kind.params) or None)
         source, target, weight, delay = np.concatenate(parts).T

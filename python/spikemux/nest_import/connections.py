@@ -1,27 +1,34 @@
 """Reads NEST's connections."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
+from itertools import product
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Table
-from ..program import known_models
+from ..nest_rules.synapses import (
+    MOST_PARAMETER_SETS,
+    SynapseRules,
+    connection_obstacle,
+    parameter_sets,
+    synapse_rules,
+)
 from .nodes import Nodes
 from .refusals import Refusals
 
 CONNECTIONS_PER_QUERY = 200_000
-MOST_KINDS = 4096
 
 Columns = dict[str, NDArray[np.float64]]
+Rows = NDArray[np.float64]  # Source, target, weight and delay.
 
 
 @dataclass(frozen=True)
 class SynapseKind:
-    """NEST lets each connection have its own parameters; here each set of them is a synapse type."""
+    """The connections of one NEST model that have the same parameters. They become a synapse type."""
 
     name: str
     model: str
@@ -32,10 +39,8 @@ class SynapseKind:
 class Connections:
     """With NEST's ids."""
 
-    # Blocks of rows: source, target, weight, delay.
-    edges: dict[SynapseKind, list[NDArray[np.float64]]] = field(default_factory=lambda: defaultdict(list))
-    # For each neuron: generator, weight, delay.
-    drives: dict[int, list[tuple[int, float, float]]] = field(default_factory=lambda: defaultdict(list))
+    edges: dict[SynapseKind, list[Rows]] = field(default_factory=lambda: defaultdict(list))
+    drives: list[Rows] = field(default_factory=list)  # From generators.
     recorded: set[int] = field(default_factory=set)
     # For each multimeter, its neurons.
     sampled: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
@@ -43,39 +48,31 @@ class Connections:
 
 def read_connections(nest: Any, nodes: Nodes, refusals: Refusals) -> Connections:
     connections = Connections()
-    known = known_models()["synapses"]
-    model_of = _variants(known)
-    variants = {
-        _fingerprint(nest.GetDefaults(name)): name for name in model_of if name in nest.synapse_models
+    originals = {
+        _fingerprint(nest.GetDefaults(name)): rules
+        for name, rules in synapse_rules().items()
+        if name in nest.synapse_models
     }
     for name in nest.synapse_models:
         defaults = nest.GetDefaults(name)
-        variant = variants.get(_fingerprint(defaults))
+        rules = originals.get(_fingerprint(defaults))
         unread = defaults["num_connections"]
         for count, values in _query(nest, name, unread):
             # cont_delay_synapse_hpc has the fingerprint of static_synapse_hom_w, but weights of its own.
-            if variant is None or ("weight" in values and "_hom_w" in variant):
+            if rules is None or ("weight" in values and "weight" in rules.common):
                 refusals.add(f"the synapse model {name}")
                 break
-            model = model_of[variant]
-            parameters = list(known[model]["parameters"])
+            _check_values(name, rules, defaults, values, refusals)
             values = {"receptor": 0, **defaults, **values}  # What all connections share is in the defaults.
-            keys = ["source", "target", "weight", "delay", "receptor", *parameters]
+            keys = ["source", "target", "weight", "delay", "receptor", *rules.parameters]
             columns = {key: np.broadcast_to(np.asarray(values[key], float), count) for key in keys}
             columns["delay"] = columns["delay"].round(3)
-            _add_devices(connections, columns, nodes, refusals)
-            _add_edges(connections, name, model, parameters, columns, nodes, refusals)
+            _add(connections, name, rules, columns, nodes, refusals)
             unread -= count
         else:
             if unread != 0:
                 refusals.add(f"{unread} connections of {name}, which NEST does not list")
     return connections
-
-
-def _variants(models: Iterable[str]) -> dict[str, str]:
-    """The model of each of NEST's variants, which differ only in how NEST stores them."""
-    plain = {name: name for name in models} | {"static_synapse_hom_w": "static_synapse"}
-    return {name + suffix: model for name, model in plain.items() for suffix in ("", "_hpc", "_lbl")}
 
 
 def _fingerprint(defaults: Table) -> tuple[frozenset[str], int | None]:
@@ -96,49 +93,44 @@ def _query(nest: Any, name: str, total: int) -> Iterator[tuple[int, Table]]:
             yield len(found), found.get()
 
 
-def _add_devices(connections: Connections, columns: Columns, nodes: Nodes, refusals: Refusals) -> None:
-    source, target = columns["source"].astype(int), columns["target"].astype(int)
-    for row in np.flatnonzero(np.isin(target, nodes.spike_recorders)):
-        if source[row] in nodes.generators:
-            refusals.add_recording("the recording of a generator's own spikes", source[row])
-        else:
-            connections.recorded.add(int(source[row]))
-    for row in np.flatnonzero(np.isin(source, list(nodes.multimeters))):
-        if target[row] in nodes.generators:
-            refusals.add_recording("a multimeter on a generator", source[row])
-        else:
-            connections.sampled[int(source[row])].add(int(target[row]))
-    for row in np.flatnonzero(np.isin(source, list(nodes.generators)) & np.isin(target, list(nodes.neurons))):
-        drive = (int(source[row]), float(columns["weight"][row]), float(columns["delay"][row]))
-        connections.drives[int(target[row])].append(drive)
+def _check_values(name: str, rules: SynapseRules, defaults: Table, values: Table, refusals: Refusals) -> None:
+    for key in rules.values.obstacles(defaults | values):
+        if key == "weight_recorder":
+            refusals.add_recording(f"the weight_recorder of {name}")
+        elif key not in ("receptor", "receptor_type"):  # They count only onto a neuron: see _add().
+            refusals.add(f"{key} of {name}")
 
 
-def _add_edges(
+def _add(
     connections: Connections,
     name: str,
-    model: str,
-    parameters: list[str],
+    rules: SynapseRules,
     columns: Columns,
     nodes: Nodes,
     refusals: Refusals,
 ) -> None:
-    neurons = list(nodes.neurons)
-    onto_neuron = np.isin(columns["target"], neurons)
-    carries_spikes = onto_neuron & np.isin(columns["source"], neurons + list(nodes.generators))
-    for row in np.flatnonzero(carries_spikes & (columns["receptor"] != 0))[:1]:
-        refusals.add("a receptor_type other than 0", int(columns["target"][row]))
-    kept = onto_neuron & np.isin(columns["source"], neurons)
-    if not kept.any():
-        return
-    edges = np.column_stack([columns[key][kept] for key in ("source", "target", "weight", "delay")])
-    if not parameters:
-        connections.edges[SynapseKind(name, model, ())].append(edges)
-        return
-    values = np.column_stack([columns[key][kept] for key in parameters])
-    sets, set_of_edge = np.unique(values, axis=0, return_inverse=True)
-    if len(sets) > MOST_KINDS or len(connections.edges) > MOST_KINDS:
-        refusals.add(f"more than {MOST_KINDS} different sets of parameters among the connections of {name}")
-        return
-    for number, numbers in enumerate(sets.tolist()):
-        kind = SynapseKind(name, model, tuple(zip(parameters, numbers, strict=True)))
-        connections.edges[kind].append(edges[set_of_edge.ravel() == number])
+    """A connection with a node of no role is left out, since that node is refused or ignored already."""
+    for (source_role, sources), (target_role, targets) in product(nodes.by_role().items(), repeat=2):
+        chosen = np.isin(columns["source"], sources) & np.isin(columns["target"], targets)
+        if not chosen.any():
+            continue
+        rows = np.column_stack([columns[key][chosen] for key in ("source", "target", "weight", "delay")])
+        observes = source_role == "multimeter" or target_role == "spike_recorder"
+        refuse = refusals.add_recording if observes else refusals.add
+        if obstacle := connection_obstacle(source_role, target_role, rules.model):
+            refuse(obstacle, int(rows[0, 0]))
+        elif target_role == "spike_recorder":
+            connections.recorded.update(rows[:, 0].astype(int).tolist())
+        elif source_role == "multimeter":
+            for multimeter, neuron in rows[:, :2].astype(int).tolist():
+                connections.sampled[multimeter].add(neuron)
+        elif (receptors := columns["receptor"][chosen]).any():
+            refuse("a receptor_type other than 0", int(rows[receptors != 0][0, 1]))
+        elif source_role == "generator":
+            connections.drives.append(rows)
+        else:
+            for params, members in parameter_sets({key: columns[key][chosen] for key in rules.parameters}):
+                connections.edges[SynapseKind(name, rules.model, params)].append(rows[members])
+                if len(connections.edges) > MOST_PARAMETER_SETS:
+                    refuse(f"more than {MOST_PARAMETER_SETS} different sets of parameters among the synapses")
+                    break

@@ -1,28 +1,14 @@
 """Reads NEST's neurons and devices."""
 
-import math
-import sys
 from dataclasses import dataclass, field
 from functools import cache
 from typing import Any
 
-import numpy as np
-
+from ..errors import UnsupportedError
 from ..model import Table
-from ..program import known_models
+from ..nest_rules.nodes import node_rules
+from ..nest_rules.sections import multimeter_keys, neuron_params, stimulus_keys, window
 from .refusals import Refusals
-
-# Each changes what a node does unless it is zero, false or empty.
-SWITCHES = [
-    "frozen",
-    "delta",
-    "ignore_and_spike",
-    "synaptic_elements",
-    "precise_times",
-    "spike_weights",
-    "std_mod",
-]
-UNLIMITED = sys.float_info.max  # How NEST spells infinity.
 
 
 @dataclass(frozen=True)
@@ -41,67 +27,43 @@ class Nodes:
     multimeters: dict[int, Table] = field(default_factory=dict)
     spike_recorders: list[int] = field(default_factory=list)
 
+    def by_role(self) -> dict[str, list[int]]:
+        return {
+            "neuron": list(self.neurons),
+            "generator": list(self.generators),
+            "multimeter": list(self.multimeters),
+            "spike_recorder": self.spike_recorders,
+        }
+
 
 def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
     nodes = Nodes()
-    known = known_models()
-    neuron_models, stimulus_models = known["neurons"], known["stimuli"]
     original_of = cache(lambda name: str(nest.GetDefaults(name)["type_id"]))
     for node in range(1, nest.network_size + 1):
         status = nest.NodeCollection([node]).get()
         model = original_of(status["model"])
-        if model in neuron_models:
-            keys = neuron_models[model]["parameters"]  # NEST's status lacks the synaptic currents.
-            params = {key: _with_infinity(status[key]) for key in keys if key in status}
-            nodes.neurons[node] = Neuron(status["model"], model, params)
-        elif model in stimulus_models:
-            nodes.generators[node] = _stimulus(model, stimulus_models[model]["parameters"], status)
-        elif model == "spike_recorder":
-            nodes.spike_recorders.append(node)
-            if status["origin"] + status["start"] > 0 or status["stop"] < UNLIMITED:
-                refusals.add_recording("a spike_recorder's start or stop", node)
-        elif model in ("multimeter", "voltmeter"):
-            if status["offset"] != 0:
-                refusals.add_recording(f"the offset of a {model}", node)
-            nodes.multimeters[node] = _multimeter(status["label"] or f"{model} {node}", status)
-        elif status["element_type"] == "recorder":
-            refusals.add_recording(f"the recorder {model}", node)
+        refuse = refusals.add_recording if status["element_type"] == "recorder" else refusals.add
+        if model not in node_rules():
+            refuse(f"the {status['element_type']} model {model}", node)
             continue
-        else:
-            refusals.add(f"the {status['element_type']} model {model}", node)
-            continue
-        for switch in SWITCHES:
-            if _is_set(status.get(switch)):
-                refusals.add(f"{switch} of {model}", node)
+        for key in node_rules()[model].obstacles(status):
+            refuse(f"{key} of {model}", node)
+        try:
+            _add_node(nodes, node, model, status)
+        except UnsupportedError as error:
+            refuse(str(error), node)
     return nodes
 
 
-def _is_set(value: Any) -> bool:
-    return len(value) > 0 if hasattr(value, "__len__") else bool(value)
-
-
-def _with_infinity(value: float) -> float:
-    return math.copysign(math.inf, value) if abs(value) >= UNLIMITED else value
-
-
-def _window(status: Table) -> Table:
-    """A model file has no `origin`. In NEST it moves the window and spike times, but no other times."""
-    return {
-        key: round(status["origin"] + status[key], 3) for key in ("start", "stop") if status[key] < UNLIMITED
-    }
-
-
-def _multimeter(name: str, status: Table) -> Table:
-    names = list(status["record_from"])
-    return {"name": name, "record_from": names, "interval": round(status["interval"], 3), **_window(status)}
-
-
-def _stimulus(model: str, parameters: list[str], status: Table) -> Table:
-    stimulus = {"model": model, **_window(status)}
-    for key in parameters:
-        stimulus[key] = np.atleast_1d(status[key]) if key.endswith(("_times", "_values")) else status[key]
-    if "spike_times" not in parameters:
-        return stimulus
-    times = np.round(status["origin"] + np.atleast_1d(status["spike_times"]), 3)
-    repeats = np.atleast_1d(status["spike_multiplicities"]).astype(int)
-    return {**stimulus, "spike_times": np.repeat(times, repeats) if len(repeats) else times}
+def _add_node(nodes: Nodes, node: int, model: str, status: Table) -> None:
+    role = node_rules()[model].role
+    if role == "neuron":
+        nodes.neurons[node] = Neuron(status["model"], model, neuron_params(model, status))
+    elif role == "generator":
+        nodes.generators[node] = stimulus_keys(model, status)
+    elif role == "multimeter":
+        nodes.multimeters[node] = {"name": status["label"] or f"{model} {node}", **multimeter_keys(status)}
+    else:
+        nodes.spike_recorders.append(node)
+        if window(status) != {"start": 0}:  # A run's record has no window.
+            raise UnsupportedError("a spike_recorder's start or stop")

@@ -11,7 +11,7 @@ class Refusals:
     def add(self, feature: str, node: int | None = None) -> None:
         self._first_node.setdefault(feature, node)
 
-    def add_recording(self, feature: str, node: int) -> None:
+    def add_recording(self, feature: str, node: int | None = None) -> None:
         if not self._ignore_recorders:
             self.add(f"{feature}, which ignore_recorders=True leaves out", node)
 

@@ -1,0 +1,97 @@
+"""The rules of NEST's neurons and devices."""
+
+import math
+import sys
+from functools import cache
+
+from ..model import Table
+from ..program import known_models
+from .values import ValueRules
+
+UNLIMITED = sys.float_info.max  # How NEST spells an infinite time.
+
+_REPORTED = frozenset(
+    [
+        "element_type",
+        "global_id",
+        "local",
+        "model",
+        "model_id",
+        "node_uses_wfr",
+        "recordables",
+        "thread",
+        "thread_local_id",
+        "vp",
+    ]
+)
+_NOT_IN_NEST = ("I_syn_ex", "I_syn_in")  # A model file can set these, but NEST only records them.
+
+# These serve synapse models, structural plasticity or switches that are themselves refused.
+_NEURON_HARMLESS = {
+    "tau_minus_triplet": 110.0,
+    "Ca": 0.0,
+    "tau_Ca": 10000.0,
+    "beta_Ca": 0.001,
+    "ignore_and_spike_offset": 1.0,
+    "ignore_and_spike_interval": 100.0,
+}
+_NEURON_FIXED = {"frozen": False, "ignore_and_spike": False, "synaptic_elements": {}}
+_NEURON_REPORTED = _REPORTED | {"t_spike", "post_trace", "archiver_length"}
+_OWN_HARMLESS = {"iaf_psc_exp": {"rho": 0.01}}  # It acts only if delta is above 0.
+_OWN_FIXED = {"iaf_psc_exp": {"delta": 0.0}, "parrot_neuron": {"flush_event_send_interval": math.inf}}
+
+_WINDOW = {"origin": 0.0, "start": 0.0, "stop": UNLIMITED}
+_OFF_GRID = {"allow_offgrid_times": False}  # It acts while times are set, and leaves them on the grid.
+_RECORDER_HARMLESS = {
+    "label": "",
+    "record_to": "memory",
+    "time_in_steps": False,
+    "file_extension": "dat",
+    "precision": 3,
+}
+
+
+def _neuron(model: str, parameters: Table) -> ValueRules:
+    carried = {
+        key: value if isinstance(value, bool) else -math.inf if value is None else float(value)
+        for key, value in parameters.items()
+        if key not in _NOT_IN_NEST
+    }
+    harmless = _NEURON_HARMLESS | _OWN_HARMLESS.get(model, {})
+    return ValueRules(
+        "neuron", carried, harmless, _NEURON_FIXED | _OWN_FIXED.get(model, {}), _NEURON_REPORTED
+    )
+
+
+def _generator(carried: Table, harmless: Table, fixed: Table) -> ValueRules:
+    fixed = {"frozen": False, "stimulus_source": "", **fixed}
+    reported = _REPORTED | {"y_0", "y_1"}  # The phase of a noise_generator's std_mod.
+    return ValueRules("generator", _WINDOW | carried, {"label": "", **harmless}, fixed, reported)
+
+
+def _recorder(role: str, carried: Table, fixed: Table) -> ValueRules:
+    reported = _REPORTED | {"events", "n_events", "filenames"}
+    return ValueRules(role, _WINDOW | carried, _RECORDER_HARMLESS, {"frozen": False, **fixed}, reported)
+
+
+@cache
+def node_rules() -> dict[str, ValueRules]:
+    """By the name of each model that spikemux has."""
+    neurons = {name: _neuron(name, model["parameters"]) for name, model in known_models()["neurons"].items()}
+    return neurons | {
+        "poisson_generator": _generator({"rate": 0.0}, {}, {}),
+        "inhomogeneous_poisson_generator": _generator({"rate_times": [], "rate_values": []}, _OFF_GRID, {}),
+        "spike_generator": _generator(
+            {"spike_times": [], "spike_multiplicities": []},
+            _OFF_GRID | {"shift_now_spikes": False},
+            {"precise_times": False, "spike_weights": []},
+        ),
+        "dc_generator": _generator({"amplitude": 0.0}, {}, {}),
+        "step_current_generator": _generator({"amplitude_times": [], "amplitude_values": []}, _OFF_GRID, {}),
+        "noise_generator": _generator(
+            {"mean": 0.0, "std": 0.0, "dt": 1.0}, {"frequency": 0.0, "phase": 0.0}, {"std_mod": 0.0}
+        ),
+        "spike_recorder": _recorder("spike_recorder", {}, {}),
+        "multimeter": _recorder("multimeter", {"interval": 1.0, "record_from": []}, {"offset": 0.0}),
+        "voltmeter": _recorder("multimeter", {"interval": 1.0, "record_from": ["V_m"]}, {"offset": 0.0}),
+    }

@@ -1,0 +1,104 @@
+"""Turns the values of NEST's nodes into the keys of a model file's sections."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import UnsupportedError
+from ..model import Table
+from .nodes import UNLIMITED, node_rules
+
+MOST_LISTED_SPIKES = 10_000_000
+
+
+def neuron_params(model: str, values: Mapping[str, Any]) -> Table:
+    params = {key: values[key] for key in node_rules()[model].carried}
+    if isinstance(params.get("V_min"), float) and params["V_min"] <= -UNLIMITED:
+        params["V_min"] = -math.inf
+    return params
+
+
+def window(values: Mapping[str, Any]) -> Table:
+    """A model file has no `origin`. In NEST it moves the window and spike times, but no other times."""
+    start, stop = (values["origin"] + values[key] for key in ("start", "stop"))
+    if start >= UNLIMITED:
+        return {"start": 0.0, "stop": 0.0}
+    return {"start": round(start, 3)} | ({} if stop >= UNLIMITED else {"stop": round(stop, 3)})
+
+
+def multimeter_keys(values: Mapping[str, Any]) -> Table:
+    names = np.atleast_1d(values["record_from"]).tolist()
+    return {
+        "model": "multimeter",
+        "record_from": names,
+        "interval": round(values["interval"], 3),
+        **window(values),
+    }
+
+
+def stimulus_keys(model: str, values: Mapping[str, Any]) -> Table:
+    keys = {
+        key: np.atleast_1d(values[key]) if isinstance(default, list) else values[key]
+        for key, default in node_rules()[model].carried.items()
+        if key not in ("origin", "start", "stop")
+    }
+    if model == "spike_generator":
+        times = np.round(values["origin"] + keys["spike_times"], 3)
+        keys = {"spike_times": _repeated(times, keys["spike_multiplicities"])}
+    return {"model": model, **keys, **window(values)}
+
+
+def _repeated(times: NDArray[Any], repeats: NDArray[Any]) -> NDArray[Any]:
+    if len(repeats) == 0:
+        return times
+    if len(repeats) != len(times) or repeats.min() < 0 or repeats.sum(dtype=float) > MOST_LISTED_SPIKES:
+        raise UnsupportedError(
+            f"spike_multiplicities that are negative, do not match the times, or pass {MOST_LISTED_SPIKES:,}"
+        )
+    return np.repeat(times, repeats.astype(int))
+
+
+def chosen_neurons(ids: NDArray[Any], first_id: int, size: int) -> Any:
+    """The key `neurons` for distinct, ascending ids in the population of `size` that begins at `first_id`."""
+    if len(ids) == size:
+        return None
+    return len(ids) if ids[-1] - first_id + 1 == len(ids) else ids
+
+
+def stimulus_targets(ids: NDArray[Any], weight: Any, delay: Any, first_id: int, size: int) -> Iterator[Table]:
+    """The keys for one generator's connections onto a population.
+
+    `weight` and `delay` are arrays beside `ids`, or values for all. A stimulus reaches a neuron once, so a
+    neuron's second connection goes into a second stimulus.
+    """
+    left: Any = slice(None) if (ids[1:] > ids[:-1]).all() else np.argsort(ids, kind="stable")
+    while len(targets := ids[left]) > 0:
+        is_first = np.concatenate([[True], targets[1:] != targets[:-1]])
+        taken = left if is_first.all() else left[is_first]
+        values = {"weight": _merged(weight, taken), "delay": _merged(delay, taken)}
+        yield {"neurons": chosen_neurons(ids[taken], first_id, size), **values}
+        left = slice(0) if is_first.all() else left[~is_first]
+
+
+def _merged(values: Any, taken: Any) -> Any:
+    return merged(values[taken]) if isinstance(values, np.ndarray) else values
+
+
+def merged(values: NDArray[Any]) -> Any:
+    """One number where all agree."""
+    return values[0].item() if (values == values[0]).all() else values
+
+
+def synapse_type_names(nest_names: Sequence[str]) -> list[str]:
+    """One for each set of parameters. Several sets of one NEST model are numbered."""
+    uses = Counter(nest_names)
+    seen: Counter[str] = Counter()
+    names = []
+    for name in nest_names:
+        seen[name] += 1
+        names.append(name if uses[name] == 1 else f"{name} {seen[name]}")
+    return names

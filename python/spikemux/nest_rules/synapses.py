@@ -1,0 +1,84 @@
+"""The rules of NEST's synapse models, and of what they may connect."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from functools import cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..program import known_models
+from .values import ValueRules
+
+MOST_PARAMETER_SETS = 4096
+
+_REPORTED = frozenset(
+    [
+        "source",
+        "target",
+        "port",
+        "target_thread",
+        "synapse_id",
+        "synapse_model",
+        "synapse_modelid",
+        "sizeof",
+        "num_connections",
+        "has_delay",
+        "requires_symmetric",
+        "min_delay",
+        "max_delay",
+        "element_type",
+    ]
+)
+_FIXED = {"receptor": 0, "receptor_type": 0, "rport": 0, "weight_recorder": ()}
+_COMMON = {"static_synapse_hom_w": ("weight",), "stdp_pl_synapse_hom": ("lambda", "alpha", "mu", "tau_plus")}
+
+
+@dataclass(frozen=True)
+class SynapseRules:
+    model: str  # In a model file.
+    parameters: tuple[str, ...]  # Of a synapse type.
+    common: tuple[str, ...]  # The values that all connections share, and so follow the model's defaults.
+    values: ValueRules
+
+
+@cache
+def synapse_rules() -> dict[str, SynapseRules]:
+    """By NEST's names. The variants with a suffix differ only in how NEST stores them."""
+    known = known_models()["synapses"]
+    rules = {}
+    for name, model in ({name: name for name in known} | {"static_synapse_hom_w": "static_synapse"}).items():
+        parameters = {key: float(value) for key, value in known[model]["parameters"].items()}
+        for suffix in ("", "_hpc", "_lbl"):
+            harmless = {"synapse_label": -1} if suffix == "_lbl" else {}
+            values = ValueRules(
+                "synapse", {"weight": 1.0, "delay": 1.0, **parameters}, harmless, _FIXED, _REPORTED
+            )
+            rules[name + suffix] = SynapseRules(model, tuple(parameters), _COMMON.get(name, ()), values)
+    return rules
+
+
+def connection_obstacle(source_role: str, target_role: str, model: str) -> str | None:
+    """Why a synapse of this model cannot lead from a node of one role to one of the other."""
+    if (source_role, target_role) == ("generator", "neuron") and model != "static_synapse":
+        return f"a {model} from a generator (put a parrot_neuron between them)"
+    if target_role == "neuron" and source_role != "spike_recorder":
+        return None
+    if (source_role, target_role) == ("neuron", "spike_recorder"):
+        return None
+    if (source_role, target_role) == ("generator", "spike_recorder"):
+        return "the recording of a generator's own spikes (put a parrot_neuron between them)"
+    return f"a connection from a {source_role} to a {target_role}"
+
+
+def parameter_sets(
+    columns: Mapping[str, NDArray[Any]],
+) -> Iterator[tuple[tuple[tuple[str, float], ...], NDArray[np.bool_] | slice]]:
+    """NEST lets each connection have its own parameters. Gives each distinct set, and its connections."""
+    if not columns:
+        yield (), slice(None)
+        return
+    sets, set_of_connection = np.unique(np.column_stack(list(columns.values())), axis=0, return_inverse=True)
+    for number, values in enumerate(sets.tolist()):
+        yield tuple(zip(columns, values, strict=True)), set_of_connection.ravel() == number
