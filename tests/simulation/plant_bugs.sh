@@ -8,7 +8,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 
-(cd "$here/../.." && cp -r CMakeLists.txt cmake include src "$copy")
+(cd "$here/../.." && cp -r CMakeLists.txt pyproject.toml cmake include src "$copy")
 mkdir "$copy/tests"
 cp -r "$here" "$copy/tests"
 cmake -S "$copy" -B "$copy/build" -DSPIKEMUX_TESTS=ON -DSPIKEMUX_MPI=OFF >/dev/null
