@@ -60,6 +60,7 @@ struct Liveness {
   bool are_only_slow = false;  ///< All of `waiting_for` answer, and no link is cut.
 };
 
+class StandIns;
 class Trace;
 
 /// For runs in which a machine can be replaced while its processes live: by machine, the number of the
@@ -75,6 +76,7 @@ struct CommunicatorOptions {
   Duration progress_timeout = std::chrono::hours(1);  ///< For one that answers but does not advance.
   Launchers launchers = {};                           ///< As this process's launcher knows them.
   Trace* trace = nullptr;                             ///< Optional: records the exchanges. See trace.hpp.
+  StandIns* stand_ins = nullptr;  ///< Only if they play all other processes. See stand_ins.hpp.
 };
 
 /// Spike frames only, with headers and relaying.

@@ -16,7 +16,10 @@ struct Arguments {
   std::string synapse_type;
   std::string recorder;
   sim::TraceFormat trace_format = sim::TraceFormat::csv;
-  double rate_hz = 5;
+  std::optional<double> rate_hz;
+  Path rates_from;
+  Rank rank = 0;
+  std::optional<Machine> machines;
   bool json = false;
 };
 
@@ -29,6 +32,7 @@ int weights(const Arguments& arguments);
 int plot(const Arguments& arguments);
 int status(const Arguments& arguments);
 int plan(const Arguments& arguments);
+int rehearse(const Arguments& arguments);
 int models(const Arguments& arguments);
 
 }  // namespace spikemux::cli

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <charconv>
+#include <cmath>
 
 #include "cli/commands.hpp"
 #include "launch/status/console.hpp"
@@ -52,6 +53,7 @@ class CommandLine {
     add_simulating_commands();
     add_reading_commands();
     add_plan();
+    add_rehearse();
     add_command("models", "List the models with their parameters and defaults, as JSON", models);
   }
 
@@ -153,8 +155,41 @@ class CommandLine {
         add_command("plan", "Predict memory and traffic, without building the network", plan);
     add_model(planning);
     add_options(planning, {"processes", "threads", "compression", "sharing", "shares", "workers"});
-    planning.add_option("--rate", arguments_.rate_hz, "Mean firing rate (default: 5)")->type_name("HZ");
+    add_machines(planning);
+    add_rate(planning, "Mean firing rate (default: 5)");
     planning.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_rehearse() {
+    CLI::App& rehearsing = add_command(
+        "rehearse", "Time one rank of a large run on this machine, with made-up spikes of the others",
+        rehearse);
+    add_model(rehearsing);
+    add_options(rehearsing, {"processes", "threads", "compression", "routing", "sharing", "shares", "workers",
+                             "duration"});
+    add_machines(rehearsing);
+    add_text(rehearsing, "--rank", "R", "The one to play (default: 0)",
+             [this](const std::string& text) { arguments_.rank = whole_number<Rank>("--rank", text); });
+    CLI::Option* rate =
+        add_rate(rehearsing, "The others' mean firing rate (default: that of the rank's own neurons)");
+    add_path(rehearsing, "--rates-from", "DIR", arguments_.rates_from,
+             "Take each population's rate from this run, which may be of a smaller copy of the model")
+        ->excludes(rate);
+    rehearsing.add_flag("--json", arguments_.json, "For programs");
+  }
+
+  void add_machines(CLI::App& app) {
+    add_text(
+        app, "--machines", "M", "How many like this one the processes share (default: one each)",
+        [this](const std::string& text) { arguments_.machines = whole_number<Machine>("--machines", text); });
+  }
+
+  CLI::Option* add_rate(CLI::App& app, const char* help) {
+    const auto take = [this](double rate_hz) {
+      if (!std::isfinite(rate_hz) || rate_hz < 0) throw InputError("--rate must be 0 Hz or more");
+      arguments_.rate_hz = rate_hz;
+    };
+    return app.add_option_function<double>("--rate", take, help)->type_name("HZ")->take_last();
   }
 
   CLI::App& add_command(const char* name, const char* help, Command command) {

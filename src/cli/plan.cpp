@@ -7,22 +7,26 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
-#include "launch/status/outcome.hpp"
-
+#include "launch/rehearsal/assumed_layout.hpp"
 #include "launch/status/console.hpp"
-#include "launch/system/cores.hpp"
-#include "launch/system/limits.hpp"
+#include "launch/status/outcome.hpp"
 
 namespace spikemux::cli {
 namespace {
 
-void print_json(const sim::Model& model, const sim::Plan& plan, double rate_hz) {
+void print_json(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
+                double rate_hz) {
   const auto whole = [](double value) { return std::llround(std::min(value, 9e18)); };
   const nlohmann::ordered_json json = {
       {"neurons", model.neurons()},
       {"synapses", whole(plan.synapses)},
       {"interval_steps", model.interval_steps},
       {"rate_hz", rate_hz},
+      {"layout",
+       {{"hosts", layout.machines.count()},
+        {"processes", layout.machines.processes()},
+        {"threads", layout.threads},
+        {"workers", layout.workers}}},
       {"memory_bytes",
        {{"synapses", whole(plan.synapse_bytes)},
         {"tables", whole(plan.table_bytes)},
@@ -37,11 +41,13 @@ void print_json(const sim::Model& model, const sim::Plan& plan, double rate_hz) 
   fmt::print("{}\n", json.dump(2));
 }
 
-void print_text(const sim::Model& model, const sim::Plan& plan, double rate_hz) {
+void print_text(const sim::Model& model, const launch::AssumedLayout& layout, const sim::Plan& plan,
+                double rate_hz) {
   const auto row = [](std::string_view name, double bytes) {
     fmt::print("  {:<24}{:>10}\n", name, launch::size_text(bytes));
   };
-  fmt::print("{} neurons, {:.4g} synapses\n\nThe largest process:\n", model.neurons(), plan.synapses);
+  fmt::print("{} neurons, {:.4g} synapses\n{}\n\nThe largest process:\n", model.neurons(), plan.synapses,
+             layout.text());
   row("synapses", plan.synapse_bytes);
   row("tables", plan.table_bytes);
   row("buffers", plan.buffer_bytes);
@@ -58,15 +64,13 @@ void print_text(const sim::Model& model, const sim::Plan& plan, double rate_hz) 
 
 int plan(const Arguments& arguments) {
   const launch::Request& request = arguments.request;
-  if (!std::isfinite(arguments.rate_hz) || arguments.rate_hz < 0)
-    throw InputError("--rate must be 0 Hz or more");
+  const double rate_hz = arguments.rate_hz.value_or(5);
   const launch::Settings settings =
       launch::settings_from(launch::changed({{"processes", "1"}}, request.options));
   const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
-  const Worker workers =
-      launch::workers_for(settings.engine.threads, launch::usable_core_count(), settings.workers);
-  const sim::Plan plan = sim::plan(model, settings.processes, workers, settings.engine, arguments.rate_hz);
-  (arguments.json ? print_json : print_text)(model, plan, arguments.rate_hz);
+  const launch::AssumedLayout layout(settings, arguments.machines);
+  const sim::Plan plan = sim::plan(model, settings.processes, layout.workers, settings.engine, rate_hz);
+  (arguments.json ? print_json : print_text)(model, layout, plan, rate_hz);
   return launch::exit_finished;
 }
 

@@ -112,7 +112,10 @@ def test_report(lab):
     assert "delivery_digest" not in report
     assert re.fullmatch("[0-9a-f]{16}", report["record_digest"])
     assert report["real_time_factor"] == pytest.approx(report["simulate_s"] / 0.2)
-    assert list(report["phase_s"]) == ["update", "exchange", "wait", "deliver", "checkpoint"]
+    phases = ["update", "exchange", "wait", "deliver", "checkpoint", "sample", "wait_for_workers", "other"]
+    for times in report["phase_s"], report["mean_phase_s"]:
+        assert list(times) == phases and min(times.values()) >= 0
+        assert sum(times.values()) == pytest.approx(report["simulate_s"])
     assert 0 < report["interval_ms"]["p50"] <= report["interval_ms"]["p99"] <= report["interval_ms"]["max"]
     assert 0 < report["entries_sent"] < lab.report("off")["entries_sent"]
     assert report["bytes_sent"] > report["messages_sent"] > 0

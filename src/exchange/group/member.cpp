@@ -28,14 +28,14 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       scheduler_(scheduler),
       options_(options),
       layout_(transport.machines()),
-      plan_(layout_.routed(transport.rank())),
+      plan_(options.stand_ins != nullptr ? Plan() : layout_.routed(transport.rank())),
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, scheduler, transport.machines(), options),
       verdict_spreader_(roster_),
       pump_(transport, scheduler, *this) {
   roster_.repeat_greetings();
-  if (layout_.size() > 1) pump_.start();
+  if (layout_.size() > 1 && options.stand_ins == nullptr) pump_.start();
 }
 
 Member::~Member() { pump_.stop(); }

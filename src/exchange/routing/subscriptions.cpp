@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "exchange/routing/stand_ins.hpp"
+
 namespace spikemux::routing {
 namespace {
 
@@ -160,6 +162,11 @@ Subscriptions subscribe(group::Member& member, const group::Plan& plan, const Pl
   }
   Subscriptions result{split_by_origin(wanted, placement, member.layout()), {}};
   result.filters.resize(plan.size());
+  if (StandIns* const stand_ins = member.options().stand_ins) {
+    stand_ins->impl().serve(plan, placement);
+    for (std::size_t i = 0; i < plan.size(); ++i) result.filters[i].resize(plan[i].sends.size());
+    return result;
+  }
   Negotiation negotiation(member, placement, result.wanted, whole_share);
   std::vector<std::vector<Digest>> asked(plan.size());
   std::vector<std::vector<Digest>> understood(plan.size());

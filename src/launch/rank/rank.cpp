@@ -73,9 +73,10 @@ class RankRun {
     if (!result.finished && !user_wants_stop()) return false;
     if (!result.finished) monitor_.keep_stopping();
     if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
-    Report report =
-        gather_report(communicator_, job_.model, job_.manifest.options,
-                      {*result_, *engine_, monitor_.interval_times(), workers_->size(), binding_.holds()});
+    Report report = gather_report(communicator_, job_.model, job_.manifest.options,
+                                  {*result_, engine_->stats(), engine_->build_time(), communicator_.traffic(),
+                                   monitor_.interval_times(), workers_->size(), binding_.holds()},
+                                  *engine_);
     report["transport"] = context_.transport.name();
     if (job_.settings.traced_intervals > 0) write_trace();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))

@@ -14,35 +14,51 @@ namespace {
 
 using Figures = std::map<std::string, std::uint64_t>;
 
-constexpr std::array phases{"update", "exchange", "wait", "deliver", "checkpoint"};
+constexpr std::array phases{"update", "exchange",         "wait", "deliver", "checkpoint",
+                            "sample", "wait_for_workers", "other"};
 
-Figures figures_of(const Measurements& own, Traffic traffic) {
-  const auto ns = [](Duration duration) { return static_cast<std::uint64_t>(duration.count()); };
-  const sim::EngineStats engine = own.engine.stats();
+std::uint64_t ns(Duration duration) { return static_cast<std::uint64_t>(duration.count()); }
+
+/// Shares `simulate` out. One worker can relay or wait while another computes, so the exchange gets only the
+/// time that computing leaves.
+void add_phases(Figures& figures, const Measurements& own) {
+  Duration left = own.result.simulate;
+  const auto book = [&](const char* phase, Duration time) {
+    figures[phase] = ns(std::min(time, left));
+    left -= std::min(time, left);
+  };
+  book("checkpoint", own.result.checkpoint);
+  book("update", own.engine.update);
+  book("deliver", own.engine.deliver);
+  book("sample", own.engine.sample);
+  book("wait_for_workers", own.engine.wait_for_workers);
+  book("exchange", own.engine.exchange.busy);
+  book("wait", own.engine.exchange.waiting);
+  book("other", left);
+}
+
+Figures figures_of(const Measurements& own) {
+  const sim::EngineStats& engine = own.engine;
   const ExchangeStats& exchange = engine.exchange;
-  return {
-      {"build", ns(own.engine.build_time())},
+  Figures figures{
+      {"build", ns(own.build)},
       {"start", ns(own.result.start)},
       {"simulate", ns(own.result.simulate)},
       {"final_save", ns(own.result.final_save)},
       {"longest_unsaved", ns(own.result.longest_unsaved)},
-      {"update", ns(engine.update)},
-      {"exchange", ns(exchange.busy)},
-      {"wait", ns(exchange.waiting)},
-      {"deliver", ns(engine.deliver)},
-      {"checkpoint", ns(own.result.checkpoint)},
       {"compute", ns(engine.update + engine.deliver)},
       {"p50", ns(own.interval_times.quantile(0.5))},
       {"p99", ns(own.interval_times.quantile(0.99))},
       {"max", ns(own.interval_times.max())},
       {"intervals", own.interval_times.count()},
       {"steps", own.result.last_step - own.result.first_step},
+      {"processes", 1},
       {"workers", own.workers},
       {"bound", own.bound ? 1 : 0},
       {"synapses", engine.synapses},
       {"entries", exchange.entries},
-      {"bytes", traffic.bytes_sent},
-      {"messages", traffic.messages_sent},
+      {"bytes", own.traffic.bytes_sent},
+      {"messages", own.traffic.messages_sent},
       {"synapse_bytes", engine.synapse_bytes},
       {"table_bytes", exchange.table_bytes},
       {"buffer_bytes", exchange.buffer_bytes},
@@ -54,6 +70,8 @@ Figures figures_of(const Measurements& own, Traffic traffic) {
       {"row_bytes", exchange.row_bytes},
       {"saved_bytes", exchange.saved_bytes},
   };
+  add_phases(figures, own);
+  return figures;
 }
 
 using Numbers = std::vector<std::uint64_t>;
@@ -62,6 +80,7 @@ using Numbers = std::vector<std::uint64_t>;
 struct Tally {
   Figures sum;
   Figures most;
+  Figures busiest;  ///< Of the process that computed longest.
   Numbers messages_by_host;
   Numbers compute_by_rank;
 
@@ -71,6 +90,7 @@ struct Tally {
     for (const auto& [name, value] : sum) {
       output.varint(value);
       output.varint(most.at(name));
+      output.varint(busiest.at(name));
     }
     for (const Numbers* numbers : {&messages_by_host, &compute_by_rank}) {
       for (const std::uint64_t number : *numbers) output.varint(number);
@@ -80,10 +100,13 @@ struct Tally {
 
   void add(ByteView other) {
     ByteReader input(other);
+    Figures rival;
     for (auto& [name, value] : sum) {
       value += input.varint();
       most.at(name) = std::max(most.at(name), input.varint());
+      rival[name] = input.varint();
     }
+    if (std::tie(rival.at("compute"), rival) > std::tie(busiest.at("compute"), busiest)) busiest = rival;
     for (Numbers* numbers : {&messages_by_host, &compute_by_rank}) {
       for (std::uint64_t& number : *numbers) number += input.varint();
     }
@@ -91,16 +114,15 @@ struct Tally {
 };
 
 /// Collective, and in one round, since all wait for it before they exit.
-Tally tally_of_all(Communicator& communicator, const Measurements& measurements) {
+Tally tally_of_all(Communicator& communicator, const Figures& figures, Duration compute_per_step) {
   const Machines& machines = communicator.machines();
-  const Figures figures = figures_of(measurements, communicator.traffic());
-  Tally own{figures, figures, Numbers(machines.count()), Numbers(communicator.size())};
+  Tally own{figures, figures, figures, Numbers(machines.count()), Numbers(communicator.size())};
   own.messages_by_host[machines.of(communicator.rank())] = figures.at("messages");
-  own.compute_by_rank[communicator.rank()] = measurements.engine.compute_per_step().count();
+  own.compute_by_rank[communicator.rank()] = compute_per_step.count();
 
-  Tally none{figures, {}, Numbers(machines.count()), Numbers(communicator.size())};
+  Tally none{figures, {}, {}, Numbers(machines.count()), Numbers(communicator.size())};
   for (auto& figure : none.sum) figure.second = 0;
-  none.most = none.sum;
+  none.most = none.busiest = none.sum;
   const auto sum_of = [&](std::initializer_list<ByteView> parts) {
     Tally tally = none;
     for (const ByteView part : parts) tally.add(part);
@@ -144,11 +166,18 @@ double ratio(std::uint64_t part, std::uint64_t whole) {
   return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
 }
 
-void add_times(Report& report, const Figures& sum, const Figures& most, Rank processes) {
-  const auto seconds = [](std::uint64_t ns) { return to_seconds(Duration(ns)); };
-  for (const char* phase : phases) report["phase_s"][phase] = seconds(most.at(phase));
-  for (const char* phase : phases) report["mean_phase_s"][phase] = seconds(sum.at(phase) / processes);
-  report["compute_s"] = seconds(most.at("compute"));
+/// A process that began after the first, say after a restart, has the time that it missed under "other".
+void add_phase_times(Report& times, const Figures& figures, std::uint64_t processes, std::uint64_t simulate) {
+  for (const char* phase : phases) times[phase] = ratio(figures.at(phase), processes) / 1e9;
+  times["other"] =
+      ratio(figures.at("other") + simulate * processes - figures.at("simulate"), processes) / 1e9;
+}
+
+void add_times(Report& report, const Tally& tally) {
+  const Figures& most = tally.most;
+  add_phase_times(report["phase_s"], tally.busiest, 1, most.at("simulate"));
+  add_phase_times(report["mean_phase_s"], tally.sum, tally.sum.at("processes"), most.at("simulate"));
+  report["compute_s"] = to_seconds(Duration(most.at("compute")));
   for (const char* quantile : {"p50", "p99", "max"}) {
     report["interval_ms"][quantile] = ratio(most.at(quantile), 1'000'000);
   }
@@ -166,30 +195,44 @@ void add_memory(Report& report, const Figures& sum, const Figures& most) {
   }
 }
 
-}  // namespace
+Report report_from(const Tally& tally, const Machines& machines, const sim::Model& model,
+                   const Options& options, const RunResult& result) {
+  const Figures& sum = tally.sum;
+  const Figures& most = tally.most;
+  const std::uint64_t busiest_host = std::ranges::max(tally.messages_by_host);
 
-Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
-                     const Measurements& own) {
-  const auto [sum, most, messages_by_host, compute_by_rank] = tally_of_all(communicator, own);
-  const std::uint64_t busiest_host = std::ranges::max(messages_by_host);
-
-  Report report =
-      common_report(model, slowest(own.result, most), sum.at("synapses"), Duration(most.at("build")));
-  add_times(report, sum, most, communicator.size());
-  add_shares(report, compute_by_rank, own.engine);
+  Report report = common_report(model, slowest(result, most), sum.at("synapses"), Duration(most.at("build")));
+  add_times(report, tally);
   report["entries_sent"] = sum.at("entries");
   report["bytes_sent"] = sum.at("bytes");
   report["messages_sent"] = sum.at("messages");
   report["messages_per_host_and_interval"] = ratio(busiest_host, most.at("intervals"));
   report["resend_rounds"] = 0;  // frames carry their length, so no buffer is ever full
   add_memory(report, sum, most);
-  report["layout"] = {{"hosts", communicator.machines().count()},
-                      {"processes", communicator.size()},
+  report["layout"] = {{"hosts", machines.count()},
+                      {"processes", machines.processes()},
                       {"threads", settings_from(options).engine.threads},
                       {"workers", most.at("workers")},
-                      {"bound", sum.at("bound") == communicator.size()}};
+                      {"bound", sum.at("bound") == sum.at("processes")}};
   report["options"] = options;
   return report;
+}
+
+}  // namespace
+
+Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
+                     const Measurements& own, const BalancedEngine& engine) {
+  const Tally tally = tally_of_all(communicator, figures_of(own), engine.compute_per_step());
+  Report report = report_from(tally, communicator.machines(), model, options, own.result);
+  add_shares(report, tally.compute_by_rank, engine);
+  return report;
+}
+
+Report report_of_one(const Machines& machines, const sim::Model& model, const Options& options,
+                     const Measurements& own) {
+  const Figures figures = figures_of(own);
+  return report_from({figures, figures, figures, {figures.at("messages")}, {}}, machines, model, options,
+                     own.result);
 }
 
 }  // namespace spikemux::launch

@@ -10,7 +10,9 @@ namespace spikemux::launch {
 /// One process's.
 struct Measurements {
   RunResult result;
-  const BalancedEngine& engine;
+  sim::EngineStats engine;
+  Duration build{};
+  Traffic traffic;
   const Histogram& interval_times;
   Worker workers = 1;
   bool bound = false;
@@ -18,6 +20,10 @@ struct Measurements {
 
 /// Collective.
 Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
+                     const Measurements& own, const BalancedEngine& engine);
+
+/// The same keys but the shares, for one process of a run on `machines`.
+Report report_of_one(const Machines& machines, const sim::Model& model, const Options& options,
                      const Measurements& own);
 
 }  // namespace spikemux::launch

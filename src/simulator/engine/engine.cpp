@@ -4,6 +4,7 @@
 
 #include "simulator/engine/history_trim.hpp"
 #include "simulator/engine/learned_weights.hpp"
+#include "simulator/engine/stopwatch.hpp"
 #include "simulator/engine/weight_samplers.hpp"
 #include "simulator/engine/worker_state.hpp"
 
@@ -90,6 +91,7 @@ class Engine::Impl {
 
   /// A weight is sampled once all spikes up to its step have passed, so that takes an exchange of its own.
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+    const Stopwatch stopwatch(advance_time_);
     samples_.clear();
     for (;;) {
       const std::optional<Step> sampled = weight_samplers_.first_sample(interval);
@@ -97,6 +99,7 @@ class Engine::Impl {
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
       if (sampled) {
         deliver();
+        const Stopwatch sampling(sample_time_);
         weight_samplers_.sample(last, samples_);
       }
       if (last == interval.last) return tally;
@@ -133,6 +136,7 @@ class Engine::Impl {
         overlaps ? exchange.end_exchange() : exchange.exchange(interval, fired_, ballot, draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
     if (!model_.recorders.empty()) {
+      const Stopwatch sampling(sample_time_);
       for (const auto& state : states_)
         samples_.insert(samples_.end(), state->samples().begin(), state->samples().end());
     }
@@ -176,6 +180,10 @@ class Engine::Impl {
       stats.update = state->update_time();
       stats.deliver = state->deliver_time();
     }
+    stats.sample = sample_time_;
+    const Duration known =
+        stats.update + stats.deliver + stats.sample + stats.exchange.busy + stats.exchange.waiting;
+    if (states_.size() > 1) stats.wait_for_workers = std::max(Duration(), advance_time_ - known);
     return stats;
   }
 
@@ -285,6 +293,8 @@ class Engine::Impl {
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
   std::uint64_t deliveries_at_start_ = 0;
+  Duration advance_time_{};
+  Duration sample_time_{};
 };
 
 Engine::Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)

@@ -59,6 +59,8 @@ struct EngineStats {
   std::uint64_t neuron_bytes = 0;  ///< State, pending input and spike history.
   Duration update{};
   Duration deliver{};
+  Duration sample{};            ///< Sampling weights, and collecting the workers' samples.
+  Duration wait_for_workers{};  ///< Of the worker that computed longest, whose times the first two are.
   ExchangeStats exchange;
 };
 

@@ -1,0 +1,45 @@
+// Plays all other processes of a run, so that one machine can time one rank of it.
+//
+// The rank has its real plan, and reads, relays and sends real frames. What it sends is dropped, and its
+// collectives return its own value. The stand-ins want all of its spikes, and send it all of theirs.
+//
+//   StandIns others(machines, rank);
+//   Communicator communicator(others.transport(), scheduler, {.stand_ins = &others});
+//
+// After Exchange::connect(), each exchange needs prepare(), as early as the host likes, and then release().
+// Compression::off is not supported.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "spikemux/communicator.hpp"
+
+namespace spikemux {
+
+/// Not for use while a call of the communicator is under way.
+class StandIns {
+ public:
+  StandIns(Machines machines, Rank rank);
+  ~StandIns();
+
+  Transport& transport();
+
+  /// Packs and keeps the frames of the next exchange. Spikes of the rank's own sources are left out.
+  void prepare(Interval interval, std::span<const Spike> fired);
+  /// Of the frames that are kept.
+  std::size_t prepared_bytes() const;
+  /// Lets the frames of all exchanges up to `step` arrive. An exchange without frames throws UsageError.
+  void release(Step step);
+  /// Counted as the stand-ins' Communicator::traffic() would.
+  Traffic traffic() const;
+
+  class Impl;
+  /// For the library's own layers.
+  Impl& impl() { return *impl_; }
+
+ private:
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace spikemux

@@ -1,0 +1,81 @@
+#include "launch/rehearsal/activity.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "launch/folder/model_copy.hpp"
+#include "simulator/model/model_file.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// A measured spread is kept within these: few spikes can suggest none at all, or any.
+constexpr double least_spread = 0.1;
+constexpr double most_spread = 3;
+
+/// By neuron.
+std::vector<HalfCounts> count_spikes(RecordReader& record, std::uint64_t neurons) {
+  std::vector<HalfCounts> counts(neurons);
+  const Step middle = record.last_step() / 2;
+  for (auto spikes = record.next(); !spikes.empty(); spikes = record.next()) {
+    for (const Spike spike : spikes) ++counts.at(spike.source)[spike.step > middle];
+  }
+  return counts;
+}
+
+}  // namespace
+
+PopulationActivity activity_of(std::span<const HalfCounts> neurons, double span_ms) {
+  double first = 0;
+  double second = 0;
+  double products = 0;
+  for (const HalfCounts counts : neurons) {
+    first += counts[0];
+    second += counts[1];
+    products += static_cast<double>(counts[0]) * counts[1];
+  }
+  const auto size = static_cast<double>(neurons.size());
+  const double variance = products > 0 ? products * size / (first * second) - 1 : 0;
+  return {(first + second) / size / span_ms * 1000,
+          std::clamp(std::sqrt(std::max(0.0, variance)), least_spread, most_spread)};
+}
+
+double mean_rate_hz(const sim::Model& model, const Activity& activity) {
+  double sum = 0;
+  for (std::size_t i = 0; i < activity.size(); ++i)
+    sum += activity[i].rate_hz * model.populations[i].neurons.size;
+  return sum / static_cast<double>(model.neurons());
+}
+
+Activity at_mean_rate(const sim::Model& model, Activity activity, double rate_hz) {
+  const double mean = mean_rate_hz(model, activity);
+  for (PopulationActivity& population : activity)
+    population.rate_hz = mean > 0 ? population.rate_hz / mean * rate_hz : rate_hz;
+  return activity;
+}
+
+Activity activity_in_run(const sim::Model& model, const Path& folder) {
+  const auto refuse = [&](const std::string& why) {
+    throw InputError(fmt::format("--rates-from: {} {}", folder.string(), why));
+  };
+  if (!has_manifest(folder)) refuse("holds no run");
+  const sim::Model earlier = sim::load_populations(model_folder(folder) / "model.toml");
+  const auto disk = make_system_disk();
+  RecordReader record(*disk, folder);
+  if (record.last_step() == 0) refuse("holds no saved step of the record");
+  const std::vector<HalfCounts> counts = count_spikes(record, earlier.neurons());
+
+  Activity activity;
+  for (const sim::Population& population : model.populations) {
+    const auto namesake = std::ranges::find(earlier.populations, population.name, &sim::Population::name);
+    if (namesake == earlier.populations.end()) refuse(fmt::format("has no population '{}'", population.name));
+    if (namesake->recorded == 0) refuse(fmt::format("did not record population '{}'", population.name));
+    activity.push_back(activity_of(std::span(counts).subspan(namesake->neurons.first, namesake->recorded),
+                                   record.last_step() * earlier.step_ms));
+  }
+  return activity;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,36 @@
+// How fast and how unevenly each population fires.
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::launch {
+
+struct PopulationActivity {
+  double rate_hz = 0;
+  double spread = 0;  ///< The standard deviation of its neurons' rates, over their mean.
+};
+
+/// By population.
+using Activity = std::vector<PopulationActivity>;
+
+/// A neuron's spikes in the first and the second half of a span. The halves share the neuron's rate but not
+/// its luck, so their covariance shows the spread of rates however few the spikes are.
+using HalfCounts = std::array<std::uint32_t, 2>;
+
+/// From some of a population's neurons, at least one.
+PopulationActivity activity_of(std::span<const HalfCounts> neurons, double span_ms);
+
+double mean_rate_hz(const sim::Model& model, const Activity& activity);
+
+/// With the same ratios between the populations, or with equal rates if all are silent.
+Activity at_mean_rate(const sim::Model& model, Activity activity, double rate_hz);
+
+/// That of the populations with the same names in an earlier run. Throws InputError if one is not in its
+/// record.
+Activity activity_in_run(const sim::Model& model, const std::filesystem::path& folder);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,50 @@
+// One rank's real engine, among stand-ins that send it made-up spikes.
+#pragma once
+
+#include "launch/rehearsal/assumed_layout.hpp"
+#include "launch/rehearsal/spike_maker.hpp"
+#include "spikemux/stand_ins.hpp"
+
+namespace spikemux::launch {
+
+class LoneRank {
+ public:
+  /// Builds the rank's share, and stands at step 0. Keeps the references to the model and the workers.
+  LoneRank(const sim::Model& model, const Settings& settings, const Machines& machines, Rank rank,
+           Workers& workers);
+
+  const sim::Model& model() const { return model_; }
+  /// Its own, ascending.
+  std::vector<SourceId> neurons() const;
+  sim::Engine& engine() { return engine_; }
+  const StandIns& others() const { return others_; }
+  Traffic traffic() const { return communicator_.traffic(); }
+
+  /// Makes up the others' spikes of the next interval that has none yet, and packs them.
+  void prepare(Interval interval, const Activity& activity);
+  /// Through the next prepared interval. Returns the spikes for the record, valid until the next call.
+  std::span<const Spike> advance(Interval interval);
+  /// Back to step 0.
+  void restart();
+
+ private:
+  /// The engine ends an exchange early at a step in which it samples weights.
+  Step end_of_exchange(Interval steps) const;
+
+  const sim::Model& model_;
+  Placement placement_;
+  std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
+  StandIns others_;
+  Communicator communicator_;
+  sim::Engine engine_;
+  SpikeMaker maker_;
+  std::vector<Spike> record_;
+  std::vector<Sample> samples_;
+};
+
+/// The one that follows `step`, in a run that ends with `last_step`.
+inline Interval interval_after(Step step, Step last_step, const sim::Model& model) {
+  return {step + 1, step + std::min(model.interval_steps, last_step - step)};
+}
+
+}  // namespace spikemux::launch

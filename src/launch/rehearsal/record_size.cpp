@@ -1,0 +1,58 @@
+#include "launch/rehearsal/record_size.hpp"
+
+#include <cmath>
+
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// A step with entries has its distance from the one before, and their number.
+constexpr double step_bytes = 2;
+/// Three small varints and a double.
+constexpr double sample_bytes = 11;
+
+/// A spike is the varint of its distance from the step's previous source, which is exponential.
+double spike_bytes(double chance_to_fire, double neurons) {
+  double bytes = 1;
+  for (int bits = 7; std::exp2(bits) < neurons; bits += 7)
+    bytes += std::exp(-chance_to_fire * std::exp2(bits));
+  return bytes;
+}
+
+double samples_in_a_step(const sim::Model& model, const sim::Recorder& recorder) {
+  double per_neuron = 0;
+  if (const auto* meter = std::get_if<sim::Multimeter>(&recorder.model)) {
+    per_neuron = static_cast<double>(meter->recordables.size());
+  } else if (const auto* sampler = std::get_if<sim::WeightSampler>(&recorder.model)) {
+    for (const sim::Projection& projection : model.projections) {
+      if (projection.type == sampler->type && sim::learns(model.synapse_types[projection.type]) &&
+          !recorder.neurons.empty() && projection.targets.contains(recorder.neurons.front())) {
+        per_neuron += sim::bounds_of(model, projection).expected_connections / projection.targets.size;
+      }
+    }
+  }
+  return per_neuron * static_cast<double>(recorder.neurons.size());
+}
+
+}  // namespace
+
+double record_bytes(const sim::Model& model, const Activity& activity) {
+  double spikes_per_step = 0;
+  double bytes_per_step = 0;
+  for (std::size_t i = 0; i < activity.size(); ++i) {
+    const double chance = activity[i].rate_hz * model.step_ms / 1000;
+    const double spikes = chance * model.populations[i].recorded;
+    spikes_per_step += spikes;
+    bytes_per_step += spikes * spike_bytes(chance, static_cast<double>(model.neurons()));
+  }
+  double bytes = model.last_step * (bytes_per_step - step_bytes * std::expm1(-spikes_per_step));
+  for (const sim::Recorder& recorder : model.recorders) {
+    const Step stop = std::min(recorder.stop, model.last_step);
+    const Step times = stop / recorder.interval - std::min(recorder.start, stop) / recorder.interval;
+    bytes += times * samples_in_a_step(model, recorder) * sample_bytes;
+  }
+  return bytes;
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,70 @@
+#include "spikemux/stand_ins.hpp"
+
+#include <gtest/gtest.h>
+
+#include "exchange/routing/spike_router.hpp"
+#include "support/local_network.hpp"
+
+namespace spikemux {
+namespace {
+
+constexpr SourceId sources = 1000;
+
+struct LoneRouter {
+  LoneRouter(const Machines& machines, Rank rank, Routing routing)
+      : others(machines, rank),
+        communicator(others.transport(), *scheduler, {.routing = routing, .stand_ins = &others}),
+        router(communicator, Placement::round_robin(sources, machines.processes())) {
+    communicator.join();
+    router.subscribe(std::vector<std::uint64_t>(sources / 64 + 1, ~std::uint64_t{0}));
+  }
+
+  std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  StandIns others;
+  Communicator communicator;
+  SpikeRouter router;
+};
+
+std::vector<Spike> spikes_at(Step step) {
+  std::vector<Spike> spikes;
+  for (SourceId source = step % 7; source < sources; source += 7) spikes.push_back({step, source});
+  return spikes;
+}
+
+void expect_all_spikes(const Machines& machines, Rank rank, Routing routing, Step steps) {
+  LoneRouter lone(machines, rank, routing);
+  for (Step step = 1; step <= steps; ++step) lone.others.prepare({step, step}, spikes_at(step));
+  std::vector<Spike> received;
+  for (Step step = 1; step <= steps; ++step) {
+    std::vector<Spike> own = spikes_at(step);
+    std::erase_if(own, [&](Spike spike) { return spike.source % machines.processes() != rank; });
+    lone.others.release(step);
+    lone.router.exchange({step, step}, own, {}, received);
+    std::ranges::sort(received);
+    ASSERT_EQ(received, spikes_at(step)) << "rank " << rank << " of " << machines.processes();
+  }
+  lone.router.close();
+  EXPECT_EQ(lone.others.prepared_bytes(), 0);
+}
+
+TEST(StandIns, EveryRankOfEveryPlanGetsEachSpikeOnce) {
+  for (const auto& [processes, machines] : {std::pair{1, 1}, {3, 3}, {23, 1}, {23, 23}, {70, 1}, {70, 3}}) {
+    for (Rank rank = 0; rank < static_cast<Rank>(processes); ++rank) {
+      for (const Routing routing : {Routing::automatic, Routing::direct, Routing::routed})
+        expect_all_spikes(test::make_machines(processes, machines), rank, routing, 2);
+    }
+  }
+}
+
+TEST(StandIns, AcknowledgeSoThatTheRankNeverRunsOutOfRoom) {
+  expect_all_spikes(test::make_machines(2, 2), 1, Routing::automatic, 5000);
+}
+
+TEST(StandIns, AnExchangeWithoutFramesThrowsInsteadOfHanging) {
+  LoneRouter lone(test::make_machines(4), 0, Routing::automatic);
+  std::vector<Spike> received;
+  EXPECT_THROW(lone.router.exchange({1, 1}, {}, {}, received), UsageError);
+}
+
+}  // namespace
+}  // namespace spikemux
