@@ -5,7 +5,7 @@ import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
-import cost_model
+import forecast
 import pytest
 import stand_in
 import study
@@ -62,7 +62,6 @@ def test_the_study_and_its_summary_on_loopback(tmp_path, until_the_end):
     summarise = [sys.executable, summary.__file__, "reports", "--plot=scaling.png"]
     output = subprocess.check_output(summarise, cwd=tmp_path, text=True)
     assert all(f"| {size} | {setting} |" in output for size in (2, 4) for setting in study.SETTINGS)
-    assert "A PREDICTION" in output
     assert (tmp_path / "scaling.png").read_bytes().startswith(b"\x89PNG")
 
     changed = tmp_path / "reports/4-off-1.json"
@@ -70,17 +69,10 @@ def test_the_study_and_its_summary_on_loopback(tmp_path, until_the_end):
     assert "differ" in subprocess.run(summarise, cwd=tmp_path, capture_output=True, text=True).stderr
 
 
-def test_the_fit_recovers_known_costs():
-    computing = {"neuron": 3e-8, "delivery": 8e-9, "entry expanded": 2e-8}
-    other = {"lag": 0.05, "entry exchanged": 4e-9, "round": 5e-4, "message": 2e-4, "byte": 1e-8}
-    truth = cost_model.CostModel(computing | other)
-    runs = []
-    for machines in (4, 16, 64, 256):
-        for setting, entries, entry_bytes in (("off", 3300, 8), ("direct", 117, 2), ("routed", 117, 1.5)):
-            rounds = cost_model.rounds_of(setting, machines)
-            messages = 3 * rounds + 1 if setting == "routed" else machines - 1
-            traffic = entries * machines, rounds, messages, entries * machines * entry_bytes
-            load = cost_model.Load(machines, 1, 15_625, 5000 * machines, *traffic)
-            runs.append(cost_model.Measurement(load, truth.computing_s(load), truth.interval_s(load)))
-    assert cost_model.fit(runs).seconds_per == pytest.approx(truth.seconds_per, rel=1e-5)
-    assert max(map(abs, cost_model.held_out_errors(runs))) < 1e-6
+def test_the_forecast_adds_the_stated_exchange_to_a_rehearsal(tmp_path):
+    (tmp_path / "model.toml").write_text(stand_in.model_text(1000, 20))
+    command = [sys.executable, forecast.__file__, "--model=model.toml", "--processes=4", "--threads=1"]
+    command += ["--spikemux=spikemux", "--message-us=5e7", "--", "--duration=15"]
+    output = subprocess.check_output(command, cwd=tmp_path, text=True)
+    assert "1.5e+05 ms for the exchange, for 3 messages" in output
+    assert "The real-time factor is 1e+05" in output
