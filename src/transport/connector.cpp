@@ -15,7 +15,7 @@ constexpr Duration max_backoff = 250ms;
 constexpr Duration unanswered_retry = 500ms;
 constexpr Duration attempt_limit = 20s;
 constexpr unsigned max_local_failures = 3;
-constexpr std::size_t spare_strangers = 64;  // beyond one for each rank
+constexpr std::size_t spare_incoming = 64;  // beyond one for each rank
 
 bool is_out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
 
@@ -83,19 +83,19 @@ bool Connector::was_refused_by(Rank peer) const {
 }
 
 void Connector::accept_all(std::uint32_t listener, TimePoint now) {
-  const auto end_oldest_stranger = [&] {
-    const auto is_stranger = [](const auto& entry) { return !entry.second.dialled; };
-    end(std::find_if(attempts_.begin(), attempts_.end(), is_stranger)->first, now);
+  const auto end_oldest_incoming = [&] {
+    const auto is_incoming = [](const auto& entry) { return !entry.second.dialled; };
+    end(std::find_if(attempts_.begin(), attempts_.end(), is_incoming)->first, now);
   };
   // Fewer than are tolerated, so that a flood cannot push a peer out before its hello has been read.
-  for (std::size_t accepted = 0; accepted < spare_strangers / 4; ++accepted) {
+  for (std::size_t accepted = 0; accepted < spare_incoming / 4; ++accepted) {
     if (Descriptor socket = accept_from(listeners_[listener].get())) {
-      if (strangers_ == options_.machines.processes() + spare_strangers) end_oldest_stranger();
+      if (incoming_ == options_.machines.processes() + spare_incoming) end_oldest_incoming();
       begin(std::move(socket), listener == 1, std::nullopt, now);
     } else if (!is_out_of_descriptors()) {
       return;
     } else {
-      strangers_ > 0 ? end_oldest_stranger() : fail_for_descriptors();
+      incoming_ > 0 ? end_oldest_incoming() : fail_for_descriptors();
     }
   }
 }
@@ -107,9 +107,9 @@ Connector::AttemptId Connector::begin(Descriptor socket, bool is_local, std::opt
   PolledSocket polled(poller_, std::move(socket), {Token::Kind::attempt, id});
   polled.watch_for_room(dialled.has_value());  // which is how a connection shows
   const Stage stage = dialled ? Stage::connecting : Stage::hello;
-  const Role role = dialled ? Role::dialler : Role::acceptor;
-  attempts_.emplace(id, Attempt{std::move(polled), is_local, dialled, now, stage, {role}});
-  if (!dialled) ++strangers_;
+  const Side side = dialled ? Side::dialler : Side::acceptor;
+  attempts_.emplace(id, Attempt{std::move(polled), is_local, dialled, now, stage, {side}});
+  if (!dialled) ++incoming_;
   poller_.remind_at(now + attempt_limit);
   return id;
 }
@@ -118,14 +118,14 @@ void Connector::end(AttemptId id, TimePoint now) {
   const auto node = attempts_.extract(id);
   const Attempt& attempt = node.mapped();
   if (!attempt.dialled) {
-    --strangers_;
+    --incoming_;
     return;
   }
   const auto entry = dialling_.find(*attempt.dialled);
   if (entry == dialling_.end()) return;
   Dialling& dialling = entry->second;
-  if (dialling.hasty == id) dialling.hasty = 0;
-  if (dialling.patient == id) dialling.patient = std::exchange(dialling.hasty, 0);
+  if (dialling.renewed_attempt == id) dialling.renewed_attempt = 0;
+  if (dialling.first_attempt == id) dialling.first_attempt = std::exchange(dialling.renewed_attempt, 0);
   // A peer that is only slow to answer is no reason to do without shared memory.
   if (attempt.is_local && now < attempt.started + attempt_limit) ++dialling.local_failures;
   back_off(dialling, now);
@@ -138,9 +138,10 @@ void Connector::back_off(Dialling& dialling, TimePoint now) {
 }
 
 void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
-  if (dialling.hasty != 0) end(dialling.hasty, now);
+  if (dialling.renewed_attempt != 0) end(dialling.renewed_attempt, now);
   dialling.next = now + unanswered_retry;
-  if (dialling.patient != 0 && attempts_.at(dialling.patient).is_local) return;  // it cannot be cut
+  if (dialling.first_attempt != 0 && attempts_.at(dialling.first_attempt).is_local)
+    return;  // it cannot be cut
 
   Descriptor socket = dial_locally(peer, dialling);
   const bool is_local = static_cast<bool>(socket);
@@ -150,10 +151,11 @@ void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
     ++dialling.tcp_dials;
     socket = start_connecting(*address);
     if (!socket && errno == ECONNREFUSED) dialling.was_refused = true;
-    if (!socket && is_out_of_descriptors() && strangers_ == 0) fail_for_descriptors();
+    if (!socket && is_out_of_descriptors() && incoming_ == 0) fail_for_descriptors();
     if (!socket) return back_off(dialling, now);
   }
-  (dialling.patient == 0 ? dialling.patient : dialling.hasty) = begin(std::move(socket), is_local, peer, now);
+  (dialling.first_attempt == 0 ? dialling.first_attempt : dialling.renewed_attempt) =
+      begin(std::move(socket), is_local, peer, now);
 }
 
 Descriptor Connector::dial_locally(Rank peer, const Dialling& dialling) const {
@@ -170,8 +172,8 @@ bool Connector::switch_to_local(Rank peer, TimePoint now) {
   Dialling& dialling = entry->second;
   Descriptor socket = dial_locally(peer, dialling);
   if (!socket) return false;
-  dialling.patient = begin(std::move(socket), true, peer, now);
-  dialling.hasty = 0;
+  dialling.first_attempt = begin(std::move(socket), true, peer, now);
+  dialling.renewed_attempt = 0;
   return true;
 }
 

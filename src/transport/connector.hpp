@@ -53,12 +53,12 @@ class Connector {
     std::optional<Rank> dialled;
     TimePoint started;
     Stage stage;
-    Greetings greetings;
-    std::array<std::byte, sizeof(Hello)> input = {};
+    Hellos hellos;
+    std::array<std::byte, sizeof(LinkHello)> input = {};
     std::size_t input_size = 0;
     std::vector<Descriptor> memories = {};
 
-    Rank peer() const { return greetings.theirs.from; }
+    Rank peer() const { return hellos.theirs.from; }
   };
 
   /// The first attempt is given long, in case the network is slow. Beside it a second is renewed often, in
@@ -66,8 +66,8 @@ class Connector {
   struct Dialling {
     TimePoint next;
     Duration backoff;
-    AttemptId patient = 0;
-    AttemptId hasty = 0;
+    AttemptId first_attempt = 0;
+    AttemptId renewed_attempt = 0;
     unsigned tcp_dials = 0;
     unsigned local_failures = 0;
     bool was_refused = false;
@@ -90,7 +90,7 @@ class Connector {
   bool on_proof(Attempt& attempt, TimePoint now);
   bool on_offer(Attempt& attempt);
   bool on_commitment(Attempt& attempt);
-  bool has_proved(const Attempt& attempt, Purpose purpose) const;
+  bool has_proved(const Attempt& attempt, HashPurpose purpose) const;
   bool say_go_ahead(const Attempt& attempt, std::span<const int> descriptors = {}) const;
   void hand_over_tcp(Attempt& attempt);
   void hand_over_shared(Attempt& attempt, const Descriptor& rings, std::span<const int> to_send);
@@ -108,7 +108,7 @@ class Connector {
   std::vector<PolledSocket> listeners_;  ///< TCP, then Unix.
   std::map<AttemptId, Attempt> attempts_;
   AttemptId last_id_ = 0;
-  std::size_t strangers_ = 0;  ///< The attempts that others dialled.
+  std::size_t incoming_ = 0;  ///< The attempts that others dialled.
   std::map<Rank, Dialling> dialling_;
   std::map<Mismatch, TimePoint> next_report_;
   TimePoint next_damage_report_;

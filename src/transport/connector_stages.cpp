@@ -19,36 +19,36 @@ bool say(const PolledSocket& socket, const T& value, std::span<const int> descri
 bool Connector::advance(Attempt& attempt, TimePoint now) {
   if (attempt.stage == Stage::connecting) return on_connected(attempt, now);
   const bool is_proven = attempt.stage > Stage::proof;
-  const std::size_t size = attempt.stage == Stage::hello ? sizeof(Hello) : sizeof(Proof);
+  const std::size_t size = attempt.stage == Stage::hello ? sizeof(LinkHello) : sizeof(Proof);
   const auto missing = std::span(attempt.input).first(size).subspan(attempt.input_size);
-  const Transfer read = is_proven ? receive_with(attempt.socket.get(), missing, attempt.memories)
-                                  : receive_into(attempt.socket.get(), missing);
+  const BytesMoved read = is_proven ? receive_with(attempt.socket.get(), missing, attempt.memories)
+                                    : receive_into(attempt.socket.get(), missing);
   if (!read) return false;
   attempt.input_size += *read;
   if (attempt.input_size < size) return true;
   attempt.input_size = 0;
   if (!is_proven) return attempt.stage == Stage::hello ? on_hello(attempt, now) : on_proof(attempt, now);
-  if (!has_proved(attempt, Purpose::go_ahead)) return false;
+  if (!has_proved(attempt, HashPurpose::go_ahead)) return false;
   return attempt.stage == Stage::offer ? on_offer(attempt) : on_commitment(attempt);
 }
 
-bool Connector::has_proved(const Attempt& attempt, Purpose purpose) const {
-  return credentials_.verify(ByteReader(attempt.input).get<Proof>(), purpose, attempt.greetings);
+bool Connector::has_proved(const Attempt& attempt, HashPurpose purpose) const {
+  return credentials_.verify(ByteReader(attempt.input).get<Proof>(), purpose, attempt.hellos);
 }
 
 /// An offer or a commitment.
 bool Connector::say_go_ahead(const Attempt& attempt, std::span<const int> descriptors) const {
-  return say(attempt.socket, credentials_.prove(Purpose::go_ahead, attempt.greetings), descriptors);
+  return say(attempt.socket, credentials_.prove(HashPurpose::go_ahead, attempt.hellos), descriptors);
 }
 
 bool Connector::on_connected(Attempt& attempt, TimePoint now) {
-  attempt.greetings.ours = credentials_.greet(*attempt.dialled);
-  const Transfer sent = send_with(attempt.socket.get(), bytes_of(attempt.greetings.ours), {});
+  attempt.hellos.ours = credentials_.greet(*attempt.dialled);
+  const BytesMoved sent = send_with(attempt.socket.get(), bytes_of(attempt.hellos.ours), {});
   if (sent == 0) return true;  // a false alarm
   const bool was_refused = !sent && errno == ECONNREFUSED;
   const auto entry = dialling_.find(*attempt.dialled);
   if (entry != dialling_.end() && (sent || was_refused)) entry->second.was_refused = was_refused;
-  if (sent != sizeof(Hello)) return false;
+  if (sent != sizeof(LinkHello)) return false;
   attempt.socket.watch_for_room(false);
   attempt.stage = Stage::hello;
   if (entry != dialling_.end()) entry->second.next = now + connected_retry;
@@ -56,25 +56,25 @@ bool Connector::on_connected(Attempt& attempt, TimePoint now) {
 }
 
 bool Connector::on_hello(Attempt& attempt, TimePoint now) {
-  attempt.greetings.theirs = ByteReader(attempt.input).get<Hello>();
+  attempt.hellos.theirs = ByteReader(attempt.input).get<LinkHello>();
   attempt.stage = Stage::proof;
-  const std::optional<Mismatch> mismatch = credentials_.check(attempt.greetings.theirs, attempt.dialled);
+  const std::optional<Mismatch> mismatch = credentials_.check(attempt.hellos.theirs, attempt.dialled);
   if (!attempt.dialled && mismatch != Mismatch::protocol) {
-    attempt.greetings.ours = credentials_.greet(attempt.peer());
-    if (!say(attempt.socket, attempt.greetings.ours))
+    attempt.hellos.ours = credentials_.greet(attempt.peer());
+    if (!say(attempt.socket, attempt.hellos.ours))
       return false;  // also after a mismatch, so the peer can name it
   }
   if (mismatch) return refuse(attempt, *mismatch, now);
   if (!attempt.dialled) return true;
   if (!owner_.needs_link(*attempt.dialled, attempt.started)) return false;
   if (!attempt.is_local && switch_to_local(*attempt.dialled, now)) return false;
-  return say(attempt.socket, credentials_.prove(Purpose::membership, attempt.greetings));
+  return say(attempt.socket, credentials_.prove(HashPurpose::membership, attempt.hellos));
 }
 
 bool Connector::on_proof(Attempt& attempt, TimePoint now) {
-  const bool is_genuine = has_proved(attempt, Purpose::membership);
+  const bool is_genuine = has_proved(attempt, HashPurpose::membership);
   if (!attempt.dialled) {
-    const Proof own = is_genuine ? credentials_.prove(Purpose::membership, attempt.greetings) : Proof{};
+    const Proof own = is_genuine ? credentials_.prove(HashPurpose::membership, attempt.hellos) : Proof{};
     if (!say(attempt.socket, own)) return false;
   }
   if (!is_genuine) return refuse(attempt, Mismatch::secret, now);
@@ -110,7 +110,7 @@ bool Connector::on_commitment(Attempt& attempt) {
 
 void Connector::hand_over_tcp(Attempt& attempt) {
   dialling_.erase(attempt.peer());
-  const LinkKeys keys = credentials_.keys(Purpose::stream, attempt.greetings);
+  const LinkKeys keys = credentials_.keys(HashPurpose::stream, attempt.hellos);
   owner_.adopt(std::make_unique<TcpLink>(attempt.peer(), std::move(attempt.socket), keys));
 }
 

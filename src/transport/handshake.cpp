@@ -37,14 +37,14 @@ Credentials::Credentials(const TcpOptions& options)
   crypto_generichash(key_.data(), key_.size(), chars(options.secret), options.secret.size(), nullptr, 0);
 }
 
-Hello Credentials::greet(Rank peer) const {
-  Hello hello = own_;
+LinkHello Credentials::greet(Rank peer) const {
+  LinkHello hello = own_;
   hello.to = peer;
   randombytes_buf(hello.nonce.data(), hello.nonce.size());
   return hello;
 }
 
-std::optional<Mismatch> Credentials::check(const Hello& theirs, std::optional<Rank> expected) const {
+std::optional<Mismatch> Credentials::check(const LinkHello& theirs, std::optional<Rank> expected) const {
   if (theirs.magic != own_.magic) return Mismatch::protocol;
   if (theirs.version != own_.version) return Mismatch::version;
   if (theirs.run != own_.run) return Mismatch::run;
@@ -57,12 +57,12 @@ std::optional<Mismatch> Credentials::check(const Hello& theirs, std::optional<Ra
   return std::nullopt;
 }
 
-Proof Credentials::prove(Purpose purpose, const Greetings& greetings) const {
+Proof Credentials::prove(HashPurpose purpose, const Hellos& hellos) const {
   Bytes transcript;
   ByteWriter writer(transcript);
-  writer.put(greetings.ours);
-  writer.put(greetings.theirs);
-  writer.put(greetings.role);
+  writer.put(hellos.ours);
+  writer.put(hellos.theirs);
+  writer.put(hellos.side);
   return hash(std::move(transcript), purpose);
 }
 
@@ -74,26 +74,26 @@ Proof Credentials::sign(Rank to, ByteView datagram) const {
   writer.put(own_.run);
   writer.put(own_.generation);
   writer.put(own_.version);
-  return hash(std::move(transcript), Purpose::datagram);
+  return hash(std::move(transcript), HashPurpose::datagram);
 }
 
 bool Credentials::verify(const Proof& signature, ByteView datagram) const {
   return crypto_verify_32(signature.data(), sign(own_.from, datagram).data()) == 0;
 }
 
-Proof Credentials::hash(Bytes transcript, Purpose purpose) const {
+Proof Credentials::hash(Bytes transcript, HashPurpose purpose) const {
   ByteWriter(transcript).put(purpose);
   Proof proof;
   crypto_auth(proof.data(), chars(transcript), transcript.size(), key_.data());
   return proof;
 }
 
-bool Credentials::verify(const Proof& proof, Purpose purpose, const Greetings& greetings) const {
-  return crypto_verify_32(proof.data(), prove(purpose, greetings.as_seen_by_peer()).data()) == 0;
+bool Credentials::verify(const Proof& proof, HashPurpose purpose, const Hellos& hellos) const {
+  return crypto_verify_32(proof.data(), prove(purpose, hellos.as_seen_by_peer()).data()) == 0;
 }
 
-LinkKeys Credentials::keys(Purpose purpose, const Greetings& greetings) const {
-  return {prove(purpose, greetings), prove(purpose, greetings.as_seen_by_peer())};
+LinkKeys Credentials::keys(HashPurpose purpose, const Hellos& hellos) const {
+  return {prove(purpose, hellos), prove(purpose, hellos.as_seen_by_peer())};
 }
 
 }  // namespace spikemux

@@ -1,8 +1,8 @@
 // How two ends of a connection prove to each other that they belong to one run.
 //
-//   dialler -> Hello      Hello <- acceptor      dialler -> Proof      Proof <- acceptor
+//   dialler -> hello      hello <- acceptor      dialler -> proof      proof <- acceptor
 //
-// A proof is a keyed hash of its sender's role and of both hellos, each with a fresh nonce, so it is of no
+// A proof is a keyed hash of its sender's side and of both hellos, each with a fresh nonce, so it is of no
 // use on another connection or in the other direction. An acceptor proves nothing to an unproven peer.
 // The keys that authenticate the link's messages are hashes of the same kind, which are never sent.
 #pragma once
@@ -19,7 +19,7 @@ namespace spikemux {
 inline constexpr std::uint32_t transport_version = 3;
 
 /// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
-struct Hello {
+struct LinkHello {
   std::array<char, 8> magic = {'s', 'p', 'i', 'k', 'e', 'm', 'u', 'x'};
   std::uint32_t version = transport_version;
   Rank processes = 0;
@@ -29,22 +29,22 @@ struct Hello {
   Digest generation = 0;
   std::array<unsigned char, 24> nonce{};
 };
-static_assert(sizeof(Hello) == 64);
+static_assert(sizeof(LinkHello) == 64);
 
 using Proof = std::array<unsigned char, 32>;
-enum class Role : std::uint8_t { dialler, acceptor };
+enum class Side : std::uint8_t { dialler, acceptor };
 /// What a hash of the hellos is for. One hash tells nothing about that for another purpose.
-enum class Purpose : std::uint8_t { membership, go_ahead, stream, datagram };
+enum class HashPurpose : std::uint8_t { membership, go_ahead, stream, datagram };
 enum class Mismatch { protocol, version, run, generation, rank, secret };
 
 /// A connection's hellos, as one end sees them.
-struct Greetings {
-  Role role = Role::dialler;
-  Hello ours = {};
-  Hello theirs = {};
+struct Hellos {
+  Side side = Side::dialler;
+  LinkHello ours = {};
+  LinkHello theirs = {};
 
-  Greetings as_seen_by_peer() const {
-    return {role == Role::dialler ? Role::acceptor : Role::dialler, theirs, ours};
+  Hellos as_seen_by_peer() const {
+    return {side == Side::dialler ? Side::acceptor : Side::dialler, theirs, ours};
   }
 };
 
@@ -60,20 +60,20 @@ class Credentials {
  public:
   explicit Credentials(const TcpOptions& options);
 
-  Hello greet(Rank peer) const;
+  LinkHello greet(Rank peer) const;
   /// `expected` is the rank that was dialled.
-  std::optional<Mismatch> check(const Hello& theirs, std::optional<Rank> expected) const;
-  Proof prove(Purpose purpose, const Greetings& greetings) const;
-  bool verify(const Proof& proof, Purpose purpose, const Greetings& greetings) const;
-  LinkKeys keys(Purpose purpose, const Greetings& greetings) const;
+  std::optional<Mismatch> check(const LinkHello& theirs, std::optional<Rank> expected) const;
+  Proof prove(HashPurpose purpose, const Hellos& hellos) const;
+  bool verify(const Proof& proof, HashPurpose purpose, const Hellos& hellos) const;
+  LinkKeys keys(HashPurpose purpose, const Hellos& hellos) const;
   /// For a datagram, which no handshake precedes. So it shows who made it, but not when.
   Proof sign(Rank to, ByteView datagram) const;
   bool verify(const Proof& signature, ByteView datagram) const;
 
  private:
-  Proof hash(Bytes transcript, Purpose purpose) const;
+  Proof hash(Bytes transcript, HashPurpose purpose) const;
 
-  Hello own_;
+  LinkHello own_;
   std::array<unsigned char, 32> key_{};
 };
 

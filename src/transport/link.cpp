@@ -43,7 +43,7 @@ bool TcpLink::serve_socket(Receiver& receiver, std::span<std::byte> scratch) {
   flush();
   constexpr int max_reads = 16;  // so that one busy peer cannot keep the others waiting
   for (int reads = 0; reads < max_reads; ++reads) {
-    const Transfer size = receive_into(fd(), scratch);
+    const BytesMoved size = receive_into(fd(), scratch);
     if (!size || !deliver(scratch.first(*size), receiver)) return false;
     if (*size < scratch.size()) break;
   }

@@ -12,9 +12,10 @@ constexpr auto exit_limit = std::chrono::milliseconds(200);
 
 Resolver::~Resolver() {
   const TimePoint deadline = std::chrono::steady_clock::now() + exit_limit;
-  for (auto& [name, host] : hosts_) {
-    if (!host.lookup.valid()) continue;
-    host.lookup.wait_until(deadline) == std::future_status::ready ? host.thread.join() : host.thread.detach();
+  for (auto& [name, known] : names_) {
+    if (!known.lookup.valid()) continue;
+    known.lookup.wait_until(deadline) == std::future_status::ready ? known.thread.join()
+                                                                   : known.thread.detach();
   }
 }
 
@@ -33,29 +34,29 @@ std::vector<Address> Resolver::find_all(const Endpoint& endpoint, TimePoint now)
 }
 
 const std::vector<Address>& Resolver::addresses_of(const std::string& name, Duration max_age, TimePoint now) {
-  const auto [entry, is_new] = hosts_.try_emplace(name);
-  Host& host = entry->second;
+  const auto [entry, is_new] = names_.try_emplace(name);
+  Name& known = entry->second;
   if (is_new) {
-    host.addresses = parse_host(name);
-    host.is_numeric = !host.addresses.empty();
+    known.addresses = parse_host(name);
+    known.is_numeric = !known.addresses.empty();
   }
-  if (host.lookup.valid() && host.lookup.wait_for(Duration::zero()) == std::future_status::ready) {
-    host.thread.join();
-    if (auto found = host.lookup.get(); !found.empty()) host.addresses = std::move(found);
+  if (known.lookup.valid() && known.lookup.wait_for(Duration::zero()) == std::future_status::ready) {
+    known.thread.join();
+    if (auto found = known.lookup.get(); !found.empty()) known.addresses = std::move(found);
   }
-  if (host.addresses.empty()) max_age = retry_period;
-  const bool is_due = !host.looked_up || now - *host.looked_up >= max_age;
-  if (is_due && !host.is_numeric && !host.lookup.valid()) {
+  if (known.addresses.empty()) max_age = retry_period;
+  const bool is_due = !known.looked_up || now - *known.looked_up >= max_age;
+  if (is_due && !known.is_numeric && !known.lookup.valid()) {
     std::packaged_task<std::vector<Address>()> task([name, cores = cores_] {
       cores.bind_this_thread();
       return look_up_host(name);
     });
     auto lookup = task.get_future();
-    host.thread = std::thread(std::move(task));
-    host.lookup = std::move(lookup);  // only with a thread to join
-    host.looked_up = now;
+    known.thread = std::thread(std::move(task));
+    known.lookup = std::move(lookup);  // only with a thread to join
+    known.looked_up = now;
   }
-  return host.addresses;
+  return known.addresses;
 }
 
 }  // namespace spikemux

@@ -24,7 +24,7 @@ class Resolver {
   std::vector<Address> find_all(const Endpoint& endpoint, TimePoint now);
 
  private:
-  struct Host {
+  struct Name {
     std::vector<Address> addresses;
     std::future<std::vector<Address>> lookup;
     std::thread thread;  ///< Joinable while `lookup` is valid.
@@ -35,7 +35,7 @@ class Resolver {
   /// As far as they are known. Begins a new look-up in the background if the last is older than `max_age`.
   const std::vector<Address>& addresses_of(const std::string& name, Duration max_age, TimePoint now);
 
-  std::map<std::string, Host> hosts_;
+  std::map<std::string, Name> names_;
   CoreSet cores_ = CoreSet::for_new_threads();
 };
 

@@ -51,12 +51,12 @@ std::vector<Address> addresses_of(const std::string& host, int flags) {
 
 bool would_block() { return errno == EAGAIN || errno == EINTR; }
 
-Transfer sent(ssize_t result) {
+BytesMoved sent(ssize_t result) {
   if (result >= 0) return result;
-  return would_block() ? Transfer(0) : std::nullopt;
+  return would_block() ? BytesMoved(0) : std::nullopt;
 }
 
-Transfer received(ssize_t result) { return result == 0 ? std::nullopt : sent(result); }
+BytesMoved received(ssize_t result) { return result == 0 ? std::nullopt : sent(result); }
 
 iovec to_iovec(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
@@ -163,7 +163,7 @@ std::string remote_name(int socket) {
   return host.data();
 }
 
-Transfer send_parts(int socket, std::span<const ByteView> parts) {
+BytesMoved send_parts(int socket, std::span<const ByteView> parts) {
   std::array<iovec, 16> vectors;  // any further parts count as not sent yet
   const std::size_t count = std::min(parts.size(), vectors.size());
   std::transform(parts.begin(), parts.begin() + count, vectors.begin(), to_iovec);
@@ -171,11 +171,11 @@ Transfer send_parts(int socket, std::span<const ByteView> parts) {
   return sent(sendmsg(socket, &message, MSG_NOSIGNAL));
 }
 
-Transfer receive_into(int socket, std::span<std::byte> buffer) {
+BytesMoved receive_into(int socket, std::span<std::byte> buffer) {
   return received(recv(socket, buffer.data(), buffer.size(), 0));
 }
 
-Transfer send_with(int socket, ByteView bytes, std::span<const int> descriptors) {
+BytesMoved send_with(int socket, ByteView bytes, std::span<const int> descriptors) {
   iovec vector = to_iovec(bytes);
   msghdr message = message_of(&vector, 1);
   ControlSpace space;
@@ -191,7 +191,7 @@ Transfer send_with(int socket, ByteView bytes, std::span<const int> descriptors)
   return sent(sendmsg(socket, &message, MSG_NOSIGNAL));
 }
 
-Transfer receive_with(int socket, std::span<std::byte> buffer, std::vector<Descriptor>& descriptors) {
+BytesMoved receive_with(int socket, std::span<std::byte> buffer, std::vector<Descriptor>& descriptors) {
   iovec vector = to_iovec(buffer);
   msghdr message = message_of(&vector, 1);
   ControlSpace space;

@@ -44,12 +44,12 @@ void allow_descriptors(std::size_t count);
 std::string remote_name(int socket);
 
 /// The bytes moved, which is 0 if the call would block. Nothing once the connection has ended.
-using Transfer = std::optional<std::size_t>;
-Transfer send_parts(int socket, std::span<const ByteView> parts);
-Transfer receive_into(int socket, std::span<std::byte> buffer);
+using BytesMoved = std::optional<std::size_t>;
+BytesMoved send_parts(int socket, std::span<const ByteView> parts);
+BytesMoved receive_into(int socket, std::span<std::byte> buffer);
 /// As above, with up to two descriptors, which only a Unix socket can carry.
-Transfer send_with(int socket, ByteView bytes, std::span<const int> descriptors);
-Transfer receive_with(int socket, std::span<std::byte> buffer, std::vector<Descriptor>& descriptors);
+BytesMoved send_with(int socket, ByteView bytes, std::span<const int> descriptors);
+BytesMoved receive_with(int socket, std::span<std::byte> buffer, std::vector<Descriptor>& descriptors);
 
 /// What the kernel still holds of the bytes given to a TCP socket.
 std::size_t unacknowledged_bytes(int tcp_socket);

@@ -28,7 +28,7 @@ constexpr Duration progress_period = 250ms;
 constexpr Duration least_patience = 500ms;
 constexpr Duration most_patience = 64s;
 
-struct Deaf final : Receiver {
+struct IgnoringReceiver final : Receiver {
   void on_message(Rank, ByteView) override {}
   void on_link(Rank) override {}
 };
@@ -258,10 +258,10 @@ class TcpTransport final : public Transport, LinkOwner {
       return peer.link ? peer.link->is_flushed() : peer.early.empty();
     };
     options_.on_refusal = nullptr;  // what it refers to may be gone
-    Deaf deaf;
+    IgnoringReceiver ignoring;
     const TimePoint deadline = Clock::now() + flush_limit;
     while (Clock::now() < deadline) {
-      poll(deaf);  // also because closing a socket with unread input would reset the connection
+      poll(ignoring);  // also because closing a socket with unread input would reset the connection
       if (std::all_of(peers_.begin(), peers_.end(), is_flushed)) return;
       wait(1ms, false);
     }

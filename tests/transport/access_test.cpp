@@ -67,7 +67,7 @@ TEST(Access, StrangersAreBoundedAndLeaveTheLinkAlone) {
   Pair pair(2);
   pair.connect();
   const std::size_t descriptors = open_descriptors().size();
-  const Hello as_rank_0 = Credentials(pair.loopback.options(0)).greet(1);
+  const LinkHello as_rank_0 = Credentials(pair.loopback.options(0)).greet(1);
   Bytes with_false_proof;
   ByteWriter(with_false_proof).put(as_rank_0);
   ByteWriter(with_false_proof).raw(pattern(5000, 2));

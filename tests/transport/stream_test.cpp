@@ -61,7 +61,7 @@ TEST(Deframer, RefusesAnOversizedMessage) {
 /// Rank 0 frames three messages of one size for rank 1.
 struct KeyedStream : testing::Test {
   KeyedStream() {
-    Framer framer(zero.keys(Purpose::stream, call).sending);
+    Framer framer(zero.keys(HashPurpose::stream, call).sending);
     for (const Bytes& message : messages) frames.push_back(framed(framer, message));
   }
 
@@ -76,8 +76,8 @@ struct KeyedStream : testing::Test {
 
   const Credentials zero = credentials(0, 2, "secret");
   const Credentials one = credentials(1, 2, "secret");
-  const Greetings call{Role::dialler, zero.greet(1), one.greet(0)};
-  const LinkKeys keys_of_one = one.keys(Purpose::stream, call.as_seen_by_peer());
+  const Hellos call{Side::dialler, zero.greet(1), one.greet(0)};
+  const LinkKeys keys_of_one = one.keys(HashPurpose::stream, call.as_seen_by_peer());
   const std::vector<Bytes> messages = {pattern(40, 1), pattern(40, 2), pattern(40, 3)};
   const std::vector<Bytes> only_the_first = {messages[0]};
   std::vector<Bytes> frames;
@@ -105,13 +105,13 @@ TEST_F(KeyedStream, EndsAtAnotherFramesBody) {
 }
 
 TEST_F(KeyedStream, IsOfNoUseBackwardsOrOnAnotherConnection) {
-  EXPECT_TRUE(delivered(zero.keys(Purpose::stream, call), frames).empty());
+  EXPECT_TRUE(delivered(zero.keys(HashPurpose::stream, call), frames).empty());
   EXPECT_TRUE(
-      delivered(one.keys(Purpose::stream, {Role::acceptor, one.greet(0), call.ours}), frames).empty());
+      delivered(one.keys(HashPurpose::stream, {Side::acceptor, one.greet(0), call.ours}), frames).empty());
 }
 
 TEST_F(KeyedStream, HasKeysThatTheHandshakeDoesNotShow) {
-  for (const Purpose sent : {Purpose::membership, Purpose::go_ahead}) {
+  for (const HashPurpose sent : {HashPurpose::membership, HashPurpose::go_ahead}) {
     EXPECT_NE(zero.prove(sent, call), keys_of_one.receiving);
   }
 }
@@ -169,34 +169,34 @@ TEST(Ring, AChunkPastItsEndIsRefused) {
 TEST(Credentials, AProofServesOneConnectionAndOneDirection) {
   const Credentials zero = credentials(0, 2, "secret");
   const Credentials one = credentials(1, 2, "secret");
-  const Hello call = zero.greet(1);
-  const Hello answer = one.greet(0);
-  constexpr Purpose purpose = Purpose::membership;
-  const Proof proof = zero.prove(purpose, {Role::dialler, call, answer});
-  EXPECT_TRUE(one.verify(proof, purpose, {Role::acceptor, answer, call}));
-  EXPECT_FALSE(one.verify(proof, Purpose::go_ahead, {Role::acceptor, answer, call}));
-  EXPECT_FALSE(one.verify(proof, purpose, {Role::acceptor, one.greet(0), call}));
-  EXPECT_FALSE(one.verify(proof, purpose, {Role::dialler, answer, call}));
-  EXPECT_FALSE(zero.verify(proof, purpose, {Role::dialler, call, answer}));
-  EXPECT_FALSE(credentials(1, 2, "secret2").verify(proof, purpose, {Role::acceptor, answer, call}));
+  const LinkHello call = zero.greet(1);
+  const LinkHello answer = one.greet(0);
+  constexpr HashPurpose purpose = HashPurpose::membership;
+  const Proof proof = zero.prove(purpose, {Side::dialler, call, answer});
+  EXPECT_TRUE(one.verify(proof, purpose, {Side::acceptor, answer, call}));
+  EXPECT_FALSE(one.verify(proof, HashPurpose::go_ahead, {Side::acceptor, answer, call}));
+  EXPECT_FALSE(one.verify(proof, purpose, {Side::acceptor, one.greet(0), call}));
+  EXPECT_FALSE(one.verify(proof, purpose, {Side::dialler, answer, call}));
+  EXPECT_FALSE(zero.verify(proof, purpose, {Side::dialler, call, answer}));
+  EXPECT_FALSE(credentials(1, 2, "secret2").verify(proof, purpose, {Side::acceptor, answer, call}));
 }
 
 TEST(Credentials, NameWhatDiffers) {
   const Credentials own = credentials(1, 3, "secret");
-  const auto check = [&](const std::function<void(Hello&)>& change) {
-    Hello hello = credentials(0, 3, "secret").greet(1);
+  const auto check = [&](const std::function<void(LinkHello&)>& change) {
+    LinkHello hello = credentials(0, 3, "secret").greet(1);
     change(hello);
     return own.check(hello, std::nullopt);
   };
-  EXPECT_EQ(check([](Hello&) {}), std::nullopt);
-  EXPECT_EQ(check([](Hello& hello) { hello.magic[0] = 'x'; }), Mismatch::protocol);
-  EXPECT_EQ(check([](Hello& hello) { ++hello.version; }), Mismatch::version);
-  EXPECT_EQ(check([](Hello& hello) { ++hello.run; }), Mismatch::run);
-  EXPECT_EQ(check([](Hello& hello) { ++hello.processes; }), Mismatch::run);
-  EXPECT_EQ(check([](Hello& hello) { hello.generation = ++hello.processes; }), Mismatch::generation);
-  EXPECT_EQ(check([](Hello& hello) { hello.from = 1; }), Mismatch::rank);
-  EXPECT_EQ(check([](Hello& hello) { hello.from = 3; }), Mismatch::rank);
-  EXPECT_EQ(check([](Hello& hello) { hello.to = 2; }), Mismatch::rank);
+  EXPECT_EQ(check([](LinkHello&) {}), std::nullopt);
+  EXPECT_EQ(check([](LinkHello& hello) { hello.magic[0] = 'x'; }), Mismatch::protocol);
+  EXPECT_EQ(check([](LinkHello& hello) { ++hello.version; }), Mismatch::version);
+  EXPECT_EQ(check([](LinkHello& hello) { ++hello.run; }), Mismatch::run);
+  EXPECT_EQ(check([](LinkHello& hello) { ++hello.processes; }), Mismatch::run);
+  EXPECT_EQ(check([](LinkHello& hello) { hello.generation = ++hello.processes; }), Mismatch::generation);
+  EXPECT_EQ(check([](LinkHello& hello) { hello.from = 1; }), Mismatch::rank);
+  EXPECT_EQ(check([](LinkHello& hello) { hello.from = 3; }), Mismatch::rank);
+  EXPECT_EQ(check([](LinkHello& hello) { hello.to = 2; }), Mismatch::rank);
 }
 
 }  // namespace
