@@ -63,3 +63,5 @@ One run of `half_of_the_machines_never_go_on` failed. Two of four machines were 
 when the other's second had run out, and the rest entered a generation of three that could not run. No result was at risk, but they
 said that they were going on. The leader now leaves a host out only while all others have answered within two beats. No test forces
 that timing.
+
+The code now calls the roll call `Agreement`, and a card `MemberState`: a rank's join has a roll call of its own.

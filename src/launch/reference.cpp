@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "launch/launch.hpp"
-#include "launch/start/hosts.hpp"
+#include "launch/start/machine_list.hpp"
 #include "launch/start/session.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
@@ -30,7 +30,7 @@ class ReferenceWatch {
   void on_step(Step step) { done_step_.store(step, std::memory_order_relaxed); }
 
  private:
-  Machines machines_ = Hosts("").machines(1);
+  Machines machines_ = MachineList("").machines(1);
   Progress progress_;
   std::atomic<Step> done_step_{0};
   std::unique_ptr<Signal> end_ = make_system_scheduler()->make_signal();

@@ -5,7 +5,7 @@
 namespace spikemux::launch {
 namespace {
 
-History voter_of(Machine hosts) { return {.ran = History::blank(hosts).ran, .votes = true}; }
+History voter_of(Machine machines) { return {.ran = History::blank(machines).ran, .votes = true}; }
 
 History proposing(const History& base, Generation next) {
   return {.ran = base.ran, .entered = {std::move(next)}};

@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "launch/folder.hpp"
-#include "launch/start/hosts.hpp"
+#include "launch/start/machine_list.hpp"
 #include "launch/start/task_environment.hpp"
 #include "launch/system/binding.hpp"
 #include "launch/system/limits.hpp"
@@ -155,8 +155,8 @@ TEST(Limits, OfTheFirstVersionCountToo) {
   EXPECT_EQ(usable_core_count(root.path()), 1);
 }
 
-TEST(Hosts, RanksFollowTheirLaunchersPort) {
-  const Hosts hosts("a, b:9000,[::1]:80");
+TEST(MachineList, RanksFollowTheirLaunchersPort) {
+  const MachineList hosts("a, b:9000,[::1]:80");
   std::vector<std::string> endpoints;
   for (const Endpoint& endpoint : hosts.rank_endpoints(hosts.machines(4))) {
     endpoints.push_back(fmt::format("{} {}", endpoint.host, endpoint.port));
@@ -164,18 +164,18 @@ TEST(Hosts, RanksFollowTheirLaunchersPort) {
   EXPECT_THAT(endpoints, testing::ElementsAre("a 7601", "a 7602", "b 9001", "::1 81"));
 }
 
-TEST(Hosts, MistakesAreRefused) {
+TEST(MachineList, MistakesAreRefused) {
   for (const char* list : {"a,,b", "a:", "a:0", "a:70000", "a:1:2", "[::1", ":80"}) {
-    EXPECT_THROW(Hosts{list}, InputError) << list;
+    EXPECT_THROW(MachineList{list}, InputError) << list;
   }
   for (const char* list : {"a,a", "a:100,a:102", "a,b:65534"}) {
-    const Hosts hosts(list);
+    const MachineList hosts(list);
     EXPECT_THROW(hosts.rank_endpoints(hosts.machines(4)), InputError) << list;
   }
 }
 
-TEST(Hosts, ThoseOnOneMachineShareItsCores) {
-  const CoreSharers sharers = Hosts("localhost:1000,far,127.0.0.1:2000").sharers(2, 7);
+TEST(MachineList, ThoseOnOneMachineShareItsCores) {
+  const CoreSharers sharers = MachineList("localhost:1000,far,127.0.0.1:2000").sharers(2, 7);
   EXPECT_EQ(sharers.first, 3);
   EXPECT_EQ(sharers.count, 2);
   EXPECT_EQ(sharers.total, 5);

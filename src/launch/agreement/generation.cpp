@@ -7,30 +7,32 @@ namespace spikemux::launch {
 namespace {
 
 bool may_replace(const Generation& next, const Generation& earlier) {
-  if (std::ranges::includes(next.hosts, earlier.hosts)) return true;
-  const std::size_t votes =
-      std::ranges::count_if(earlier.hosts, [&](Machine host) { return contains(next.voters, host); });
-  return 2 * votes > earlier.hosts.size();
+  if (std::ranges::includes(next.machines, earlier.machines)) return true;
+  const std::size_t votes = std::ranges::count_if(
+      earlier.machines, [&](Machine machine) { return contains(next.voters, machine); });
+  return 2 * votes > earlier.machines.size();
 }
 
 void put_generation(ByteWriter& writer, const Generation& generation, Machine count) {
   writer.varint(generation.number);
-  put_hosts(writer, generation.hosts, count);
-  put_hosts(writer, generation.voters, count);
+  put_machines(writer, generation.machines, count);
+  put_machines(writer, generation.voters, count);
 }
 
 Generation get_generation(ByteReader& reader, Machine count) {
-  return {reader.varint(), get_hosts(reader, count), get_hosts(reader, count)};
+  return {reader.varint(), get_machines(reader, count), get_machines(reader, count)};
 }
 
 }  // namespace
 
-bool contains(const HostSet& hosts, Machine host) { return std::ranges::binary_search(hosts, host); }
+bool contains(const MachineSet& machines, Machine machine) {
+  return std::ranges::binary_search(machines, machine);
+}
 
-History History::blank(Machine hosts) {
-  HostSet all(hosts);
+History History::blank(Machine machine_count) {
+  MachineSet all(machine_count);
   std::iota(all.begin(), all.end(), 0);
-  return {.ran = {.hosts = std::move(all)}};
+  return {.ran = {.machines = std::move(all)}};
 }
 
 void History::learn_that_it_ran(const Generation& generation) {
@@ -39,12 +41,12 @@ void History::learn_that_it_ran(const Generation& generation) {
   std::erase_if(entered, [&](const Generation& one) { return one.number <= ran.number; });
 }
 
-bool History::follow(const History& other, Machine host) {
+bool History::follow(const History& other, Machine machine) {
   const Generation& next = other.latest();
   History changed = *this;
   changed.learn_that_it_ran(other.ran);
   if (changed.latest() != next) {
-    if (!votes && contains(next.voters, host)) return false;  // It has lost its disk since it was counted.
+    if (!votes && contains(next.voters, machine)) return false;  // its disk was lost since it was counted
     const auto is_replaceable = [&](const Generation& earlier) {
       return next.number > earlier.number && may_replace(next, earlier);
     };
@@ -55,19 +57,19 @@ bool History::follow(const History& other, Machine host) {
   return true;
 }
 
-void put_hosts(ByteWriter& writer, const HostSet& hosts, Machine count) {
+void put_machines(ByteWriter& writer, const MachineSet& machines, Machine count) {
   Bytes bits((count + 7) / 8);
-  for (const Machine host : hosts) bits.at(host / 8) |= std::byte{1} << host % 8;
+  for (const Machine machine : machines) bits.at(machine / 8) |= std::byte{1} << machine % 8;
   writer.raw(bits);
 }
 
-HostSet get_hosts(ByteReader& reader, Machine count) {
+MachineSet get_machines(ByteReader& reader, Machine count) {
   const ByteView bits = reader.raw((count + 7) / 8);
-  HostSet hosts;
-  for (Machine host = 0; host < count; ++host) {
-    if ((bits[host / 8] >> host % 8 & std::byte{1}) != std::byte{0}) hosts.push_back(host);
+  MachineSet machines;
+  for (Machine machine = 0; machine < count; ++machine) {
+    if ((bits[machine / 8] >> machine % 8 & std::byte{1}) != std::byte{0}) machines.push_back(machine);
   }
-  return hosts;
+  return machines;
 }
 
 void put_history(ByteWriter& writer, const History& history, Machine count) {

@@ -1,4 +1,4 @@
-// Which machines of the list of hosts take part in a run, and the rule that keeps a run from splitting in
+// Which machines of --hosts take part in a run, and the rule that keeps a run from splitting in
 // two.
 //
 // A generation runs only once all its machines have entered it, and a machine is in one at a time. A machine
@@ -15,40 +15,41 @@
 
 namespace spikemux::launch {
 
-/// Positions in the list of hosts, ascending.
-using HostSet = std::vector<Machine>;
+/// Positions in --hosts, ascending.
+using MachineSet = std::vector<Machine>;
 
-bool contains(const HostSet& hosts, Machine host);
+bool contains(const MachineSet& machines, Machine machine);
 
 struct Generation {
   std::uint64_t number = 0;
-  HostSet hosts;
-  HostSet voters = {};  ///< Those of `hosts` that remembered the run when it was proposed.
+  MachineSet machines;
+  MachineSet voters = {};  ///< Those of `machines` that remembered the run when it was proposed.
   friend auto operator<=>(const Generation&, const Generation&) = default;
 };
 
 /// What one machine keeps on its disk.
 struct History {
-  Generation ran;                        ///< The newest that is known to have run.
-  std::vector<Generation> entered = {};  ///< Later ones, oldest first.
-  /// False on a new or emptied disk, until its ranks have joined all others: it may have voted before.
+  Generation ran;                        ///< The newest generation known to have run.
+  std::vector<Generation> entered = {};  ///< Later generations, oldest first.
+  /// False on a new or emptied disk, until the machine's ranks have joined all others: the machine may have
+  /// voted before.
   bool votes = false;
 
-  /// Of a machine that knows of no run. Generation 0 has all hosts.
-  static History blank(Machine hosts);
+  /// The history of a machine that knows of no run. Generation 0 has all machines.
+  static History blank(Machine machine_count);
 
   const Generation& latest() const { return entered.empty() ? ran : entered.back(); }
   void learn_that_it_ran(const Generation& generation);
-  /// Takes `host`, whose history this is, into another's latest generation. False if the rule above forbids
-  /// it.
-  bool follow(const History& other, Machine host);
+  /// Takes `machine`, whose history this is, into another's latest generation. False if the rule above
+  /// forbids it.
+  bool follow(const History& other, Machine machine);
 
   friend bool operator==(const History&, const History&) = default;
 };
 
-/// A set takes a bit for each of `count` hosts. The readers throw FormatError.
-void put_hosts(ByteWriter& writer, const HostSet& hosts, Machine count);
-HostSet get_hosts(ByteReader& reader, Machine count);
+/// A set takes a bit for each of `count` machines. The readers throw FormatError.
+void put_machines(ByteWriter& writer, const MachineSet& machines, Machine count);
+MachineSet get_machines(ByteReader& reader, Machine count);
 void put_history(ByteWriter& writer, const History& history, Machine count);
 History get_history(ByteReader& reader, Machine count);
 

@@ -1,5 +1,6 @@
-// Each lock is one byte of the file, which stays empty: the door, one byte for each member, and far behind
-// them one for each possible command, which its members hold together.
+// Each lock is one byte of the file, which stays empty: one that a member holds while it enters or changes
+// the folder, one byte for each member, and far behind them one for each possible command, which its members
+// hold together.
 #include "launch/folder/folder_lock.hpp"
 
 #include <fmt/format.h>
@@ -14,14 +15,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr LockRange door{0, 1};
+constexpr LockRange change_lock{0, 1};
 constexpr std::int64_t first_member = 1;
 constexpr std::int64_t first_command = std::int64_t{1} << 20;
 
 /// The processes of a command that was just killed need a moment to go.
 constexpr Duration wait_for_dying = 2s;
-/// The member inside may be copying large edge files.
-constexpr Duration wait_at_door = 5min;
+/// The member that holds change_lock may be copying large edge files.
+constexpr Duration wait_for_change = 5min;
 
 Path lock_file(const Path& folder) { return folder / "lock"; }
 
@@ -65,10 +66,10 @@ FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
 }
 
 void FolderLock::exclusively(const std::function<void()>& change) {
-  if (!keep_trying(wait_at_door, [&] { return try_lock(file_, door, LockMode::exclusive); })) {
+  if (!keep_trying(wait_for_change, [&] { return try_lock(file_, change_lock, LockMode::exclusive); })) {
     throw Fault(fmt::format("another process has been setting up {} for too long", folder_.string()));
   }
-  const auto leave = [](const Descriptor* file) { unlock(*file, door); };
+  const auto leave = [](const Descriptor* file) { unlock(*file, change_lock); };
   const std::unique_ptr<const Descriptor, decltype(leave)> inside(&file_, leave);
   forget_missing_names(folder_);
   change();

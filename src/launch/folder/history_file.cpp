@@ -16,7 +16,7 @@ Path history_file(const Path& folder, const HostOptions& host_options) {
 }
 
 Json json_of(const Generation& generation) {
-  return {{"number", generation.number}, {"hosts", generation.hosts}, {"voters", generation.voters}};
+  return {{"number", generation.number}, {"hosts", generation.machines}, {"voters", generation.voters}};
 }
 
 Generation generation_from(const Json& json) {

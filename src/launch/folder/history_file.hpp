@@ -1,4 +1,4 @@
-// DIR/generation-N.json: the generations of the run that the N-th machine of the list of hosts has entered.
+// DIR/generation-N.json: the generations of the run that the N-th machine of --hosts has entered.
 #pragma once
 
 #include "launch/agreement/generation.hpp"
@@ -6,10 +6,10 @@
 
 namespace spikemux::launch {
 
-/// Empty if it is missing or damaged, or of another run or list of hosts.
+/// Empty if the file is missing or damaged, or of another run or list of machines.
 std::optional<History> read_history(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
-/// Durable on return. Does nothing without hosts.
+/// Durable on return. Does nothing without --hosts.
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history);
 

@@ -1,4 +1,4 @@
-// DIR/machine-N.json: a machine's place among the hosts of a run, kept for `resume`.
+// DIR/machine-N.json: a machine's place in --hosts, kept for `resume`.
 #pragma once
 
 #include <optional>
@@ -9,7 +9,7 @@
 
 namespace spikemux::launch {
 
-/// As on the command line. Without hosts, the run is on this machine alone.
+/// --hosts, --host-index and --secret-file. Without --hosts, the run is on this machine alone.
 struct HostOptions {
   std::string hosts;
   std::optional<Machine> index;
@@ -20,7 +20,7 @@ struct HostOptions {
 /// wrote, or that other machines' folders were copied into, goes on alone.
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
-/// Also forgets the files of other lists of hosts.
+/// Also forgets the files of other lists of machines.
 void remember_host_options(const Path& folder, const HostOptions& host_options);
 
 }  // namespace spikemux::launch

@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "launch/folder/history_file.hpp"
-#include "launch/start/deputy.hpp"
+#include "launch/start/agreement_process.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/rank_starter.hpp"
 #include "launch/start/session.hpp"
@@ -17,18 +17,18 @@
 namespace spikemux::launch {
 namespace {
 
-/// With hosts only if there are several.
+/// Gives empty options for a single machine.
 HostOptions checked_host_options(const Request& request) {
   const bool goes_on = request.origin || !request.model_file;
   HostOptions host_options =
       goes_on ? recall_host_options(request.origin.value_or(request.folder), request.host_options)
               : request.host_options;
-  const Machine hosts = Hosts(host_options.hosts).count();
-  if (host_options.index >= hosts) {
+  const Machine count = MachineList(host_options.hosts).count();
+  if (host_options.index >= count) {
     throw InputError(
-        fmt::format("--host-index counts from 0, so it must be less than {}, the number of --hosts", hosts));
+        fmt::format("--host-index counts from 0, so it must be less than {}, the number of --hosts", count));
   }
-  if (hosts == 1) return {};
+  if (count == 1) return {};
   if (!host_options.index)
     throw InputError("--hosts needs --host-index: this machine's position in the list, from 0");
   if (host_options.secret_file.empty()) {
@@ -51,30 +51,30 @@ std::string resume_command(const Request& request) {
                      shell_word(host_options.secret_file));
 }
 
-Group group_of(const Hosts& hosts, Machine machine) {
-  const auto ranks_here = [hosts, machine](Rank processes) {
-    if (hosts.count() > 1) hosts.rank_endpoints(hosts.machines(processes));
-    return hosts.sharers(machine, processes).total;
+Group group_of(const MachineList& list, Machine machine) {
+  const auto ranks_here = [list, machine](Rank processes) {
+    if (list.count() > 1) list.rank_endpoints(list.machines(processes));
+    return list.sharers(machine, processes).total;
   };
-  return {.member = machine, .members = hosts.count(), .resume_command = {}, .ranks_here = ranks_here};
+  return {.member = machine, .members = list.count(), .resume_command = {}, .ranks_here = ranks_here};
 }
 
 /// Ranks turn away those of a generation with another digest.
 Digest digest_of(const Generation& generation) {
-  return checksum(std::as_bytes(std::span(generation.hosts)), generation.number);
+  return checksum(std::as_bytes(std::span(generation.machines)), generation.number);
 }
 
 class Launcher {
  public:
   explicit Launcher(const Request& request)
       : host_options_(request.host_options),
-        hosts_(host_options_.hosts),
+        list_(host_options_.hosts),
         machine_(host_options_.index.value_or(0)),
         secret_(alone() ? random_secret() : read_secret(host_options_.secret_file)),
         session_(request, group(request)) {}
 
   int run() {
-    if (!alone()) say(fmt::format("host {} of {}, over TCP", machine_, hosts_.count()));
+    if (!alone()) say(fmt::format("host {} of {}, over TCP", machine_, list_.count()));
     Outcome outcome;
     try {
       const std::optional<Ending> ending = session_.agree([this] { return connect_launchers(); });
@@ -88,69 +88,72 @@ class Launcher {
   }
 
  private:
-  bool alone() const { return hosts_.count() == 1; }
+  bool alone() const { return list_.count() == 1; }
 
   Group group(const Request& request) const {
-    Group group = group_of(hosts_, machine_);
-    // It becomes a lock's position, which every user can see. So few bits cannot confirm a guessed secret.
-    group.command = alone() ? random_id() : mix(checksum(secret_, hosts_.count()) & 0xffff);
+    Group group = group_of(list_, machine_);
+    // The digest becomes a lock's position, which every user can see. So few bits cannot confirm a guessed
+    // secret.
+    group.command = alone() ? random_id() : mix(checksum(secret_, list_.count()) & 0xffff);
     group.resume_command = resume_command(request);
     return group;
   }
 
   std::unique_ptr<Transport> connect_launchers() const {
     return make_tcp_transport({.rank = machine_,
-                               .machines = hosts_.machines(hosts_.count()),
-                               .endpoints = hosts_.launcher_endpoints(),
+                               .machines = list_.machines(list_.count()),
+                               .endpoints = list_.launcher_endpoints(),
                                .secret = secret_,
-                               .run = hosts_.count(),
+                               .run = list_.count(),
                                .shared_memory = false,
                                .spin = false,
                                .on_refusal = say});
   }
 
   Outcome run_generations() {
-    for (Card card = session_.card();;) {
-      if (const std::optional<Outcome> outcome = run_generation(card)) return *outcome;
-      card.history = read_history(session_.job().folder, host_options_, card.run).value_or(card.history);
+    for (MemberState state = session_.state();;) {
+      if (const std::optional<Outcome> outcome = run_generation(state)) return *outcome;
+      state.history = read_history(session_.job().folder, host_options_, state.run).value_or(state.history);
     }
   }
 
-  /// Gives no outcome if the deputy has entered another generation.
-  std::optional<Outcome> run_generation(const Card& card) {
-    const Generation& generation = card.history.latest();
-    const Hosts members = hosts_.only(generation.hosts);
+  /// Gives no outcome if the agreement process has entered another generation.
+  std::optional<Outcome> run_generation(const MemberState& state) {
+    const Generation& generation = state.history.latest();
+    const MachineList members = list_.only(generation.machines);
     const auto machine =
-        static_cast<Machine>(std::ranges::find(generation.hosts, machine_) - generation.hosts.begin());
+        static_cast<Machine>(std::ranges::find(generation.machines, machine_) - generation.machines.begin());
     const Job job = job_in(generation, group_of(members, machine));
     RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status());
     const std::span<const Rank> ranks = starter.machines().ranks_on(machine);
     if (generation.number > 0) tell_of(generation, ranks);
 
-    Crew crew{job.folder, starter.machines(), machine, std::bind_front(&RankStarter::be_rank, &starter)};
-    const Deputy deputy{job, host_options_, card, ranks, session_.status().status().launcher, getpid()};
+    Children children{job.folder, starter.machines(), machine,
+                      std::bind_front(&RankStarter::be_rank, &starter)};
+    const AgreementProcess agreement_process{
+        job, host_options_, state, ranks, session_.status().status().launcher, getpid()};
     if (!alone()) {
-      crew.deputy = [&] {
+      children.agreement_process = [&] {
         session_.status().close();
-        return deputy.serve(*connect_launchers());
+        return agreement_process.serve(*connect_launchers());
       };
     }
     session_.status().publish(State::running);
-    return supervise(crew);
+    return supervise(children);
   }
 
   /// Each machine keeps its number of ranks, and their shares if the user gave any.
   Job job_in(const Generation& generation, const Group& group) const {
     const Job& whole = session_.job();
     Job job = whole;
-    if (generation.hosts.size() == hosts_.count()) return job;
-    const Machines all = hosts_.machines(whole.settings.processes);
+    if (generation.machines.size() == list_.count()) return job;
+    const Machines all = list_.machines(whole.settings.processes);
     job.settings.processes = 0;
     job.settings.engine.shares.clear();
     job.launchers.clear();
-    for (const Machine host : generation.hosts) {
-      job.launchers.push_back(whole.launchers.at(host));
-      for (const Rank rank : all.ranks_on(host)) {
+    for (const Machine machine : generation.machines) {
+      job.launchers.push_back(whole.launchers.at(machine));
+      for (const Rank rank : all.ranks_on(machine)) {
         ++job.settings.processes;
         if (!whole.settings.engine.shares.empty())
           job.settings.engine.shares.push_back(whole.settings.engine.shares[rank]);
@@ -162,24 +165,25 @@ class Launcher {
     return job;
   }
 
-  /// The user, and `status`: the ranks have new numbers, and an evicted machine may still hold its files.
+  /// Tells the user and `status` of a new generation: the ranks have new numbers, and an evicted machine may
+  /// still hold its files.
   void tell_of(const Generation& generation, std::span<const Rank> ranks) {
     const Path& folder = session_.job().folder;
-    HostSet left_out;
-    for (Machine host = 0; host < hosts_.count(); ++host) {
-      if (!contains(generation.hosts, host)) left_out.push_back(host);
+    MachineSet left_out;
+    for (Machine machine = 0; machine < list_.count(); ++machine) {
+      if (!contains(generation.machines, machine)) left_out.push_back(machine);
     }
-    for (const Machine host : left_out) forget_process_status(folder, Role::launcher, host);
+    for (const Machine machine : left_out) forget_process_status(folder, Role::launcher, machine);
     for (const Rank rank : ranks) forget_process_status(folder, Role::rank, rank);
     session_.status().status().launcher = random_id();
     if (left_out.empty()) return;
     say(fmt::format("going on without {}; this machine now has {}, and the record ends up on {}",
-                    name_hosts(left_out, hosts_.machines(hosts_.count())), name_ranks(ranks),
-                    name_hosts(std::span(generation.hosts).first(1), hosts_.machines(hosts_.count()))));
+                    name_machines(left_out, list_.machines(list_.count())), name_ranks(ranks),
+                    name_machines(std::span(generation.machines).first(1), list_.machines(list_.count()))));
   }
 
   HostOptions host_options_;
-  Hosts hosts_;
+  MachineList list_;
   Machine machine_;
   Bytes secret_;
   Session session_;

@@ -2,22 +2,22 @@
 
 namespace spikemux::launch {
 
-RankStarter::RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest generation,
-                         StatusFile& launcher)
+RankStarter::RankStarter(const Job& job, const MachineList& list, Machine machine, Bytes secret,
+                         Digest generation, StatusFile& launcher)
     : job_(job),
       machine_(machine),
       launcher_(launcher),
-      cores_(hosts.sharers(machine, job.settings.processes), job.settings.engine.threads,
+      cores_(list.sharers(machine, job.settings.processes), job.settings.engine.threads,
              job.settings.workers),
-      options_{.machines = hosts.machines(job.settings.processes),
+      options_{.machines = list.machines(job.settings.processes),
                .endpoints = {},
                .secret = std::move(secret),
                .run = agreement_digest(job.manifest),
                .generation = generation,
                .spin = cores_.plentiful(),
                .on_refusal = say} {
-  if (hosts.count() > 1) options_.endpoints = hosts.rank_endpoints(machines());
-  if (hosts.count() > 1 || machines().processes() == 1) return;
+  if (list.count() > 1) options_.endpoints = list.rank_endpoints(machines());
+  if (list.count() > 1 || machines().processes() == 1) return;
   for (Rank rank = 0; rank < machines().processes(); ++rank) {
     options_.endpoints.push_back(
         {loopback_address, listeners_.emplace_back(listen_on_free_port(ListenOn::loopback)).port});

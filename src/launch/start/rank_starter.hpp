@@ -2,16 +2,16 @@
 #pragma once
 
 #include "launch/rank/rank.hpp"
-#include "launch/start/hosts.hpp"
+#include "launch/start/machine_list.hpp"
 #include "launch/system/listener.hpp"
 
 namespace spikemux::launch {
 
 class RankStarter {
  public:
-  /// `machine` is this one's position in `hosts`, and `generation` is TcpOptions::generation. Keeps `job` and
+  /// `machine` is this one's position in `list`, and `generation` is TcpOptions::generation. Keeps `job` and
   /// `launcher`.
-  RankStarter(const Job& job, const Hosts& hosts, Machine machine, Bytes secret, Digest generation,
+  RankStarter(const Job& job, const MachineList& list, Machine machine, Bytes secret, Digest generation,
               StatusFile& launcher);
 
   const Machines& machines() const { return options_.machines; }
@@ -26,7 +26,8 @@ class RankStarter {
   StatusFile& launcher_;
   Cores cores_;
   TcpOptions options_;
-  std::vector<Listener> listeners_;  // open here, so that a rank's port is still its own when it is restarted
+  std::vector<ListeningSocket>
+      listeners_;  // open here, so that a rank's port is still its own when it is restarted
 };
 
 }  // namespace spikemux::launch

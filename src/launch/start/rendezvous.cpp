@@ -29,17 +29,17 @@ void write_bytes(const Path& file, ByteView bytes) {
 }
 
 void leave_note(const Path& folder, const TaskEnvironment& task, const std::string& address, Digest binding,
-                std::span<const Listener> listeners) {
+                std::span<const ListeningSocket> listeners) {
   const Path file = note_of(folder, task.rank);
   for (const Path& made : {rendezvous_folder(folder), file.parent_path()}) {
     if (mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) checked(-1, "make " + made.string());
   }
   Bytes note;
   ByteWriter writer(note);
-  writer.array(task.host);
+  writer.array(task.host_name);
   writer.array(address);
   writer.put(binding);
-  for (const Listener& listener : listeners) writer.put(listener.port);
+  for (const ListeningSocket& listener : listeners) writer.put(listener.port);
   write_bytes(file, note);
 }
 
@@ -77,7 +77,7 @@ void clear_rendezvous(const Path& folder) { std::filesystem::remove_all(rendezvo
 Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address,
                        Digest binding, Duration timeout)
     : rank_(task.rank) {
-  for (Listener& listener : listeners_)
+  for (ListeningSocket& listener : listeners_)
     listener = listen_on_free_port(task.one_machine ? ListenOn::loopback : ListenOn::network);
   leave_note(folder, task, address, binding, listeners_);
   if (task.rank == 0) write_table(folder, task.size, timeout);
@@ -86,12 +86,12 @@ Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const st
   ByteReader reader(text_bytes(table));
   secret_ = reader.array<std::byte>();
   for (Rank rank = 0; rank < task.size; ++rank) {
-    const std::string host = reader.text();
+    const std::string host_name = reader.text();
     const std::string its_address = reader.text();
     bindings_.push_back(reader.get<Digest>());
-    const auto known = std::find(host_names_.begin(), host_names_.end(), host);
+    const auto known = std::find(host_names_.begin(), host_names_.end(), host_name);
     machine_of_rank_.push_back(static_cast<Machine>(known - host_names_.begin()));
-    if (known == host_names_.end()) host_names_.push_back(host);
+    if (known == host_names_.end()) host_names_.push_back(host_name);
     for (auto& endpoints : endpoints_) endpoints.push_back({its_address, reader.get<std::uint16_t>()});
   }
 }

@@ -29,7 +29,7 @@ class Rendezvous {
 
  private:
   Rank rank_;
-  std::array<Listener, stages> listeners_;
+  std::array<ListeningSocket, stages> listeners_;
   std::vector<std::string> host_names_;
   std::vector<Machine> machine_of_rank_;
   std::array<std::vector<Endpoint>, stages> endpoints_;

@@ -146,7 +146,7 @@ Settings Session::own_settings() const {
 }
 
 std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
-  if (group_.members > 1) return meet(*connect());
+  if (group_.members > 1) return start_with_others(*connect());
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with");
   adopt(decide(*stored_));
@@ -156,7 +156,7 @@ std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transpo
   throw;
 }
 
-/// So that the corrected command finds the folder free.
+/// Removes the manifest of a run that never began, so that the corrected command finds the folder free.
 void Session::take_back_new_run() {
   lock_->exclusively([&] {
     const auto stored = readable_manifest(job_.folder);
@@ -164,8 +164,8 @@ void Session::take_back_new_run() {
   });
 }
 
-/// If this launcher's folder holds all that the command asks for. Without --duration it cannot know that: the
-/// disk may be an old one, and the others may have extended the run.
+/// The run's ending, if this launcher's folder holds all that the command asks for. Without --duration it
+/// cannot know that: the disk may be an old one, and the others may have extended the run.
 std::optional<Ending> Session::own_finish() const {
   if (group_.role != Role::launcher || !damage_.empty()) return {};
   if (!disagreement(request_.options, stored_->options).empty()) return {};
@@ -183,65 +183,65 @@ std::optional<Ending> Session::own_finish() const {
   return {};
 }
 
-std::optional<Ending> Session::meet(Transport& transport) {
-  Meeting meeting(transport, job_.folder, first_card(), own_settings(), clerk(transport.machines()), *status_,
-                  std::bind_front(&Session::ranks_of, this));
+std::optional<Ending> Session::start_with_others(Transport& transport) {
+  Startup startup(transport, job_.folder, first_state(), own_settings(), callbacks(transport.machines()),
+                  *status_, std::bind_front(&Session::ranks_of, this));
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
-    if (auto ending = meeting.finds_company(timeout() / 5) ? std::nullopt : own_finish()) {
+    if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
       say("no other machine answers, and the run in this folder needs none");
       return ending;
     }
-    meeting.wait_for_terms();
+    startup.wait_for_terms();
     lock_probe_.reset();
-    take_terms(meeting);
+    take_terms(startup);
   } catch (const InputError& error) {
-    meeting.leave(error.what());
+    startup.leave(error.what());
     throw;
   }
-  card_ = meeting.card();
+  state_ = startup.state();
   status_->publish(State::building);
   return {};
 }
 
-Card Session::first_card() const {
+MemberState Session::first_state() const {
   const Epoch epoch = newest_epoch(*make_system_disk(), job_.folder);
-  const Holdings holdings{damage_.empty() ? stored_ : std::nullopt,
-                          std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
+  const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
+                                 std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
   const std::uint64_t run = stored_ ? stored_->run : 0;
   return {read_history(job_.folder, request_.host_options, run).value_or(History::blank(group_.members)), run,
-          holdings.encode()};
+          folder_state.encode()};
 }
 
-RollCall::Clerk Session::clerk(const Machines& machines) const {
+Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   const auto check = [this, &machines](const RunTerms& terms, bool settled) {
     if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
   };
-  RollCall::Clerk clerk;
-  clerk.store = [this](const Card& own) {
+  Agreement::Callbacks callbacks;
+  callbacks.store = [this](const MemberState& own) {
     if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
   };
-  clerk.draft = [this, check](const auto& cards) {
-    RunTerms terms = RunTerms::draft(cards, group_.members);
+  callbacks.draft = [this, check](const auto& states) {
+    RunTerms terms = RunTerms::draft(states, group_.members);
     check(terms, false);
     if (terms.manifest) terms.manifest = decide(*terms.manifest);
     terms.origin = group_.member;
     return terms.encode();
   };
-  clerk.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
-  return clerk;
+  callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
+  return callbacks;
 }
 
-void Session::take_terms(Meeting& meeting) {
-  const RunTerms terms = RunTerms::of(meeting.card().terms.value());
+void Session::take_terms(Startup& startup) {
+  const RunTerms terms = RunTerms::of(startup.state().terms.value());
   if (!terms.manifest) {
-    meeting.leave();
+    startup.leave();
     throw InputError(damage_ + ", and no other machine has an intact copy of the model");
   }
-  if (!damage_.empty()) fetch_model(meeting, *terms.manifest);
+  if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   adopt(*terms.manifest);
-  if (group_.role == Role::rank) return meeting.wait_until_all_hold(terms.manifest->model);
-  job_.launchers = meeting.launchers();
+  if (group_.role == Role::rank) return startup.wait_until_all_hold(terms.manifest->model);
+  job_.launchers = startup.launchers();
 }
 
 Manifest Session::decide(Manifest newest) const {
@@ -270,11 +270,11 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
   }
 }
 
-void Session::fetch_model(Meeting& meeting, const Manifest& agreed) {
+void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   say(damage_ + "; getting the model and the options from the other machines");
   ModelDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;
-  manifest.files = meeting.fetch_model(agreed.model, draft);
+  manifest.files = startup.fetch_model(agreed.model, draft);
   lock_->exclusively([&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
     if (shared && find_damage(model_folder(job_.folder), shared->files).empty()) {
@@ -285,7 +285,7 @@ void Session::fetch_model(Meeting& meeting, const Manifest& agreed) {
     write_manifest(job_.folder, manifest);
   });
   stored_ = manifest;
-  meeting.hold(manifest);
+  startup.hold(manifest);
 }
 
 void Session::adopt(Manifest agreed) {
@@ -314,7 +314,7 @@ void Session::adopt(Manifest agreed) {
   });
 }
 
-std::vector<Rank> Session::ranks_of(const HostSet& members) const {
+std::vector<Rank> Session::ranks_of(const MachineSet& members) const {
   if (group_.role == Role::rank) return members;
   if (!stored_) return {};
   const Rank processes = own_settings().processes;

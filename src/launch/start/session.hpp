@@ -6,8 +6,8 @@
 #include "launch/rank/rank.hpp"
 #include "launch/start/branch.hpp"
 #include "launch/start/group.hpp"
-#include "launch/start/meeting.hpp"
 #include "launch/start/request.hpp"
+#include "launch/start/startup.hpp"
 #include "launch/status/report_file.hpp"
 
 namespace spikemux::launch {
@@ -23,10 +23,10 @@ class Session {
   std::optional<Ending> agree(const std::function<std::unique_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
-  /// This member's, once it has agreed.
-  const Card& card() const { return card_; }
+  /// This member's state after agree().
+  const MemberState& state() const { return state_; }
   StatusFile& status() { return *status_; }
-  /// The one in the request, or else the one in the folder.
+  /// The request's timeout, or else the folder's.
   Duration timeout() const { return own_settings().timeout; }
 
   /// Tells the user of `outcome`, and how to go on from it.
@@ -44,15 +44,15 @@ class Session {
   void take_back_new_run();
 
   std::optional<Ending> own_finish() const;
-  std::optional<Ending> meet(Transport& transport);
-  Card first_card() const;
-  RollCall::Clerk clerk(const Machines& machines) const;
-  void take_terms(Meeting& meeting);
+  std::optional<Ending> start_with_others(Transport& transport);
+  MemberState first_state() const;
+  Agreement::Callbacks callbacks(const Machines& machines) const;
+  void take_terms(Startup& startup);
   Manifest decide(Manifest newest) const;
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
-  void fetch_model(Meeting& meeting, const Manifest& agreed);
+  void fetch_model(Startup& startup, const Manifest& agreed);
   void adopt(Manifest agreed);
-  std::vector<Rank> ranks_of(const HostSet& members) const;
+  std::vector<Rank> ranks_of(const MachineSet& members) const;
   Settings own_settings() const;
   std::string describe_saved() const;
 
@@ -61,16 +61,15 @@ class Session {
   bool reference_;
   bool new_run_ = false;
   Job job_;
-  Card card_{History::blank(1)};
+  MemberState state_{History::blank(1)};
   std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
   std::optional<Digest> requested_model_;
   std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
   Options defaults_;                ///< For a new run: what the machines need not have chosen alike.
-  std::optional<Manifest> stored_;  ///< As the folder has it.
+  std::optional<Manifest> stored_;  ///< The folder's manifest.
   std::string damage_;              ///< Why the folder cannot give the model, if it cannot.
   std::optional<FolderLock> lock_;
-  std::optional<LockProbe>
-      lock_probe_;  ///< Until all members have come. It has a thread, so not past a fork.
+  std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.
   std::optional<StatusFile> status_;
 };
 

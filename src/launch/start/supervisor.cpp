@@ -25,33 +25,34 @@ constexpr Duration grace = 3s;
 constexpr Duration second_interrupt_after = 100ms;
 
 /// Exit statuses that no error gives.
-constexpr int deputy_has_moved_on = 10;
-constexpr int deputy_is_evicted = 11;
+constexpr int exit_in_next_generation = 10;
+constexpr int exit_evicted = 11;
 
 /// Where ranks leave their outcomes: in shared memory, since the failure may be that of the disk.
-class Mailboxes {
+class SharedOutcomes {
  public:
-  explicit Mailboxes(std::size_t count) : bytes_(count * sizeof(Box)) {
+  explicit SharedOutcomes(std::size_t count) : bytes_(count * sizeof(StoredOutcome)) {
     void* memory = mmap(nullptr, bytes_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) throw std::bad_alloc();
-    boxes_ = static_cast<Box*>(memory);
+    stored_ = static_cast<StoredOutcome*>(memory);
   }
-  Mailboxes(const Mailboxes&) = delete;
-  ~Mailboxes() { munmap(boxes_, bytes_); }
+  SharedOutcomes(const SharedOutcomes&) = delete;
+  ~SharedOutcomes() { munmap(stored_, bytes_); }
 
   void put(Rank position, const Outcome& outcome) {
-    Box& box = boxes_[position] = {true, outcome.exit_status, outcome.state, outcome.first_hand, {}};
-    outcome.message.copy(box.message.data(), box.message.size() - 1);
+    StoredOutcome& stored =
+        stored_[position] = {true, outcome.exit_status, outcome.state, outcome.first_hand, {}};
+    outcome.message.copy(stored.message.data(), stored.message.size() - 1);
   }
 
   std::optional<Outcome> take(Rank position) {
-    Box& box = boxes_[position];
-    if (!std::exchange(box.filled, false)) return {};
-    return Outcome{box.exit_status, box.state, box.message.data(), box.first_hand};
+    StoredOutcome& stored = stored_[position];
+    if (!std::exchange(stored.filled, false)) return {};
+    return Outcome{stored.exit_status, stored.state, stored.message.data(), stored.first_hand};
   }
 
  private:
-  struct Box {
+  struct StoredOutcome {
     bool filled;
     int exit_status;
     State state;
@@ -60,7 +61,7 @@ class Mailboxes {
   };
 
   std::size_t bytes_;
-  Box* boxes_;
+  StoredOutcome* stored_;
 };
 
 /// `body` must end the child.
@@ -75,21 +76,21 @@ pid_t fork_child(const std::function<void()>& body) {
 
 class Supervisor {
  public:
-  explicit Supervisor(const Crew& crew)
-      : crew_(crew),
-        ranks_(crew.machines.ranks_on(crew.machine)),
-        mailboxes_(ranks_.size()),
+  explicit Supervisor(const Children& children)
+      : children_(children),
+        ranks_(children.machines.ranks_on(children.machine)),
+        outcomes_(ranks_.size()),
         crashes_(ranks_.size()) {}
 
   Supervisor(const Supervisor&) = delete;
   ~Supervisor() {
-    stop_deputy();
+    stop_agreement_process();
     signal_ranks(SIGKILL);
     for (const auto& child : positions_) waitpid(child.first, nullptr, 0);
   }
 
   std::optional<Outcome> run() {
-    if (crew_.deputy) start_deputy();
+    if (children_.agreement_process) start_agreement_process();
     for (Rank position = 0; position < ranks_.size(); ++position) start_rank(position);
     while (!positions_.empty() && !generation_is_over_ && Clock::now() < deadline_) {
       const auto signal = signals_.wait(std::min<Duration>(deadline_ - Clock::now(), 1h));
@@ -104,7 +105,7 @@ class Supervisor {
       return {};
     }
     // With the report written, whatever went wrong afterwards came too late to matter.
-    const auto ending = read_ending(crew_.folder);
+    const auto ending = read_ending(children_.folder);
     const bool too_late = ending && (!outcome_ || outcome_->exit_status == exit_resumable);
     return too_late ? outcome_of(*ending) : outcome_.value();
   }
@@ -112,12 +113,12 @@ class Supervisor {
  private:
   void start_rank(Rank position) {
     const Monitor::EndNow end_now = [this, position](const Outcome& outcome) {
-      mailboxes_.put(position, outcome);
+      outcomes_.put(position, outcome);
       _exit(outcome.exit_status);
     };
     const pid_t pid = fork_child([&] {
       try {
-        end_now(crew_.rank(position, end_now));
+        end_now(children_.rank(position, end_now));
       } catch (const std::exception& error) {
         end_now(outcome_of(error));
       }
@@ -126,20 +127,20 @@ class Supervisor {
     if (stop_signal_ != 0) kill(pid, stop_signal_);
   }
 
-  void start_deputy() {
-    deputy_ = fork_child([&] {
+  void start_agreement_process() {
+    agreement_process_ = fork_child([&] {
       try {
-        _exit(crew_.deputy() ? deputy_has_moved_on : deputy_is_evicted);
+        _exit(children_.agreement_process() ? exit_in_next_generation : exit_evicted);
       } catch (const std::exception& error) {
         say(fmt::format("no machine can rejoin through this one: {}", error.what()));
       }
     });
   }
 
-  void stop_deputy() {
-    if (deputy_ == 0) return;
-    kill(deputy_, SIGKILL);
-    waitpid(std::exchange(deputy_, 0), nullptr, 0);
+  void stop_agreement_process() {
+    if (agreement_process_ == 0) return;
+    kill(agreement_process_, SIGKILL);
+    waitpid(std::exchange(agreement_process_, 0), nullptr, 0);
   }
 
   void signal_ranks(int signal) const {
@@ -159,10 +160,10 @@ class Supervisor {
   void reap() {
     int status = 0;
     for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG)) > 0;) {
-      if (pid == deputy_) {
-        deputy_ = 0;
-        if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) start_deputy();
-        if (WIFEXITED(status)) on_deputy_exit(WEXITSTATUS(status));
+      if (pid == agreement_process_) {
+        agreement_process_ = 0;
+        if (WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) start_agreement_process();
+        if (WIFEXITED(status)) on_agreement_process_exit(WEXITSTATUS(status));
       } else if (const auto child = positions_.extract(pid)) {
         WIFEXITED(status) ? on_exit(child.mapped(), WEXITSTATUS(status))
                           : on_death(child.mapped(), WTERMSIG(status));
@@ -170,13 +171,13 @@ class Supervisor {
     }
   }
 
-  void on_deputy_exit(int exit_status) {
-    if (exit_status == deputy_has_moved_on) generation_is_over_ = true;
-    if (exit_status == deputy_is_evicted) end_with(outcome_of(Evicted()), 0s);
+  void on_agreement_process_exit(int exit_status) {
+    if (exit_status == exit_in_next_generation) generation_is_over_ = true;
+    if (exit_status == exit_evicted) end_with(outcome_of(Evicted()), 0s);
   }
 
   void on_exit(Rank position, int exit_status) {
-    const auto outcome = mailboxes_.take(position);
+    const auto outcome = outcomes_.take(position);
     if (outcome && outcome->exit_status == exit_status) {
       return end_with(*outcome, outcome->state == State::failed ? 1s : grace);
     }
@@ -188,8 +189,8 @@ class Supervisor {
   void on_death(Rank position, int signal) {
     if (outcome_) return;
     const ProcessStatus last =
-        read_process_status(crew_.folder, Role::rank, ranks_[position]).value_or(ProcessStatus());
-    const Step saved = std::max(last.last_saved_step, last_saved_step(*make_system_disk(), crew_.folder));
+        read_process_status(children_.folder, Role::rank, ranks_[position]).value_or(ProcessStatus());
+    const Step saved = std::max(last.last_saved_step, last_saved_step(*make_system_disk(), children_.folder));
     const std::string death = fmt::format("{} died ({})", name(position), strsignal(signal));
     if (!crashes_[position].note(signal, last.done_step, saved)) {
       return end_with(
@@ -200,24 +201,26 @@ class Supervisor {
     say(death + "; starting it again");
     start_rank(position);
     // The others may have left already, and then nobody would answer the new one.
-    if (read_ending(crew_.folder)) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);
+    if (read_ending(children_.folder)) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);
   }
 
   void end_with(const Outcome& outcome, Duration wait) {
     if (!outcome_ || (outcome.first_hand && !outcome_->first_hand)) outcome_ = outcome;
     deadline_ = std::min(deadline_, Clock::now() + wait);
-    stop_deputy();
+    stop_agreement_process();
   }
 
-  std::string name(Rank position) const { return name_ranks(ranks_.subspan(position, 1), crew_.machines); }
+  std::string name(Rank position) const {
+    return name_ranks(ranks_.subspan(position, 1), children_.machines);
+  }
 
-  const Crew& crew_;
+  const Children& children_;
   std::span<const Rank> ranks_;
   SignalQueue signals_{SignalQueue::Children::reported};
-  Mailboxes mailboxes_;
+  SharedOutcomes outcomes_;
   std::vector<CrashCount> crashes_;
   std::map<pid_t, Rank> positions_;
-  pid_t deputy_ = 0;
+  pid_t agreement_process_ = 0;
   bool generation_is_over_ = false;
   int stop_signal_ = 0;
   std::optional<TimePoint> first_interrupt_;
@@ -227,6 +230,6 @@ class Supervisor {
 
 }  // namespace
 
-std::optional<Outcome> supervise(const Crew& crew) { return Supervisor(crew).run(); }
+std::optional<Outcome> supervise(const Children& children) { return Supervisor(children).run(); }
 
 }  // namespace spikemux::launch

@@ -6,18 +6,18 @@
 namespace spikemux::launch {
 
 /// The functions run in forked children, which die with the supervisor.
-struct Crew {
+struct Children {
   Path folder;
   const Machines& machines;
   Machine machine = 0;
-  /// Takes the rank's position on the machine.
+  /// Runs a rank, given its position on the machine.
   std::function<Outcome(Rank position, const Monitor::EndNow& end_now)> rank;
-  /// If set, it runs beside the ranks. Its return ends them; see Deputy::serve.
-  std::function<bool()> deputy = {};
+  /// If set, runs beside the ranks, which end when it returns; see AgreementProcess::serve.
+  std::function<bool()> agreement_process = {};
 };
 
 /// Passes SIGINT, SIGTERM and SIGUSR1 on to the ranks. The caller must have no other thread.
-/// Gives no outcome if the deputy calls for another generation.
-std::optional<Outcome> supervise(const Crew& crew);
+/// Gives no outcome if the agreement process calls for another generation.
+std::optional<Outcome> supervise(const Children& children);
 
 }  // namespace spikemux::launch

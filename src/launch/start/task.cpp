@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "launch/start/hosts.hpp"
+#include "launch/start/machine_list.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/start/session.hpp"
 #include "launch/system/files.hpp"
@@ -87,7 +87,7 @@ class StartedRank {
   /// Where the other ranks find this one over TCP.
   std::string own_address() const {
     const std::string address =
-        request_.interface.empty() ? task_.host : address_of_interface(request_.interface);
+        request_.interface.empty() ? task_.host_name : address_of_interface(request_.interface);
     return task_.one_machine ? loopback_address : address;
   }
 

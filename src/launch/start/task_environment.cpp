@@ -9,7 +9,7 @@
 #include <filesystem>
 #include <sstream>
 
-#include "launch/start/hosts.hpp"
+#include "launch/start/machine_list.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -81,7 +81,7 @@ TaskEnvironment read_task_environment(const Variables& variable) {
   for (const char* name : {"OMP_NUM_THREADS", "SLURM_CPUS_PER_TASK"}) {
     if (number(name) > 0U) task.threads = number(name);
   }
-  task.host = this_host_name();
+  task.host_name = this_host_name();
   return task;
 }
 

@@ -16,7 +16,7 @@ struct TaskEnvironment {
   bool one_machine = true;
   bool offers_mpi = false;
   std::optional<Thread> threads;
-  std::string host;
+  std::string host_name;
   std::string starter;  ///< What to put before a command to start it like this one.
 };
 

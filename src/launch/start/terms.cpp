@@ -17,7 +17,7 @@ auto precedence(const Manifest& manifest) { return std::pair(manifest.run != 0, 
 
 }  // namespace
 
-Bytes Holdings::encode() const {
+Bytes FolderState::encode() const {
   Bytes bytes;
   ByteWriter writer(bytes);
   put_manifest(writer, manifest);
@@ -26,23 +26,23 @@ Bytes Holdings::encode() const {
   return bytes;
 }
 
-Holdings Holdings::of(const Card& card) {
-  ByteReader reader(card.holdings);
+FolderState FolderState::of(const MemberState& state) {
+  ByteReader reader(state.folder_state);
   return {get_manifest(reader), reader.get<std::uint64_t>(), reader.get<Epoch>()};
 }
 
-RunTerms RunTerms::draft(const std::map<Machine, const Card*>& cards, Machine hosts) {
-  RunTerms terms{.manifest = {}, .launchers = Launchers(hosts)};
-  for (const auto& [host, card] : cards) {
-    Holdings holdings = Holdings::of(*card);
-    terms.launchers[host] = holdings.launcher;
-    terms.newest_epoch = std::max(terms.newest_epoch, holdings.newest_epoch);
-    if (!holdings.manifest ||
-        (terms.manifest && precedence(*holdings.manifest) <= precedence(*terms.manifest)))
+RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count) {
+  RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
+  for (const auto& [machine, state] : states) {
+    FolderState folder_state = FolderState::of(*state);
+    terms.launchers[machine] = folder_state.launcher;
+    terms.newest_epoch = std::max(terms.newest_epoch, folder_state.newest_epoch);
+    if (!folder_state.manifest ||
+        (terms.manifest && precedence(*folder_state.manifest) <= precedence(*terms.manifest)))
       continue;
-    terms.manifest = std::move(holdings.manifest);
+    terms.manifest = std::move(folder_state.manifest);
     terms.manifest->files.clear();
-    terms.origin = host;
+    terms.origin = machine;
   }
   return terms;
 }

@@ -49,17 +49,17 @@ std::string name_ranks(std::span<const Rank> ranks) {
   return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", name_some(runs));
 }
 
-std::string name_hosts(std::span<const Rank> ranks, const Machines& machines) {
+std::string name_machines(std::span<const Rank> ranks, const Machines& machines) {
   std::set<Machine> seen;
-  std::vector<std::string> hosts;
+  std::vector<std::string> names;
   for (const Rank rank : ranks) {
-    if (seen.insert(machines.of(rank)).second) hosts.push_back(machines.name(machines.of(rank)));
+    if (seen.insert(machines.of(rank)).second) names.push_back(machines.name(machines.of(rank)));
   }
-  return name_some(hosts);
+  return name_some(names);
 }
 
 std::string name_ranks(std::span<const Rank> ranks, const Machines& machines) {
-  return fmt::format("{} on {}", name_ranks(ranks), name_hosts(ranks, machines));
+  return fmt::format("{} on {}", name_ranks(ranks), name_machines(ranks, machines));
 }
 
 void tell_of_objection(const Machines& machines, Rank member, const std::string& objection) {

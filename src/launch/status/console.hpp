@@ -20,7 +20,7 @@ void show_in_place(std::string_view text);
 /// Such as "rank 3" or "ranks 0-7, 12". They must ascend.
 std::string name_ranks(std::span<const Rank> ranks);
 
-std::string name_hosts(std::span<const Rank> ranks, const Machines& machines);
+std::string name_machines(std::span<const Rank> ranks, const Machines& machines);
 
 /// Such as "rank 3 on cn04".
 std::string name_ranks(std::span<const Rank> ranks, const Machines& machines);

@@ -36,7 +36,7 @@ class Progress {
   std::string line(const ProcessStatus& status, TimePoint now) const;
   void tell_of_waiting(const ProcessStatus& status, Duration waited);
 
-  struct Mark {
+  struct Reading {
     TimePoint time;
     Step step = 0;
   };
@@ -47,7 +47,7 @@ class Progress {
   bool shows_line_;
   bool on_terminal_ = console_is_terminal();
   std::optional<TimePoint> began_;
-  std::optional<Mark> speed_from_;  ///< Since the last start, rollback or long wait.
+  std::optional<Reading> speed_from_;  ///< Since the last start, rollback or long wait.
   Reminder next_line_{std::chrono::seconds(5)};
   Reminder next_complaint_{std::chrono::seconds(1)};
 };

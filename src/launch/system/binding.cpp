@@ -48,27 +48,27 @@ Binding::Binding(std::span<const unsigned> cores)
 void Binding::enrol(Worker worker) {
   if (cores_.empty()) return;
   keep_memory_local();
-  Member member{gettid(), cores_[worker],
-                Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC))};
-  member.queued = time_queued(member.statistics);
+  BoundWorker bound{gettid(), cores_[worker],
+                    Descriptor(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC))};
+  bound.queued = time_queued(bound.statistics);
   const std::lock_guard lock(mutex_);
-  apply(members_.emplace_back(std::move(member)));
+  apply(workers_.emplace_back(std::move(bound)));
 }
 
 void Binding::review(TimePoint now) {
   const std::lock_guard lock(mutex_);
   if (now - reviewed_ < shortest_review) return;
   Duration longest{};
-  for (Member& member : members_) {
-    const Duration before = std::exchange(member.queued, time_queued(member.statistics));
-    longest = std::max(longest, member.queued - before);
+  for (BoundWorker& bound : workers_) {
+    const Duration before = std::exchange(bound.queued, time_queued(bound.statistics));
+    longest = std::max(longest, bound.queued - before);
   }
   const double share = to_seconds(longest) / to_seconds(now - std::exchange(reviewed_, now));
   if (share > calm_share) calm_since_ = now;
   const bool flips = holds_ ? share > crowded_share : now - calm_since_ > calm_before_binding;
-  if (members_.empty() || !flips) return;
+  if (workers_.empty() || !flips) return;
   holds_ = !holds_;
-  for (const Member& member : members_) apply(member);
+  for (const BoundWorker& bound : workers_) apply(bound);
 }
 
 bool Binding::holds() const {
@@ -76,8 +76,8 @@ bool Binding::holds() const {
   return holds_;
 }
 
-void Binding::apply(const Member& member) const {
-  CoreSet(holds_ ? std::vector{member.core} : allowed_).bind_thread(member.thread);
+void Binding::apply(const BoundWorker& bound) const {
+  CoreSet(holds_ ? std::vector{bound.core} : allowed_).bind_thread(bound.thread);
 }
 
 }  // namespace spikemux::launch

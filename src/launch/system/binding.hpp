@@ -26,19 +26,19 @@ class Binding {
   bool holds() const;
 
  private:
-  struct Member {
+  struct BoundWorker {
     pid_t thread = 0;
     unsigned core = 0;
     Descriptor statistics;
     Duration queued{};
   };
 
-  void apply(const Member& member) const;
+  void apply(const BoundWorker& bound) const;
 
   std::span<const unsigned> cores_;
   std::vector<unsigned> allowed_;
   mutable std::mutex mutex_;
-  std::vector<Member> members_;
+  std::vector<BoundWorker> workers_;
   bool holds_;
   TimePoint reviewed_ = std::chrono::steady_clock::now();
   TimePoint calm_since_;

@@ -11,7 +11,7 @@
 
 namespace spikemux::launch {
 
-Listener listen_on_free_port(ListenOn where) {
+ListeningSocket listen_on_free_port(ListenOn where) {
   Descriptor opened(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket"));
   sockaddr_in address{};
   address.sin_family = AF_INET;

@@ -5,7 +5,7 @@
 
 namespace spikemux::launch {
 
-struct Listener {
+struct ListeningSocket {
   Descriptor socket;
   std::uint16_t port = 0;
 };
@@ -13,7 +13,7 @@ struct Listener {
 enum class ListenOn { loopback, network };
 inline constexpr const char* loopback_address = "127.0.0.1";
 
-Listener listen_on_free_port(ListenOn where);
+ListeningSocket listen_on_free_port(ListenOn where);
 
 /// The IPv4 address of one of this machine's network interfaces. Throws InputError if it has none.
 std::string address_of_interface(const std::string& name);

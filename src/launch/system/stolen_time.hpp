@@ -1,4 +1,4 @@
-// How much of the time that a virtual machine wanted its cores its host gave them to others.
+// How much of the time that a virtual machine wanted its cores its hypervisor gave them to others.
 #pragma once
 
 #include <string_view>

@@ -14,7 +14,7 @@ constexpr std::uint64_t run_id = 7;
 constexpr Duration rank_period = 100ms;
 
 std::string describe(const Generation& generation) {
-  return fmt::format("generation {} of {}", generation.number, fmt::join(generation.hosts, ","));
+  return fmt::format("generation {} of {}", generation.number, fmt::join(generation.machines, ","));
 }
 
 }  // namespace
@@ -23,24 +23,24 @@ Fleet::Fleet(Timeline& timeline, Machine count, Duration evict_after)
     : timeline_(timeline),
       machines_(Machines::in_blocks(std::vector<std::string>(count), count)),
       evict_after_(evict_after),
-      hosts_(count),
+      nodes_(count),
       ran_(History::blank(count).ran) {
   simulate_ranks();
 }
 
-void Fleet::start(Machine host) {
-  if (is_alive(host)) return;
+void Fleet::start(Machine machine) {
+  if (is_alive(machine)) return;
   Process& process = processes_.emplace_back();
-  process.name = fmt::format("host {}", host);
-  hosts_[host].process = &process;
-  timeline_.start(process, [this, host, &process] { launch(host, process); });
+  process.name = fmt::format("host {}", machine);
+  nodes_[machine].process = &process;
+  timeline_.start(process, [this, machine, &process] { launch(machine, process); });
 }
 
-void Fleet::crash(Machine host) {
-  if (!is_alive(host)) return;
-  timeline_.trace(Detail::events, "host {} loses power", host);
-  hosts_[host].process->is_dead = true;
-  network_.detach(*hosts_[host].process, true);
+void Fleet::crash(Machine machine) {
+  if (!is_alive(machine)) return;
+  timeline_.trace(Detail::events, "host {} loses power", machine);
+  nodes_[machine].process->is_dead = true;
+  network_.detach(*nodes_[machine].process, true);
 }
 
 void Fleet::cut(const std::vector<Route>& routes) {
@@ -53,35 +53,35 @@ void Fleet::heal(const std::vector<Route>& routes) {
   network_.heal(routes);
 }
 
-// As in the program, each generation gets a new transport and a new RollCall.
-void Fleet::launch(Machine host, Process& process) {
-  Host& machine = hosts_[host];
+// As in the program, each generation gets a new transport and a new Agreement.
+void Fleet::launch(Machine machine, Process& process) {
+  Node& node = nodes_[machine];
   const auto scheduler = make_scheduler(timeline_, process);
-  const auto store = [&](const Card& own) {
-    take_step(host, process);
+  const auto store = [&](const MemberState& own) {
+    take_step(machine, process);
     timeline_.trace(Detail::events, "is in {}", describe(own.history.latest()));
-    machine.history = own.history;
-    take_step(host, process);
+    node.history = own.history;
+    take_step(machine, process);
   };
-  const auto draft = [](const auto& /*cards*/) { return Terms{run_id, 1, Bytes(1)}; };
-  Card card{machine.history.value_or(History::blank(machines_.count())), machine.history ? run_id : 0};
+  const auto draft = [](const auto& /*states*/) { return Terms{run_id, 1, Bytes(1)}; };
+  MemberState state{node.history.value_or(History::blank(machines_.count())), node.history ? run_id : 0};
   for (;;) {
-    Transport& transport = network_.attach(process, host, machines_, host, [&] {
-      ++machine.messages;
-      take_step(host, process);
+    Transport& transport = network_.attach(process, machine, machines_, machine, [&] {
+      ++node.messages;
+      take_step(machine, process);
     });
-    RollCall roll_call(transport, *scheduler, card, evict_after_, {store, draft});
-    const Card& own = roll_call.own();
-    while (!roll_call.is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
-      roll_call.wait();
-      if (own.terms) roll_call.report(process.ranks);
-      roll_call.turn();
+    Agreement agreement(transport, *scheduler, state, evict_after_, {store, draft});
+    const MemberState& own = agreement.own();
+    while (!agreement.is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
+      agreement.wait();
+      if (own.terms) agreement.report(process.ranks);
+      agreement.turn();
     }
-    card = {own.history, own.run, {}, own.terms};
+    state = {own.history, own.run, {}, own.terms};
     network_.detach(process, false);
-    if (roll_call.is_evicted()) break;
+    if (agreement.is_evicted()) break;
     timeline_.sleep(timeline_.chance().spread(1ms, 200ms));  // meanwhile the old ranks live on
-    process.works_in = card.history.latest();
+    process.works_in = state.history.latest();
     process.ranks = {};
     process.ranks_are_paused = false;
   }
@@ -89,56 +89,56 @@ void Fleet::launch(Machine host, Process& process) {
   process.is_dead = true;
 }
 
-void Fleet::take_step(Machine host, Process& process) {
-  if (--process.steps_to_live == 0) crash(host);
+void Fleet::take_step(Machine machine, Process& process) {
+  if (--process.steps_to_live == 0) crash(machine);
   timeline_.obey_faults();
 }
 
 void Fleet::simulate_ranks() {
   std::map<Generation, bool> runs;
-  for (Machine host = 0; host < hosts_.size(); ++host) {
-    if (!is_alive(host) || !hosts_[host].process->works_in) continue;
-    Process& process = *hosts_[host].process;
+  for (Machine machine = 0; machine < nodes_.size(); ++machine) {
+    if (!is_alive(machine) || !nodes_[machine].process->works_in) continue;
+    Process& process = *nodes_[machine].process;
     const auto [entry, is_new] = runs.try_emplace(*process.works_in);
     if (is_new && (entry->second = can_run(entry->first))) run(entry->first);
     // A machine may fail before it hears that its ranks have joined.
     process.ranks.have_joined |= entry->second && timeline_.chance().one_in(2);
     process.ranks.are_held_up = !entry->second;
-    process.ranks.are_fit = !process.ranks_are_paused;
+    process.ranks.are_working = !process.ranks_are_paused;
   }
   timeline_.after(rank_period, [this] { simulate_ranks(); });
 }
 
 bool Fleet::can_run(const Generation& generation) const {
-  const auto works = [&](Machine host) {
-    const Process* process = hosts_[host].process;
+  const auto works = [&](Machine machine) {
+    const Process* process = nodes_[machine].process;
     return process != nullptr && process->is_running() && !process->ranks_are_paused &&
            process->works_in == generation;
   };
   const auto splits = [&](const Route& route) {
-    return contains(generation.hosts, route.first) && contains(generation.hosts, route.second);
+    return contains(generation.machines, route.first) && contains(generation.machines, route.second);
   };
-  return std::ranges::all_of(generation.hosts, works) && std::ranges::none_of(cuts_, splits);
+  return std::ranges::all_of(generation.machines, works) && std::ranges::none_of(cuts_, splits);
 }
 
 void Fleet::run(const Generation& generation) {
   if (generation != ran_) {
     timeline_.trace(Detail::events, "{} runs", describe(generation));
     const std::string change = fmt::format("{} runs after {}", describe(generation), describe(ran_));
-    const std::size_t stayed =
-        std::ranges::count_if(ran_.hosts, [&](Machine host) { return contains(generation.hosts, host); });
+    const std::size_t stayed = std::ranges::count_if(
+        ran_.machines, [&](Machine machine) { return contains(generation.machines, machine); });
     if (generation.number <= ran_.number) timeline_.fail("order: " + change);
-    if (2 * stayed <= ran_.hosts.size()) timeline_.fail("minority: " + change);
+    if (2 * stayed <= ran_.machines.size()) timeline_.fail("minority: " + change);
     ran_ = generation;
     ++generations_run_;
   }
   std::uint64_t found = 0;
-  for (const Machine host : generation.hosts) found = std::max(found, hosts_[host].saved_step);
+  for (const Machine machine : generation.machines) found = std::max(found, nodes_[machine].saved_step);
   if (found < saved_step_)
     timeline_.fail(
         fmt::format("saved: {} goes back from step {} to {}", describe(generation), saved_step_, found));
   saved_step_ = found + 1;
-  for (const Machine host : generation.hosts) hosts_[host].saved_step = saved_step_;
+  for (const Machine machine : generation.machines) nodes_[machine].saved_step = saved_step_;
 }
 
 }  // namespace spikemux::simulation

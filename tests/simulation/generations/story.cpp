@@ -30,11 +30,12 @@ class Story {
   }
 
   void start_all() {
-    for (Machine host = 0; host < count_; ++host) fleet_.crash(host);
-    for (Machine host = 0; host < count_; ++host)
-      timeline_.after(chance_.spread(1ms, 500ms), [this, host] { fleet_.start(host); });
+    for (Machine machine = 0; machine < count_; ++machine) fleet_.crash(machine);
+    for (Machine machine = 0; machine < count_; ++machine)
+      timeline_.after(chance_.spread(1ms, 500ms), [this, machine] { fleet_.start(machine); });
     expect_progress(4s, "a start on all machines");
-    if (fleet_.ran().hosts.size() != count_) timeline_.fail("start: a machine that came in time is left out");
+    if (fleet_.ran().machines.size() != count_)
+      timeline_.fail("start: a machine that came in time is left out");
     timeline_.sleep(3s);
   }
 
@@ -53,24 +54,24 @@ class Story {
 
   /// Returns the time until the others save again.
   Duration lose_for_good(Machine lost) {
-    launch::HostSet others = fleet_.ran().hosts;
+    launch::MachineSet others = fleet_.ran().machines;
     std::erase(others, lost);
     chance_.one_in(2) ? fleet_.crash(lost) : void(++fleet_[lost].process->pauses);
     const Duration time = expect_progress(evict_after_ + longest_eviction, "the loss of a machine");
-    if (time < evict_after_ - 2 * launch::RollCall::beat)
+    if (time < evict_after_ - 2 * launch::Agreement::tick)
       timeline_.fail("patience: a machine is evicted too early");
-    if (fleet_.ran().hosts != others)
+    if (fleet_.ran().machines != others)
       timeline_.fail("eviction: other machines are left out than the lost one");
     timeline_.sleep(3s);
     return time;
   }
 
-  void wake_evicted(Machine host) {
-    if (!fleet_.is_alive(host)) return;
+  void wake_evicted(Machine machine) {
+    if (!fleet_.is_alive(machine)) return;
     const launch::Generation before = fleet_.ran();
-    timeline_.after(0s, [this, host] { timeline_.unpause(*fleet_[host].process); });
+    timeline_.after(0s, [this, machine] { timeline_.unpause(*fleet_[machine].process); });
     timeline_.sleep(evict_after_ + longest_eviction);
-    if (fleet_.is_alive(host)) timeline_.fail("waking: an evicted machine does not leave");
+    if (fleet_.is_alive(machine)) timeline_.fail("waking: an evicted machine does not leave");
     expect_progress(500ms, "the waking of an evicted machine");
     if (fleet_.ran() != before) timeline_.fail("waking: an evicted machine disturbs the run");
   }
@@ -93,12 +94,12 @@ class Story {
     timeline_.after(delay, std::move(undo));
   }
 
-  void strike(Machine host) {
+  void strike(Machine machine) {
     const std::uint64_t kind = chance_.below(9);
     if (kind < 3) return cut(kind == 0);
-    if (!fleet_.is_alive(host)) return fleet_.start(host);
-    Fleet::Process& process = *fleet_[host].process;
-    timeline_.trace(Detail::events, "fault {} strikes host {}", kind, host);
+    if (!fleet_.is_alive(machine)) return fleet_.start(machine);
+    Fleet::Process& process = *fleet_[machine].process;
+    timeline_.trace(Detail::events, "fault {} strikes host {}", kind, machine);
     if (kind == 3) {
       ++process.pauses;
       later([this, &process] { timeline_.unpause(process); });
@@ -107,18 +108,18 @@ class Story {
       later([&process] { process.ranks_are_paused = false; });
     } else {
       if (kind == 5) process.steps_to_live = chance_.spread(1, 200);
-      if (kind > 5) fleet_.crash(host);
-      if (kind > 6) empty_disk(host);
-      later([this, host] { fleet_.start(host); });
+      if (kind > 5) fleet_.crash(machine);
+      if (kind > 6) empty_disk(machine);
+      later([this, machine] { fleet_.start(machine); });
     }
   }
 
   /// The promises cover one lost disk at a time.
-  void empty_disk(Machine host) {
+  void empty_disk(Machine machine) {
     if (emptied_ && !fleet_[*emptied_].history.value_or(launch::History()).votes) return;
-    emptied_ = host;
-    fleet_[host].history.reset();
-    fleet_[host].saved_step = 0;
+    emptied_ = machine;
+    fleet_[machine].history.reset();
+    fleet_[machine].saved_step = 0;
   }
 
   /// Between two sides, or else single links at random, which gives several leaders with shared followers.
@@ -157,8 +158,8 @@ Verdict tell_story(std::uint64_t seed, StackPool& stacks, Detail detail) {
     story.start_all();
     story.strike_at_random();
     story.start_all();
-    while (story.fleet().ran().hosts.size() > 2) {
-      const Machine lost = chance.pick(story.fleet().ran().hosts);
+    while (story.fleet().ran().machines.size() > 2) {
+      const Machine lost = chance.pick(story.fleet().ran().machines);
       story.lose_for_good(lost);
       story.wake_evicted(lost);
     }
@@ -172,8 +173,8 @@ Verdict tell_large_story(Machine count, StackPool& stacks) {
   const auto tell_cost = [&](const std::string& what) {
     std::uint64_t all = 0;
     std::uint64_t most = 0;
-    for (Machine host = 0; host < count; ++host) {
-      const std::uint64_t messages = std::exchange(story.fleet()[host].messages, 0);
+    for (Machine machine = 0; machine < count; ++machine) {
+      const std::uint64_t messages = std::exchange(story.fleet()[machine].messages, 0);
       all += messages;
       most = std::max(most, messages);
     }

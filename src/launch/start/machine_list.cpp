@@ -1,4 +1,4 @@
-#include "launch/start/hosts.hpp"
+#include "launch/start/machine_list.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -40,7 +40,7 @@ bool is_loopback(const std::string& host) {
 
 }  // namespace
 
-Hosts::Hosts(std::string_view list) {
+MachineList::MachineList(std::string_view list) {
   std::istringstream entries(list.empty() ? this_host_name() : std::string(list));
   for (std::string entry; std::getline(entries, entry, ',');) {
     launchers_.push_back(parse_endpoint(names_.emplace_back(trimmed(entry))));
@@ -48,13 +48,13 @@ Hosts::Hosts(std::string_view list) {
   if (count() > max_processes) throw InputError(fmt::format("--hosts may list {} at most", max_processes));
 }
 
-Hosts Hosts::only(std::span<const Machine> positions) const {
+MachineList MachineList::only(std::span<const Machine> positions) const {
   std::vector<std::string> names;
   for (const Machine position : positions) names.push_back(names_.at(position));
-  return Hosts(fmt::to_string(fmt::join(names, ",")));
+  return MachineList(fmt::to_string(fmt::join(names, ",")));
 }
 
-Machines Hosts::machines(Rank processes) const {
+Machines MachineList::machines(Rank processes) const {
   if (processes < count()) {
     throw InputError(
         fmt::format("--processes {} leaves some of the {} hosts without one", processes, count()));
@@ -62,7 +62,7 @@ Machines Hosts::machines(Rank processes) const {
   return Machines::in_blocks(names_, processes);
 }
 
-std::vector<Endpoint> Hosts::rank_endpoints(const Machines& machines) const {
+std::vector<Endpoint> MachineList::rank_endpoints(const Machines& machines) const {
   std::map<std::pair<std::string, unsigned>, Machine> users;
   std::vector<Endpoint> endpoints;
   for (Machine machine = 0; machine < count(); ++machine) {
@@ -83,7 +83,7 @@ std::vector<Endpoint> Hosts::rank_endpoints(const Machines& machines) const {
   return endpoints;
 }
 
-CoreSharers Hosts::sharers(Machine own, Rank processes) const {
+CoreSharers MachineList::sharers(Machine own, Rank processes) const {
   const Machines layout = machines(processes);
   const std::string& here = launchers_[own].host;
   CoreSharers sharers{0, static_cast<Rank>(layout.ranks_on(own).size()), 0};

@@ -10,20 +10,20 @@ namespace spikemux::launch {
 
 inline constexpr std::uint16_t default_port = 7600;
 
-class Hosts {
+class MachineList {
  public:
   /// HOST[:PORT],... with an IPv6 address in brackets. An empty list is this machine alone.
-  explicit Hosts(std::string_view list);
+  explicit MachineList(std::string_view list);
 
-  /// The hosts at these positions.
-  Hosts only(std::span<const Machine> positions) const;
+  /// The machines at these positions.
+  MachineList only(std::span<const Machine> positions) const;
 
   Machine count() const { return static_cast<Machine>(names_.size()); }
   const std::vector<Endpoint>& launcher_endpoints() const { return launchers_; }
   Machines machines(Rank processes) const;
   /// Throws InputError if ports overlap or run out.
   std::vector<Endpoint> rank_endpoints(const Machines& machines) const;
-  /// Several hosts of the list may be one machine.
+  /// The ranks that share cores with those of `own`: several entries of the list may name one computer.
   CoreSharers sharers(Machine own, Rank processes) const;
 
  private:

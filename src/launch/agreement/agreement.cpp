@@ -1,0 +1,255 @@
+#include "launch/agreement/agreement.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace spikemux::launch {
+namespace {
+
+/// For so many ticks after its last message, a machine counts as present.
+constexpr std::uint32_t ticks_present = 4;
+/// A machine that answers every call has sent a message within so many ticks.
+constexpr std::uint32_t ticks_answering = 2;
+/// A machine that reads nothing gets no more messages.
+constexpr std::size_t most_backlog_bytes = 64 << 10;
+
+void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
+
+/// Whether `state` shows that the run has gone on without `machine`. A generation that has not yet run may
+/// still fail and need the machine, unless its ranks hang. A machine that is just starting is taken back if
+/// the others are too.
+bool evicts(const MemberState& state, Machine machine, const MemberState& its_state) {
+  const Generation& theirs = its_state.has_working_ranks ? state.history.ran : state.history.latest();
+  if (contains(theirs.machines, machine) || theirs.number < its_state.history.latest().number) return false;
+  if (its_state.run != 0 && its_state.run != state.run) return false;
+  return its_state.terms || (state.terms && state.history.entered.empty());
+}
+
+/// A history of another run counts for nothing.
+History history_in(std::uint64_t run, const MemberState& state, Machine machine_count) {
+  return state.run == run ? state.history : History::blank(machine_count);
+}
+
+}  // namespace
+
+Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own,
+                     std::optional<Duration> evict_after, Callbacks callbacks)
+    : transport_(transport),
+      scheduler_(scheduler),
+      self_(transport.rank()),
+      machine_count_(transport.machines().processes()),
+      own_(std::move(own)),
+      evict_after_(evict_after),
+      callbacks_(std::move(callbacks)),
+      silences_(machine_count_),
+      next_tick_(scheduler.now()) {}
+
+void Agreement::wait() { transport_.wait(std::max(next_tick_ - scheduler_.now(), Duration()), false); }
+
+void Agreement::turn() {
+  transport_.poll(*this);
+  const MachineSet senders = std::exchange(unread_, {});
+  for (const Machine from : senders) consider(states_.at(from));
+  const bool is_tick = scheduler_.now() >= next_tick_;
+  if (is_tick) make_calls();
+  const std::optional<Machine> led_by = leader();
+  if (led_by == self_ && is_active() && (is_tick || !own_.terms)) lead();
+  if (led_by && led_by != self_) own_.missing = states_.at(*led_by).missing;
+  for (const Machine from : senders) {
+    if (std::exchange(states_.at(from).wants_answer, false)) tell(from);
+  }
+}
+
+void Agreement::report(const RankHealth& ranks) {
+  is_held_up_ = ranks.are_held_up || !ranks.are_working;
+  own_.has_working_ranks = ranks.are_working;
+  History& history = own_.history;
+  if (!ranks.have_joined || (history.votes && history.entered.empty())) return;
+  history = {.ran = history.latest(), .votes = true};
+  callbacks_.store(own_);
+}
+
+void Agreement::set_folder_state(Bytes folder_state) {
+  own_.folder_state = std::move(folder_state);
+  tell_all_present();
+}
+
+void Agreement::request_stop() {
+  if (!std::exchange(own_.wants_stop, true)) tell_all_present();
+}
+
+void Agreement::object(std::string reason) {
+  own_.objection = std::move(reason);
+  tell_all_present();
+}
+
+void Agreement::call(Machine machine) { tell(machine, true); }
+
+void Agreement::on_message(Rank from, ByteView message) {
+  std::optional<MemberState> state = MemberState::decode(message, machine_count_, scheduler_.now());
+  if (!state) return callbacks_.on_other_message ? callbacks_.on_other_message(from, message) : void();
+  MemberState& known = states_[from];
+  if (!state->objection.empty() && state->objection != known.objection && callbacks_.on_objection) {
+    callbacks_.on_objection(from, state->objection);
+  }
+  Silence& silence = silences_[from];
+  if (state->wants_answer) silence.since_call = 0;
+  silence.since_message = 0;
+  // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
+  state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
+  known = std::move(*state);
+  if (is_present(from)) silence.unanswered_calls = 0;
+  unread_.push_back(from);
+}
+
+void Agreement::on_link(Rank peer) {
+  if (is_active() || !own_.objection.empty()) tell(peer, own_.objection.empty());
+}
+
+void Agreement::consider(const MemberState& state) {
+  if (!state.objection.empty() || !own_.objection.empty()) return;
+  if (state.wants_stop && !state.terms && !own_.terms) request_stop();
+  is_evicted_ |= evicts(state, self_, own_);
+  if (is_evicted_ || !state.terms || !contains(state.history.latest().machines, self_)) return;
+  if (own_.terms ? own_.terms->digest != state.terms->digest : state.terms->body.empty()) return;
+  History history = history_in(state.run, own_, machine_count_);
+  if (!history.follow(state.history, self_)) return;
+  if (!own_.terms && callbacks_.check) callbacks_.check(*state.terms);
+  enter(history, own_.terms ? *own_.terms : *state.terms);
+}
+
+void Agreement::lead() {
+  std::map<Machine, const MemberState*> present;
+  const MemberState* settled = nullptr;  // in the highest generation
+  own_.missing.clear();
+  for (Machine machine = 0; machine < machine_count_; ++machine) {
+    if (!is_present(machine)) {
+      own_.missing.push_back(machine);
+      continue;
+    }
+    const MemberState* state = present[machine] = machine == self_ ? &own_ : &states_.at(machine);
+    if (state->terms && (settled == nullptr || state->history.latest() > settled->history.latest()))
+      settled = state;
+  }
+  if (settled != nullptr && can_run(*settled, present)) return;
+  if (!std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return;
+  // A machine that fell silent just after the missing ones still counts as present, and must not make a
+  // majority.
+  const auto answers = [&](const auto& entry) {
+    return entry.first == self_ || silences_[entry.first].since_message <= ticks_answering;
+  };
+  if (!own_.missing.empty() && !std::ranges::all_of(present, answers)) return;
+
+  Terms terms = own_.terms ? *own_.terms : settled != nullptr ? *settled->terms : callbacks_.draft(present);
+  if (settled == nullptr) terms.drafted = scheduler_.now();
+  if (terms.body.empty()) return;  // the body comes with the next message
+  History proposal = History::blank(machine_count_);
+  Generation next;
+  for (const auto& [machine, state] : present) {
+    const History history = history_in(terms.run, *state, machine_count_);
+    proposal.learn_that_it_ran(history.ran);
+    next.number = std::max(next.number, history.latest().number + 1);
+    next.machines.push_back(machine);
+    if (history.votes) next.voters.push_back(machine);
+  }
+  const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
+  if (!is_unchanged) proposal.entered.push_back(next);
+
+  const auto may_follow = [&](const auto& entry) {
+    return history_in(terms.run, *entry.second, machine_count_).follow(proposal, entry.first);
+  };
+  if (!std::ranges::all_of(present, may_follow)) return;
+  if (settled != nullptr && !own_.terms && callbacks_.check) callbacks_.check(terms);
+  History history = history_in(terms.run, own_, machine_count_);
+  history.follow(proposal, self_);
+  enter(history, terms);
+  tell_all_present();
+}
+
+/// Whether the generation that `settled` works in may yet run.
+bool Agreement::can_run(const MemberState& settled,
+                        const std::map<Machine, const MemberState*>& present) const {
+  return std::ranges::all_of(settled.history.latest().machines, [&](Machine machine) {
+    const auto state = present.find(machine);
+    if (state == present.end()) return !is_silent(machine);
+    return history_in(settled.run, *state->second, machine_count_).follow(settled.history, machine);
+  });
+}
+
+void Agreement::make_calls() {
+  next_tick_ = scheduler_.now() + tick;
+  const std::optional<Machine> led_by = leader();
+  const bool searches = is_active() && led_by.value_or(self_) == self_;
+  // Widening the search for a lower machine step by step keeps a thousand members from all calling each
+  // other.
+  const Machine wider = own_.terms && search_width_ >= self_
+                            ? machine_count_
+                            : std::clamp<Machine>(4 * search_width_, 2, machine_count_);
+  search_width_ = searches ? wider : 0;
+  for (Machine machine = 0; machine < machine_count_; ++machine) {
+    Silence& silence = silences_[machine];
+    if (machine != self_ && (machine < search_width_ || (is_active() && machine == led_by))) {
+      if (machine == led_by || silence.since_call > 1) call(machine);
+      count_up(silence.unanswered_calls);
+    } else if (std::exchange(silence.unanswered_calls, 0) > ticks_present) {
+      transport_.hang_up(machine);
+    }
+    count_up(silence.since_message);
+    count_up(silence.since_call);
+  }
+}
+
+void Agreement::enter(const History& history, const Terms& terms) {
+  if (own_.terms && history == own_.history) return;
+  own_.history = history;
+  own_.run = terms.run;
+  own_.terms = Terms(terms);
+  callbacks_.store(own_);
+}
+
+void Agreement::tell(Machine machine, bool wants_answer) {
+  if (transport_.backlog(machine) > most_backlog_bytes) return;
+  const auto known = states_.find(machine);
+  own_.wants_answer = wants_answer;
+  const bool is_newcomer = known != states_.end() && !known->second.terms;
+  if (is_newcomer && callbacks_.refresh) callbacks_.refresh(own_);
+  const Bytes message = own_.encode(machine_count_, scheduler_.now(), is_newcomer);
+  const ByteView part = message;
+  transport_.send(machine, {&part, 1});
+}
+
+void Agreement::tell_all_present() {
+  for (const auto& [machine, state] : states_) {
+    if (silences_[machine].since_message <= ticks_present) tell(machine);
+  }
+}
+
+/// A call from a higher machine makes a member lead or look further down, so calls cannot keep each other
+/// going.
+bool Agreement::is_active() const {
+  if (is_evicted_ || !own_.objection.empty()) return false;
+  if (!own_.terms) return true;
+  const auto has_called = [](const Silence& silence) { return silence.since_call <= ticks_present; };
+  return evict_after_ && (is_held_up_ || std::any_of(silences_.begin() + self_, silences_.end(), has_called));
+}
+
+bool Agreement::is_present(Machine machine) const {
+  if (machine == self_) return own_.has_working_ranks;
+  if (silences_[machine].since_message > ticks_present) return false;
+  const MemberState& state = states_.at(machine);
+  return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state);
+}
+
+bool Agreement::is_silent(Machine machine) const {
+  const std::uint32_t calls = silences_[machine].unanswered_calls;
+  return evict_after_ && calls > ticks_present && (calls - 1) * tick >= *evict_after_;
+}
+
+std::optional<Machine> Agreement::leader() const {
+  for (Machine machine = 0; machine < machine_count_; ++machine) {
+    if (is_present(machine)) return machine;
+  }
+  return {};
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,109 @@
+// How the members of a command (its launchers, or its ranks under mpirun) agree on terms and a generation: at
+// the start, when one comes back, and when one is lost.
+//
+// A member is *settled* once it has the terms. One that is not, or whose ranks are held up, calls the
+// machines from the first on until one answers. The lowest that is present leads, and calls all. Once each
+// has answered, or has been silent for `evict_after`, the leader enters a generation of those present, if
+// their current generation cannot run. Every message shows its sender's generation, and a receiver that may
+// enter it does. Two leaders do no harm; see generation.hpp.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "launch/agreement/member_state.hpp"
+#include "spikemux/scheduler.hpp"
+#include "spikemux/transport.hpp"
+
+namespace spikemux::launch {
+
+class Agreement final : private Receiver {
+ public:
+  static constexpr Duration tick = std::chrono::milliseconds(250);
+
+  /// turn() calls these, and passes on what they throw.
+  struct Callbacks {
+    /// Makes the history durable. No other member hears of a change before it returns.
+    std::function<void(const MemberState& own)> store;
+    /// Gives a leader the terms if no member has any, from the states of all that are present.
+    std::function<Terms(const std::map<Machine, const MemberState*>& states)> draft = {};
+    /// Sees another member's terms before they become this one's.
+    std::function<void(const Terms& terms)> check = {};
+    std::function<void(Machine from, const std::string& objection)> on_objection = {};
+    /// Gets the messages that are no MemberState. It must not throw.
+    std::function<void(Machine from, ByteView message)> on_other_message = {};
+    /// Brings `own.folder_state` up to date before a member without terms is sent it.
+    std::function<void(MemberState& own)> refresh = {};
+  };
+
+  /// The condition of the ranks that a settled member has started.
+  struct RankHealth {
+    bool have_joined = false;  ///< They have joined all ranks of the member's latest generation.
+    bool are_held_up = false;
+    bool are_working = true;
+  };
+
+  /// `transport` has a rank for each machine. Without `evict_after`, nobody is ever left out.
+  Agreement(Transport& transport, Scheduler& scheduler, MemberState own, std::optional<Duration> evict_after,
+            Callbacks callbacks);
+
+  /// Blocks until a message has come or the next tick is due.
+  void wait();
+  /// Takes in what has come, and acts on it. Never waits for the network.
+  void turn();
+
+  /// Call it before a turn, and only with the ranks of the generation that own() shows.
+  void report(const RankHealth& ranks);
+  void set_folder_state(Bytes folder_state);
+  /// Ends the start for all members, unless they have terms.
+  void request_stop();
+  void object(std::string reason);
+  /// Asks `machine` for its state.
+  void call(Machine machine);
+
+  const MemberState& own() const { return own_; }
+  /// The last state of each machine that has sent one.
+  const std::map<Machine, MemberState>& states() const { return states_; }
+  /// The run goes on in a generation without this member.
+  bool is_evicted() const { return is_evicted_; }
+
+ private:
+  /// Counted in ticks, so that a member's own pause makes nobody else seem silent.
+  struct Silence {
+    std::uint32_t since_message = ~0U;
+    std::uint32_t since_call = ~0U;  ///< The machine's last call to this member.
+    std::uint32_t unanswered_calls = 0;
+  };
+
+  void on_message(Rank from, ByteView message) override;
+  void on_link(Rank peer) override;
+  void consider(const MemberState& state);
+  void lead();
+  void make_calls();
+  void enter(const History& history, const Terms& terms);
+  void tell(Machine machine, bool wants_answer = false);
+  void tell_all_present();
+
+  bool is_active() const;
+  bool is_present(Machine machine) const;
+  bool is_silent(Machine machine) const;
+  std::optional<Machine> leader() const;
+  bool can_run(const MemberState& settled, const std::map<Machine, const MemberState*>& present) const;
+
+  Transport& transport_;
+  Scheduler& scheduler_;
+  Machine self_;
+  Machine machine_count_;
+  MemberState own_;
+  std::optional<Duration> evict_after_;
+  Callbacks callbacks_;
+  std::map<Machine, MemberState> states_;
+  std::vector<Silence> silences_;
+  MachineSet unread_;  // the machines whose last message is yet to be considered, in any order
+  TimePoint next_tick_;
+  Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
+  bool is_held_up_ = false;
+  bool is_evicted_ = false;
+};
+
+}  // namespace spikemux::launch

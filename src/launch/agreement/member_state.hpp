@@ -1,0 +1,37 @@
+// The one message of the Agreement: a member's whole state, so that a lost or late one does no harm.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "launch/agreement/generation.hpp"
+#include "spikemux/digest.hpp"
+
+namespace spikemux::launch {
+
+/// What the members of a command agree on beside the generation. Settled terms never change.
+struct Terms {
+  std::uint64_t run = 0;
+  Digest digest = 0;       ///< Members with different digests cannot work together.
+  Bytes body = {};         ///< Sent only to members that have no terms.
+  TimePoint drafted = {};  ///< By this machine's clock. A message has the age.
+};
+
+struct MemberState {
+  History history;
+  std::uint64_t run = 0;            ///< The run that `history` is of. 0 for a new run or an empty disk.
+  Bytes folder_state = {};          ///< For the leader that drafts the terms.
+  std::optional<Terms> terms = {};  ///< With them, the member works in its latest generation.
+  MachineSet missing = {};          ///< The machines that the leader misses.
+  std::string objection = {};       ///< Why the member will not take part.
+  bool has_working_ranks = true;    ///< False if the member answers, but its ranks do not.
+  bool wants_stop = false;
+  bool wants_answer = false;
+
+  /// `machine_count` is the length of --hosts.
+  Bytes encode(Machine machine_count, TimePoint now, bool with_body) const;
+  /// Empty if `message` is not a MemberState. Any other message must begin with a byte other than 0.
+  static std::optional<MemberState> decode(ByteView message, Machine machine_count, TimePoint now);
+};
+
+}  // namespace spikemux::launch
