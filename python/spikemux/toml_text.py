@@ -10,6 +10,8 @@ import numpy as np
 
 from .errors import InputError
 
+COMMENT = "#"  # In a section, the text under this key becomes a comment.
+
 
 def refuse_units(value: Any) -> None:
     if hasattr(value, "dimensionality") or hasattr(value, "units"):
@@ -41,7 +43,9 @@ def _format_key(key: str) -> str:
 
 def _format_entries(table: Mapping[str, Any]) -> list[str]:
     return [
-        f"{_format_key(key)} = {format_value(value)}" for key, value in table.items() if value is not None
+        f"# {value}" if key == COMMENT else f"{_format_key(key)} = {format_value(value)}"
+        for key, value in table.items()
+        if value is not None
     ]
 
 

@@ -39,6 +39,10 @@ def from_nest(
     """
     import nest
 
+    if nest.__name__ == "spikemux.nest":
+        raise UnsupportedError(
+            "from_nest needs NEST itself; use `python -m spikemux.nest --write-model FILE`"
+        )
     refusals = Refusals(ignore_recorders)
     _check_kernel(nest)
     nodes = read_nodes(nest, refusals)

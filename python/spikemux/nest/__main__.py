@@ -1,0 +1,121 @@
+"""`python -m spikemux.nest SCRIPT`: runs a PyNEST script, in which `import nest` gives this package."""
+
+import argparse
+import os
+import runpy
+import sys
+import traceback
+from itertools import dropwhile, takewhile
+from pathlib import Path
+
+from ..errors import InputError, RunStopped, SpikemuxError
+from .errors import PACKAGE, ResultsNeeded
+from .kernel import current, start
+from .options import Options
+
+SUBMODULES = ("logic", "math", "random", "raster_plot", "voltage_trace")
+RUN_OPTIONS = (
+    "processes",
+    "threads",
+    "workers",
+    "hosts",
+    "host-index",
+    "secret-file",
+    "interface",
+    "timeout",
+    "evict-after",
+    "checkpoint-every",
+)
+TASK_COUNTS = ("OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS")
+
+
+def parse_arguments() -> tuple[Options, list[str]]:
+    parser = argparse.ArgumentParser(
+        prog="python -m spikemux.nest",
+        usage="%(prog)s [options] SCRIPT [ARGUMENTS]",
+        description="Runs a PyNEST script on spikemux. All that follows SCRIPT is the script's own.",
+        allow_abbrev=False,
+    )
+    goal = parser.add_mutually_exclusive_group()
+    goal.add_argument(
+        "--write-model", type=Path, metavar="FILE", help="write the model file, and simulate nothing"
+    )
+    goal.add_argument("--out", type=Path, metavar="DIR", help="keep the runs here")
+    parser.add_argument(
+        "--progress", action="store_true", help="show the program's lines, as nest.print_time does"
+    )
+    layout = parser.add_argument_group("as for `spikemux run`")
+    for name in RUN_OPTIONS:
+        layout.add_argument(f"--{name}", metavar="VALUE")
+    parser.add_argument("command", nargs=argparse.REMAINDER, help=argparse.SUPPRESS)
+    given = vars(parser.parse_args())
+    command = given.pop("command")
+    if not command or not Path(command[0]).is_file():
+        parser.error(f"there is no script {command[0]}" if command else "name a script")
+    if any(os.environ.get(name, "1") != "1" for name in TASK_COUNTS):
+        parser.error("start it once, not by mpirun or srun: use --processes, --hosts or --write-model")
+    paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
+    given |= paths  # The script may change the working folder.
+    return Options(given.pop("out"), given.pop("write_model"), given.pop("progress"), given), command
+
+
+def run_script(command: list[str]) -> None:
+    package = sys.modules[str(__package__)]
+    sys.modules |= {"nest": package} | {f"nest.{name}": getattr(package, name) for name in SUBMODULES}
+    sys.argv = command
+    sys.path[0] = str(Path(command[0]).resolve().parent)
+    runpy.run_path(command[0], run_name="__main__")
+
+
+def script_frames(error: BaseException) -> list[traceback.FrameSummary]:
+    """From the script down to its call into this package."""
+    frames = traceback.extract_tb(error.__traceback__)
+    in_script = dropwhile(lambda each: each.filename.startswith((PACKAGE, "<frozen", runpy.__file__)), frames)
+    return list(takewhile(lambda each: not each.filename.startswith(PACKAGE), in_script))
+
+
+def say(text: str) -> None:
+    sys.stdout.flush()
+    print(f"spikemux.nest: {text}", file=sys.stderr)
+
+
+def write_model(command: list[str]) -> None:
+    """The script runs until it ends or needs results."""
+    try:
+        run_script(command)
+    except SystemExit as end:
+        if end.code:
+            raise
+    except ResultsNeeded as end:
+        frame = script_frames(end)[-1]
+        say(f"the script stops at {Path(frame.filename).name}:{frame.lineno}, where it needs the results")
+    except SpikemuxError:
+        raise
+    except Exception:
+        recorders = current().recorders.of_node.values()
+        if current().settings.step == 0 or all(each.values["record_to"] != "ascii" for each in recorders):
+            raise
+        traceback.print_exc(limit=-1)
+        say("the script stops here, probably since its recorders have written no files")
+    writer = current().writer
+    if not (summary := writer and writer.summary()):
+        raise InputError("no model was written, since the script has simulated no neurons")
+    say(summary)
+
+
+def main() -> int:
+    options, command = parse_arguments()
+    try:
+        start(options)
+        (write_model if options.write_model else run_script)(command)
+    except SpikemuxError as error:
+        sys.stdout.flush()
+        if frames := script_frames(error):
+            sys.stderr.writelines(["Traceback (most recent call last):\n", *traceback.format_list(frames)])
+        print(f"{type(error).__name__}: {error}", file=sys.stderr)
+        return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,91 @@
+"""The models that a script can name, with their defaults. Checks the values that it gives them."""
+
+import copy
+from collections.abc import Mapping
+from dataclasses import dataclass
+from numbers import Real
+from typing import Any
+
+import numpy as np
+
+from ..model import Table
+from ..nest_rules.nodes import node_rules
+from ..nest_rules.synapses import synapse_rules
+from ..nest_rules.values import ValueRules
+from ..toml_text import refuse_units
+from .errors import NESTError, unsupported
+from .parameters import Parameter
+
+
+@dataclass(eq=False)
+class NestModel:
+    name: str
+    original: str  # The built-in model, if this one is a copy.
+    rules: ValueRules
+    defaults: Table
+
+    def checked(self, values: Mapping[str, Any]) -> Table:
+        """In the types of the defaults. A number may also be a Parameter, or an array of numbers."""
+        for key in values:
+            if key not in self.defaults:
+                raise unsupported(
+                    f"setting {key} of {self.name}, which takes {', '.join(self.rules.carried)}"
+                )
+        for key in self.rules.obstacles(values):
+            raise unsupported(f"{key} of {self.name}, other than its default")
+        return {key: _converted(key, value, self.defaults[key]) for key, value in values.items()}
+
+
+def is_sequence(value: Any) -> bool:
+    return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
+
+
+def _converted(key: str, value: Any, default: Any) -> Any:
+    refuse_units(value)
+    if isinstance(default, str):
+        if not isinstance(value, str):
+            raise NESTError(f"{key} must be a string, not {value!r}")
+        return value
+    if key == "record_from":
+        if not is_sequence(value):
+            raise NESTError(f"record_from must be a list of names, not {value!r}")
+        return [str(name) for name in value]
+    if isinstance(value, Parameter) and isinstance(default, float):
+        return value
+    if isinstance(default, dict | tuple):  # These are fixed, and were found empty.
+        return default
+    if isinstance(value, Real | np.bool_) and not is_sequence(default):
+        return type(default)(value)
+    numbers = np.array(value)
+    if numbers.dtype.kind not in "biuf" or (is_sequence(default) and numbers.ndim != 1):
+        raise NESTError(
+            f"{key} must be {'a list of numbers' if is_sequence(default) else 'a number'}, not {value!r}"
+        )
+    numbers = numbers.astype(bool if isinstance(default, bool) else float)
+    return numbers if numbers.ndim > 0 else numbers.item()
+
+
+class Catalog:
+    def __init__(self) -> None:
+        rules = node_rules() | {name: each.values for name, each in synapse_rules().items()}
+        self._models = {name: NestModel(name, name, each, each.defaults()) for name, each in rules.items()}
+
+    def __getitem__(self, name: str) -> NestModel:
+        if name not in self._models:
+            raise unsupported(f"the model {name}")
+        return self._models[name]
+
+    def names(self, of_synapses: bool) -> list[str]:
+        return [
+            name for name, model in self._models.items() if (model.rules.role == "synapse") == of_synapses
+        ]
+
+    def copy(self, existing: str, name: str) -> NestModel:
+        """The copy is not listed until it is added, so that one with wrong defaults leaves no trace."""
+        model = self[existing]
+        if name in self._models:
+            raise NESTError(f"there is already a model {name}")
+        return NestModel(name, model.original, model.rules, copy.copy(model.defaults))
+
+    def add(self, model: NestModel) -> None:
+        self._models[model.name] = model

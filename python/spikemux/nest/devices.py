@@ -1,0 +1,125 @@
+"""The generators or recorders of one `Create`."""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..nest_rules.nodes import UNLIMITED
+from ..nest_rules.sections import stimulus_keys
+from ..program import known_models
+from .catalog import NestModel, is_sequence
+from .errors import NESTError, script_line, unsupported
+from .parameters import Parameter
+from .settings import MS_PER_TIC, Settings
+
+BACKENDS = ("memory", "ascii", "screen")
+SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
+
+
+class Devices:
+    """Devices that were set alike share a table of values, and their generators can share a stimulus."""
+
+    def __init__(self, model: NestModel, first_node: int, size: int) -> None:
+        self.model = model
+        self.first_node = first_node
+        self.size = size
+        self.tables: list[Table] = [model.defaults | {"line": script_line()}]
+        self.table_of = np.zeros(size, np.int32)
+
+    def values_of(self, node: int) -> Table:
+        return self.tables[int(self.table_of[node - self.first_node])]
+
+    def set(self, offsets: NDArray[Any], values: Table, settings: Settings) -> None:
+        values = {
+            key: value.draw(settings.rng, len(offsets)) if isinstance(value, Parameter) else value
+            for key, value in values.items()
+        }
+        own = [
+            key
+            for key, value in values.items()
+            if is_sequence(value) != is_sequence(self.model.defaults[key])
+        ]
+        if own:
+            for i in range(len(offsets)):
+                self.set(offsets[i : i + 1], values | {key: values[key][i].item() for key in own}, settings)
+            return
+        tables = self.table_of[offsets]
+        for table in np.unique(tables):
+            self.tables.append(
+                changed(self.model, self.tables[table], values, settings) | {"line": script_line()}
+            )
+            self.table_of[offsets[tables == table]] = len(self.tables) - 1
+
+    def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
+        values = (self.tables[table][key] for table in self.table_of[offsets])
+        return [value.copy() if is_sequence(value) else value for value in values]
+
+
+def changed(model: NestModel, before: Table, changes: Table, settings: Settings) -> Table:
+    """A device's values after a `set`, with its times on the grid."""
+    values = before | changes
+    for key in changes.keys() & {"origin", "start", "stop", "interval", "dt"}:
+        values[key] = min(values[key], UNLIMITED)
+        if values[key] < UNLIMITED:
+            settings.steps_in(values[key], key)
+    if values["stop"] < values["start"]:
+        raise NESTError("stop must not be before start")
+    if values.get("record_to", "memory") not in BACKENDS:
+        raise unsupported(f"record_to {values['record_to']!r}; it has {', '.join(BACKENDS)}")
+    if "spike_times" in changes:
+        values["spike_times"] = _spike_times(values, settings)
+    for times, levels in SCHEDULES.items():
+        if times in changes or levels in changes:
+            values |= _schedule(
+                before, changes | {"allow_offgrid_times": values["allow_offgrid_times"]}, times, settings
+            )
+    if model.rules.role == "generator":
+        stimulus_keys(model.original, values)  # It refuses now what it would refuse in Simulate.
+    return values
+
+
+def stimulus_of(model: NestModel, values: Table) -> Table:
+    return stimulus_keys(model.original, values | values.get("in_force", {}))
+
+
+def recordables(model: NestModel) -> list[str]:
+    return list(known_models()["neurons"].get(model.original, {}).get("recordables", []))
+
+
+def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) -> NDArray[np.int64]:
+    if not (np.isfinite(times_ms) & (np.abs(times_ms) < 1e15)).all():
+        raise NESTError(f"{key} must be finite")
+    steps, rest = np.divmod(np.rint(times_ms / MS_PER_TIC).astype(np.int64), settings.step_us)
+    if rest.any() and not values["allow_offgrid_times"]:
+        raise NESTError(f"{key} has {times_ms[rest != 0][0]}, which is no multiple of the resolution")
+    return np.asarray(steps + (rest != 0))
+
+
+def _spike_times(values: Table, settings: Settings) -> NDArray[Any]:
+    steps = _steps(values["spike_times"], "spike_times", values, settings)
+    if values["shift_now_spikes"] and math.isfinite(values["origin"]):
+        steps[steps + settings.steps_in(values["origin"], "origin") == settings.step] += 1
+    if (steps <= 0).any() or (np.diff(steps) < 0).any():
+        raise NESTError("spike_times must be above 0 and must not decrease")
+    return np.asarray(settings.nest_ms(steps))
+
+
+def _schedule(before: Table, changes: Table, times: str, settings: Settings) -> Table:
+    """NEST skips new times that are past, and holds the old level until the first that is not."""
+    levels = SCHEDULES[times]
+    if times not in changes or levels not in changes or len(changes[times]) != len(changes[levels]):
+        raise NESTError(f"{times} and {levels} must be set together, and be equally long")
+    steps = _steps(changes[times], times, changes, settings)
+    if (np.diff(steps, prepend=0) <= 0).any():
+        raise NESTError(f"{times} must be above 0 and increase")
+    old = before.get("in_force", before)
+    past = np.rint(np.asarray(old[times]) / settings.file_ms(1)) <= settings.step
+    to_come = steps > settings.step
+    in_force = {
+        times: np.concatenate([np.asarray(old[times])[past], steps[to_come] * settings.step_us / 1000]),
+        levels: np.concatenate([np.asarray(old[levels])[past], changes[levels][to_come]]),
+    }
+    return {times: settings.nest_ms(steps), "in_force": in_force}

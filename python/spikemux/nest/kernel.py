@@ -1,0 +1,139 @@
+"""All that a script has set up since `ResetKernel`. PyNEST's functions take no kernel, so one is current."""
+
+import time
+from functools import cache
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..runs import Run
+from .catalog import Catalog
+from .connect import Connector
+from .description import Description
+from .errors import NESTError, ResultsNeeded
+from .links import Link
+from .listing import Listing
+from .model_writer import ModelWriter
+from .neurons import Neurons
+from .nodes import Nodes
+from .options import Options
+from .recorders import Recorders
+from .runner import Runner
+from .settings import Settings
+
+
+class Kernel:
+    def __init__(self, options: Options) -> None:
+        self.options = options
+        self.settings = Settings()
+        self.catalog = Catalog()
+        self.nodes = Nodes()
+        self.connector = Connector(self.catalog, self.nodes, self.settings)
+        self.listing = Listing(self.nodes, self.settings)
+        self.recorders = Recorders(self.nodes, self.settings)
+        self.writer = ModelWriter(options.write_model) if options.write_model else None
+        self.new_state: dict[
+            tuple[Neurons, str], None
+        ] = {}  # What the script has set since the last Simulate.
+        self.is_prepared = False
+        self.simulate_s = 0.0
+        self._description = Description(self.nodes, self.connector, self.settings)
+        self._runner = Runner(options)
+        self._slice_steps = 1
+        self._gains: dict[Link, float] = {}  # In the last Simulate.
+        self._state = cache(lambda population: self._runner.state(population, self.nodes.populations))
+        self._learned = cache(self._read_learned)
+
+    def prepare(self) -> None:
+        if self.is_prepared:
+            raise NESTError("Prepare was called twice without Cleanup")
+        if self.writer is None and self.options.host_index == 0:
+            for recording in self.recorders.of_node.values():
+                recording.begin_files()
+        self.is_prepared = True
+
+    def run(self, duration_ms: float) -> None:
+        if not self.is_prepared:
+            raise NESTError("Run needs a Prepare before it")
+        if not 0 <= duration_ms < np.inf:
+            raise NESTError(f"the time to simulate must be finite and at least 0, not {duration_ms}")
+        settings, began = self.settings, time.monotonic()
+        before = settings.step
+        last_step = before + settings.steps_in(duration_ms, "the time to simulate")
+        self._slice_steps = self.delay_extremes()[0]
+        if self.nodes.populations and last_step > before:
+            self._advance(last_step)
+        settings.step = last_step
+        if self._runner.run and last_step > before and self.options.host_index == 0:
+            self.recorders.deal_spikes(self._runner.run, self.connector.links, before, self._slice_steps)
+            self.recorders.deal_samples(
+                self._runner.run, self._description.multimeters.sections, self._slice_steps
+            )
+        self.simulate_s += time.monotonic() - began
+
+    def delay_extremes(self) -> tuple[int, int]:
+        """NEST's min_delay and max_delay, in steps. Its first Simulate fixes them."""
+        settings = self.settings
+        delays = [delay for link in self.connector.links for delay in link.delay_extremes()]
+        delays += [delay for key in ("min_delay", "max_delay") if (delay := settings.values[key]) is not None]
+        steps = settings.delay_steps(delays or [settings.file_ms(1)])
+        return self._slice_steps if settings.step > 0 else int(steps.min()), int(steps.max())
+
+    def require_results(self) -> None:
+        if self.writer is not None and self.settings.step > 0:
+            raise ResultsNeeded
+
+    def state(self, population: Neurons, key: str) -> NDArray[Any]:
+        """After a Simulate."""
+        self.require_results()
+        return np.array(self._state(population)[key])
+
+    def learned_weights(self, link: Link) -> NDArray[Any]:
+        """After a Simulate, for a gain of 1."""
+        self.require_results()
+        return self._learned()[link]
+
+    def _advance(self, last_step: int) -> None:
+        model = self._description.model_until(last_step)
+        new_state: Table = {}
+        for population, key in self.new_state:
+            value = population.params()[key]
+            path = f"population.{population.name}.params.{key}"
+            new_state |= {f"{path}.0": value[0]} if isinstance(value, np.ndarray) else {path: value}
+        if self.writer is not None:
+            self.writer.advance(model, new_state)
+        else:
+            self._runner.advance(
+                model, new_state, self.options.progress or self.settings.values["print_time"]
+            )
+        self.new_state = {}
+        self._gains = {link: link.gain for link in self.connector.links}
+        self._state.cache_clear()
+        self._learned.cache_clear()
+
+    def _read_learned(self) -> dict[Link, NDArray[Any]]:
+        wiring, saved = self._description.wiring, self._runner.run
+        assert wiring is not None and isinstance(saved, Run)
+        weights: dict[Link, NDArray[Any]] = {}
+        for name, parts in wiring.parts.items():
+            if not parts[0].link.learns:
+                continue
+            for part, own in zip(parts, self.listing.learned(saved, name, parts), strict=True):
+                all_rows = weights.setdefault(part.link, np.empty(self.listing.count(part.link)))
+                all_rows[part.rows] = own / (self._gains[part.link] or 1)
+        return weights
+
+
+_current: Kernel | None = None
+
+
+def current() -> Kernel:
+    return _current or start(Options())
+
+
+def start(options: Options) -> Kernel:
+    global _current
+    _current = Kernel(options)
+    return _current

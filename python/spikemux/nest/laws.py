@@ -1,0 +1,75 @@
+"""The distributions that a model file can say, and what arithmetic makes of them."""
+
+from __future__ import annotations
+
+import math
+from dataclasses import dataclass, replace
+
+from ..model import Table
+
+LARGEST_DEVIATE = 6.34  # No normal draw of the program lies further out.
+
+
+@dataclass(frozen=True)
+class Law:
+    """The keys of a distribution. A method returns None if no distribution describes its result."""
+
+    kind: str
+    mean: float = 0.0
+    std: float = 0.0
+    low: float = -math.inf
+    high: float = math.inf
+    clips: bool = False
+    scale: float = 1.0  # Only a lognormal's differs from 1. It applies after the bounds.
+
+    def times(self, factor: float) -> Law | None:
+        if factor == 0 or not math.isfinite(factor):
+            return None
+        if self.kind == "lognormal":
+            return replace(self, scale=self.scale * factor)
+        low, high = sorted((self.low * factor, self.high * factor))
+        return replace(self, mean=self.mean * factor, std=self.std * abs(factor), low=low, high=high)
+
+    def plus(self, offset: float) -> Law | None:
+        if self.kind == "lognormal":
+            return None
+        return replace(self, mean=self.mean + offset, low=self.low + offset, high=self.high + offset)
+
+    def exp(self) -> Law | None:
+        if self.kind != "normal" or 700 < self.high < math.inf or self.low > 700:
+            return None
+        low = -math.inf if self.low == -math.inf else math.exp(self.low)
+        return replace(self, kind="lognormal", low=low, high=math.exp(self.high))
+
+    def bounded(self, low: float, high: float, clips: bool) -> Law | None:
+        low, high = sorted((low / self.scale, high / self.scale))
+        low, high = max(low, self.low), min(high, self.high)
+        if (low, high) == (self.low, self.high):
+            return self
+        has_bounds = math.isfinite(self.low) or math.isfinite(self.high)
+        if low > high or (has_bounds and clips != self.clips):  # A uniform has bounds, and never clips.
+            return None
+        return replace(self, low=low, high=high, clips=clips)
+
+    def extremes(self) -> tuple[float, float]:
+        """No draw lies outside them."""
+        ends = [self.mean + sign * LARGEST_DEVIATE * self.std for sign in (-1, 1)]
+        if self.kind == "uniform":
+            ends = [self.low, self.high]
+        elif self.kind == "lognormal":
+            ends = [math.exp(min(end, 700)) for end in ends]
+        first, second = (min(max(end, self.low), self.high) * self.scale for end in ends)
+        return min(first, second), max(first, second)
+
+    def as_delay(self, step_ms: float) -> Law | None:
+        """With the `min` that a delay needs. None if a draw could round to no step at all."""
+        shortest = self.extremes()[0]
+        if math.floor(shortest * (1 / step_ms) + 0.5) < 1:
+            return None
+        return replace(self, low=shortest / self.scale)
+
+    def table(self) -> Table:
+        bounds = {key: end for key, end in {"min": self.low, "max": self.high}.items() if math.isfinite(end)}
+        shape = {} if self.kind == "uniform" else {"mean": self.mean, "std": self.std}
+        rest = {"outside": "clip" if self.clips else None, "scale": None if self.scale == 1 else self.scale}
+        return {"distribution": self.kind, **shape, **bounds, **rest}

@@ -1,0 +1,66 @@
+"""What one `Connect` asked for."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..nest_rules.synapses import SynapseRules, synapse_rules
+from .catalog import NestModel
+from .nodes import Ids
+from .parameters import Parameter
+
+
+@dataclass(frozen=True)
+class Piece:
+    """One projection of a rule: the first and last of its sources and of its targets, in the model's ids."""
+
+    sources: tuple[int, int]
+    targets: tuple[int, int]
+    stream: int
+
+
+@dataclass(eq=False)
+class Link:
+    """The program draws the connections of a `rule`. Without one, `sources` and `targets` are pairs."""
+
+    roles: tuple[str, str]  # Of the sources and of the targets.
+    sources: Ids
+    targets: Ids
+    synapse: NestModel
+    values: Table  # Each a number, a Parameter with a law, or an array beside the pairs.
+    line: str
+    rule: Table | None = None  # The keys of a projection.
+    pieces: list[Piece] = field(default_factory=list)
+    gain: float = 1.0  # What the script has made of the weights since the first Simulate.
+
+    @property
+    def joins_neurons(self) -> bool:
+        return self.roles == ("neuron", "neuron")
+
+    @property
+    def learns(self) -> bool:
+        return self.rules.model.startswith("stdp")
+
+    @property
+    def rules(self) -> SynapseRules:
+        return synapse_rules()[self.synapse.original]
+
+    def value(self, key: str) -> Any:
+        return (self.synapse.defaults if key in self.rules.common else self.values)[key]
+
+    def file_value(self, key: str) -> Any:
+        value = self.value(key)
+        return value.law.table() if isinstance(value, Parameter) and value.law else value
+
+    def column(self, key: str) -> NDArray[Any]:
+        """For a link without a rule."""
+        return np.broadcast_to(self.value(key), len(self.sources))
+
+    def delay_extremes(self) -> tuple[float, float]:
+        delay = self.values["delay"]
+        if isinstance(delay, Parameter) and delay.law:
+            return delay.law.extremes()
+        return float(np.min(delay)), float(np.max(delay))

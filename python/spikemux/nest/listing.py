@@ -1,0 +1,83 @@
+"""Lists the connections of a link, as the program draws them and as they have learned."""
+
+import tempfile
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Model
+from ..runs import Run, run
+from .connect import MOST_LISTED
+from .errors import unsupported
+from .links import Link
+from .nodes import Nodes
+from .pairs import expected_count
+from .parameters import Parameter
+from .settings import Settings
+from .wiring import Part, projection_of
+
+
+class Listing:
+    def __init__(self, nodes: Nodes, settings: Settings) -> None:
+        self._nodes = nodes
+        self._settings = settings
+        self._drawn: dict[Link, Link] = {}
+
+    def listed(self, link: Link) -> Link:
+        """The link itself if it has no rule, or else a copy without."""
+        if link.rule is not None and link not in self._drawn:
+            self._drawn[link] = self._draw(link)
+        return self._drawn.get(link, link)
+
+    def forget(self, link: Link) -> None:
+        """After its values have changed."""
+        self._drawn.pop(link, None)
+
+    def count(self, link: Link) -> int:
+        """Exact, but for a pairwise_bernoulli that is too large to be listed."""
+        if link.rule is None:
+            return len(link.sources)
+        name, expected = link.rule["rule"], expected_count(link.rule, len(link.sources), len(link.targets))
+        if name == "pairwise_bernoulli" and expected <= MOST_LISTED:
+            return len(self.listed(link).sources)
+        if not link.rule["allow_autapses"] and name == "all_to_all":
+            expected -= len(np.intersect1d(link.sources, link.targets))
+        if not link.rule["allow_autapses"] and name == "one_to_one":
+            expected -= np.count_nonzero(link.sources == link.targets)
+        return round(expected)
+
+    def learned(self, saved: Run, synapse_type: str, parts: list[Part]) -> list[NDArray[Any]]:
+        """The weights of each part of a synapse type."""
+        links = [self.listed(part.link) for part in parts]
+        columns = [(link.sources, link.targets, link.column("delay")) for link in links]
+        sources, targets, delays = (
+            np.concatenate([column[part.rows] for column, part in zip(each, parts, strict=True)])
+            for each in zip(*columns, strict=True)
+        )
+        rows = saved.weights(synapse_type)
+        in_steps = self._settings.delay_steps
+        weights = np.empty(len(rows))
+        weights[np.lexsort([in_steps(delays), targets, sources])] = rows["weight"][
+            np.lexsort([in_steps(rows["delay"]), rows["target"], rows["source"]])
+        ]
+        sizes = [len(link.sources[part.rows]) for link, part in zip(links, parts, strict=True)]
+        return np.split(weights, np.cumsum(sizes)[:-1])
+
+    def _draw(self, link: Link) -> Link:
+        """Draws depend only on the seed, the stream and the ids, so the link can be drawn alone."""
+        assert link.rule is not None
+        if expected_count(link.rule, len(link.sources), len(link.targets)) > MOST_LISTED:
+            raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
+        model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
+        for population in self._nodes.populations:
+            model.add_population(population.name, population.size, population.model.original)
+        model.document["projection"] = [projection_of(link, piece, self._nodes) for piece in link.pieces]
+        with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
+            rows = run(model, f"{folder}/run", progress=False).weights("static_synapse")
+        sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))
+        values = {
+            key: rows[key] if isinstance(value, Parameter) else value for key, value in link.values.items()
+        }
+        return replace(link, sources=sources, targets=targets, values=values, rule=None, pieces=[])

@@ -1,0 +1,53 @@
+"""`nest.math`."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import NESTError
+from .parameters import Parameter
+
+MOST_REDRAWS = 1000  # As in NEST.
+
+
+def exp(parameter: Parameter) -> Parameter:
+    return parameter.mapped(np.exp, parameter.law and parameter.law.exp())
+
+
+def sin(parameter: Parameter) -> Parameter:
+    return parameter.mapped(np.sin)
+
+
+def cos(parameter: Parameter) -> Parameter:
+    return parameter.mapped(np.cos)
+
+
+def min(parameter: Parameter, value: float) -> Parameter:
+    return _clipped(parameter, -np.inf, float(value))
+
+
+def max(parameter: Parameter, value: float) -> Parameter:
+    return _clipped(parameter, float(value), np.inf)
+
+
+def redraw(parameter: Parameter, min: float, max: float) -> Parameter:
+    if min > max:
+        raise NESTError(f"redraw needs min <= max, not {min} and {max}")
+
+    def draw(rng: np.random.Generator, size: int) -> NDArray[Any]:
+        values = np.empty(size)
+        outside = np.arange(size)
+        for _ in range(MOST_REDRAWS):
+            values[outside] = drawn = parameter.draw(rng, len(outside))
+            outside = outside[(drawn < min) | (drawn > max)]
+            if len(outside) == 0:
+                return values
+        raise NESTError(f"redraw found no value from {min} to {max} in {MOST_REDRAWS} draws")
+
+    return Parameter(draw, parameter.law and parameter.law.bounded(float(min), float(max), clips=False))
+
+
+def _clipped(parameter: Parameter, low: float, high: float) -> Parameter:
+    law = parameter.law and parameter.law.bounded(low, high, clips=True)
+    return parameter.mapped(lambda values: np.clip(values, low, high), law)

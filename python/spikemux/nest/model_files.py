@@ -1,0 +1,60 @@
+"""Saves a script's models, and leads the program's messages about them back to the script."""
+
+import re
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from ..errors import InputError, UnsupportedError
+from ..model import EdgeArrays, Model, Table
+from ..toml_text import COMMENT, format_value
+
+NETWORK = ("synapse_type", "population", "projection")
+DEVICES = ("stimulus", "recorder")
+
+
+class ModelFiles:
+    """Writes each list of edges once, however many models have it."""
+
+    def __init__(self) -> None:
+        self._edge_files: dict[int, tuple[EdgeArrays, Path]] = {}
+
+    def save(self, model: Model, file: Path) -> Path:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        saved = Model()
+        projections = [self._with_edge_file(projection, file) for projection in model.document["projection"]]
+        saved.document = model.document | {"projection": projections}
+        return saved.save(file)
+
+    def _with_edge_file(self, projection: Table, beside: Path) -> Table:
+        edges = projection.get("file")
+        if edges is None:
+            return projection
+        if id(edges) not in self._edge_files:
+            file = beside.with_name(f"{beside.stem}_edges_{len(self._edge_files)}.csv").resolve()
+            edges.write(file)
+            self._edge_files[id(edges)] = (edges, file)
+        return projection | {"file": self._edge_files[id(edges)][1]}
+
+
+def content(model: Model, kinds: tuple[str, ...]) -> str:
+    """Equal for models whose sections of these kinds say the same. Edge files never change."""
+    unsaid = {COMMENT: None, "file": None}
+    return format_value([[section | unsaid for section in model.document[kind]] for kind in kinds])
+
+
+@contextmanager
+def refusals_at_script_lines(file: Path) -> Iterator[None]:
+    """The program names a line of the model file, whose section has a comment with the script's lines."""
+    try:
+        yield
+    except InputError as error:
+        lines = file.read_text(encoding="utf-8").split("\n")
+
+        def script_lines(place: re.Match[str]) -> str:
+            until = lines[: int(place[1]) + 1]
+            header = max((i for i, line in enumerate(until[:-1]) if line.startswith("[")), default=0)
+            return lines[header + 1].removeprefix("# ")
+
+        message, places = re.subn(rf"{re.escape(str(file))}:(\d+)", script_lines, str(error))
+        raise (UnsupportedError if places else InputError)(message) from None

@@ -1,0 +1,81 @@
+"""The neurons of one `Create`, which become one population."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..nest_rules.sections import merged, neuron_params
+from .catalog import NestModel
+from .errors import script_line, unsupported
+from .parameters import Parameter
+from .settings import Settings
+
+STATE = ("V_m", "g_ex", "g_in")  # The values that a simulation changes.
+# Up to so many random values are drawn at once and listed, so that a script can read them at any time.
+MOST_DRAWN_AT_ONCE = 20_000
+
+
+class Neurons:
+    """A value is a number for all, an array with one for each, or a Parameter that the program draws."""
+
+    def __init__(self, model: NestModel, first_node: int, size: int, first_id: int, name: str) -> None:
+        self.model = model
+        self.first_node = first_node  # In NEST's ids, which also count devices.
+        self.size = size
+        self.first_id = first_id  # In the model's ids.
+        self.name = name
+        self.values = dict(model.defaults)
+        self.lines = {script_line(): None}  # Those that gave it values, in their order.
+
+    def set(self, offsets: NDArray[Any], values: Table, settings: Settings) -> None:
+        self.lines[script_line()] = None
+        for key, value in values.items():
+            is_whole = len(offsets) == self.size
+            if isinstance(value, Parameter):
+                is_wanted_as_rule = is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE)
+                # The program's draws are keyed by the neuron, so they could not differ from its earlier ones.
+                if not (value.law and is_wanted_as_rule and settings.step == 0):
+                    value = value.draw(settings.rng, len(offsets))
+            if is_whole:
+                self.values[key] = value
+            else:
+                self._listed(key, settings)[offsets] = value
+
+    def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
+        value = self.values[key]
+        if isinstance(value, Parameter | np.ndarray):
+            return list(self._listed(key, settings)[offsets].tolist())
+        return [value] * len(offsets)
+
+    def draw_all(self, settings: Settings) -> None:
+        for key, value in self.values.items():
+            if isinstance(value, Parameter):
+                self._listed(key, settings)
+
+    def _listed(self, key: str, settings: Settings) -> NDArray[Any]:
+        value = self.values[key]
+        if isinstance(value, Parameter):
+            if settings.step > 0:
+                raise unsupported(
+                    f"the drawn {key} of single neurons among more than {MOST_DRAWN_AT_ONCE:,} "
+                    "after Simulate; read it once before"
+                )
+            self.values[key] = value.draw(settings.rng, self.size)
+        elif not isinstance(value, np.ndarray):
+            self.values[key] = np.full(self.size, value)
+        return np.asarray(self.values[key])
+
+    def params(self, learns: bool = False) -> Table:
+        """For the model file: the initial state, and all else that differs from the built-in defaults."""
+        params = {}
+        for key, value in neuron_params(self.model.original, self.values).items():
+            value = merged(value) if isinstance(value, np.ndarray) else value
+            if isinstance(value, Parameter) and value.law:
+                params[key] = value.law.table()
+            elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:
+                params[key] = value
+        if not learns:  # Then it has no effect, and a branch would refuse a new one.
+            params.pop("tau_minus", None)
+        return params

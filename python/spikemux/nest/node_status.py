@@ -1,0 +1,135 @@
+"""Gets and sets the values of nodes."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+
+from ..model import Table
+from .catalog import NestModel, is_sequence
+from .devices import Devices, recordables
+from .errors import NESTError, unsupported
+from .kernel import Kernel
+from .neurons import STATE, Neurons
+from .nodes import Block, Ids
+
+ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
+FILE_KEYS = ("file_extension", "precision", "filenames")
+
+
+def facts_of(model: NestModel) -> Table:
+    """What is the same for all nodes of a model."""
+    facts = {
+        "model": model.name,
+        "element_type": ELEMENT_TYPES.get(model.rules.role, "recorder"),
+        "local": True,
+    }
+    return facts | ({"recordables": names} if (names := recordables(model)) else {})
+
+
+def keys_of(kernel: Kernel, node: int) -> list[str]:
+    block = kernel.nodes.block_of(node)
+    keys = {*block.model.defaults, *facts_of(block.model), "global_id", "thread", "vp"}
+    if recording := kernel.recorders.of_node.get(node):
+        keys |= {"n_events", *FILE_KEYS}
+        if recording.values["record_to"] != "ascii":
+            keys = keys - set(FILE_KEYS) | {"events"}
+    return sorted(keys)
+
+
+def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
+    """None for the nodes that lack the key, unless all do."""
+    values: list[Any] = []
+    is_known = False
+    for block, part in kernel.nodes.split(ids):
+        own = _get(kernel, block, ids[part], key)
+        is_known = is_known or own is not None
+        values += [None] * len(ids[part]) if own is None else own
+    if not is_known:
+        raise unsupported(f"reading {key} of {kernel.nodes.block_of(int(ids[0])).model.name}")
+    return values
+
+
+def _get(kernel: Kernel, block: Block, ids: Ids, key: str) -> list[Any] | None:
+    settings, offsets = kernel.settings, ids - block.first_node
+    if key in block.model.defaults:
+        if isinstance(block, Neurons) and _is_in_run(kernel, block, key):
+            return list(kernel.state(block, key)[offsets].tolist())
+        return block.get(offsets, key, settings)
+    if key == "global_id":
+        return list(ids.tolist())
+    if key in ("thread", "vp"):
+        threads = settings.values["local_num_threads"] if isinstance(block, Neurons) else 1
+        return list((ids % threads).tolist())
+    if key in (facts := facts_of(block.model)):
+        return [facts[key]] * len(ids)
+    if block.first_node not in kernel.recorders.of_node:
+        return None
+    recordings = [kernel.recorders.of_node[node] for node in ids.tolist()]
+    if key in ("events", "n_events", "filenames"):
+        kernel.require_results()
+    if key == "events":
+        if any(each.values["record_to"] != "memory" for each in recordings):
+            raise NESTError("only a recorder whose record_to is 'memory' has events")
+        return [each.events() for each in recordings]
+    if key == "filenames":
+        return [each.filenames() for each in recordings]
+    return [each.count for each in recordings] if key == "n_events" else None
+
+
+def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
+    """Whether a Simulate has changed this value since the script last set it."""
+    return key in STATE and kernel.settings.step > 0 and (population, key) not in kernel.new_state
+
+
+def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
+    """A list has a value for each node, unless the node's value is itself a list."""
+    for block, part in kernel.nodes.split(ids):
+        own, lists = {}, {}
+        for key, value in values.items():
+            takes_list = is_sequence(block.model.defaults.get(key))
+            if not is_sequence(value) or (takes_list and not any(map(is_sequence, value[:1]))):
+                own[key] = value
+            elif len(value) < len(ids):
+                raise NESTError(f"{key} has {len(value)} values for {len(ids)} nodes")
+            else:
+                lists[key] = value[part]
+        if isinstance(block, Neurons):
+            _set_neurons(kernel, block, ids[part], own | lists)
+        elif not lists:
+            _set_devices(kernel, block, ids[part], own)
+        else:
+            for i, node in enumerate(ids[part]):
+                _set_devices(
+                    kernel, block, np.array([node]), own | {key: each[i] for key, each in lists.items()}
+                )
+
+
+def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -> None:
+    values = population.model.checked(values)
+    for key, value in values.items():
+        if np.ndim(value) > 1:
+            raise NESTError(f"{key} must be a number, or a list with one for each node")
+        if _is_in_run(kernel, population, key):
+            raise unsupported(f"setting {key} after Simulate")
+    population.set(ids - population.first_node, values, kernel.settings)
+
+
+def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> None:
+    is_recorder = devices.first_node in kernel.recorders.of_node
+    clears = is_recorder and "n_events" in values
+    if clears and values["n_events"] != 0:
+        raise NESTError("n_events can only be set to 0")
+    values = devices.model.checked(
+        {key: value for key, value in values.items() if not (clears and key == "n_events")}
+    )
+    if is_recorder and kernel.is_prepared:
+        raise NESTError("a recorder cannot be changed between Prepare and Cleanup")
+    meters = (link.sources for link in kernel.connector.links if link.roles[0] == "multimeter")
+    if values.keys() & {"interval", "record_from"} and any(np.isin(ids, each).any() for each in meters):
+        raise NESTError("a multimeter's interval and record_from cannot change once it is connected")
+    if values:
+        devices.set(ids - devices.first_node, values, kernel.settings)
+    if clears:
+        for node in ids.tolist():
+            kernel.recorders.of_node[node].clear()

@@ -1,0 +1,78 @@
+"""All nodes of a script, and the way between NEST's ids and the model's."""
+
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .catalog import NestModel
+from .devices import Devices
+from .errors import NESTError
+from .neurons import Neurons
+
+Block = Neurons | Devices
+Ids = NDArray[np.int32]  # NEST's ids. Half the memory of int64 counts with millions of neurons.
+
+MOST_NODES = (1 << 31) - 2
+
+
+class Nodes:
+    def __init__(self) -> None:
+        self.blocks: list[Block] = []
+        self.populations: list[Neurons] = []
+        self.size = 0
+        self.neurons = 0
+        self._uses: Counter[str] = Counter()
+
+    def create(self, model: NestModel, size: int) -> Ids:
+        if not 0 < size <= MOST_NODES - self.size:
+            raise NESTError(f"Create needs from 1 to {MOST_NODES - self.size} nodes, not {size}")
+        if model.rules.role == "neuron":
+            # The name holds no size, so that a small and a large copy of a script agree in it.
+            self._uses[model.name] += 1
+            name = f"{model.name}_{self._uses[model.name]}"
+            self.populations.append(Neurons(model, self.size + 1, size, self.neurons + 1, name))
+            self.blocks.append(self.populations[-1])
+            self.neurons += size
+        else:
+            self.blocks.append(Devices(model, self.size + 1, size))
+        self.size += size
+        return np.arange(self.size - size + 1, self.size + 1, dtype=np.int32)
+
+    def block_of(self, node: int) -> Block:
+        return self.blocks[bisect_right(self.blocks, node, key=lambda block: block.first_node) - 1]
+
+    def population_of(self, model_id: int) -> Neurons:
+        return self.populations[bisect_right(self.populations, model_id, key=lambda each: each.first_id) - 1]
+
+    def split(self, ids: Ids) -> Iterator[tuple[Block, slice]]:
+        """The blocks that some ascending ids lie in, each with its part of them."""
+        first = 0
+        while first < len(ids):
+            block = self.block_of(int(ids[first]))
+            end = int(ids.searchsorted(np.int32(block.first_node + block.size)))
+            yield block, slice(first, end)
+            first = end
+
+    def group(self, ids: Ids) -> Iterator[tuple[Block, Any]]:
+        """The same for ids in any order, whose parts are slices or arrays of positions."""
+        if (ids[1:] >= ids[:-1]).all():
+            yield from self.split(ids)
+            return
+        order = np.argsort(ids, kind="stable")
+        for block, part in self.split(ids[order]):
+            yield block, order[part]
+
+    def model_ids(self, ids: Ids) -> NDArray[Any]:
+        first_nodes, first_ids = self._firsts()
+        return np.asarray(ids + (first_ids - first_nodes)[first_nodes.searchsorted(ids, "right") - 1])
+
+    def nest_ids(self, ids: NDArray[Any]) -> NDArray[Any]:
+        first_nodes, first_ids = self._firsts()
+        return np.asarray(ids + (first_nodes - first_ids)[first_ids.searchsorted(ids, "right") - 1])
+
+    def _firsts(self) -> NDArray[Any]:
+        return np.array([(each.first_node, each.first_id) for each in self.populations]).T

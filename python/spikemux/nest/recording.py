@@ -1,0 +1,113 @@
+"""One recorder's events, in memory, in files or on the screen, in NEST's forms."""
+
+import sys
+from pathlib import Path
+from typing import IO, Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from .devices import Devices
+from .errors import NESTError
+from .nodes import Nodes
+from .settings import Settings
+
+Events = dict[str, NDArray[Any]]  # senders, steps, and a multimeter's names.
+
+ROWS_PER_WRITE = 1 << 16
+
+
+class Recording:
+    """NEST has a copy of a recorder on each thread, and deals the neurons out to the threads in turn."""
+
+    def __init__(self, node: int, devices: Devices, nodes: Nodes, settings: Settings) -> None:
+        self.count = 0
+        self._node = node
+        self._devices = devices
+        self._nodes = nodes
+        self._settings = settings
+        self._kept: list[Events] = []
+        self._files: list[str] = []  # Those that have been begun.
+
+    @property
+    def values(self) -> Table:
+        return self._devices.values_of(self._node)
+
+    def clear(self) -> None:
+        self.count = 0
+        self._kept = []
+
+    def events(self) -> Table:
+        names = self.values.get("record_from", [])
+        empty = {"senders": np.empty(0, int), "steps": np.empty(0, int)} | {
+            name: np.empty(0) for name in names
+        }
+        events = {
+            key: np.concatenate([none, *(part[key] for part in self._kept)]) for key, none in empty.items()
+        }
+        order = np.argsort(self._thread_of(events["senders"]), kind="stable")
+        return dict(sorted(self._columns({key: values[order] for key, values in events.items()}).items()))
+
+    def filenames(self) -> list[str]:
+        settings, values = self._settings.values, self.values
+        threads = settings["local_num_threads"]
+        folder = settings["data_path"] and settings["data_path"].removesuffix("/") + "/"
+        stem = f"{folder}{settings['data_prefix']}{values['label'] or self._devices.model.name}"
+        stem += f"-{self._node:0{len(str(self._nodes.size))}}"
+        return [
+            f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
+        ]
+
+    def begin_files(self) -> None:
+        """NEST begins its files anew with each Simulate or Prepare."""
+        if self.values["record_to"] != "ascii":
+            return
+        self._files = self.filenames()
+        times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]
+        titles = "\t".join(["sender", *times, *self.values.get("record_from", [])])
+        for name in self._files:
+            if Path(name).exists() and not self._settings.values["overwrite_files"]:
+                raise NESTError(f"the file {name} exists, and nest.overwrite_files is False")
+            Path(name).write_text(f"# NEST version: 3.10.0\n# RecordingBackendASCII version: 2\n{titles}\n")
+
+    def add(self, events: Events) -> None:
+        self.count += len(events["senders"])
+        if self.values["record_to"] == "memory":
+            self._kept.append(events)
+        elif self.values["record_to"] == "screen":
+            self._write(events, sys.stdout)
+        else:
+            threads = self._thread_of(events["senders"])
+            for thread, name in enumerate(self._files):
+                with open(name, "a", encoding="ascii") as file:
+                    self._write({key: values[threads == thread] for key, values in events.items()}, file)
+
+    def _thread_of(self, senders: NDArray[Any]) -> NDArray[Any]:
+        return np.asarray(senders % self._settings.values["local_num_threads"])
+
+    def _columns(self, events: Events) -> Events:
+        steps = events["steps"]
+        times = {"times": self._settings.nest_ms(steps)}
+        if self.values["time_in_steps"]:
+            times = {"times": steps, "offsets": np.zeros(len(steps))}
+        return {
+            "senders": events["senders"],
+            **times,
+            **{key: events[key] for key in self.values.get("record_from", [])},
+        }
+
+    def _write(self, events: Events, out: IO[str]) -> None:
+        columns = self._columns(events).values()
+        real = f"%.{self.values['precision']}f"
+        row = "\t".join("%d" if column.dtype.kind == "i" else real for column in columns) + "\n"
+        for first in range(0, len(events["steps"]), ROWS_PER_WRITE):
+            rows = zip(*(column[first : first + ROWS_PER_WRITE].tolist() for column in columns), strict=True)
+            out.write("".join(map(row.__mod__, rows)))
+
+
+def read_files(names: str | list[str]) -> NDArray[Any]:
+    """The rows of recorders' files."""
+    files = [Path(name).read_text().splitlines() for name in ([names] if isinstance(names, str) else names)]
+    rows = [line for lines in files for line in lines if line[:1].isdigit()]
+    return np.loadtxt(rows, ndmin=2) if rows else np.empty((0, 3))

@@ -1,0 +1,129 @@
+"""The kernel attributes that a script can set, and the clock."""
+
+import enum
+import zlib
+from typing import Any
+
+import numpy as np
+
+from ..model import Table
+from .errors import NESTError, unsupported
+
+MS_PER_TIC = 0.001
+
+
+class VerbosityLevel(enum.IntEnum):
+    ALL = 0
+    DEBUG = 5
+    STATUS = 7
+    INFO = 10
+    PROGRESS = 15
+    DEPRECATED = 18
+    WARNING = 20
+    ERROR = 30
+    FATAL = 40
+    QUIET = 100
+
+
+_USED: Table = {
+    "resolution": 0.1,
+    "rng_seed": 143202461,
+    "local_num_threads": 1,  # It decides the order of events and the names of files, not the layout.
+    "min_delay": None,
+    "max_delay": None,
+    "data_path": "",
+    "data_prefix": "",
+    "overwrite_files": False,
+    "print_time": False,
+    "verbosity": VerbosityLevel.INFO,
+}
+# These tune NEST's own machinery, or serve models that are refused.
+_HARMLESS = {
+    "rng_type": "mt19937_64",
+    "adaptive_target_buffers": True,
+    "buffer_size_spike_data": 2,
+    "buffer_size_target_data": 2,
+    "growth_factor_buffer_target_data": 1.5,
+    "max_buffer_size_target_data": 16777216,
+    "spike_buffer_grow_extra": 0.5,
+    "spike_buffer_shrink_limit": 0.2,
+    "spike_buffer_shrink_spare": 0.1,
+    "use_compressed_spikes": True,
+    "keep_source_table": True,
+    "use_wfr": True,
+    "wfr_comm_interval": 1.0,
+    "wfr_tol": 0.0001,
+    "wfr_max_iterations": 15,
+    "wfr_interpolation_order": 3,
+    "structural_plasticity_update_interval": 10000.0,
+    "eprop_update_interval": 1000.0,
+    "eprop_learning_window": 1000.0,
+    "eprop_reset_neurons_on_update": True,
+}
+_FIXED = {"tics_per_ms": 1000, "dict_miss_is_error": True, "off_grid_spiking": False}
+
+
+class Settings:
+    def __init__(self) -> None:
+        self.values: Table = _USED | _HARMLESS | _FIXED
+        self.step = 0  # The last one that was simulated.
+        self.rng = np.random.default_rng(_USED["rng_seed"])  # For the draws that NumPy makes.
+        self._model_seed: int | None = None
+
+    def set(self, key: str, value: Any, has_nodes: bool) -> None:
+        if key == "total_num_virtual_procs":
+            key = "local_num_threads"
+        if key == "biological_time" and value == self.step == 0:
+            return
+        if key not in self.values or (key in _FIXED and value != _FIXED[key]):
+            raise unsupported(f"setting the kernel attribute {key} to {value!r}")
+        if (
+            key in ("resolution", "local_num_threads")
+            and value != self.values[key]
+            and (has_nodes or self.step)
+        ):
+            raise NESTError(f"{key} cannot change once there are nodes or time has passed")
+        if key == "resolution":
+            tics = value / MS_PER_TIC
+            if tics < 0.5 or abs(tics - round(tics)) > 1e-6:
+                raise NESTError(f"the resolution must be a multiple of {MS_PER_TIC} ms, not {value}")
+            value = round(tics) * MS_PER_TIC
+        elif key in ("rng_seed", "local_num_threads"):
+            if value != int(value) or not 0 < value < 1 << 32:
+                raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
+            value = int(value)
+        if key == "rng_seed":
+            self.rng = np.random.default_rng(value)
+        self.values[key] = value
+
+    @property
+    def step_us(self) -> int:
+        return int(round(self.values["resolution"] / MS_PER_TIC))
+
+    def steps_in(self, time_ms: float, name: str) -> int:
+        steps, rest = divmod(int(round(time_ms / MS_PER_TIC)), self.step_us)
+        if rest != 0:
+            raise NESTError(f"{name} must be a multiple of the resolution, not {time_ms}")
+        return steps
+
+    def delay_steps(self, delay_ms: Any) -> Any:
+        return np.floor(np.multiply(delay_ms, 1 / self.file_ms(1)) + 0.5)
+
+    def nest_ms(self, steps: Any) -> Any:
+        """With NEST's rounding, so that a time prints as it does there."""
+        return steps * self.step_us * MS_PER_TIC
+
+    def file_ms(self, steps: int) -> float:
+        """With the fewest digits, for a model file."""
+        return steps * self.step_us / 1000
+
+    def model_seed(self) -> int:
+        """A run has one seed: that of the script's first `Connect` or `Simulate`."""
+        if self._model_seed is None:
+            self._model_seed = self.values["rng_seed"]
+        return self._model_seed
+
+    def stream(self, number: int) -> int:
+        """For the n-th section of a kind. A later seed gives other draws from then on, as in NEST."""
+        seed = self.values["rng_seed"]
+        return number if seed == self.model_seed() else zlib.crc32(f"{seed} {number}".encode())

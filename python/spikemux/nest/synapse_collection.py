@@ -1,0 +1,147 @@
+"""NEST's `SynapseCollection`."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator, Mapping
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from . import link_status
+from .catalog import is_sequence
+from .collection import as_output
+from .errors import NESTError, UnsupportedName, unsupported
+from .kernel import Kernel
+from .link_status import Rows
+from .links import Link
+from .nodes import Ids
+
+
+class SynapseCollection:
+    """Some connections, ordered by source. A rule's connections are listed only when something needs them."""
+
+    _kernel: Kernel
+    _parts: list[tuple[Link, Rows]]
+
+    def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]]) -> None:
+        self.__dict__.update(_kernel=kernel, _parts=parts)
+
+    @cached_property
+    def _members(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        """For each connection, the number of its part and its row in the link."""
+        links = [self._kernel.listing.listed(link) for link, _ in self._parts]
+        rows = [
+            np.arange(len(link.sources)) if own is None else own
+            for link, (_, own) in zip(links, self._parts, strict=True)
+        ]
+        none = np.empty(0, int)
+        sources = np.concatenate([none, *(link.sources[own] for link, own in zip(links, rows, strict=True))])
+        parts = np.repeat(np.arange(len(rows)), [len(own) for own in rows])
+        is_devices = np.array([not link.joins_neurons for link in links], bool)
+        order = np.lexsort([sources, is_devices[parts]])
+        return parts[order], np.concatenate([none, *rows])[order]
+
+    def _by_part(self) -> Iterator[tuple[Link, NDArray[Any], NDArray[Any]]]:
+        """Each link, with its connections' positions here and their rows."""
+        parts, rows = self._members
+        order = np.argsort(parts, kind="stable")
+        ends = parts[order].searchsorted(np.arange(1, len(self._parts)))
+        for (link, _), positions in zip(self._parts, np.split(order, ends), strict=False):
+            yield link, positions, rows[positions]
+
+    def __len__(self) -> int:
+        return sum(
+            self._kernel.listing.count(link) if rows is None else len(rows) for link, rows in self._parts
+        )
+
+    def __iter__(self) -> Iterator[SynapseCollection]:
+        return (self[i] for i in range(len(self._members[0])))
+
+    def __getitem__(self, key: int | slice) -> SynapseCollection:
+        parts, rows = (np.atleast_1d(each[key]) for each in self._members)
+        numbers, own_parts = np.unique(parts, return_inverse=True)
+        chosen = SynapseCollection(self._kernel, [(self._parts[n][0], rows[parts == n]) for n in numbers])
+        chosen.__dict__["_members"] = (own_parts, rows)
+        return chosen
+
+    def __getattr__(self, key: str) -> Any:
+        if key.startswith("_") or (self._parts and key not in self._keys()):
+            raise UnsupportedName(str(unsupported(f"{key} of these connections")))
+        return self.get(key)
+
+    def __setattr__(self, key: str, value: Any) -> None:
+        if key != "print_full":
+            self.set({key: value})
+
+    def __str__(self) -> str:
+        if len(self) == 0:
+            return "The synapse collection does not contain any connections."
+        columns = {key: self._column(key) for key in ("source", "target", "synapse_model", "weight", "delay")}
+        return "\n".join("\t".join(map(str, row)) for row in [columns, *zip(*columns.values(), strict=True)])
+
+    def sources(self) -> Iterator[int]:
+        return iter(self._column("source"))
+
+    def targets(self) -> Iterator[int]:
+        return iter(self._column("target"))
+
+    def get(self, keys: Any = None, output: str = "") -> Any:
+        if len(self) == 0 and not output:
+            return {} if keys is None else ()
+        names = sorted(self._keys()) if keys is None else [keys] if isinstance(keys, str) else list(keys)
+        for key in set(names) - self._keys() if self._parts else ():
+            raise unsupported(f"reading {key} of these connections")
+        columns = {key: self._column(key) for key in names}
+        return as_output(columns, isinstance(keys, str), output, lambda: self._column("source"), list)
+
+    def set(self, params: Any = None, **kwargs: Any) -> None:
+        """Takes a dict, keywords, or a dict for each connection."""
+        if params and kwargs:
+            raise TypeError("set takes params or keywords, not both")
+        values = params or kwargs
+        if not isinstance(values, Mapping):
+            values = {key: [each[key] for each in values] for key in {key for each in values for key in each}}
+        for key, value in values.items():
+            if not is_sequence(value):
+                for link, rows in self._parts:
+                    link_status.set_values(self._kernel, link, rows, key, value)
+                continue
+            if len(value) != len(self):
+                raise NESTError(f"{key} has {len(value)} values for {len(self)} connections")
+            for link, positions, rows in self._by_part():
+                link_status.set_values(self._kernel, link, rows, key, np.asarray(value)[positions])
+
+    def _keys(self) -> frozenset[str]:
+        return frozenset(key for link, _ in self._parts for key in link_status.keys_of(self._kernel, link))
+
+    def _column(self, key: str) -> list[Any]:
+        values = np.full(len(self._members[0]), None, object)
+        for link, positions, rows in self._by_part():
+            if key in link_status.keys_of(self._kernel, link):
+                values[positions] = link_status.get_values(self._kernel, link, rows, key).tolist()
+        return list(values.tolist())
+
+
+def find_connections(
+    kernel: Kernel, sources: Ids | None, targets: Ids | None, model: str | None, label: int | None
+) -> SynapseCollection:
+    def inside(link: Link) -> list[NDArray[np.bool_]]:
+        sides = ((link.sources, sources), (link.targets, targets))
+        return [np.ones(len(own), bool) if wanted is None else np.isin(own, wanted) for own, wanted in sides]
+
+    synapse = model and kernel.catalog[model]
+    parts: list[tuple[Link, Rows]] = []
+    for link in kernel.connector.links:
+        if synapse not in (None, link.synapse):
+            continue
+        if label is not None and not np.all(link.values.get("synapse_label") == label):
+            continue
+        masks = inside(link)
+        if all(mask.all() for mask in masks):
+            parts.append((link, None))
+        elif all(mask.any() for mask in masks):
+            rows = np.flatnonzero(np.logical_and(*inside(kernel.listing.listed(link))))
+            parts += [(link, rows)] if len(rows) > 0 else []
+    return SynapseCollection(kernel, parts)

@@ -1,0 +1,115 @@
+"""Turns the links between neurons into synapse types and projections."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from ..model import EdgeArrays, Table
+from ..nest_rules.sections import synapse_type_names
+from ..nest_rules.synapses import MOST_PARAMETER_SETS, parameter_sets
+from ..toml_text import COMMENT
+from .catalog import NestModel
+from .errors import unsupported
+from .links import Link, Piece
+from .nodes import Nodes
+
+Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
+
+
+@dataclass(frozen=True)
+class Part:
+    """Those of a link's connections that have one kind."""
+
+    link: Link
+    rows: Any
+
+
+class Wiring:
+    """Made at the first Simulate. From then on only gains and a model's common parameters can change."""
+
+    def __init__(self, links: list[Link], nodes: Nodes, stream_numbers: Iterator[int]) -> None:
+        kinds: dict[Kind, list[Part]] = defaultdict(list)
+        for link in links:
+            for params, rows in _own_parameter_sets(link):
+                kinds[link.synapse, params].append(Part(link, rows))
+                if len(kinds) > MOST_PARAMETER_SETS:
+                    raise unsupported(
+                        f"more than {MOST_PARAMETER_SETS} sets of synapse parameters ({link.line})"
+                    )
+        names = synapse_type_names([synapse.name for synapse, _ in kinds])
+        self._params = dict(zip(names, (params for _, params in kinds), strict=True))
+        self.parts = dict(zip(names, kinds.values(), strict=True))  # By the name of their synapse type.
+
+        type_of = {part.link: name for name, parts in self.parts.items() for part in parts}
+        self._projections = [
+            ([link], projection_of(link, piece, nodes) | {"synapse_type": type_of[link]})
+            for link in links
+            for piece in link.pieces
+        ]
+        for name, parts in self.parts.items():
+            if listed := [part for part in parts if part.link.rule is None]:
+                keys = {"rule": "from_file", "file": _edges(listed, nodes), "synapse_type": name}
+                keys = {COMMENT: listed[0].link.line, **keys, "stream": next(stream_numbers)}
+                self._projections.append(([part.link for part in listed], keys))
+
+    def synapse_types(self) -> list[Table]:
+        types = []
+        for name, parts in self.parts.items():
+            link = parts[0].link
+            common = {key: link.value(key) for key in link.rules.common if key in link.rules.parameters}
+            params = dict(self._params[name]) | common
+            if name != "static_synapse":
+                types.append(
+                    {COMMENT: link.line, "name": name, "model": link.rules.model, "params": params or None}
+                )
+        return types
+
+    def projections(self) -> list[Table]:
+        projections = []
+        for position, (links, keys) in enumerate(self._projections):
+            gain = links[0].gain
+            if any(link.gain != gain for link in links):
+                raise unsupported(
+                    f"new weights after Simulate for only some listed connections of {keys['synapse_type']}"
+                )
+            stream = None if keys["stream"] == position else keys["stream"]
+            projections.append(keys | {"stream": stream, "gain": None if gain == 1 else gain})
+        return projections
+
+
+def projection_of(link: Link, piece: Piece, nodes: Nodes) -> Table:
+    assert link.rule is not None
+    ends = {"source": _neurons(piece.sources, nodes), "target": _neurons(piece.targets, nodes)}
+    rule = {
+        key: value for key, value in link.rule.items() if value is not True
+    }  # True is the flags' default.
+    values = {key: link.file_value(key) for key in ("weight", "delay")}
+    return {COMMENT: link.line, **ends, **rule, **values, "stream": piece.stream}
+
+
+def _neurons(span: tuple[int, int], nodes: Nodes) -> Any:
+    population = nodes.population_of(span[0])
+    is_whole = span == (population.first_id, population.first_id + population.size - 1)
+    return population.name if is_whole else {"first": span[0], "last": span[1]}
+
+
+def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], ...], Any]]:
+    keys = [key for key in link.rules.parameters if key not in link.rules.common]
+    if any(isinstance(link.values[key], np.ndarray) for key in keys):
+        return parameter_sets({key: link.column(key) for key in keys})
+    return iter([(tuple((key, link.values[key]) for key in keys), slice(None))])
+
+
+def _edges(parts: list[Part], nodes: Nodes) -> EdgeArrays:
+    def joined(columns: Iterator[Any]) -> Any:
+        return np.concatenate([column[part.rows] for column, part in zip(columns, parts, strict=True)])
+
+    sources, targets = (
+        joined(part.link.sources for part in parts),
+        joined(part.link.targets for part in parts),
+    )
+    values = [joined(part.link.column(key) for part in parts) for key in ("weight", "delay")]
+    return EdgeArrays([nodes.model_ids(sources), nodes.model_ids(targets), *values])

@@ -1,0 +1,183 @@
+"""What spikemux.nest makes of random values and rules, and what it refuses."""
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest as nest
+from spikemux.nest import kernel
+from spikemux.nest.options import Options
+
+normal, uniform, lognormal = nest.random.normal, nest.random.uniform, nest.random.lognormal
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    kernel.start(Options())
+
+
+def pairs(connections):
+    return sorted(zip(connections.sources(), connections.targets(), strict=True))
+
+
+@pytest.mark.parametrize(
+    "parameter",
+    [
+        3 - 2 * normal(1, 2),
+        (uniform(2, 5) - 1) / -4,
+        nest.math.redraw(uniform(0, 10), 2, 3),
+        nest.math.redraw(-3 * lognormal(0, 1), -4, -1),
+        nest.math.min(nest.math.max(normal(1, 1), 0.5), 2) * np.float64(-2),
+        nest.math.max(-lognormal(0, 1), -2),
+        nest.math.exp(nest.math.redraw(normal(0, 1), -1, np.inf)),
+    ],
+)
+def test_the_program_draws_a_parameter_as_its_formula_says(parameter):
+    assert parameter.law is not None
+    neurons = nest.Create("iaf_psc_exp", 100)
+    nest.Connect(neurons, neurons, syn_spec={"weight": parameter})
+    drawn = np.sort(nest.GetConnections().weight)
+    by_formula = np.sort(parameter.draw(np.random.default_rng(1), len(drawn)).astype(np.float32).round(5))
+    shares = [values.searchsorted(by_formula + 1e-4) / len(drawn) for values in (drawn, by_formula)]
+    assert np.abs(shares[0] - shares[1]).max() < 0.03
+
+
+def test_a_parameter_that_no_distribution_describes_is_listed():
+    clipped_twice = nest.math.max(nest.math.redraw(normal(), -1, 1), 0)
+    for parameter in (1 + lognormal(), normal() + normal(), nest.math.max(uniform(), 0.5), clipped_twice):
+        assert parameter.law is None
+    neurons = nest.Create("iaf_psc_exp", 40)
+    weight = nest.logic.conditional(uniform() < 0.25, -1, 1 + nest.random.uniform_int(2))
+    nest.Connect(neurons, neurons, syn_spec={"weight": weight})
+    values, counts = np.unique(nest.GetConnections().weight, return_counts=True)
+    assert values.tolist() == [-1, 1, 2]
+    assert counts == pytest.approx([400, 600, 600], abs=80)
+
+
+@pytest.mark.parametrize("step", [1, 2], ids=["drawn by the program", "scattered, so listed"])
+def test_each_rule_keeps_its_degrees_and_bans(step):
+    neurons = nest.Create("iaf_psc_exp", 30) + nest.Create("iaf_psc_exp", 30)
+    sources, targets = neurons[10:50:step], neurons[20:]
+    rules = {
+        "fixed_indegree": {"indegree": 19},
+        "fixed_outdegree": {"outdegree": 39},
+        "fixed_total_number": {"N": 500},
+        "pairwise_bernoulli": {"p": 0.5},
+    }
+    found = {}
+    for rule, keys in rules.items():
+        nest.CopyModel("static_synapse", rule)
+        bans = {"allow_autapses": False, "allow_multapses": False}
+        nest.Connect(sources, targets, {"rule": rule, **keys, **bans}, rule)
+        own = found[rule] = pairs(nest.GetConnections(synapse_model=rule))
+        assert len(own) == len(set(own)) == nest.GetDefaults(rule, "num_connections")
+        assert all(source != target and source in sources and target in targets for source, target in own)
+    assert sorted(target for _, target in found["fixed_indegree"]) == sorted(targets.tolist() * 19)
+    assert sorted(source for source, _ in found["fixed_outdegree"]) == sorted(sources.tolist() * 39)
+    assert len(found["fixed_total_number"]) == 500
+    assert len(found["pairwise_bernoulli"]) == pytest.approx(len(sources) * 20, rel=0.15)
+
+
+def test_the_listed_connections_are_those_that_are_simulated(tmp_path):
+    kernel.start(Options(out=tmp_path))
+    nest.Create("dc_generator")
+    neurons = nest.Create("iaf_psc_exp", 20)
+    nest.Connect(neurons[:1], neurons[:3], syn_spec={"weight": np.ones((3, 1))})
+    nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 3}, {"delay": normal(5, 0.5)})
+    connections = nest.GetConnections()
+    listed = sorted(zip(connections.source, connections.target, np.round(connections.delay, 1), strict=True))
+    nest.Simulate(1)
+    rows = spikemux.Run(tmp_path / "run-1").weights("static_synapse")
+    assert sorted(zip(rows["source"] + 1, rows["target"] + 1, rows["delay"], strict=True)) == listed
+
+
+def test_a_new_rate_begins_in_the_next_step_and_spares_the_spikes_under_way():
+    parrots, recorder = nest.Create("parrot_neuron", 2), nest.Create("spike_recorder")
+    noise = nest.Create("poisson_generator", params={"rate": 3e5})
+    nest.Connect(noise, parrots, syn_spec={"delay": 1.0})
+    nest.Connect(parrots, recorder)
+    for rate in (0.0, 3e5, 0.0, 0.0):
+        nest.Simulate(0.5)
+        noise.rate = rate
+    nest.Simulate(1.0)
+    assert set(np.rint(recorder.events["times"] * 10)) == {12, 13, 14, 15, 21, 22, 23, 24, 25}
+
+
+def test_a_seed_acts_on_what_is_drawn_after_it():
+    def trial(wiring_seed, noise_seed):
+        nest.ResetKernel()
+        nest.rng_seed = wiring_seed
+        neurons, recorder = nest.Create("iaf_psc_exp", 9), nest.Create("spike_recorder")
+        nest.Connect(neurons, neurons, {"rule": "fixed_indegree", "indegree": 2})
+        nest.Connect(nest.Create("poisson_generator", params={"rate": 9e3}), neurons, syn_spec={"weight": 90})
+        nest.Connect(neurons, recorder)
+        nest.rng_seed = noise_seed
+        nest.Simulate(20)
+        return pairs(nest.GetConnections(neurons, neurons)), recorder.events["times"].tolist()
+
+    first, other_noise, other_wiring = trial(1, 1), trial(1, 2), trial(2, 2)
+    assert first == trial(1, 1)
+    assert first[0] == other_noise[0] != other_wiring[0]
+    assert first[1] != other_noise[1]
+
+
+def test_drawn_values_can_be_read_and_are_the_ones_simulated():
+    neurons = nest.Create("iaf_psc_delta", 5, {"V_m": uniform(-69, -60), "tau_m": uniform(5, 20)})
+    before = np.array(neurons.V_m)
+    nest.Simulate(3)
+    assert neurons.V_m == pytest.approx(-70 + (before + 70) * np.exp(-3 / np.array(neurons.tau_m)))
+
+
+@pytest.mark.parametrize(
+    "call, named",
+    [
+        ("a.set(frozen=True)", "frozen of iaf_psc_exp"),
+        ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
+        ("a.set(tau_syn=1)", "setting tau_syn of iaf_psc_exp"),
+        ("a.t_spike", "reading t_spike"),
+        ("nest.SetDefaults('noise_generator', {'std_mod': 1})", "std_mod of noise_generator"),
+        ("nest.Create('spike_generator', {'precise_times': True})", "precise_times"),
+        ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),
+        ("nest.Create('spike_recorder', {'record_to': 'sionlib'})", "sionlib"),
+        ("nest.Create('iaf_psc_exp', positions=[])", "positions"),
+        ("nest.Connect(a, a, syn_spec='stdp_synapse')", "stdp_synapse"),
+        ("nest.Connect(a, a, syn_spec={'receptor_type': 1})", "receptor_type"),
+        ("nest.Connect(a, a, {'rule': 'one_to_one', 'make_symmetric': True})", "make_symmetric"),
+        ("nest.Connect(a, a, {'rule': 'pairwise_bernoulli', 'p': 1, 'mask': {}})", "mask"),
+        ("nest.Connect(a, a, {'rule': 'fixed_outdegree', 'outdegree': 10**8})", "fixed_outdegree"),
+        ("nest.Connect(nest.Create('spike_generator'), a, syn_spec='tsodyks2_synapse')", "from a generator"),
+        ("nest.Connect(nest.Create('poisson_generator'), nest.Create('spike_recorder'))", "own spikes"),
+        ("nest.Connect(a, nest.Create('voltmeter'))", "from a neuron to a multimeter"),
+        ("nest.Connect(nest.Create('multimeter', {'record_from': ['g_ex']}), a)", "recording g_ex"),
+        ("nest.set(tics_per_ms=2000)", "tics_per_ms"),
+        ("nest.Disconnect", "nest.Disconnect"),
+        ("nest.Simulate(1), nest.Create('iaf_psc_exp')", "new neurons after Simulate"),
+        ("nest.Simulate(1), nest.Connect(a, a)", "new connections between neurons after Simulate"),
+        ("nest.Simulate(1), nest.set(biological_time=0)", "biological_time"),
+        ("nest.Connect(a, a), nest.Simulate(1), nest.GetConnections().set(delay=2)", "a new delay"),
+        ("nest.Connect(a, a), nest.Simulate(1), nest.GetConnections(a[0]).set(weight=2)", "one factor"),
+    ],
+)
+def test_what_it_cannot_do_is_refused_by_name(call, named):
+    with pytest.raises(spikemux.UnsupportedError, match=named):
+        eval(call, {"nest": nest, "a": nest.Create("iaf_psc_exp", 2)})
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "a + a",
+        "nest.set(resolution=0.2)",
+        "nest.Simulate(0.15)",
+        "a.set(I_e=[1])",
+        "nest.Connect(a, a[0], 'one_to_one')",
+        "nest.Connect(a, a, syn_spec={'delay': 0.01})",
+        "nest.Connect(a, a, syn_spec={'delay': nest.random.normal(-2, 1)})",
+        "nest.Connect(a, a, syn_spec={'weight': [1, 2, 3, 4]})",
+        "nest.Connect(a, a, syn_spec={'synapse_model': 'stdp_pl_synapse_hom', 'lambda': 1})",
+        "nest.Create('spike_generator', {'spike_times': [1.05]})",
+        "nest.ResetKernel(), a.V_m",
+    ],
+)
+def test_a_mistake_is_an_error_as_in_nest(call):
+    with pytest.raises(nest.NESTError):
+        eval(call, {"nest": nest, "a": nest.Create("iaf_psc_exp", 2)})

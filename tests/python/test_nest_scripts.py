@@ -1,0 +1,92 @@
+"""`python -m spikemux.nest`. Each script in tests/data/pynest has beside it what NEST 3.10 prints."""
+
+import os
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+import spikemux
+
+SCRIPTS = sorted((Path(__file__).parents[1] / "data" / "pynest").glob("*.py"))
+NETWORK = """
+import sys
+import nest
+size = int(sys.argv[1])
+neurons = nest.Create("iaf_psc_alpha", size, {"V_m": nest.random.normal(-60, 3)})
+noise = nest.Create("poisson_generator", params={"rate": 9000.0})
+recorder = nest.Create("spike_recorder")
+nest.Connect(noise, neurons, syn_spec={"weight": 10.0})
+nest.Connect(neurons[: size // 2], neurons, {"rule": "fixed_indegree", "indegree": size // 400})
+nest.Connect(neurons[:100], recorder)
+nest.Simulate(20)
+noise.rate = 20000.0
+nest.Simulate(10)
+neurons.I_e = 100.0
+nest.Simulate(10)
+print(*recorder.events["times"][-50:].round(1), recorder.n_events)
+"""
+
+
+def python(*arguments, folder):
+    path = os.pathsep.join([str(Path(spikemux.__file__).parents[1]), os.environ.get("PYTHONPATH", "")])
+    environment = os.environ | {"PYTHONPATH": path, "PYNEST_QUIET": "1"}
+    command = [sys.executable, *arguments]
+    return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
+
+
+def run_text(text, *options, arguments=(), folder):
+    (folder / "script.py").write_text(text)
+    return python("-m", "spikemux.nest", *options, "script.py", *arguments, folder=folder)
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def test_a_script_prints_what_it_prints_in_nest(script, tmp_path):
+    result = python("-m", "spikemux.nest", "--processes", "2", "--threads", "2", script, folder=tmp_path)
+    assert (result.returncode, result.stderr) == (0, "")
+    assert result.stdout == script.with_suffix(".txt").read_text()
+
+
+@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+def test_the_stored_output_is_that_of_nest(script, tmp_path):
+    pytest.importorskip("nest")
+    assert python(script, folder=tmp_path).stdout == script.with_suffix(".txt").read_text()
+
+
+def test_a_refusal_names_the_feature_and_the_line_of_the_script(tmp_path):
+    result = run_text("import nest\n\nnest.Create('hh_psc_alpha')\nprint('went on')", folder=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert result.stderr.splitlines() == [
+        "Traceback (most recent call last):",
+        '  File "script.py", line 3, in <module>',
+        "    nest.Create('hh_psc_alpha')",
+        "UnsupportedError: spikemux.nest does not support the model hh_psc_alpha",
+    ]
+
+
+def test_what_only_the_program_refuses_leads_to_the_line_that_asked_for_it(tmp_path):
+    text = "import nest\na = nest.Create('iaf_psc_exp')\nnest.Connect(a, a, syn_spec={'weight': 1e60})"
+    result = run_text(text + "\nnest.Simulate(1)", folder=tmp_path)
+    assert result.returncode == 2
+    assert "script.py:3: a weight of 1e+60 does not fit" in result.stderr
+
+
+def test_the_written_models_give_the_spikes_of_the_script(tmp_path):
+    direct = run_text(NETWORK, "--out", "kept", arguments=["800"], folder=tmp_path)
+    written = run_text(NETWORK, "--write-model", "m.toml", arguments=["800"], folder=tmp_path)
+    assert (written.returncode, written.stdout) == (0, "")
+    assert "stops at script.py:16" in written.stderr
+    first = spikemux.run(tmp_path / "m.toml", tmp_path / "first", progress=False)
+    second = spikemux.branch(first, tmp_path / "second", model=tmp_path / "m-2.toml", progress=False)
+    assert first.status().done_step == 300
+    assert len(second.spikes()) == int(direct.stdout.split()[-1]) > 100
+    assert spikemux.compare(second, tmp_path / "kept" / "run-3")
+
+
+def test_a_model_of_any_size_is_written_as_rules(tmp_path):
+    result = run_text(NETWORK, "--write-model", "m.toml", arguments=["4000000"], folder=tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "m.toml").stat().st_size < 1500
+    [projection] = tomllib.loads((tmp_path / "m.toml").read_text())["projection"]
+    assert (projection["source"], projection["indegree"]) == ({"first": 1, "last": 2000000}, 10000)
