@@ -1,7 +1,8 @@
 #!/bin/bash
-# Runs a model across as many time limits as it takes:
+# Runs a model, or a branch from the run in the folder ORIGIN, across as many time limits as it takes:
 #
 #   sbatch [--nodes=N ...] job.sh MODEL DIR [options of spikemux run]
+#   sbatch [--nodes=N ...] job.sh ORIGIN DIR [options of spikemux branch]
 #
 # Five minutes before the limit Slurm warns the ranks, which save and stop. The script then puts its own job
 # back into the queue, and the same command goes on from there. DIR must be on a shared file system.
@@ -22,8 +23,10 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 
-model=$1 folder=$2
+start=$1 folder=$2
 shift 2
+# An origin may be gone by the time that its branch is requeued.
+if [[ -d $start || (! -e $start && -e $folder/model/origin.toml) ]]; then command=branch; else command=run; fi
 plugin=${SLURM_MPI_TYPE:-pmix}
 if [[ $plugin != none ]]; then set -- --transport mpi "$@"; fi
 
@@ -35,7 +38,7 @@ saved_before=$(saved_step)
 # Some versions of srun do not inherit the cores per task. Slurm restarts no rank, so a dead one ends the step.
 srun --mpi="$plugin" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
   --threads-per-core="${SLURM_THREADS_PER_CORE:-1}" --kill-on-bad-exit \
-  spikemux run "$model" --out "$folder" --resume "$@"
+  spikemux "$command" "$start" --out "$folder" --resume "$@"
 status=$?
 
 # A job that saved nothing new, as on a full disk, would only fail again.

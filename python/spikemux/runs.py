@@ -166,7 +166,10 @@ def branch(
     progress: Progress = True,
     **options: object,
 ) -> Run:
-    """A new run from the origin's last saved step, with other stimuli or parameters but the same wiring."""
+    """A new run from the origin's last saved step, with other stimuli or parameters but the same wiring.
+
+    With `resume=True` it goes on with `out` if that holds this branch already.
+    """
     command: list[PathLike] = ["branch", Run(origin), "--out", Run(out), *_assignments(set)]
     if model is None:
         return _simulate(command, out, progress, options)

@@ -99,6 +99,8 @@ class CommandLine {
     add_overrides(branch);
     add_options(branch);
     add_hosts(branch);
+    branch.add_flag("--resume", request_.resume_if_started,
+                    "If --out already holds this branch, go on with it");
 
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",

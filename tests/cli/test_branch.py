@@ -152,13 +152,13 @@ def test_a_branch_that_crashes_goes_on_from_its_origin(lab, stimulated):
     lab.check(model=stimulated)
 
 
-@pytest.mark.parametrize("lost", [None, 0])
+@pytest.mark.parametrize("lost", [None, "warm0", "warm2/record", "warm1/model/given.toml"])
 def test_on_several_machines_and_one_more(lab, stimulated, lost):
     cluster = Cluster(lab, 3)
     cluster.folders = [f"warm{machine}" for machine in cluster.all]
     assert [run.end() for run in [cluster.run(each, "--duration", 100.1) for each in cluster.all]] == [0] * 3
     if lost is not None:
-        shutil.rmtree(lab.path / f"warm{lost}")
+        (lab.path / lost).rename(lab.path / "lost")
     cluster = Cluster(lab, 4)
     runs = [
         lab.start(
@@ -175,6 +175,20 @@ def test_on_several_machines_and_one_more(lab, stimulated, lost):
     ]
     assert [run.end() for run in runs] == [0] * 4
     lab.check("run-2", stimulated)
+
+
+def test_an_old_folder_as_of_an_evicted_machine_passes_no_option_on(lab):
+    cluster = Cluster(lab, 3)
+    assert [run.end() for run in [cluster.run(each, "--duration", 50) for each in cluster.all]] == [0] * 3
+    shutil.copytree(lab.path / "disk2", lab.path / "old")
+    later = ("--duration", 100, "--evict-after", 100)
+    assert [run.end() for run in [cluster.resume(each, *later) for each in cluster.all]] == [0] * 3
+    runs = [
+        lab.start("branch", each, "--out", f"{each}-2", "--duration", 150) for each in ("run", "disk1", "old")
+    ]
+    assert [run.end() for run in runs] == [0] * 3
+    assert (lab.report("old-2")["first_step"], lab.report("old-2")["options"]["evict-after"]) == (1000, "100")
+    lab.check("run-2")
 
 
 def test_from_a_folder_of_the_last_release(lab, stimulated):

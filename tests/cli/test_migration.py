@@ -34,6 +34,26 @@ def test_an_old_run_goes_on_to_the_record_that_it_would_have_had(lab):
     assert lab.call("spikes", "run").stdout == RECORD
 
 
+def test_a_branch_with_its_own_model_file_keeps_the_rounded_weights(lab):
+    shutil.copytree(STORED, lab.path / "warm")
+    model = shutil.copytree(STORED / "model", lab.path / "model")
+    edges = model / "edges_0.csv"
+    edges.write_text(edges.read_text().replace("receptor", "note"))
+    for origin, folder, duration in (("warm", "first", 15), ("first", "run", 20), ("first", "run", 30)):
+        lab.call(
+            "branch",
+            origin,
+            "--out",
+            folder,
+            "--model",
+            model / "model.toml",
+            "--duration",
+            duration,
+            "--resume",
+        )
+    assert lab.call("spikes", "run").stdout == RECORD
+
+
 def test_a_new_run_of_its_model_is_mended(lab):
     model = shutil.copytree(STORED / "model", lab.path / "model")
     assert "column receptor" in lab.call("run", model / "model.toml", "--out", "run", expect=2).stderr

@@ -113,7 +113,7 @@ def test_an_openmp_runtime_in_the_program_takes_no_cores_away(lab: Lab) -> None:
         assert os.sched_getaffinity(int(thread.name)) == os.sched_getaffinity(0)
 
 
-def test_the_job_script_asks_for_whole_cores(lab: Lab) -> None:
+def test_the_job_script_asks_for_whole_cores_and_runs_or_branches(lab: Lab) -> None:
     script = ROOT / "examples/slurm/job.sh"
     assert "\n#SBATCH --threads-per-core=1\n" in script.read_text()
     (lab.path / "srun").write_text('#!/bin/sh\necho "$@"\n')
@@ -121,3 +121,6 @@ def test_the_job_script_asks_for_whole_cores(lab: Lab) -> None:
     job = {"PATH": f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}", "SLURM_CPUS_PER_TASK": "48"}
     said = subprocess.check_output(["bash", script, "model", "run"], cwd=lab.path, env=job, text=True)
     assert "--cpus-per-task=48 --threads-per-core=1" in said
+    assert "spikemux run model --out run --resume" in said
+    said = subprocess.check_output(["bash", script, ".", "new"], cwd=lab.path, env=job, text=True)
+    assert "spikemux branch . --out new --resume" in said

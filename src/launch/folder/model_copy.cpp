@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/system/secret.hpp"
+#include "simulator/model/lineage.hpp"
 #include "simulator/model/migration.hpp"
 
 namespace spikemux::launch {
@@ -110,6 +111,8 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
   sim::Model model = load_or_migrate(folder, manifest, surveyed, model_folder(folder));
   model.is_branch = manifest.origin.has_value();
+  if (manifest.origin)
+    model.origin = sim::load_origin_model(model_folder(folder), model, manifest.origin->step);
   return model;
 }
 
@@ -141,8 +144,9 @@ ModelDraft::~ModelDraft() { remove_tree(path_); }
 
 std::vector<StoredFile> ModelDraft::copy_from(const Path& model_file, const sim::ModelOverrides& overrides) {
   std::vector<StoredFile> files;
-  for (const std::string& name : sim::copy_model(model_file, overrides, path_)) {
-    files.push_back(describe(path_, name).value());
+  for (const auto copy : {sim::copy_model, sim::copy_lineage}) {
+    for (const std::string& name : copy(model_file, overrides, path_))
+      files.push_back(describe(path_, name).value());
   }
   return files;
 }

@@ -1,4 +1,4 @@
-// DIR/model: the run's own copy of the model file and its edge files.
+// DIR/model: the run's own copy of the model file and its edge files, and where they came from.
 #pragma once
 
 #include "launch/folder/manifest.hpp"

@@ -4,7 +4,11 @@
 
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
+#include "launch/system/files.hpp"
 #include "simulator/dynamics/input_grid.hpp"
+#include "simulator/model/branch_limits.hpp"
+#include "simulator/model/lineage.hpp"
+#include "simulator/model/migration.hpp"
 #include "simulator/model/wiring_difference.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
@@ -37,53 +41,125 @@ bool sets_duration(const Request& request) {
   return request.model_file || std::ranges::any_of(request.overrides.assignments, is_of_duration);
 }
 
+/// `wiring` is a model with the origin's projections.
+void inherit(Request& request, const sim::Inheritance& inheritance, const sim::Model& wiring) {
+  sim::ModelOverrides& overrides = request.overrides;
+  overrides.inheritance = inheritance;
+  overrides.duration_ms = settings_from(request.options).duration_ms;
+  if (!request.model_file) {
+    request.model_file = inheritance.model;
+  } else if (sim::may_have_rounded_weights(wiring)) {
+    for (std::string& kept :
+         sim::keep_rounded_weights(wiring, sim::load_model(*request.model_file, overrides)))
+      overrides.assignments.push_back(std::move(kept));
+  }
+}
+
+/// An origin may have been moved, or else extended or removed, since the branch began.
+bool is_origin(const Path& folder, const Origin& origin) {
+  std::error_code ignored;
+  const bool is_in_place =
+      weakly_canonical(absolute(folder) / "x", ignored) == weakly_canonical(origin.folder / "x", ignored);
+  try {
+    const Origin found = origin_in(*make_system_disk(), folder);
+    return found.model == origin.model && (is_in_place || found.step == origin.step);
+  } catch (const Error&) {
+    return is_in_place;
+  }
+}
+
 }  // namespace
 
 std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members) {
-  auto opened = unless_left_to_others(members, [&] {
+  const auto state = unless_left_to_others(members, [&] {
     if (!has_manifest(folder)) throw InputError(folder.string() + " holds no run to branch from");
-    return std::make_unique<BranchPoint>(folder, read_manifest(folder).value());
+    return read_run_status(folder).state;
   });
-  if (!opened) return nullptr;
-  std::unique_ptr<BranchPoint> point = *std::move(opened);
-  if (!has_ended(read_run_status(folder).state)) {
+  if (!state) return nullptr;
+  if (!has_ended(*state)) {
     throw InputError(folder.string() +
                      " is in use; stop its run, or let it finish, before you branch from it");
   }
-  const Step last_step = point->stored_.model().last_step;
-  if (last_step == 0) return point;
-  require_saved_end(folder, point->manifest_, last_step);
-  point->origin_ = unless_left_to_others(members, [&] {
-    const auto disk = make_system_disk();
-    if (members == 1) open_checkpoint(*disk, folder);  // to refuse before the build if a part is missing
-    return origin_in(*disk, std::filesystem::absolute(folder));
-  });
-  return point->origin_ ? std::move(point) : nullptr;
+  const auto read = [&] {
+    const Manifest manifest = read_manifest(folder).value();
+    if (const std::string damage = find_damage(model_folder(folder), manifest.files); !damage.empty())
+      throw InputError(damage);
+    auto point = std::make_unique<BranchPoint>(folder, manifest);
+    point->find_last_step(members);
+    return point;
+  };
+  return unless_left_to_others(members, read).value_or(nullptr);
 }
 
-void BranchPoint::complete(Request& request, Rank members) const {
+void BranchPoint::find_last_step(Rank members) {
+  const Step last_step = stored_.model().last_step;
+  if (last_step == 0) return;
+  require_saved_end(folder_, manifest_, last_step);
+  const auto disk = make_system_disk();
+  if (members == 1) open_checkpoint(*disk, folder_);  // to refuse before the build if a part is missing
+  origin_ = origin_in(*disk, std::filesystem::absolute(folder_));
+}
+
+Options BranchPoint::complete(Request& request, Rank members) const {
   Options inherited = manifest_.options;
   if (sets_duration(request)) inherited.erase("duration");
   if (settings_from(inherited).processes < members)
-    request.options.emplace("processes", std::to_string(members));
-  request.options = changed(inherited, request.options);
-  if (!request.model_file) request.model_file = stored_.model().file;
+    inherited = changed(inherited, {{"processes", std::to_string(members)}});
+  const Step first_step = manifest_.origin.value_or(Origin()).step;
+  inherit(request, sim::inheritance_from(model_folder(folder_), stored_.model().file, first_step),
+          stored_.model());
+  return inherited;
 }
 
-void BranchPoint::check(const sim::Model& model) const {
-  if (const std::string difference = sim::wiring_difference(stored_.model(), model); !difference.empty()) {
+std::string BranchPoint::check(const Request& request, const sim::Model& model) const {
+  const sim::Model& before = stored_.model();
+  if (const std::string difference = sim::wiring_difference(before, model); !difference.empty()) {
     throw InputError(difference + "; a branch keeps the neurons and the wiring of its origin");
   }
-  if (!have_one_grid(stored_.model(), model)) {
+  if (!have_one_grid(before, model)) {
     throw InputError(
         "a branch cannot change the range of its weights, as this one does by a synapse type's x, or by "
-        "lambda "
-        "or mu where additive learning starts from weights of 0");
+        "lambda or mu where additive learning starts from weights of 0");
   }
-  if (!origin_ || origin_->step <= model.last_step) return;
-  throw InputError(
-      fmt::format("a duration of {:.10g} ms is less than the {:.10g} ms from which the branch begins",
-                  model.last_step * model.step_ms, origin_->step * model.step_ms));
+  const Step step = origin_.value_or(Origin()).step;
+  if (step > model.last_step) {
+    throw InputError(
+        fmt::format("a duration of {:.10g} ms is less than the {:.10g} ms from which the branch begins",
+                    model.last_step * model.step_ms, step * model.step_ms));
+  }
+  const std::vector<sim::Change> changes = sim::list_changes(before, model, request.overrides);
+  if (step > 0) sim::check_changes(before, model, step, changes);
+  std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
+                                 step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
+  for (const sim::Change& change : changes) text += "\n  " + change.text;
+  if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
+  return text;
+}
+
+void resume_branch(Request& request) {
+  Request asked = request;
+  request.model_file.reset();
+  const Path& folder = request.folder;
+  const std::optional<Manifest> manifest = readable_manifest(folder);
+  // Other machines may repair a damaged folder, and those check the request.
+  if (!manifest || !find_damage(model_folder(folder), manifest->files).empty()) return;
+  const std::optional<sim::Inheritance> inheritance = sim::inheritance_of(model_folder(folder));
+  if (!inheritance && manifest->origin) {
+    throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
+                                 folder.string(), request.program, shell_word(folder)));
+  }
+  if (!inheritance || (manifest->origin && !is_origin(request.origin.value(), *manifest->origin))) {
+    throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
+                                 request.origin.value().string()));
+  }
+  const bool has_duration = sets_duration(asked);
+  const StoredModel stored(folder, *manifest);
+  inherit(asked, *inheritance, stored.model());
+  const sim::Model model = sim::load_model(asked.model_file.value(), asked.overrides);
+  if (model.digest != manifest->model)
+    throw InputError(
+        fmt::format("{} holds a branch with another model than this command gives", folder.string()));
+  if (has_duration) request.options.emplace("duration", number_text(model.last_step * model.step_ms));
 }
 
 }  // namespace spikemux::launch

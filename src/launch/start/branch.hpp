@@ -13,19 +13,27 @@ class BranchPoint {
   static std::unique_ptr<BranchPoint> open(const Path& folder, Rank members);
 
   BranchPoint(const Path& folder, Manifest manifest)
-      : manifest_(std::move(manifest)), stored_(folder, manifest_) {}
+      : folder_(folder), manifest_(std::move(manifest)), stored_(folder, manifest_) {}
 
-  /// Fills in the model and the options that the request leaves open.
-  void complete(Request& request, Rank members) const;
-  /// Throws InputError unless `model` can go on from here.
-  void check(const sim::Model& model) const;
+  /// Fills in the model file if the request leaves it open, and what the model inherits. Returns the options
+  /// that the origin passes on. Those are only defaults, since another machine's folder may have newer ones.
+  Options complete(Request& request, Rank members) const;
+  /// Throws InputError unless the request's `model` can go on from here. Returns what differs, for the user.
+  std::string check(const Request& request, const sim::Model& model) const;
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
 
  private:
+  void find_last_step(Rank members);
+
+  Path folder_;
   Manifest manifest_;
   StoredModel stored_;
   std::optional<Origin> origin_;
 };
+
+/// Turns a `branch --resume` whose folder holds a run into a `resume`. Throws InputError if that run is not
+/// the branch that the request describes. The origin need not be there any more.
+void resume_branch(Request& request);
 
 }  // namespace spikemux::launch

@@ -20,8 +20,9 @@ namespace {
 /// Gives empty options for a single machine.
 HostOptions checked_host_options(const Request& request) {
   const bool goes_on = request.origin || !request.model_file;
+  const bool starts_branch = request.origin && !(request.resume_if_started && has_manifest(request.folder));
   HostOptions host_options =
-      goes_on ? recall_host_options(request.origin.value_or(request.folder), request.host_options)
+      goes_on ? recall_host_options(starts_branch ? *request.origin : request.folder, request.host_options)
               : request.host_options;
   const Machine count = MachineList(host_options.hosts).count();
   if (host_options.index >= count) {

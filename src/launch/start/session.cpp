@@ -38,30 +38,38 @@ Session::Session(Request request, Group group, bool reference)
 }
 
 void Session::open_origin() {
+  if (request_.resume_if_started && has_manifest(job_.folder)) return resume_branch(request_);
   branch_point_ = BranchPoint::open(*request_.origin, group_.members);
-  if (branch_point_) return branch_point_->complete(request_, group_.members);
-  request_.model_file.reset();  // it joins like a machine that has lost its disk
+  if (branch_point_) {
+    defaults_ = branch_point_->complete(request_, group_.members);
+  } else {
+    request_.model_file.reset();  // it joins like a machine that has lost its disk
+  }
 }
 
 sim::Model Session::load_requested_model() {
-  request_.overrides.duration_ms = settings_from(request_.options).duration_ms;
+  request_.overrides.duration_ms = settings_from(changed(defaults_, request_.options)).duration_ms;
   sim::Model model = sim::load_model(*request_.model_file, request_.overrides);
   requested_model_ = model.digest;
   requested_projections_ = model.projections;
-  request_.options.emplace("duration", number_text(model.last_step * model.step_ms));
+  if (!defaults_.contains("duration"))
+    request_.options.emplace("duration", number_text(model.last_step * model.step_ms));
   return model;
 }
 
 void Session::check_new_run() {
   refuse_if_taken(group_.members == 1);
   const sim::Model model = load_requested_model();
-  if (branch_point_) branch_point_->check(model);
+  const std::string changes = branch_point_ ? branch_point_->check(request_, model) : "";
   Options& options = request_.options;
-  options.emplace("processes", std::to_string(group_.members));
-  options = completed(options);
-  defaults_["threads"] = std::to_string(default_threads(model, settings_from(options).processes, group_));
+  if (!branch_point_) {
+    options.emplace("processes", std::to_string(group_.members));
+    options = completed(options);
+    defaults_["threads"] = std::to_string(default_threads(model, settings_from(options).processes, group_));
+  }
   check_memory(model, *request_.model_file, settings_from(changed(defaults_, options)), group_);
   sim::check_neurons(model);
+  if (branch_point_ && (group_.role == Role::launcher || group_.member == 0)) say(changes);
 }
 
 void Session::check_resumption() {

@@ -7,6 +7,7 @@
 
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
+#include "simulator/model/lineage.hpp"
 #include "simulator/wiring/wiring.hpp"
 #include "spikemux/errors.hpp"
 
@@ -27,6 +28,19 @@ Step longest_learning_delay(const Model& model) {
 template <class T>
 void keep_last(std::vector<T>& values, std::size_t kept) {
   values.erase(values.begin(), values.end() - std::min(kept, values.size()));
+}
+
+/// The trace just after a further spike.
+double trace_after(const RecentSpikes& last, Step step, double exponent) {
+  const auto age = static_cast<double>(std::int64_t{step} - last.steps.front());
+  return HWY_NAMESPACE::decayed(last.traces[0], age * exponent) + 1;
+}
+
+double read_trace(ByteReader& in) {
+  const auto trace = in.get<double>();
+  if (!(trace >= 1 && trace < infinity))
+    throw FormatError("the trace of a neuron's past spikes is out of range");
+  return trace;
 }
 
 }  // namespace
@@ -52,6 +66,8 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   }
   impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps;
   impl_->past.resize(neurons.size());
+  impl_->is_branch = model.is_branch;
+  if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons);
   impl_->recent.reserve(neurons.size());
   for (const double exponent : trace_exponents(model, neurons))
     impl_->recent.push_back({.trace_exponent = exponent});
@@ -61,10 +77,7 @@ SpikeHistory::~SpikeHistory() = default;
 
 void SpikeHistory::add(std::uint32_t index, Step step) {
   const RecentSpikes& last = impl_->recent[index];
-  const auto now = static_cast<std::int32_t>(step);
-  const double trace = HWY_NAMESPACE::decayed(
-      last.traces[0], static_cast<double>(std::int64_t{now} - last.steps.front()) * last.trace_exponent);
-  impl_->append(index, now, trace + 1);
+  impl_->append(index, static_cast<std::int32_t>(step), trace_after(last, step, last.trace_exponent));
 }
 
 void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
@@ -85,33 +98,46 @@ void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> rang
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
-/// The later traces follow from those.
+/// The later traces follow from those. In a branch they may come from several values of tau_minus, so it puts
+/// a 0 before their number, and each after its gap.
 void SpikeHistory::save(std::uint32_t index, ByteWriter& out) const {
   const PastSpikes& past = impl_->past[index];
   out.varint(past.steps.size());
   if (past.steps.empty()) return;
+  const bool lists_traces = impl_->is_branch;
+  if (lists_traces) out.varint(0);
   out.varint(past.traces.size());
   out.put(past.traces.front());
   std::int32_t previous = 0;
-  for (const std::int32_t step : past.steps) out.varint(step - std::exchange(previous, step));
+  std::size_t left = past.steps.size();
+  for (const std::int32_t step : past.steps) {
+    out.varint(step - std::exchange(previous, step));
+    if (lists_traces && left < past.traces.size()) out.put(past.traces[past.traces.size() - left]);
+    --left;
+  }
 }
 
 void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
   clear(index);
   const std::size_t spikes = in.count();
   if (spikes == 0) return;
-  const std::uint64_t traced = in.varint();
-  const auto trace = in.get<double>();
-  if (traced == 0 || traced > spikes || !(trace >= 1 && trace < infinity)) {
-    throw FormatError("the trace of a neuron's past spikes is out of range");
-  }
+  std::uint64_t traced = in.varint();
+  const bool lists_traces = traced == 0;
+  if (lists_traces) traced = in.varint();
+  if (traced == 0 || traced > spikes) throw FormatError("a neuron has a wrong number of past traces");
+  double trace = read_trace(in);
+  const RecentSpikes& last = impl_->recent[index];
+  // A branch lists its own traces, so any that it must work out are its origin's.
+  const double exponent =
+      impl_->origin_exponents.empty() ? last.trace_exponent : impl_->origin_exponents[index];
   Step step = 0;
   for (std::size_t left = spikes; left > 0; --left) {
     const std::uint64_t gap = in.varint();
     if (gap > max_step - step || step + gap == 0) throw FormatError("a past spike's step is out of range");
     step += gap;
     // The older ones take the first trace as a stand-in that nothing reads.
-    left >= traced ? impl_->append(index, static_cast<std::int32_t>(step), trace) : add(index, step);
+    if (left < traced) trace = lists_traces ? read_trace(in) : trace_after(last, step, exponent);
+    impl_->append(index, static_cast<std::int32_t>(step), trace);
   }
   keep_last(impl_->past[index].traces, traced);
 }

@@ -52,6 +52,8 @@ class SpikeHistory::Impl {
 
   std::vector<RecentSpikes> recent;
   std::vector<PastSpikes> past;
+  bool is_branch = false;
+  std::vector<double> origin_exponents;  ///< In a branch: each trace_exponent before it began.
 
   std::int64_t reach = 0;  ///< How far before a neuron's newest spike a synapse may ask for its trace.
 

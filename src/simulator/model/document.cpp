@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "simulator/model/inheritance.hpp"
 #include "simulator/model/overrides.hpp"
 #include "spikemux/disk.hpp"
 
@@ -20,7 +21,10 @@ toml::table parse(Input&& input, const Path& file, const ModelOverrides& overrid
     throw InputError(fmt::format("{}: not valid TOML in UTF-8, at column {}: {}", origin_of(error.source()),
                                  error.source().begin.column, error.description()));
   }
+  const bool inherits = overrides.inheritance && overrides.inheritance->model != file;
+  if (inherits) inherit(*overrides.inheritance, document);
   apply_overrides(overrides, document);
+  if (inherits) refuse_unconfirmed(*overrides.inheritance, document);
   return document;
 }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <memory>
 #include <span>
 #include <string>
 #include <variant>
@@ -125,6 +126,8 @@ struct Stimulus {
   std::string origin;
 };
 
+struct OriginModel;
+
 struct Model {
   std::filesystem::path file;  ///< That it was read from.
   std::uint64_t seed = 0;
@@ -136,8 +139,9 @@ struct Model {
   std::vector<Projection> projections;
   std::vector<Stimulus> stimuli;
   std::vector<Recorder> recorders;
-  bool is_branch = false;  ///< Then its state may come from steps with other parameters.
-  Digest digest = 0;       ///< Of all that a result depends on but the duration: not of spelling or paths.
+  bool is_branch = false;                     ///< Then its state may come from steps with other parameters.
+  std::shared_ptr<const OriginModel> origin;  ///< Those of a branch's first checkpoint: see lineage.hpp.
+  Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
 
   std::uint64_t neurons() const {
     return populations.empty()

@@ -8,10 +8,19 @@
 
 namespace spikemux::sim {
 
+/// The files of a branch's origin, which lineage.hpp describes. A run of release 0.3 has only the first.
+struct Inheritance {
+  std::filesystem::path model;
+  std::optional<std::filesystem::path> given = {};
+  std::optional<std::filesystem::path> saved_with = {};
+  Step first_step = 0;  ///< Of the origin, if it is a branch too.
+};
+
 struct ModelOverrides {
   std::optional<double> duration_ms = {};
   std::optional<std::uint64_t> seed = {};
-  std::vector<std::string> assignments = {};  ///< KEY=VALUE, such as population.E.params.I_e=10.
+  std::vector<std::string> assignments = {};    ///< KEY=VALUE, such as population.E.params.I_e=10.
+  std::optional<Inheritance> inheritance = {};  ///< For a branch. The other overrides go on top.
 };
 
 /// `surveyed` may be the projections of an equal model, such as the original of a copy. The edge files are

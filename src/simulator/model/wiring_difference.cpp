@@ -41,10 +41,21 @@ bool agree_in(Distribution Projection::*member, const Projection& before, const 
   return projection_digest(changed) == projection_digest(before);
 }
 
+/// Sections go by their position, so two alike that swap places would get each other's state.
+template <class Section>
+void require_same_order(std::string_view kind, const std::vector<Section>& before,
+                        const std::vector<Section>& now, Differences& differences) {
+  for (std::size_t i = 0; i < now.size(); ++i) {
+    if (now[i].name != before[i].name && std::ranges::count(before, now[i].name, &Section::name) > 0)
+      differences.note(fmt::format("has moved the {} {}", kind, in_quotes(now[i].name)));
+  }
+}
+
 void compare(const Population& before, const Population& now, Differences& differences) {
   differences.turn_to(fmt::format("{}: the population {}", now.origin, in_quotes(now.name)));
   differences.compare("the size", before.neurons.size, now.neurons.size);
   differences.compare("the model", before.model->name, now.model->name);
+  differences.compare("stream", before.stream, now.stream);
   if (now.recorded >= before.recorded) return;
   differences.note(
       fmt::format("records {} neurons, but the record so far has {}", now.recorded, before.recorded));
@@ -80,6 +91,8 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
   differences.compare("a number of projections of", origin.projections.size(), branch.projections.size());
   if (!differences.first().empty()) return differences.first();
 
+  require_same_order("population", origin.populations, branch.populations, differences);
+  require_same_order("synapse type", origin.synapse_types, branch.synapse_types, differences);
   for (std::size_t i = 0; i < origin.populations.size(); ++i) {
     compare(origin.populations[i], branch.populations[i], differences);
   }

@@ -24,6 +24,9 @@ namespace spikemux::sim::HWY_NAMESPACE {
 struct IafCondExp : CommonParameters {
   static constexpr std::string_view name = "iaf_cond_exp";
   static constexpr WeightEffect weight_effect = WeightEffect::conductance;
+  /// As in NEST, a refractory neuron follows a V_reset that a branch changes. The other models stay where
+  /// they are.
+  static constexpr bool holds_at_reset = true;
   static constexpr NeuronParameter g_L = {"g_L", 16.6667, not_negative};
   static constexpr NeuronParameter E_ex = {"E_ex", 0};
   static constexpr NeuronParameter E_in = {"E_in", -85};

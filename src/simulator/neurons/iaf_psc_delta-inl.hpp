@@ -43,9 +43,11 @@ struct IafPscDelta : CommonParameters {
   template <class D, class C, class X>
   static HWY_INLINE hn::Vec<D> advance(D d, const C& c, X& x, const Arrivals<D>& input) {
     const auto jump = input.excitatory + input.inhibitory;
-    const auto synaptic = jump + x[held_input];
-    x[held_input] = hn::IfThenElseZero(input.refractory, x[held_input]);
-    const auto holds = hn::And(input.refractory, hn::Gt(c[holds_input], hn::Zero(d)));
+    // As in NEST, what is held stays unused while a branch has refractory_input off.
+    const auto is_on = hn::Gt(c[holds_input], hn::Zero(d));
+    const auto synaptic = jump + hn::IfThenElseZero(is_on, x[held_input]);
+    x[held_input] = hn::IfThenZeroElse(hn::AndNot(input.refractory, is_on), x[held_input]);
+    const auto holds = hn::And(input.refractory, is_on);
     if (HWY_UNLIKELY(!hn::AllFalse(d, holds))) {
       const auto steps_left = x[variable::refractory_until] - input.step + hn::Set(d, 1);
       const auto held = x[held_input] + jump * exp(d, steps_left * c[leak_exponent]);

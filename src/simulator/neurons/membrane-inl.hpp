@@ -69,7 +69,9 @@ HWY_INLINE hn::Mask<D> advance_neuron(D d, const C& c, Variables<Model, D>& x, V
   const auto refractory = hn::Le(step, x[variable::refractory_until]);
   const V free_potential =
       Model::advance(d, c, x, Arrivals<D>{step, excitatory, inhibitory, bias, refractory});
-  x[potential] = hn::IfThenElse(refractory, x[potential], free_potential);
+  const V held = requires { Model::holds_at_reset; }
+  ? c[coefficient::reset] : x[potential];
+  x[potential] = hn::IfThenElse(refractory, held, free_potential);
   return hn::Ge(x[potential], c[coefficient::threshold]);
 }
 

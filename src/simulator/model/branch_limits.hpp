@@ -1,0 +1,12 @@
+// The changes that a branch refuses although they keep the wiring: those that can have no effect, and those
+// for which the saved state lacks something.
+#pragma once
+
+#include "simulator/model/changes.hpp"
+
+namespace spikemux::sim {
+
+/// Throws an InputError that names the first such change. The branch begins after `step`, which is above 0.
+void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,19 @@
+// All in which a branch's model differs from its origin's.
+#pragma once
+
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::sim {
+
+/// One value, or a whole section that is new or gone.
+struct Change {
+  std::string_view kind;                   ///< As in [[kind]].
+  std::optional<std::size_t> before, now;  ///< The section's positions in the two models.
+  std::string key;                         ///< Such as params.I_e. Empty for a whole section.
+  std::string text;                        ///< For the user.
+};
+
+/// `branch` comes from its file and `overrides`, which have an inheritance. It has the wiring of `origin`.
+std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,125 @@
+#include "simulator/model/inheritance.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "simulator/model/document.hpp"
+#include "simulator/model/document_difference.hpp"
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr std::string_view section_kinds[] = {"synapse_type", "population", "projection", "stimulus",
+                                              "recorder"};
+
+/// Moves the values in which `ran` differs from `given` into `now`, where that still has the given ones.
+void keep_overrides(toml::table& ran, const toml::table& given, toml::table& now) {
+  for (const auto& [key, value] : given) {
+    if (!ran.contains(key) && are_equal(&value, now.get(key))) now.erase(key);
+  }
+  for (auto&& entry : ran) {
+    const std::string_view key = entry.first.str();
+    toml::node& value = entry.second;
+    const toml::node* before = given.get(key);
+    // A copy has names of its own for the edge files, and the duration is no part of a branch's past.
+    if (key == "file" || key == "duration_ms" || are_equal(&value, before)) continue;
+    if (are_equal(before, now.get(key))) {
+      value.visit([&](auto& kept) { now.insert_or_assign(key, std::move(kept)); });
+      continue;
+    }
+    if (key == "params") now.emplace<toml::table>(key);
+    toml::table* part = now[key].as_table();
+    if (part == nullptr || !value.is_table() ||
+        !are_equal(value.as_table()->get("distribution"), part->get("distribution")))
+      continue;
+    if (before == nullptr ? key == "params" : before->is_table())
+      keep_overrides(*value.as_table(), before == nullptr ? toml::table() : *before->as_table(), *part);
+  }
+}
+
+/// A stimulus's draws go by its `stream`, which is its position unless it is given. So one that has moved
+/// gets its old position as that, and a new one gives way to it.
+void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& given,
+                  const std::vector<toml::table*>& now) {
+  std::set<std::int64_t> taken;
+  std::vector<std::size_t> open;
+  for (const auto& [before, at] : pairs) {
+    if (!at) continue;
+    toml::table& stimulus = *now[*at];
+    const bool keeps_position = before && !given[*before]->contains("stream");
+    if (keeps_position && before != at) stimulus.insert("stream", static_cast<std::int64_t>(*before));
+    if (keeps_position || stimulus.contains("stream")) {
+      taken.insert(stimulus["stream"].value_or(static_cast<std::int64_t>(*at)));
+    } else {
+      open.push_back(*at);
+    }
+  }
+  std::erase_if(open, [&](std::size_t at) { return taken.insert(static_cast<std::int64_t>(at)).second; });
+  auto unused = static_cast<std::int64_t>(given.size());
+  for (const std::size_t at : open) {
+    while (!taken.insert(unused).second) ++unused;
+    now[at]->insert("stream", unused);
+  }
+}
+
+/// The origin's file, if each of its sections stands for the one at the same position in `ran`.
+std::optional<toml::table> load_given(const Inheritance& inheritance, toml::table& ran) {
+  if (!inheritance.given) return {};
+  toml::table given = load_document(*inheritance.given, {});
+  for (const std::string_view kind : section_kinds) {
+    if (sections_of(given, kind).size() != sections_of(ran, kind).size()) return {};
+  }
+  return given;
+}
+
+}  // namespace
+
+void inherit(const Inheritance& inheritance, toml::table& document) {
+  toml::table ran = load_document(inheritance.model, {});
+  std::optional<toml::table> known = load_given(inheritance, ran);
+  toml::table given = known ? *std::move(known) : ran;
+  if (toml::table* simulation = document["simulation"].as_table()) {
+    given.emplace<toml::table>("simulation");
+    keep_overrides(*ran["simulation"].as_table(), *given["simulation"].as_table(), *simulation);
+  }
+  for (const std::string_view kind : section_kinds) {
+    const std::vector<toml::table*> as_run = sections_of(ran, kind);
+    const std::vector<toml::table*> as_given = sections_of(given, kind);
+    const std::vector<toml::table*> now = sections_of(document, kind);
+    const std::vector<SectionPair> pairs = pair_sections(kind, as_given, now);
+    for (const auto& [before, at] : pairs) {
+      if (before && at) keep_overrides(*as_run[*before], *as_given[*before], *now[*at]);
+    }
+    if (kind == "stimulus") keep_streams(pairs, as_given, now);
+  }
+}
+
+void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
+  toml::table ran = load_document(inheritance.model, {});
+  if (load_given(inheritance, ran)) return;
+  for (const std::string_view kind : {"synapse_type", "population", "projection", "stimulus"}) {
+    const std::vector<toml::table*> as_run = sections_of(ran, kind);
+    const std::vector<toml::table*> now = sections_of(document, kind);
+    for (const SectionPair& pair : pair_sections(kind, as_run, now)) {
+      if (!pair.before || !pair.now) continue;
+      const toml::table& section = *now[*pair.now];
+      visit_differences(
+          *as_run[*pair.before], section,
+          [&](const std::string& key, const toml::node* before, const toml::node* value) {
+            const bool may_change =
+                kind == "stimulus" ? key != "name" : key == "gain" || key.starts_with("params.");
+            const bool has_moved = key == "stream" && before == nullptr;
+            if (!may_change || has_moved || (value != nullptr && is_from_option(*value))) return;
+            throw InputError(
+                fmt::format("{}: {} differs from the origin's, which does not say whether --set gave its "
+                            "value; say which you "
+                            "mean with --set {}.{}.{}=VALUE (the origin's is {})",
+                            origin_of(section.source()), key, kind, *pair.now, key, describe_value(before)));
+          });
+    }
+  }
+}
+
+}  // namespace spikemux::sim

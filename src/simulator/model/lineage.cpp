@@ -1,0 +1,90 @@
+#include "simulator/model/lineage.hpp"
+
+#include "simulator/model/document.hpp"
+#include "simulator/model/document_difference.hpp"
+#include "simulator/model/sections.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr const char* given_name = "given.toml";
+constexpr const char* origin_name = "origin.toml";
+constexpr const char* origin_given_name = "origin-given.toml";
+constexpr const char* saved_with_name = "saved-with.toml";
+
+std::optional<Path> if_there(const Path& file) {
+  std::error_code ignored;
+  return exists(file, ignored) ? std::optional(file) : std::nullopt;
+}
+
+/// An origin that is a branch itself, and has made no step yet, still has the checkpoint of its own origin.
+/// So the values of that one go along as `earlier`: only all machines together know the origin's last step.
+toml::table saved_values(toml::table values, Step step) {
+  const toml::table* earlier = values["earlier"].as_table();
+  if (earlier != nullptr && values["earlier_step"].value<Step>() == step) return *earlier;
+  values.erase("earlier");
+  return values;
+}
+
+toml::table list_saved_values(const Inheritance& inheritance) {
+  toml::table origin = load_document(inheritance.model, {});
+  toml::table values;
+  for (const char* kind : {"synapse_type", "population"}) {
+    if (origin.contains(kind)) values.insert(kind, std::move(*origin[kind].as_array()));
+  }
+  if (inheritance.saved_with) {
+    values.insert("earlier_step", inheritance.first_step);
+    values.insert("earlier",
+                  saved_values(load_document(*inheritance.saved_with, {}), inheritance.first_step));
+  }
+  return values;
+}
+
+}  // namespace
+
+Inheritance inheritance_from(const Path& copy, const Path& model, Step first_step) {
+  return {model, if_there(copy / given_name), if_there(copy / saved_with_name), first_step};
+}
+
+std::optional<Inheritance> inheritance_of(const Path& copy) {
+  if (!if_there(copy / origin_name)) return {};
+  return Inheritance{copy / origin_name, if_there(copy / origin_given_name)};
+}
+
+std::vector<std::string> copy_lineage(const Path& file, const ModelOverrides& overrides,
+                                      const Path& folder) try {
+  std::vector<std::string> names;
+  const auto keep = [&](const std::optional<Path>& original, const char* name) {
+    if (original) copy_file(*original, folder / names.emplace_back(name));
+  };
+  const std::optional<Inheritance>& inheritance = overrides.inheritance;
+  keep(inheritance && file == inheritance->model ? inheritance->given : file, given_name);
+  if (!inheritance) return names;
+  keep(inheritance->model, origin_name);
+  keep(inheritance->given, origin_given_name);
+  write_document(list_saved_values(*inheritance), folder / names.emplace_back(saved_with_name));
+  return names;
+} catch (const std::filesystem::filesystem_error& error) {
+  throw DiskError(error.what());
+}
+
+std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Model& branch, Step step) {
+  if (!if_there(copy / saved_with_name)) return nullptr;
+  const toml::table values = saved_values(load_document(copy / saved_with_name, {}), step);
+  const Table document(values, "the model");
+  ModelDraft draft;
+  Model& model = draft.model;
+  model.file = copy / saved_with_name;
+  model.seed = branch.seed;
+  model.step_ms = branch.step_ms;
+  model.last_step = step;
+  model.is_branch = true;  // for all that is known here
+  model.interval_steps = branch.interval_steps;
+  read_synapse_types(document, draft);
+  read_populations(document, draft);
+  model.projections = branch.projections;
+  return std::make_shared<OriginModel>(OriginModel{step, std::move(model)});
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,36 @@
+// What a run's copy of its model says of where it came from, in files beside model.toml:
+//
+//   given.toml         The user's file, before --set and --seed. A branch with another file finds those by
+//   it. origin.toml,       For a branch: the origin's model.toml and given.toml, so that the same command can
+//   be origin-given.toml  recognised when the origin is gone. saved-with.toml    For a branch: the values
+//   under which the checkpoint of its first step was saved.
+#pragma once
+
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::sim {
+
+/// The model that a branch's first checkpoint was saved with. It has no stimuli and no recorders.
+struct OriginModel {
+  Step step = 0;
+  Model model;
+};
+
+/// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, or a
+/// migrated one, and `first_step` is the step at which that run began.
+Inheritance inheritance_from(const std::filesystem::path& copy, const std::filesystem::path& model,
+                             Step first_step);
+
+/// What the branch whose copy is in that folder inherited. Empty if it is no branch, or one of release 0.3.
+std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
+
+/// Writes these files into the folder that copy_model() has filled, and returns their names. Nothing is
+/// synced.
+std::vector<std::string> copy_lineage(const std::filesystem::path& file, const ModelOverrides& overrides,
+                                      const std::filesystem::path& folder);
+
+/// For a branch that began after `step`, and whose copy is in that folder. Null for a branch of release 0.3.
+std::shared_ptr<const OriginModel> load_origin_model(const std::filesystem::path& copy, const Model& branch,
+                                                     Step step);
+
+}  // namespace spikemux::sim
