@@ -93,7 +93,7 @@ def test_refusals(lab):
         ((BALANCED, *LAYOUT, "--rates-from", "nowhere"), "holds no run"),
         ((BALANCED, *LAYOUT, "--rates-from", "other"), "has no population 'busy'"),
         ((BALANCED, *LAYOUT, "--compression", "off"), "cannot be rehearsed"),
-        ((ROOT / "models/cortex_4m.toml", *LAYOUT, "--set", "projection.0.indegree=1000000000"), "of memory"),
+        ((ROOT / "models/cortex_4m.toml", *LAYOUT, "--set", "projection.0.indegree=1000000000"), "too large for this machine"),
     ]:
         assert cause in lab.call("rehearse", *words, expect=2).stderr
 

@@ -5,6 +5,7 @@ namespace spikemux::launch {
 LoneRank::LoneRank(const sim::Model& model, const Settings& settings, const Machines& machines, Rank rank,
                    Workers& workers)
     : model_(model),
+      workers_(workers),
       placement_(settings.engine.placement(model, settings.processes)),
       others_(machines, rank),
       communicator_(others_.transport(), *scheduler_, {.routing = settings.routing, .stand_ins = &others_}),

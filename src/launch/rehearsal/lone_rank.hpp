@@ -24,6 +24,10 @@ class LoneRank {
   void prepare(Interval interval, const Activity& activity);
   /// Through the next prepared interval. Returns the spikes for the record, valid until the next call.
   std::span<const Spike> advance(Interval interval);
+  /// So that the next interval does not pay for their sleep.
+  void wake_workers() {
+    workers_.run([](Worker) {});
+  }
   /// Back to step 0.
   void restart();
 
@@ -32,6 +36,7 @@ class LoneRank {
   Step end_of_exchange(Interval steps) const;
 
   const sim::Model& model_;
+  Workers& workers_;
   Placement placement_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
   StandIns others_;

@@ -7,6 +7,7 @@
 
 #include "launch/rank/report.hpp"
 #include "launch/rehearsal/record_size.hpp"
+#include "launch/rehearsal/timed_run.hpp"
 #include "launch/rehearsal/warm_up.hpp"
 #include "launch/system/binding.hpp"
 #include "launch/system/cores.hpp"
@@ -20,8 +21,6 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr double longest_default_ms = 1000;
-/// Frames are made in batches, while the clock stands. A larger one would show in the peak memory.
-constexpr std::size_t batch_bytes = 2 << 20;
 constexpr Duration binding_review_period = 100ms;
 
 class ItemCounter final : public ItemWriter {
@@ -42,15 +41,17 @@ void check(const RehearsalRequest& request, const Settings& settings) {
     throw InputError(fmt::format("--rate must be at most {:g} Hz, one spike in every step", highest_hz));
 }
 
-void check_memory(const RehearsalRequest& request, const Settings& settings, double rate_hz) {
+void check_memory(const RehearsalRequest& request, const Settings& settings, Rank ranks, double rate_hz) {
   const double needed =
+      ranks *
       sim::plan(request.model, settings.processes, request.layout.workers, settings.engine, rate_hz).peak_rss;
   const auto usable = static_cast<double>(usable_memory_bytes());
   if (needed <= usable) return;
   throw InputError(fmt::format(
-      "{}: one of {} processes needs about {} of memory, and this machine has {}; `spikemux plan` shows what "
+      "{}: the model is too large for this machine's memory: {} of {} processes would need about {}, and "
+      "there are {}; `spikemux plan` shows what "
       "other layouts need",
-      request.model.file.string(), settings.processes, size_text(needed), size_text(usable)));
+      request.model.file.string(), ranks, settings.processes, size_text(needed), size_text(usable)));
 }
 
 Step steps_to_rehearse(const sim::Model& model, const Settings& settings) {
@@ -63,133 +64,86 @@ Step steps_to_rehearse(const sim::Model& model, const Settings& settings) {
   return static_cast<Step>(steps);
 }
 
-sim::EngineStats since(const sim::EngineStats& before, sim::EngineStats now) {
-  const auto reduce = [](Duration& time, Duration earlier) { time -= std::min(time, earlier); };
-  reduce(now.update, before.update);
-  reduce(now.deliver, before.deliver);
-  reduce(now.sample, before.sample);
-  reduce(now.wait_for_workers, before.wait_for_workers);
-  reduce(now.exchange.busy, before.exchange.busy);
-  reduce(now.exchange.waiting, before.exchange.waiting);
-  now.exchange.entries -= before.exchange.entries;
-  return now;
-}
-
-Traffic since(Traffic before, Traffic now) {
-  return {now.bytes_sent - before.bytes_sent, now.messages_sent - before.messages_sent};
-}
-
 /// The warm-up counts the spikes of all neurons.
 sim::Model with_all_recorded(sim::Model model) {
   for (sim::Population& population : model.populations) population.recorded = population.neurons.size;
   return model;
 }
 
-class Rehearsal {
- public:
-  Rehearsal(const RehearsalRequest& request, const Settings& settings)
-      : request_(request),
-        model_(with_all_recorded(request.model)),
-        cores_({}, request.layout.threads, request.layout.workers),
-        workers_(make_thread_pool(cores_.workers(), [this](Worker worker) { binding_.enrol(worker); })),
-        rank_(model_, settings, request.layout.machines, request.rank, *workers_) {}
+/// One of the machine's ranks, on its cores. The thread that makes it is its first worker.
+struct Player {
+  Player(const sim::Model& model, const Settings& settings, const AssumedLayout& layout, Rank number,
+         std::span<const unsigned> cores)
+      : binding(cores),
+        workers(make_thread_pool(layout.workers, [this](Worker worker) { binding.enrol(worker); })),
+        rank(model, settings, layout.machines, number, *workers) {}
 
-  Report run(std::optional<Activity> given, Step last_step) {
-    const Duration build = Clock::now() - began_;
-    const Activity activity = warm_up(std::move(given));
-    sim::Engine& engine = rank_.engine();
-    const sim::EngineStats stats_before = engine.stats();
-    const Traffic sent_before = rank_.traffic();
-    const Traffic received_before = rank_.others().traffic();
-    simulate(activity, last_step);
-    const sim::EngineStats stats = since(stats_before, engine.stats());
-    const Traffic sent = since(sent_before, rank_.traffic());
-    const Traffic received = since(received_before, rank_.others().traffic());
-    ItemCounter checkpoint;
-    engine.save(checkpoint);
-
-    Report report =
-        report_of_one(request_.layout.machines, model_, request_.options,
-                      {result_, stats, build, sent, interval_times_, workers_->size(), binding_.holds()});
-    for (const char* key : {"record_digest", "delivery_digest"}) report.erase(key);
-    const auto per_interval = [&](std::uint64_t total) {
-      return static_cast<double>(total) / static_cast<double>(interval_times_.count());
-    };
-    const auto deliveries = static_cast<double>(result_.totals.at(sim::total_synaptic_events));
-    const auto core_ns = [&](Duration time) {
-      return deliveries > 0 ? static_cast<double>(time.count()) * workers_->size() / deliveries : 0;
-    };
-    const auto own_neurons = static_cast<double>(std::max<std::size_t>(1, rank_.neurons().size()));
-    Report& forecast =
-        report["rehearsal"] = {{"rank", request_.rank},
-                               {"rate_hz", mean_rate_hz(model_, activity)},
-                               {"own_rate_hz", static_cast<double>(result_.recorded_spikes) / own_neurons /
-                                                   (last_step * model_.step_ms) * 1000},
-                               {"delivery_core_ns", core_ns(stats.deliver)},
-                               {"overall_core_ns", core_ns(result_.simulate)},
-                               {"per_interval",
-                                {{"deliveries", per_interval(result_.totals.at(sim::total_synaptic_events))},
-                                 {"entries", per_interval(stats.exchange.entries)},
-                                 {"bytes_received", per_interval(received.bytes_sent)},
-                                 {"messages_received", per_interval(received.messages_sent)},
-                                 {"bytes_sent", per_interval(sent.bytes_sent)},
-                                 {"messages_sent", per_interval(sent.messages_sent)}}},
-                               {"checkpoint_bytes", checkpoint.bytes.load()},
-                               {"record_bytes", std::round(record_bytes(request_.model, activity))},
-                               {"record_ms", model_.last_step * model_.step_ms}};
-    for (std::size_t i = 0; i < activity.size(); ++i)
-      forecast["rates_hz"][model_.populations[i].name] = activity[i].rate_hz;
-    return report;
-  }
-
- private:
-  Activity warm_up(std::optional<Activity> given) {
-    WarmUp warm_up(rank_);
-    Activity activity = given ? *std::move(given) : warm_up.settle();
-    if (request_.rate_hz) activity = at_mean_rate(model_, activity, *request_.rate_hz);
-    activity = warm_up.balance(activity);
-    rank_.restart();
-    return activity;
-  }
-
-  void simulate(const Activity& activity, Step last_step) {
-    for (Step step = 0, prepared = 0; step < last_step;) {
-      while (prepared < last_step && rank_.others().prepared_bytes() < batch_bytes) {
-        const Interval interval = interval_after(prepared, last_step, model_);
-        rank_.prepare(interval, activity);
-        prepared = interval.last;
-      }
-      workers_->run([](Worker) {});  // They have fallen asleep meanwhile.
-      for (TimePoint start = Clock::now(); step < prepared;) {
-        const Interval interval = interval_after(step, last_step, model_);
-        result_.recorded_spikes += rank_.advance(interval).size();
-        step = interval.last;
-        if (step == last_step) rank_.engine().close();
-        const TimePoint now = Clock::now();
-        interval_times_.add(now - start);
-        result_.simulate += now - std::exchange(start, now);
-      }
-    }
-    result_.finished = true;
-    result_.last_step = last_step;
-    result_.totals = rank_.engine().totals();
-  }
-
-  const RehearsalRequest& request_;
-  sim::Model model_;
-  TimePoint began_ = Clock::now();
-  Cores cores_;
-  Binding binding_{cores_.of(0)};
-  std::unique_ptr<Signal> ended_ = make_system_scheduler()->make_signal();
-  std::jthread reviewer_{[this](const std::stop_token& end) {
-    const std::stop_callback wake(end, [this] { ended_->notify(); });
-    while (!ended_->wait(binding_review_period)) binding_.review(Clock::now());
+  TimePoint began = Clock::now();
+  Binding binding;
+  std::unique_ptr<Signal> ended = make_system_scheduler()->make_signal();
+  std::jthread reviewer{[this](const std::stop_token& end) {
+    const std::stop_callback wake(end, [this] { ended->notify(); });
+    while (!ended->wait(binding_review_period)) binding.review(Clock::now());
   }};
-  std::unique_ptr<Workers> workers_;
-  LoneRank rank_;
-  RunResult result_;
-  Histogram interval_times_;
+  std::unique_ptr<Workers> workers;
+  LoneRank rank;
+  Duration build = Clock::now() - began;
+  WarmUp warm_up{rank};
+  Activity activity;
+  TimedRun run;
 };
+
+Report traffic_per_interval(const TimedRun& run) {
+  const auto mean = [&](std::uint64_t total) {
+    return static_cast<double>(total) / static_cast<double>(run.interval_times.count());
+  };
+  return {{"deliveries", mean(run.result.totals.at(sim::total_synaptic_events))},
+          {"entries", mean(run.stats.exchange.entries)},
+          {"bytes_received", mean(run.received.bytes_sent)},
+          {"messages_received", mean(run.received.messages_sent)},
+          {"bytes_sent", mean(run.sent.bytes_sent)},
+          {"messages_sent", mean(run.sent.messages_sent)}};
+}
+
+Report forecasts_of(Player& player, const RehearsalRequest& request) {
+  const sim::Model& model = request.model;
+  const RunResult& result = player.run.result;
+  const auto deliveries = static_cast<double>(result.totals.at(sim::total_synaptic_events));
+  const auto core_ns = [&](Duration time) {
+    return deliveries > 0 ? static_cast<double>(time.count()) * request.layout.workers / deliveries : 0;
+  };
+  const auto neurons = static_cast<double>(std::max<std::size_t>(1, player.rank.neurons().size()));
+  const double span_s = result.last_step * model.step_ms / 1000;
+  ItemCounter checkpoint;
+  player.rank.engine().save(checkpoint);
+
+  Report forecasts = {{"rank", request.rank},
+                      {"own_rate_hz", static_cast<double>(result.recorded_spikes) / neurons / span_s},
+                      {"rate_hz", mean_rate_hz(model, player.activity)},
+                      {"delivery_core_ns", core_ns(player.run.stats.deliver)},
+                      {"overall_core_ns", core_ns(result.simulate)},
+                      {"per_interval", traffic_per_interval(player.run)},
+                      {"checkpoint_bytes", checkpoint.bytes.load()},
+                      {"record_bytes", std::round(record_bytes(model, player.activity))},
+                      {"record_ms", model.last_step * model.step_ms}};
+  for (std::size_t i = 0; i < model.populations.size(); ++i)
+    forecasts["rates_hz"][model.populations[i].name] = player.activity[i].rate_hz;
+  return forecasts;
+}
+
+/// The `ranks` of the machine share this process, which had `bare_bytes` without them.
+Report report_on(Player& player, const RehearsalRequest& request, Rank ranks, std::uint64_t bare_bytes) {
+  Report forecasts = forecasts_of(player, request);  // first, since saving takes memory
+  const TimedRun& run = player.run;
+  Report report = report_of_one(request.layout.machines, request.model, request.options,
+                                {run.result, run.stats, player.build, run.sent, run.interval_times,
+                                 request.layout.workers, player.binding.holds()});
+  for (const char* key : {"record_digest", "delivery_digest"}) report.erase(key);
+  report["total_peak_rss_bytes"] = report["memory_bytes"]["peak_rss"] =
+      bare_bytes + (peak_rss_bytes() - bare_bytes) / ranks;
+  report["rehearsal"] = std::move(forecasts);
+  return report;
+}
 
 }  // namespace
 
@@ -197,11 +151,36 @@ Report rehearse(const RehearsalRequest& request) {
   const Settings settings = settings_from(request.options);
   check(request, settings);
   const Step last_step = steps_to_rehearse(request.model, settings);
-  std::optional<Activity> given;
-  if (!request.rates_from.empty()) given = activity_in_run(request.model, request.rates_from);
-  check_memory(request, settings, given ? mean_rate_hz(request.model, *given) : request.rate_hz.value_or(5));
+  const AssumedLayout& layout = request.layout;
+  const std::span<const Rank> ranks = layout.machines.ranks_on(layout.machines.of(request.rank));
+  const auto count = static_cast<Rank>(ranks.size());
+  Activity activity;  // empty until it is known
+  if (!request.rates_from.empty()) activity = activity_in_run(request.model, request.rates_from);
+  check_memory(request, settings, count,
+               activity.empty() ? request.rate_hz.value_or(5) : mean_rate_hz(request.model, activity));
 
-  return Rehearsal(request, settings).run(std::move(given), last_step);
+  // The ranks of a machine compete for its caches and memory, so all of them play.
+  const sim::Model model = with_all_recorded(request.model);
+  const std::uint64_t bare_bytes = peak_rss_bytes();
+  const Cores cores({.count = count, .total = count}, layout.threads, layout.workers);
+  const std::unique_ptr<Workers> side_by_side = make_thread_pool(count);
+  std::vector<std::unique_ptr<Player>> players(count);
+  side_by_side->run([&](Worker i) {
+    players[i] = std::make_unique<Player>(model, settings, layout, ranks[i], cores.of(i));
+  });
+
+  const Worker chosen = request.rank - ranks.front();
+  side_by_side->run([&](Worker i) {
+    if (i == chosen && activity.empty()) activity = players[i]->warm_up.settle();
+  });
+  if (request.rate_hz) activity = at_mean_rate(model, activity, *request.rate_hz);
+  side_by_side->run([&](Worker i) {
+    players[i]->activity = players[i]->warm_up.balance(activity);
+    players[i]->rank.restart();
+  });
+  side_by_side->run(
+      [&](Worker i) { players[i]->run = time_run(players[i]->rank, players[i]->activity, last_step); });
+  return report_on(*players[chosen], request, count, bare_bytes);
 }
 
 }  // namespace spikemux::launch

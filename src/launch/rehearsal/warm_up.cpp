@@ -22,24 +22,27 @@ constexpr int averaged_trials = 8;
 constexpr double trial_ms = 10;
 
 /// Seeks the logarithm of a factor for the inhibitory rates. Networks differ a hundredfold in how strongly
-/// they answer to it, so its stride grows while the error clearly keeps its sign, and shrinks when that
+/// they answer to it, so its gain grows while the error clearly keeps its sign, and shrinks when that
 /// turns.
 class InhibitionSearch {
  public:
   double log_factor() const { return log_factor_; }
 
   void correct(double spikes, double wanted) {
-    const double chance_deviation = std::sqrt(std::max(wanted, 1.0));
-    const double error = std::clamp((spikes - wanted) / (2 * chance_deviation), -1.0, 1.0);
-    if (std::abs(error) == 1) stride_ *= std::exchange(last_clear_error_, error) == error ? 1.4 : 0.5;
-    log_factor_ = std::clamp(log_factor_ + stride_ * error, -limit, limit);
+    const double scale = std::max(wanted, 4.0);
+    const double excess = spikes - wanted;
+    if (std::abs(excess) > 2 * std::sqrt(scale))  // more than chance
+      gain_ *= std::exchange(last_clear_excess_, excess) * excess > 0 ? 1.5 : 0.5;
+    const double change = std::clamp(gain_ * excess / scale, -largest_change, largest_change);
+    log_factor_ = std::clamp(log_factor_ + change, -limit, limit);
   }
 
  private:
+  static constexpr double largest_change = 0.2;
   static constexpr double limit = 2;
   double log_factor_ = 0;
-  double stride_ = 0.04;
-  double last_clear_error_ = 0;
+  double gain_ = 0.04;
+  double last_clear_excess_ = 0;
 };
 
 /// By population: whether most of the synapses that leave it have negative weights.
