@@ -194,10 +194,22 @@ def plan(
     **options: object,
 ) -> dict[str, Any]:
     """Checks the model, and predicts its memory and traffic."""
-    with _model_file(model) as file:
-        arguments = as_options({"processes": processes, "threads": threads, "json": True, **options})
-        overrides = ["--set", set] if isinstance(set, str) else _assignments(set)
-        return dict(json.loads(call("plan", file, *overrides, *arguments)))
+    return _forecast("plan", model, set, {"processes": processes, "threads": threads, **options})
+
+
+def rehearse(
+    model: Model | PathLike,
+    processes: int,
+    threads: int,
+    *,
+    rates_from: PathLike | None = None,
+    set: Mapping[str, object] | str | None = None,
+    **options: object,
+) -> dict[str, Any]:
+    """Plays one rank of a large run on this machine. Returns its report, with forecasts under "rehearsal"."""
+    folder = None if rates_from is None else Path(rates_from).absolute()
+    layout = {"processes": processes, "threads": threads}
+    return _forecast("rehearse", model, set, {**layout, "rates_from": folder, **options})
 
 
 def compare(first: PathLike, second: PathLike) -> Comparison:
@@ -215,6 +227,17 @@ def _read_rows(rows: BufferedReader, columns: Sequence[tuple[str, type]]) -> NDA
 
 def _filter(population: str | None, from_ms: float | None, to_ms: float | None) -> list[str]:
     return as_options({"population": population, "from": from_ms, "to": to_ms})
+
+
+def _forecast(
+    command: str,
+    model: Model | PathLike,
+    values: Mapping[str, object] | str | None,
+    options: Mapping[str, object],
+) -> dict[str, Any]:
+    with _model_file(model) as file:
+        overrides = ["--set", values] if isinstance(values, str) else _assignments(values)
+        return dict(json.loads(call(command, file, *overrides, *as_options({"json": True, **options}))))
 
 
 def _assignments(values: Mapping[str, object] | None) -> list[str]:

@@ -169,3 +169,11 @@ def test_plan_predicts_memory(network):
     assert spikemux.plan(network, processes=4, threads=2)["memory_bytes"]
     for override in ({"population.E.size": 10}, "population.E.size=10"):
         assert spikemux.plan(network, set=override)["neurons"] == 30
+
+
+def test_a_rehearsal_takes_the_rates_of_a_smaller_run(network, tmp_path):
+    small = spikemux.run(network, tmp_path / "small", duration=100, progress=False)
+    larger = {"population.E.size": 400}
+    report = spikemux.rehearse(network, 4, 1, rates_from=small, set=larger, rank=3, duration=20)
+    assert (report["neurons"], report["last_step"], report["rehearsal"]["rank"]) == (420, 200, 3)
+    assert report["synaptic_events"] > 0

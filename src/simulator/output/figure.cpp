@@ -248,7 +248,7 @@ class Figure {
               phases_top);
     double longest_s = 1e-9;
     for (const auto& phase : time.phases_s) longest_s = std::max(longest_s, phase.second);
-    const double left = raster_box.left + 80;
+    const double left = raster_box.left + 120;
     double top = phases_top;
     for (const auto& [name, seconds] : time.phases_s) {
       const Box bar{left, top, (raster_box.right() - left) * std::max(seconds, 0.0) / longest_s, 13};

@@ -40,7 +40,8 @@ WallTime read_wall_time(const Path& file) {
       time.phases_s.emplace_back("simulate", seconds(report, "simulate_s"));
       return time;
     }
-    for (const char* phase : {"update", "exchange", "wait", "deliver", "checkpoint"}) {
+    for (const char* phase :
+         {"update", "exchange", "wait", "deliver", "checkpoint", "sample", "wait_for_workers", "other"}) {
       time.phases_s.emplace_back(phase, seconds(report.at("phase_s"), phase));
     }
     time.phases_s.emplace_back("final save", seconds(report, "final_save_s"));
