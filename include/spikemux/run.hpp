@@ -13,6 +13,7 @@
 #include "spikemux/disk.hpp"
 #include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/replay.hpp"
 #include "spikemux/sample.hpp"
 
 namespace spikemux {
@@ -66,12 +67,22 @@ class Simulation {
   /// Roughly the size of all items of save(), if known. A large state postpones the first automatic
   /// checkpoint.
   virtual std::uint64_t state_bytes() const { return 0; }
+  /// For a host with state that follows from the spikes: see replay.hpp. Asked after connect(), and null on
+  /// all processes or on none.
+  virtual Replayer* replayer() { return nullptr; }
 };
 
 struct CheckpointPolicy {
   enum class When { automatic, periodic, never };
   When when = When::automatic;
   Step period = 0;  ///< For `periodic`. Rounded up to whole intervals.
+
+  /// What becomes of a Replayer's state. `automatic` replays it if copying it would slow the run down.
+  enum class Replayable { automatic, copied, replayed };
+  Replayable replayable = Replayable::automatic;
+  /// The first brief checkpoint after each multiple of it comes with a base. With 0, bases take 2% of the
+  /// time.
+  Step base_period = 0;
 };
 
 /// Told of a run's course. Calls come from the thread that called run(), and must be quick.
@@ -123,6 +134,13 @@ struct RunResult {
   Duration checkpoint{};     ///< The part of `simulate` that checkpoints held the simulation up.
   Duration final_save{};
   Duration longest_unsaved{};  ///< The most work that a crash could have cost.
+  Duration replay{};           ///< In the start and in all recoveries.
+  Step replayed_steps = 0;     ///< In the last of those.
+  /// How many this call began.
+  std::uint64_t whole_checkpoints = 0;
+  std::uint64_t brief_checkpoints = 0;
+  std::uint64_t bases = 0;
+  std::uint64_t part_bytes = 0;  ///< Of this process's file of the final checkpoint, if it wrote one.
 };
 
 /// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole

@@ -11,10 +11,12 @@ struct StoredCheckpoint {
   Step step = 0;
   Digest model = 0;                   ///< What Simulation::connect gave; in a branch, mixed with its origin.
   std::unique_ptr<ItemReader> items;  ///< Reads any source's. Throws FormatError on damage.
+  /// If the items are brief: see replay.hpp. Its base reads any source's, and all spikes come at once.
+  std::shared_ptr<const Past> past = {};
 };
 
 /// The checkpoint of the last saved step, never an older one. Throws InputError unless `folder` and its
-/// subfolders hold it whole.
+/// subfolders hold all its parts, and those that a replay needs.
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
 
 }  // namespace spikemux

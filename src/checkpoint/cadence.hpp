@@ -29,18 +29,26 @@ class Cadence {
     step_time_ = (start.time - saved_.time) / std::max<Step>(1, start.step - saved_.step);
   }
 
-  void on_saved(Moment now) {
+  /// Returns the cost.
+  Duration on_saved(Moment now) {
     saved_ = now;
     const Duration lost = now.time - begun_.time - (now.step - begun_.step) * step_time_;
-    due_ = begun_.time + period_for(std::max(held_, lost));
+    const Duration cost = std::max(held_, lost);
+    due_ = begun_.time + period_for(cost);
+    return cost;
   }
 
- private:
+  /// Leaves a pause for something else out of the measurement.
+  void skip(Duration pause) { begun_.time += pause; }
+
   // Both leave time for the save itself within the promised 10 seconds and 5 minutes.
   static constexpr Duration shortest = std::chrono::seconds(9);
   static constexpr Duration longest = std::chrono::seconds(270);
   static constexpr int budget_percent = 3;
+  /// Checkpoints that cost no more come as often as any.
+  static constexpr Duration harmless_cost = shortest * budget_percent / 100;
 
+ private:
   static Duration period_for(Duration cost) {
     return std::clamp<Duration>(cost * 100 / budget_percent, shortest, longest);
   }

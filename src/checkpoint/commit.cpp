@@ -8,10 +8,6 @@
 namespace spikemux::checkpoint {
 namespace {
 
-CheckpointId id_at(const Context& context, Step step) {
-  return {step, context.communicator.size(), context.epoch};
-}
-
 Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_short) {
   const auto next_chunk = [&, size = file.size(), offset = std::uint64_t{0}](Bytes& chunk) mutable {
     is_cut_short = offset < size && copying.is_obsolete && copying.is_obsolete();
@@ -66,24 +62,36 @@ std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) 
 
 }  // namespace
 
-std::unique_ptr<PartWriter> begin_part(const Context& context, Step step) {
-  const Path folder = context.folder_of(id_at(context, step));
+std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
+                                       Shelf shelf) {
+  const Path folder = context.folder_of(context.id_at(step), shelf);
   context.disk.make_folder(folder);
   return std::make_unique<PartWriter>(context.disk, folder / PartName{context.rank()}.name(),
-                                      context.placement, context.rank());
+                                      context.placement, context.rank(), anchor);
+}
+
+PartHeader header_of(const Context& context, StepRange tail_range) {
+  return {.checkpoint = context.id_at(tail_range.last),
+          .part = context.rank(),
+          .tail_after = tail_range.after,
+          .model = context.model,
+          .placement = context.placement.digest(),
+          .sources = context.placement.sources()};
+}
+
+void store_base(const Context& context, PartWriter& part, Step step) {
+  part.seal(header_of(context, {step, step}), {}, {});
+  part.output().publish();
+  const Path folder = context.folder_of(context.id_at(step), Shelf::bases);
+  for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
+    context.disk.sync_folder(each);
 }
 
 std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<PartWriter> part,
                                        StepRange tail_range, ByteView tail, const Counts& counts,
                                        const Copying& copying) {
-  const CheckpointId id = id_at(context, tail_range.last);
-  part->seal({.checkpoint = id,
-              .part = context.rank(),
-              .tail_after = tail_range.after,
-              .model = context.model,
-              .placement = context.placement.digest(),
-              .sources = context.placement.sources()},
-             counts, tail);
+  const CheckpointId id = context.id_at(tail_range.last);
+  part->seal(header_of(context, tail_range), counts, tail);
   if (!publish_with_copies(context, id, part->output(), copying)) {
     part.reset();
     remove_own_files(context, id);
@@ -112,19 +120,19 @@ void declare_saved(const Context& context, Mark mark) {
   context.communicator.barrier(Channel::checkpoint);
 }
 
-void remove_own_files(const Context& context, const CheckpointId& id) {
-  const Path folder = context.folder_of(id);
+void remove_own_files(const Context& context, const CheckpointId& id, Shelf shelf) {
+  const Path folder = context.folder_of(id, shelf);
   context.disk.remove(folder / PartName{context.rank()}.name());
   for (const Rank rank : context.copied_ranks()) context.disk.remove(folder / PartName{rank, true}.name());
   context.disk.remove(folder);  // the last process to get here succeeds
 }
 
 void remove_earlier_checkpoints(const Context& context,
-                                const std::function<bool(const CheckpointId&)>& outdated) {
+                                const std::function<bool(const CheckpointId&)>& outdated, Shelf shelf) {
   if (!context.leads()) return;
-  for (const auto& id : of_earlier_epochs<CheckpointId>(context, checkpoints_in(context.folder))) {
+  for (const auto& id : of_earlier_epochs<CheckpointId>(context, shelf_in(context.folder, shelf))) {
     if (!outdated(id)) continue;
-    const Path folder = context.folder_of(id);
+    const Path folder = context.folder_of(id, shelf);
     for (const std::string& name : context.disk.list(folder)) context.disk.remove(folder / name);
     context.disk.remove(folder);
   }
@@ -137,12 +145,14 @@ void remove_unfinished_files(const Context& context) {
   for (const Probe& probe : of_earlier_epochs<Probe>(context, checkpoints)) {
     disk.remove(checkpoints / probe.name());
   }
-  for (const auto& id : of_earlier_epochs<CheckpointId>(context, checkpoints)) {
-    const Path folder = context.folder_of(id);
-    for (const Path name : disk.list(folder)) {
-      if (name.extension() == unfinished_suffix) disk.remove(folder / name);
+  for (const Shelf shelf : {Shelf::checkpoints, Shelf::bases}) {
+    for (const auto& id : of_earlier_epochs<CheckpointId>(context, shelf_in(context.folder, shelf))) {
+      const Path folder = context.folder_of(id, shelf);
+      for (const Path name : disk.list(folder)) {
+        if (name.extension() == unfinished_suffix) disk.remove(folder / name);
+      }
+      disk.remove(folder);
     }
-    disk.remove(folder);
   }
   for (const Path name : disk.list(record_in(context.folder))) {
     if (name.extension() != unfinished_suffix) continue;

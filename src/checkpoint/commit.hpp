@@ -8,7 +8,14 @@
 
 namespace spikemux::checkpoint {
 
-std::unique_ptr<PartWriter> begin_part(const Context& context, Step step);
+/// With an `anchor`, for brief items.
+std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor = {},
+                                       Shelf shelf = Shelf::checkpoints);
+/// For this process's part. `tail_range` ends at the checkpoint's step.
+PartHeader header_of(const Context& context, StepRange tail_range);
+
+/// Seals a base's part, and syncs it. It asks nothing of other processes.
+void store_base(const Context& context, PartWriter& part, Step step);
 
 struct Copying {
   Window window = Window::full_speed;
@@ -31,11 +38,12 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 void declare_saved(const Context& context, Mark mark);
 
 /// Removes this process's files of a checkpoint of this epoch.
-void remove_own_files(const Context& context, const CheckpointId& id);
+void remove_own_files(const Context& context, const CheckpointId& id, Shelf shelf = Shelf::checkpoints);
 
 /// Removes the checkpoints of earlier epochs for which `outdated` is true.
 void remove_earlier_checkpoints(const Context& context,
-                                const std::function<bool(const CheckpointId&)>& outdated);
+                                const std::function<bool(const CheckpointId&)>& outdated,
+                                Shelf shelf = Shelf::checkpoints);
 
 /// Removes what earlier epochs began to write and never finished.
 void remove_unfinished_files(const Context& context);

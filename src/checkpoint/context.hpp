@@ -44,7 +44,11 @@ struct Context {
   /// A branch cannot compute the steps up to this one, so it keeps that step's checkpoint for good.
   Step origin_step() const { return origin ? origin->step : 0; }
 
-  Path folder_of(const CheckpointId& id) const { return checkpoints_in(folder) / id.name(); }
+  /// Of what this epoch writes.
+  CheckpointId id_at(Step step) const { return {step, communicator.size(), epoch}; }
+  Path folder_of(const CheckpointId& id, Shelf shelf = Shelf::checkpoints) const {
+    return shelf_in(folder, shelf) / id.name();
+  }
 };
 
 void remove_probe(const Context& context);

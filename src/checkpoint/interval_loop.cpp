@@ -10,6 +10,7 @@ namespace spikemux::checkpoint {
 namespace {
 
 using When = CheckpointPolicy::When;
+using Form = FormChoice::Form;
 
 enum Vote : std::uint32_t {
   vote_stop = 1,
@@ -29,7 +30,7 @@ std::size_t spill_spikes_of(Rank processes) {
 
 }  // namespace
 
-IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
+IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
                            const RunOptions& options, RunObserver& observer, RunSoFar& so_far)
     : context_(context),
       simulation_(simulation),
@@ -44,7 +45,10 @@ IntervalLoop::IntervalLoop(const Context& context, const StartingPoint& start, S
       step_(first_step_),
       cut_step_(first_step_),
       checkpoint_step_(start.saved),
-      saver_(context, start) {}
+      log_(std::move(start.log)),
+      saver_(context, start) {
+  if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start);
+}
 
 IntervalLoop::~IntervalLoop() { context_.communicator.impl().save_guard.set_rule({}); }
 
@@ -80,6 +84,7 @@ bool IntervalLoop::advance() {
   if ((tally.any & ballot.any) != ballot.any)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
   simulation_.take_samples(samples_);
+  if (log_) log_->add(simulation_.replayer()->fired());
   step_ = interval.last;
   observer_.on_interval(interval);
   report_saved();
@@ -120,9 +125,22 @@ bool IntervalLoop::is_spill_due() const {
 void IntervalLoop::checkpoint() {
   SaveJob job = cut_record();
   add_state(job);
-  job.yields_to_end = options_.checkpoints.when == When::automatic;
+  const bool is_anchor = log_ && form_ == Form::whole;  // which the final checkpoint may need
+  job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_.submit(std::move(job));
+  if (form_ == Form::brief_and_base) write_base();
+}
+
+void IntervalLoop::write_base() {
+  const TimePoint began = scheduler_.now();
+  std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, Shelf::bases);
+  simulation_.save(*part);
+  saver_.submit_base(step_, std::move(part));
+  const Duration held = scheduler_.now() - began;
+  forms_->on_cost(held);
+  cadence_.skip(held);
+  ++so_far_.result.bases;
 }
 
 Counts IntervalLoop::end() {
@@ -145,6 +163,7 @@ Counts IntervalLoop::end() {
   saver_.submit(std::move(job));
   Counts counts = saver_.finish(advanced && result.finished);  // else a recovery reads it, or just has
   report_saved();
+  result.part_bytes = saver_.part_bytes();
   const TimePoint now = scheduler_.now();
   result.final_save = now - closed;
   if (result.last_saved_step < step_) {
@@ -165,10 +184,21 @@ SaveJob IntervalLoop::cut_record() {
 void IntervalLoop::add_state(SaveJob& job) {
   saver_.await_commit(checkpoint_step_);
   report_saved();
+  if (forms_) {
+    form_ = forms_->choose(step_, *log_, job.ends_run, saver_.is_storing_base());
+    job.base = forms_->base();
+  }
   checkpoint_step_ = step_;
   checkpoint_time_ = scheduler_.now();
-  job.part = begin_part(context_, step_);
-  simulation_.save(*job.part);
+  if (form_ == Form::whole) {
+    job.part = begin_part(context_, step_);
+    simulation_.save(*job.part);
+    if (log_) log_.emplace(context_.placement, context_.rank(), step_);
+  } else {
+    job.part = begin_part(context_, step_, log_->anchor());
+    log_->save(*simulation_.replayer(), *job.part);
+  }
+  ++(form_ == Form::whole ? so_far_.result.whole_checkpoints : so_far_.result.brief_checkpoints);
   context_.communicator.impl().save_guard.check();
   job.totals = simulation_.totals();
 }
@@ -180,7 +210,8 @@ void IntervalLoop::report_saved() {
   result.last_saved_step = saved;
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
   so_far_.unsaved_since = checkpoint_time_;
-  cadence_.on_saved({scheduler_.now(), step_});
+  const Duration cost = cadence_.on_saved({scheduler_.now(), step_});
+  if (forms_ && form_ == Form::whole) forms_->on_cost(cost);
   observer_.on_saved(saved);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "checkpoint/cadence.hpp"
+#include "checkpoint/form_choice.hpp"
 #include "checkpoint/saver.hpp"
 
 namespace spikemux::checkpoint {
@@ -16,7 +17,8 @@ struct RunSoFar {
 
 class IntervalLoop {
  public:
-  IntervalLoop(const Context& context, const StartingPoint& start, Simulation& simulation,
+  /// Takes the log out of `start`.
+  IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
                const RunOptions& options, RunObserver& observer, RunSoFar& so_far);
   ~IntervalLoop();
 
@@ -32,6 +34,7 @@ class IntervalLoop {
   Counts end();
   SaveJob cut_record();
   void add_state(SaveJob& job);
+  void write_base();
   void report_saved();
 
   const Context& context_;
@@ -50,6 +53,9 @@ class IntervalLoop {
   Step cut_step_;         // after which record_ begins
   Step checkpoint_step_;  // of the latest one begun
   TimePoint checkpoint_time_;
+  std::optional<SpikeLog> log_;                      // unless all checkpoints are whole
+  std::optional<FormChoice> forms_;                  // likewise
+  FormChoice::Form form_ = FormChoice::Form::whole;  // of the latest one begun
   Saver saver_;
 };
 

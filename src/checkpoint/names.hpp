@@ -16,6 +16,12 @@ namespace spikemux::checkpoint {
 inline Path checkpoints_in(const Path& run_folder) { return run_folder / "checkpoints"; }
 inline Path record_in(const Path& run_folder) { return run_folder / "record"; }
 
+/// Bases have the names and files of checkpoints, in a folder of their own.
+enum class Shelf { checkpoints, bases };
+inline Path shelf_in(const Path& run_folder, Shelf shelf) {
+  return shelf == Shelf::bases ? checkpoints_in(run_folder) / "bases" : checkpoints_in(run_folder);
+}
+
 /// A checkpoint's folder, with one part for each process that wrote it.
 struct CheckpointId {
   Step step = 0;

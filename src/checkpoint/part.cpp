@@ -29,10 +29,12 @@ void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item) {
   check_item(file, entry, item);
 }
 
-PartWriter::PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank)
+PartWriter::PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank,
+                       std::optional<Step> anchor)
     : output_(disk, path),
       placement_(std::move(placement)),
       rank_(rank),
+      anchor_(anchor),
       index_(placement_.count_on(rank), {.id = no_source}) {}
 
 void PartWriter::add(SourceId id, ByteView item) {
@@ -101,6 +103,7 @@ void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView t
   output.array(counts.to_bytes());
   write_index(std::move(index_), output);
   output.array(tail);
+  if (anchor_) output.put(*anchor_);
   checkpoint::seal(output_.file(), FileKind::part, end_, description);
 }
 
@@ -112,6 +115,8 @@ PartReader::PartReader(Disk& disk, const Path& path) : file_(disk, path, FileKin
     counts_ = Counts::from_bytes(input.view());
     index_ = read_index(input, file_, header_.sources);
     tail_ = input.array<std::byte>();
+    if (!input.empty()) anchor_ = input.get<Step>();
+    if (anchor_ && *anchor_ >= header_.checkpoint.step) throw FormatError("its log begins too late");
   });
 }
 

@@ -27,12 +27,14 @@ void read_item(const SealedFile& file, const ItemEntry& entry, Bytes& item);
 /// Items go straight into the file: large ones one by one, small ones in batches.
 class PartWriter final : public ItemWriter {
  public:
-  PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank);
+  /// With an `anchor`, the items are brief, and log the spikes after that step.
+  PartWriter(Disk& disk, const Path& path, Placement placement, Rank rank, std::optional<Step> anchor = {});
 
   void add(SourceId id, ByteView item) override;
   /// After the last add(). `tail` holds blocks of spikes.
   void seal(const PartHeader& header, const Counts& counts, ByteView tail);
 
+  std::optional<Step> anchor() const { return anchor_; }
   NewFile& output() { return output_; }
 
  private:
@@ -50,6 +52,7 @@ class PartWriter final : public ItemWriter {
   NewFile output_;
   Placement placement_;
   Rank rank_;
+  std::optional<Step> anchor_;
   std::vector<ItemEntry> index_;
   std::atomic<std::uint64_t> end_ = body_offset;
   std::array<Batch, 64> batches_;
@@ -64,6 +67,8 @@ class PartReader final : public ItemReader {
   const Counts& counts() const { return counts_; }
   const std::vector<ItemEntry>& index() const { return index_; }
   const Bytes& tail() const { return tail_; }
+  /// Only of a brief part.
+  std::optional<Step> anchor() const { return anchor_; }
   const SealedFile& file() const { return file_; }
 
   void read(SourceId id, Bytes& item) override;
@@ -93,6 +98,7 @@ class PartReader final : public ItemReader {
   Counts counts_;
   std::vector<ItemEntry> index_;  // by ascending id
   Bytes tail_;
+  std::optional<Step> anchor_;
 };
 
 }  // namespace spikemux::checkpoint

@@ -15,6 +15,7 @@ struct PartFile {
   SearchedFolder folder;
   Path path = {};
   PartHeader header = {};
+  std::optional<Step> anchor = {};
 
   bool is_adopted() const { return !folder.is_own(); }
 };
@@ -26,12 +27,14 @@ struct Holding {
   Machine first_site = none;
   Machine last_site = 0;
   Step tail_after = 0;
+  Step first_logged = 0;  ///< 0 for a whole part.
 
   void merge(const Holding& other) {
     supplier = std::min(supplier, other.supplier);
     first_site = std::min(first_site, other.first_site);
     last_site = std::max(last_site, other.last_site);
     tail_after = std::max(tail_after, other.tail_after);
+    first_logged = std::max(first_logged, other.first_logged);
   }
 };
 
@@ -43,12 +46,12 @@ Rank examiner_of(const Context& context, Rank part) {
 }
 
 std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
-                                       const CheckpointId& id) {
+                                       const CheckpointId& id, Shelf shelf) {
   std::map<Rank, Bytes> lists;
   for (const SearchedFolder& folder : folders) {
-    if (folder.of_origin && id.step != context.origin_step()) continue;
+    if (folder.of_origin && id.step > context.origin_step()) continue;
     for (const auto& name :
-         parse_all<PartName>(context.disk.list(checkpoints_in(folder.path(context)) / id.name()))) {
+         parse_all<PartName>(context.disk.list(shelf_in(folder.path(context), shelf) / id.name()))) {
       if (name.part >= id.parts) continue;
       ByteWriter output(lists[examiner_of(context, name.part)]);
       output.put(name.part);
@@ -65,13 +68,13 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
 
 /// One process of each site lists the files, and shares them out.
 std::vector<PartFile> files_to_examine(const Context& context, const SearchPath& folders,
-                                       const CheckpointId& id) {
-  std::vector<Parcel> lists = list_for_examiners(context, folders, id);
+                                       const CheckpointId& id, Shelf shelf) {
+  std::vector<Parcel> lists = list_for_examiners(context, folders, id, shelf);
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
       PartFile file{input.get<Rank>(), {input.text(), input.varint() != 0}};
-      file.path = checkpoints_in(file.folder.path(context)) / id.name() / input.text();
+      file.path = shelf_in(file.folder.path(context), shelf) / id.name() / input.text();
       files.push_back(std::move(file));
     }
   }
@@ -80,7 +83,9 @@ std::vector<PartFile> files_to_examine(const Context& context, const SearchPath&
 
 /// False for a file of some other run that happens to lie in a subfolder.
 bool read_header(const Context& context, const CheckpointId& id, PartFile& file) {
-  file.header = PartReader(context.disk, file.path).header();
+  const PartReader part(context.disk, file.path);
+  file.header = part.header();
+  file.anchor = part.anchor();
   if (file.header.checkpoint != id || file.header.part != file.part) {
     throw Damage(file.path, "it holds another part than its name says");
   }
@@ -120,7 +125,8 @@ Holding holding_of(const Context& context, const PartFile& file) {
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
           .first_site = file.is_adopted() ? Holding::none : context.site(),
           .last_site = file.is_adopted() ? 0 : context.site(),
-          .tail_after = file.header.tail_after};
+          .tail_after = file.header.tail_after,
+          .first_logged = file.anchor ? *file.anchor + 1 : 0};
 }
 
 PartSurvey tally(const Context& context, const CheckpointId& id, const std::vector<PartFile>& files) {
@@ -131,13 +137,15 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   });
 
   PartSurvey survey;
-  survey.in_place = true;
+  survey.at_hand = survey.in_place = true;
   for (Rank part = 0; part < id.parts; ++part) {
     const Holding& holding = holdings[part];
     if (holding.supplier == Holding::none) survey.missing.push_back(part);
     survey.needs_record_through = std::max(survey.needs_record_through, holding.tail_after);
     const bool safe = context.sites.count() == 1 || holding.first_site < holding.last_site;
-    survey.in_place = survey.in_place && holding.supplier == 0 && safe;
+    if (holding.first_logged > 0) survey.anchor = holding.first_logged - 1;
+    survey.at_hand = survey.at_hand && holding.supplier == 0;
+    survey.in_place = survey.in_place && survey.at_hand && safe;
   }
   for (const PartFile& file : files) {
     std::uint32_t& supplier = holdings[file.part].supplier;
@@ -150,15 +158,16 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
 
 }  // namespace
 
-std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders) {
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders, Shelf shelf) {
   std::vector<CheckpointId> ids;
   for (const SearchedFolder& folder : folders) {
-    for (const auto& id : parse_all<CheckpointId>(context.disk.list(checkpoints_in(folder.path(context))))) {
-      if (folder.of_origin ? id.step == context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
+    for (const auto& id : parse_all<CheckpointId>(context.disk.list(shelf_in(folder.path(context), shelf)))) {
+      if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
     }
   }
   sort_newest_first(ids);
-  if (context.leads()) context.disk.sync_folder(checkpoints_in(context.folder));
+  if (context.leads() && shelf == Shelf::checkpoints)
+    context.disk.sync_folder(checkpoints_in(context.folder));
   return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
     total.insert(total.end(), other.begin(), other.end());
     sort_newest_first(total);
@@ -166,8 +175,8 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
 }
 
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
-                        const std::set<Path>& distrusted, RunObserver& observer) {
-  std::vector<PartFile> files = files_to_examine(context, folders, id);
+                        const std::set<Path>& distrusted, RunObserver& observer, Shelf shelf) {
+  std::vector<PartFile> files = files_to_examine(context, folders, id, shelf);
   // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
   keep_passing(files, observer, [&](PartFile& file) {
     return !distrusted.contains(file.path) && read_header(context, id, file);
@@ -175,6 +184,13 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   if (PartSurvey survey = tally(context, id, files); !survey.missing.empty()) return survey;
   keep_passing(files, observer, [&](const PartFile& file) { return verify_and_sync(context, file); });
   return tally(context, id, files);
+}
+
+std::optional<Step> anchor_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
+  std::vector<PartFile> files = files_to_examine(context, folders, id, Shelf::checkpoints);
+  RunObserver unheard;
+  keep_passing(files, unheard, [&](PartFile& file) { return read_header(context, id, file); });
+  return tally(context, id, files).anchor;
 }
 
 }  // namespace spikemux::checkpoint

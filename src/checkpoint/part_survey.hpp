@@ -9,19 +9,26 @@
 namespace spikemux::checkpoint {
 
 /// Collective. Those that have a folder on any disk, newest first.
-std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders);
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
+                                           Shelf shelf = Shelf::checkpoints);
 
 /// Equal on all processes, but for `supplied`.
 struct PartSurvey {
-  std::vector<Rank> missing;  ///< The parts that no disk holds intact. If there are any, the rest is unset.
+  std::vector<Rank>
+      missing;  ///< The parts that no disk holds intact. If there are any, only `anchor` counts.
   Step needs_record_through = 0;
-  /// Every process has its own part at hand, and so has a second site where there is one.
-  bool in_place = false;
+  std::optional<Step> anchor;  ///< If the checkpoint is brief.
+  bool at_hand = false;        ///< Every process has its own part.
+  bool in_place = false;       ///< So has a second site, where there is one.
   std::vector<Path> supplied;  ///< Over all processes, one file for each part.
 };
 
 /// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
-                        const std::set<Path>& distrusted, RunObserver& observer);
+                        const std::set<Path>& distrusted, RunObserver& observer,
+                        Shelf shelf = Shelf::checkpoints);
+
+/// Collective. That of a brief checkpoint, from whatever descriptions are left.
+std::optional<Step> anchor_of(const Context& context, const SearchPath& folders, const CheckpointId& id);
 
 }  // namespace spikemux::checkpoint

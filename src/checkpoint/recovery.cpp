@@ -8,9 +8,11 @@
 #include "checkpoint/collect.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
+#include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
 #include "checkpoint/part_survey.hpp"
 #include "checkpoint/record_survey.hpp"
+#include "checkpoint/replaying.hpp"
 #include "checkpoint/rewrite.hpp"
 #include "checkpoint/summary.hpp"
 
@@ -70,6 +72,7 @@ std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts
 struct Choice {
   std::optional<CheckpointId> id;
   PartSurvey parts;
+  ReplayStart replay;                     ///< If it is brief.
   std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
 
   Step step() const { return id ? id->step : 0; }
@@ -79,17 +82,23 @@ Choice choose_checkpoint(const Context& context, const SearchPath& folders, cons
                          Step saved, Step record_end, RunObserver& observer) {
   Choice choice;
   for (const CheckpointId& id : list_checkpoints(context, folders)) {
-    if (id.step > options.last_step) continue;
+    if (id.step > options.last_step || id.step < context.origin_step()) continue;
     PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
-    if (parts.missing.empty() && parts.needs_record_through <= record_end) {
-      choice.id = id;
-      choice.parts = std::move(parts);
-      break;
+    std::string loss;
+    if (!parts.missing.empty()) {
+      loss = describe_missing(id, parts.missing);
+    } else if (parts.needs_record_through > record_end) {
+      loss = fmt::format("no disk holds the intact record after step {}", record_end);
+    } else if (!parts.anchor) {
+      return {id, std::move(parts), {}, choice.loss};
+    } else if (auto start = find_replay_start(context, folders, {*parts.anchor, id.step}, options.distrusted,
+                                              observer)) {
+      return {id, std::move(parts), std::move(*start), choice.loss};
+    } else {
+      loss =
+          fmt::format("it builds on that of step {}, of which a part is missing or damaged", *parts.anchor);
     }
-    if (id.step != std::max(saved, context.origin_step())) continue;
-    choice.loss = parts.missing.empty()
-                      ? fmt::format("no disk holds the intact record after step {}", record_end)
-                      : describe_missing(id, parts.missing);
+    if (id.step == std::max(saved, context.origin_step())) choice.loss = loss;
   }
   return choice;
 }
@@ -118,20 +127,53 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   archive.compact(step);
 }
 
-/// Returns the chosen checkpoint as it then is: in this layout, and on two sites if there are two.
-std::optional<CheckpointId> restore_checkpoint(const Context& context, const Choice& choice) {
-  if (!choice.id || choice.parts.in_place) return choice.id;
-  context.communicator.barrier(Channel::main);  // every folder now has a mark
-  return rewrite_checkpoint(context, choice.step(), choice.parts.supplied);
+Replayer& replayer_of(Simulation& simulation) {
+  Replayer* const host = simulation.replayer();
+  if (host == nullptr)
+    throw InputError("the checkpoint needs a replay of its spikes, which this program cannot do");
+  return *host;
 }
 
-/// Returns this process's share of the counts.
-Counts load(const Context& context, Simulation& simulation, const Choice& choice, const CheckpointId& id) {
-  PartReader part(context.disk, choice.parts.in_place
-                                    ? choice.parts.supplied.at(0)
-                                    : context.folder_of(id) / PartName{context.rank()}.name());
-  simulation.load(id.step, part);
-  return part.counts();
+/// Has `replay` run, and notes what that took.
+template <class Replay>
+void time_replay(const Context& context, const Choice& choice, StartingPoint& start, const Replay& replay) {
+  const TimePoint began = context.communicator.scheduler().now();
+  replay();
+  start.replay = context.communicator.scheduler().now() - began;
+  start.replayed_steps = choice.step() - choice.replay.step();
+}
+
+/// Sets `start.checkpoint` to the chosen one as it then is: in this layout, and with all that it needs on two
+/// sites if there are two.
+void restore_checkpoint(const Context& context, Simulation& simulation, const Choice& choice,
+                        StartingPoint& start) {
+  const PartSurvey& parts = choice.parts;
+  // A branch's first checkpoint must stand alone, and so must one whose anchor has lost its second copy.
+  const bool must_be_whole =
+      parts.anchor && (choice.step() == context.origin_step() || !choice.replay.has_safe_anchor);
+  Saved& saved = start.checkpoint.emplace(Saved{choice.id.value()});
+  if (must_be_whole || !parts.in_place)
+    context.communicator.barrier(Channel::main);  // every folder now has a mark
+  if (must_be_whole) {
+    return time_replay(context, choice, start, [&] {
+      saved.id = make_checkpoint_whole(context, replayer_of(simulation), choice.step(), parts, choice.replay);
+    });
+  }
+  if (!parts.in_place) saved.id = rewrite_checkpoint(context, choice.step(), parts);
+  saved.anchor = parts.anchor;
+  if (choice.replay.shelf == Shelf::bases) saved.base = choice.replay.id;
+}
+
+void load(const Context& context, Simulation& simulation, const Choice& choice, StartingPoint& start) {
+  const CheckpointId id = start.checkpoint.value().id;
+  PartReader part(context.disk, id == choice.id ? choice.parts.supplied.at(0)
+                                                : context.folder_of(id) / PartName{context.rank()}.name());
+  start.counts = part.counts();
+  if (!part.anchor()) return simulation.load(id.step, part);
+  Replayer& host = replayer_of(simulation);
+  time_replay(context, choice, start, [&] { start.log = replay_log(context, host, part, choice.replay); });
+  WithoutTrains items(part);
+  host.load_brief(id.step, items);
 }
 
 /// What the folders hold.
@@ -145,7 +187,8 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
                 RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
   RecordSurvey record(context, folders, observer);
-  const bool may_have_finished = !options.needs_final_state && record.whole_through() >= options.last_step;
+  const bool may_have_finished = options.checkpoints.when == CheckpointPolicy::When::never &&
+                                 record.whole_through() >= options.last_step;
   std::optional<Counts> summary = may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
   Choice choice = choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
   return {std::move(record), std::move(summary), std::move(choice)};
@@ -181,13 +224,18 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
   restore_record(context, record, start.held, choice.parts.supplied);
-  start.checkpoint = restore_checkpoint(context, choice);
+  if (choice.id) restore_checkpoint(context, simulation, choice, start);
   if (summary) {
     if (context.rank() == 0) start.counts = *summary;
   } else if (start.checkpoint) {
-    start.counts = load(context, simulation, choice, *start.checkpoint);
+    load(context, simulation, choice, start);
   } else {
     simulation.reset();
+  }
+  if (!needs_log(context, options.checkpoints, simulation.replayer())) {
+    start.log.reset();
+  } else if (!start.log) {
+    start.log.emplace(context.placement, context.rank(), start.step);
   }
   return start;
 }
@@ -206,18 +254,18 @@ std::optional<CheckpointId> best_of(const Context& context, const SearchPath& fo
 
 /// Keeps one checkpoint before `newest`, and all after it. There are others only if `newest` was rewritten,
 /// or if a crash came between a save and its clean-up.
-void remove_outdated(const Context& context, const CheckpointId& newest, const RecoveryOptions& options,
-                     RunObserver& observer) {
+void remove_outdated(const Context& context, const Saved& newest, bool may_be_brief,
+                     const RecoveryOptions& options, RunObserver& observer) {
   const SearchPath folders = search_path(context, false);
-  const auto is_origins = [&](const CheckpointId& id) {
-    return id.step == context.origin_step() && id.step < newest.step;
-  };
   std::vector<CheckpointId> older = list_checkpoints(context, folders);
-  std::erase_if(older, [&](const CheckpointId& id) { return id.step >= newest.step || is_origins(id); });
-  const std::optional<CheckpointId> kept = best_of(context, folders, older, options, observer);
-  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
-    return id.step <= newest.step && id != newest && id != kept && !is_origins(id);
+  std::erase_if(older, [&](const CheckpointId& id) {
+    return id.step >= newest.id.step || id.step <= context.origin_step();
   });
+  std::optional<Saved> kept;
+  if (const auto id = best_of(context, folders, older, options, observer)) {
+    kept = {*id, may_be_brief ? anchor_of(context, folders, *id) : std::nullopt};
+  }
+  remove_leftovers(context, newest, kept);
 }
 
 }  // namespace
@@ -241,7 +289,8 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries});
   remove_probe(context);
-  if (start.checkpoint) remove_outdated(context, *start.checkpoint, options, observer);
+  if (start.checkpoint)
+    remove_outdated(context, *start.checkpoint, simulation.replayer() != nullptr, options, observer);
   return start;
 }
 

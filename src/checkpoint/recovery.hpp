@@ -3,14 +3,15 @@
 
 #include <set>
 
-#include "checkpoint/context.hpp"
 #include "checkpoint/counts.hpp"
+#include "checkpoint/retention.hpp"
+#include "checkpoint/spike_log.hpp"
 
 namespace spikemux::checkpoint {
 
 struct RecoveryOptions {
   Step last_step = 0;
-  bool needs_final_state = true;
+  CheckpointPolicy checkpoints;
   bool may_recompute = true;
   std::uint64_t recoveries = 0;  ///< As far as this process knows.
   Mark reported;                 ///< The epoch and step that it last knew to be saved, if any.
@@ -21,9 +22,12 @@ struct StartingPoint {
   Step step = 0;
   Step saved = 0;  ///< Below `step` only for a run that has finished without a checkpoint.
   Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
-  std::optional<CheckpointId> checkpoint = {};
+  std::optional<Saved> checkpoint = {};
   Counts counts = {};  ///< This process's share.
   std::uint64_t recoveries = 0;
+  std::optional<SpikeLog> log = {};  ///< Up to `step`, if the epoch needs one.
+  Step replayed_steps = 0;
+  Duration replay{};
 };
 
 /// Collective. Loads the newest whole checkpoint, or resets. On return that checkpoint counts as saved:

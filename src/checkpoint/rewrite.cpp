@@ -62,20 +62,24 @@ std::vector<Parcel> next_parcels(const Context& context, Supply& supply, PartWri
 
 }  // namespace
 
-CheckpointId rewrite_checkpoint(const Context& context, Step step, const std::vector<Path>& supplied) {
+Counts gather_own_items(const Context& context, std::span<const Path> supplied, PartWriter& part) {
   Communicator& communicator = context.communicator;
-  std::unique_ptr<PartWriter> part = begin_part(context, step);
   Supply supply(context, supplied);
   while (holds_anywhere(communicator, Channel::main, supply.has_more())) {
-    for (const Parcel& parcel :
-         communicator.all_to_all(Channel::main, next_parcels(context, supply, *part))) {
+    for (const Parcel& parcel : communicator.all_to_all(Channel::main, next_parcels(context, supply, part))) {
       for (ByteReader input(parcel.bytes); !input.empty();) {
         const auto id = input.get<SourceId>();
-        part->add(id, input.view());
+        part.add(id, input.view());
       }
     }
   }
-  return store_part(context, std::move(part), {step, step}, {}, supply.counts()).value();
+  return supply.counts();
+}
+
+CheckpointId rewrite_checkpoint(const Context& context, Step step, const PartSurvey& parts) {
+  std::unique_ptr<PartWriter> part = begin_part(context, step, parts.anchor);
+  const Counts counts = gather_own_items(context, parts.supplied, *part);
+  return store_part(context, std::move(part), {step, step}, {}, counts).value();
 }
 
 }  // namespace spikemux::checkpoint

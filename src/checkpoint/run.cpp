@@ -43,7 +43,7 @@ class Runner {
         called_(communicator.scheduler().now()) {
     recovery_.last_step = options.last_step;
     recovery_.may_recompute = options.may_recompute;
-    recovery_.needs_final_state = options.checkpoints.when != CheckpointPolicy::When::never;
+    recovery_.checkpoints = options.checkpoints;
     recovery_.reported = mark_of_earlier_call();
   }
 
@@ -77,7 +77,7 @@ class Runner {
 
   RunResult run_epoch() {
     const Context context = join();
-    const StartingPoint start = recover_or_refuse(context);
+    StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_).run();
@@ -124,6 +124,8 @@ class Runner {
       result.start = so_far_.unsaved_since - called_;
     }
     result.recoveries = start.recoveries;
+    result.replay += start.replay;
+    result.replayed_steps = start.replayed_steps;
     result.last_saved_step = start.saved;
     observer_.on_start(start.step);
     if (start.saved > 0) observer_.on_saved(start.saved);

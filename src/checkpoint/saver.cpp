@@ -65,8 +65,8 @@ Saver::Saver(const Context& context, const StartingPoint& start)
       saved_step_(start.saved),
       packed_counts_(start.counts),
       packed_step_(start.step),
+      retention_(context, start.checkpoint),
       collected_step_(start.step) {
-  if (start.checkpoint && start.checkpoint->step != context.origin_step()) kept_.push_back(*start.checkpoint);
   for (auto& signal : signals_) signal = context.communicator.scheduler().make_signal();
 }
 
@@ -80,6 +80,19 @@ void Saver::submit(SaveJob job) {
   }
   await(simulation, [&] { return jobs_.size() < max_queued_jobs && backlog_bytes_ < max_backlog_bytes; });
   update([&] { jobs_.push_back(std::move(job)); });
+}
+
+void Saver::submit_base(Step step, std::unique_ptr<PartWriter> part) {
+  if (!base_task_) base_task_ = spawn(&Saver::store_bases);
+  update([&] {
+    bases_.push_back({.step = step, .part = std::move(part)});
+    is_storing_base_ = true;
+  });
+}
+
+bool Saver::is_storing_base() {
+  const std::lock_guard lock(mutex_);
+  return is_storing_base_;
 }
 
 void Saver::expect_end() {
@@ -131,6 +144,7 @@ std::unique_ptr<Task> Saver::spawn(void (Saver::*loop)()) {
 void Saver::stop_tasks() {
   update([&] { stopping_ = true; });
   tasks_.clear();
+  base_task_.reset();
 }
 
 void Saver::pack_jobs() {
@@ -196,6 +210,7 @@ void Saver::commit_jobs() {
 
 void Saver::commit(Commit commit) {
   SaveJob& job = commit.job;
+  const std::optional<Step> anchor = job.part ? job.part->anchor() : std::nullopt;
   std::optional<CheckpointId> stored;
   if (job.part) {
     Copying copying{job.ends_run ? Window::full_speed : Window::beside_spikes};
@@ -203,6 +218,8 @@ void Saver::commit(Commit commit) {
     stored = store_part(context_, std::move(job.part), commit.tail.range, commit.tail.blocks, commit.counts,
                         copying);
     if (!stored) return update([&] { given_up_step_ = job.step; });
+    const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
+    part_bytes_ = file ? file->size() : 0;
   }
 
   Mark mark{.epoch = context_.epoch,
@@ -225,19 +242,16 @@ void Saver::commit(Commit commit) {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;
   });
-  if (stored) keep_two_newest(*stored);
+  if (stored) retention_.keep({*stored, anchor, job.base});
   if (job.ends_run) remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
 }
 
-void Saver::keep_two_newest(const CheckpointId& newest) {
-  kept_.push_back(newest);
-  if (kept_.size() > 2) {
-    if (kept_.front().epoch == context_.epoch) remove_own_files(context_, kept_.front());
-    kept_.pop_front();
+void Saver::store_bases() {
+  while (await(base_storer, [&] { return !bases_.empty(); })) {
+    const SaveJob job = pop(bases_);
+    store_base(context_, *job.part, job.step);
+    update([&] { is_storing_base_ = false; });
   }
-  remove_earlier_checkpoints(context_, [&](const CheckpointId& id) {
-    return id.step <= newest.step && id != kept_.front() && id.step != context_.origin_step();
-  });
 }
 
 }  // namespace spikemux::checkpoint

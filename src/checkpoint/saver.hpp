@@ -3,7 +3,7 @@
 //   simulation -> packer -> collector   spikes, to the keepers of the record
 //                        -> committer   parts, with the spikes that the collector has not yet delivered
 //
-// So a slow checkpoint does not hold up the record, nor a slow keeper the checkpoint.
+// A fourth syncs bases. So a slow checkpoint does not hold up the record, nor a slow keeper the checkpoint.
 #pragma once
 
 #include <array>
@@ -24,6 +24,7 @@ struct SaveJob {
   std::vector<Sample> samples = {};       ///< Likewise.
   std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
   Totals totals = {};                     ///< Since the epoch began.
+  std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
   bool ends_run = false;
   bool yields_to_end = false;  ///< Its checkpoint is given up if the run ends while it is being copied.
 };
@@ -37,9 +38,14 @@ class Saver {
 
   /// Waits only if the disks or the network have fallen far behind.
   void submit(SaveJob job);
+  /// `part` has all its items. Only while no other base is being stored.
+  void submit_base(Step step, std::unique_ptr<PartWriter> part);
+  bool is_storing_base();
   /// Puts off what only tidies up: all now wait for the last jobs.
   void expect_end();
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
+  /// After finish(): the size of this process's file of the last checkpoint.
+  std::uint64_t part_bytes() const { return part_bytes_; }
   /// Until the checkpoint of that step is saved, or given up.
   void await_commit(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts. Meanwhile it can read the whole
@@ -49,7 +55,7 @@ class Saver {
   std::exception_ptr fail(const std::exception_ptr& cause);
 
  private:
-  enum Waiter { simulation, packer, committer, collector, waiter_count };
+  enum Waiter { simulation, packer, committer, collector, base_storer, waiter_count };
 
   struct Batch {
     Step last = 0;
@@ -85,7 +91,7 @@ class Saver {
   void commit_jobs();
   void commit(Commit commit);
   bool is_ending();
-  void keep_two_newest(const CheckpointId& newest);
+  void store_bases();
 
   const Context& context_;
   const std::uint64_t recoveries_;
@@ -93,13 +99,16 @@ class Saver {
   std::atomic<Step> saved_step_;
   std::array<std::unique_ptr<Signal>, waiter_count> signals_;
 
-  Counts packed_counts_;           // the packer's; without this epoch's totals
-  Step packed_step_;               // the packer's
-  std::deque<CheckpointId> kept_;  // the committer's
+  Counts packed_counts_;          // the packer's; without this epoch's totals
+  Step packed_step_;              // the packer's
+  std::uint64_t part_bytes_ = 0;  // the committer's
+  Retention retention_;           // the committer's
 
   std::mutex mutex_;  // for the fields below
   std::deque<SaveJob> jobs_;
   std::deque<Commit> commits_;
+  std::deque<SaveJob> bases_;
+  bool is_storing_base_ = false;
   std::deque<Batch> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;
   Step collected_step_;
@@ -110,6 +119,7 @@ class Saver {
   std::exception_ptr error_;
 
   std::vector<std::unique_ptr<Task>> tasks_;
+  std::unique_ptr<Task> base_task_;
 };
 
 }  // namespace spikemux::checkpoint

@@ -9,7 +9,7 @@
 
 namespace spikemux::checkpoint {
 
-inline constexpr std::uint32_t format_version = 2;
+inline constexpr std::uint32_t format_version = 3;
 inline constexpr std::uint64_t body_offset = 24;
 inline constexpr std::string_view unfinished_suffix = ".tmp";
 
@@ -51,6 +51,7 @@ class NewFile {
   ~NewFile();
 
   File& file() { return *file_; }
+  const Path& unfinished_path() const { return unfinished_; }
   /// The name is durable once the caller has synced the folder.
   void publish();
 

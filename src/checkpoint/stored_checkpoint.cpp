@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "checkpoint/part.hpp"
+#include "checkpoint/spike_log.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux {
@@ -17,9 +18,10 @@ namespace {
 /// The items of all parts of one checkpoint.
 class AllItems final : public ItemReader {
  public:
-  AllItems(Disk& disk, const Path& run_folder, const CheckpointId& id) : disk_(disk), parts_(id.parts) {
+  AllItems(Disk& disk, const Path& run_folder, const CheckpointId& id, Shelf shelf)
+      : disk_(disk), parts_(id.parts) {
     for (const Path& root : run_folders_in(disk, run_folder)) {
-      const Path folder = checkpoints_in(root) / id.name();
+      const Path folder = shelf_in(root, shelf) / id.name();
       for (const PartName& name : parse_all<PartName>(disk.list(folder))) {
         if (name.part < id.parts) add_file(id, name.part, folder / name.name());
       }
@@ -29,8 +31,18 @@ class AllItems final : public ItemReader {
   }
 
   Digest model() const { return model_; }
-  bool is_whole() const {
+  std::optional<Step> anchor() const { return anchor_; }
+  std::uint64_t sources() const { return items_.size(); }
+  bool has_all_parts() const {
     return std::none_of(parts_.begin(), parts_.end(), [](const Part& part) { return part.files.empty(); });
+  }
+
+  bool is_intact() try {
+    Bytes item;
+    for (const Item& each : items_) read(each.entry.id, item);
+    return true;
+  } catch (const Damage&) {
+    return false;
   }
 
   void read(SourceId id, Bytes& item) override {
@@ -70,6 +82,7 @@ class AllItems final : public ItemReader {
         if (number < most_open_files) part.open.emplace(disk_, path, FileKind::part);
         for (const ItemEntry& entry : reader.index()) items_.push_back({entry, number});
         model_ = reader.header().model;
+        anchor_ = reader.anchor();
       }
       part.files.push_back(path);
     } catch (const Damage&) {  // a copy may still turn up
@@ -78,16 +91,82 @@ class AllItems final : public ItemReader {
 
   Disk& disk_;
   Digest model_ = 0;
+  std::optional<Step> anchor_;
   std::vector<Part> parts_;
   std::vector<Item> items_;
 };
 
 /// Only those that the folder has a share of: a subfolder may hold some other run's.
-std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Step step) {
-  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk.list(checkpoints_in(folder)));
-  std::erase_if(ids, [&](const CheckpointId& id) { return id.step != step; });
+std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Interval steps,
+                                     Shelf shelf = Shelf::checkpoints) {
+  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk.list(shelf_in(folder, shelf)));
+  std::erase_if(ids, [&](const CheckpointId& id) { return id.step < steps.first || id.step > steps.last; });
   sort_newest_first(ids);
   return ids;
+}
+
+/// A brief checkpoint, with what its replay needs.
+struct Brief {
+  Brief(std::unique_ptr<AllItems> all, Step step) : stored(std::move(all)) {
+    past.step = step;
+    past.next_spikes = [this] { return next_spikes(); };
+  }
+
+  /// The newest base, or else the anchor. False if neither has all its parts.
+  bool find_base(Disk& disk, const Path& folder) {
+    const Step anchor = stored->anchor().value();
+    for (const auto& [shelf, last] :
+         {std::pair(Shelf::bases, past.step), std::pair(Shelf::checkpoints, anchor)}) {
+      for (const CheckpointId& id : candidates(disk, folder, {anchor, last}, shelf)) {
+        AllItems& items = base.emplace(disk, folder, id, shelf);
+        if (!items.has_all_parts() || items.anchor() || items.model() != stored->model()) continue;
+        // A base has no second copy to turn to, so damage must show before it is relied on.
+        if (shelf == Shelf::bases && !items.is_intact()) continue;
+        past.base = &items;
+        past.base_step = id.step;
+        return true;
+      }
+    }
+    return anchor == 0;
+  }
+
+  const SpikeTrains* next_spikes() {
+    if (trains || past.base_step == past.step) return nullptr;
+    const Interval steps = {past.base_step + 1, past.step};
+    Bytes list;
+    Bytes item;
+    Bytes scratch;
+    for (SourceId id = 0; id < stored->sources(); ++id) {
+      stored->read(id, item);
+      TrainCursor(ByteReader(item).view(), stored->anchor().value()).copy(steps, list, scratch);
+    }
+    trains.emplace(steps, stored->sources()).add(std::move(list), std::identity());
+    return &*trains;
+  }
+
+  std::unique_ptr<AllItems> stored;
+  std::optional<AllItems> base;
+  std::optional<SpikeTrains> trains;
+  Past past;
+};
+
+class BriefItems final : public ItemReader {
+ public:
+  explicit BriefItems(std::shared_ptr<Brief> brief) : brief_(std::move(brief)) {}
+  void read(SourceId id, Bytes& item) override { WithoutTrains(*brief_->stored).read(id, item); }
+
+ private:
+  std::shared_ptr<Brief> brief_;
+};
+
+std::optional<StoredCheckpoint> try_to_open(Disk& disk, const Path& folder, const CheckpointId& id) {
+  auto items = std::make_unique<AllItems>(disk, folder, id, Shelf::checkpoints);
+  if (!items->has_all_parts()) return std::nullopt;
+  const Digest model = items->model();
+  if (!items->anchor()) return StoredCheckpoint{id.step, model, std::move(items)};
+  const auto brief = std::make_shared<Brief>(std::move(items), id.step);
+  if (!brief->find_base(disk, folder)) return std::nullopt;
+  return StoredCheckpoint{id.step, model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
 }
 
 }  // namespace
@@ -96,9 +175,8 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
-    for (const CheckpointId& id : candidates(disk, folder, saved)) {
-      auto items = std::make_unique<AllItems>(disk, folder, id);
-      if (items->is_whole()) return {id.step, items->model(), std::move(items)};
+    for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
+      if (auto stored = try_to_open(disk, folder, id)) return std::move(*stored);
     }
     if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
     throw InputError(
@@ -110,7 +188,7 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
 
 Origin origin_in(Disk& disk, const Path& folder) {
   const Step saved = last_saved_step(disk, folder);
-  for (const CheckpointId& id : candidates(disk, folder, saved)) {
+  for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
     const Path parts = checkpoints_in(folder) / id.name();
     for (const PartName& name : parse_all<PartName>(disk.list(parts))) {
       try {

@@ -413,7 +413,7 @@ TEST_F(Faults, ALaterFormatIsRefused) {
   output.put(checksum(prefix));
   std::fstream(checkpoints(1).back() / "part3.state", std::ios::in | std::ios::out | std::ios::binary)
       .write(reinterpret_cast<const char*>(prefix.data()), static_cast<std::streamsize>(prefix.size()));
-  expect_refusal(100, "format version 3");
+  expect_refusal(100, "format version " + std::to_string(checkpoint::format_version + 1));
 }
 
 }  // namespace

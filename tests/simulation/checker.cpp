@@ -89,14 +89,19 @@ void Checker::check_start(Step step, Step floor) {
 }
 
 void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
-  const std::size_t most_checkpoints = had_sleepers ? 3 : 2;
-  std::set<Path> folders;
+  const std::size_t most = had_sleepers ? 3 : 2;
+  std::set<Path> checkpoints;
+  std::set<Path> bases;
   for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints")) {
-    const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
-    if (!id || id->step <= resume_floor()) folders.insert(file.parent_path());
+    const Path folder = file.parent_path();
+    const auto id = checkpoint::CheckpointId::parse(folder.filename().string());
+    if (!id || id->step <= resume_floor())
+      (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
   }
-  if (folders.size() <= most_checkpoints) return;
-  timeline_.fail(fmt::format("saved: {} checkpoints are kept", folders.size()));
+  const std::size_t anchors = model_.is_replayable ? 1 : 0;
+  if (checkpoints.size() <= most + anchors && bases.size() <= most) return;
+  timeline_.fail(
+      fmt::format("saved: {} checkpoints and {} bases are kept", checkpoints.size(), bases.size()));
 }
 
 void Checker::forgive_newest_checkpoint() {

@@ -66,10 +66,16 @@ Plan Cluster::draw_plan(Machines machines) {
       .fewest_early_deliveries = 0,
       .hubs = draw_hubs(around_.model.seed, machines.count())};
   const When when = chance_.one_in(10) ? chance_.pick({When::automatic, When::never}) : When::periodic;
+  // A run that copies what is learned leaves an anchor for the next.
+  using Replayable = CheckpointPolicy::Replayable;
+  const Replayable replayable = chance_.one_in(4) ? Replayable::copied : Replayable::replayed;
+  const auto some_steps = [&](Step most) {
+    return static_cast<Step>(chance_.spread(1, most)) * around_.model.interval_steps;
+  };
   return {std::move(machines),
           chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),
           exchange,
-          {when, static_cast<Step>(chance_.spread(1, 12)) * around_.model.interval_steps},
+          {when, some_steps(12), replayable, some_steps(50)},
           when == When::automatic ? 700ms : chance_.spread(100us, 30ms)};
 }
 

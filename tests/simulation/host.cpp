@@ -89,38 +89,79 @@ void Host::reset() {
 }
 
 void Host::load(Step step, ItemReader& items) {
-  Bytes item;
-  for (std::uint32_t i = 0; i < ids_.size(); ++i) {
-    items.read(ids_[i], item);
-    neurons_[i] = ByteReader(item).get<Neuron>();
-    if (item != item_of(i)) throw Error("an item came back changed");
-  }
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) neurons_[i] = read_neuron(items, ids_[i]);
   totals_ = {0, 0};
   arrive_at(step);
 }
 
 void Host::save(ItemWriter& items) {
-  for (std::uint32_t i = 0; i < ids_.size(); ++i) items.add(ids_[i], item_of(i));
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) items.add(ids_[i], item_of(ids_[i], neurons_[i]));
 }
 
-Bytes Host::item_of(std::uint32_t index) const {
-  const ByteView state = bytes_of(neurons_[index]);
-  Bytes item(state.size() + (ids_[index] == 0 ? model_.padding_bytes : 0), state[0]);
+void Host::save_brief(ItemWriter& items) {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+    items.add(ids_[i], item_of(ids_[i], {neurons_[i].state, neurons_[i].input}));
+  }
+}
+
+void Host::replay(const Past& past) {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+    neurons_[i].learned = past.base != nullptr ? read_neuron(*past.base, ids_[i]).learned : 0;
+  }
+  std::vector<Step> steps;
+  for (witness_.on_replay(); const SpikeTrains* spikes = past.next_spikes(); witness_.on_replay()) {
+    for (std::uint32_t i = 0; i < ids_.size(); ++i) {
+      for (const SourceId source : model_.sources_of(ids_[i])) {
+        spikes->read(source, steps);
+        for (const Step step : steps) Model::learn(neurons_[i], {step, source});
+      }
+    }
+  }
+}
+
+void Host::load_brief(Step step, ItemReader& items) {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) neurons_[i] = complete_neuron(items, i);
+  totals_ = {0, 0};
+  arrive_at(step);
+}
+
+void Host::make_whole(ItemReader& brief, ItemWriter& whole) {
+  for (std::uint32_t i = 0; i < ids_.size(); ++i)
+    whole.add(ids_[i], item_of(ids_[i], complete_neuron(brief, i)));
+}
+
+Bytes Host::item_of(SourceId id, const Neuron& neuron) const {
+  const ByteView state = bytes_of(neuron);
+  Bytes item(state.size() + (id == 0 ? model_.padding_bytes : 0), state[0]);
   std::copy(state.begin(), state.end(), item.begin());
   return item;
 }
 
+Neuron Host::read_neuron(ItemReader& items, SourceId id) const {
+  Bytes item;
+  items.read(id, item);
+  const auto neuron = ByteReader(item).get<Neuron>();
+  if (item != item_of(id, neuron)) throw Error("an item came back changed");
+  return neuron;
+}
+
+Neuron Host::complete_neuron(ItemReader& brief, std::uint32_t index) const {
+  Neuron neuron = read_neuron(brief, ids_[index]);
+  neuron.learned = neurons_[index].learned;
+  return neuron;
+}
+
 Ballot Host::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   witness_.on_compute(interval);
-  std::vector<Spike> fired;
+  fired_.clear();
   for (std::uint32_t i = 0; i < ids_.size(); ++i) {
     for (Step step = interval.first; step <= interval.last; ++step) {
-      fired.insert(fired.end(), model_.update(neurons_[i], ids_[i], step), {step, ids_[i]});
+      fired_.insert(fired_.end(), model_.update(neurons_[i], ids_[i], step), {step, ids_[i]});
     }
   }
-  record.insert(record.end(), fired.begin(), fired.end());
+  record.insert(record.end(), fired_.begin(), fired_.end());
   if (witness_.wants_move()) ballot.any |= vote_move;
-  const Ballot tally = exchange(interval, fired, ballot);
+  const Ballot tally = exchange(interval, fired_, ballot);
   if ((tally.any & vote_move) != 0) ++moves_;
   arrive_at(interval.last);
   return tally;
@@ -155,7 +196,7 @@ void Host::close() {
 }
 
 void Host::arrive_at(Step step) {
-  for (std::uint32_t i = 0; i < ids_.size(); ++i) witness_.on_state(step, ids_[i], neurons_[i].state);
+  for (std::uint32_t i = 0; i < ids_.size(); ++i) witness_.on_state(step, ids_[i], neurons_[i].digest());
   witness_.on_received(step);
 }
 

@@ -18,11 +18,13 @@ class HostWitness {
   virtual void on_received(Step step) = 0;
   virtual void on_state(Step step, SourceId id, std::uint64_t state) = 0;
   virtual void on_close() = 0;
+  /// Before each turn of a replay.
+  virtual void on_replay() {}
   /// Asked in every interval. If any process says yes, all take other shares of the neurons.
   virtual bool wants_move() { return false; }
 };
 
-class Host final : public Simulation {
+class Host final : public Simulation, Replayer {
  public:
   Host(const Model& model, Communicator& communicator, const ExchangeOptions& options, HostWitness& witness);
 
@@ -37,6 +39,7 @@ class Host final : public Simulation {
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   void close() override;
   Totals totals() const override { return totals_; }
+  Replayer* replayer() override { return model_.is_replayable ? this : nullptr; }
 
  private:
   struct Visitor;
@@ -46,10 +49,20 @@ class Host final : public Simulation {
     void run(const std::function<void(Worker)>& job) override { job(0); }
   };
 
+  std::uint64_t replayable_bytes() const override { return neurons_.size() * sizeof(Neuron::learned); }
+  std::span<const Spike> fired() const override { return fired_; }
+  void save_brief(ItemWriter& items) override;
+  void replay(const Past& past) override;
+  void load_brief(Step step, ItemReader& items) override;
+  void make_whole(ItemReader& brief, ItemWriter& whole) override;
+
   void build();
   void wire();
   Ballot exchange(Interval interval, std::span<const Spike> fired, Ballot ballot);
-  Bytes item_of(std::uint32_t index) const;
+  Bytes item_of(SourceId id, const Neuron& neuron) const;
+  Neuron read_neuron(ItemReader& items, SourceId id) const;
+  /// From a brief item, and from what was replayed.
+  Neuron complete_neuron(ItemReader& brief, std::uint32_t index) const;
   void arrive_at(Step step);
 
   const Model& model_;
@@ -63,6 +76,7 @@ class Host final : public Simulation {
   std::vector<SourceId> ids_;
   std::vector<Neuron> neurons_;
   std::vector<std::uint32_t> target_of_slot_;
+  std::vector<Spike> fired_;
   Totals totals_;
 };
 

@@ -16,6 +16,7 @@ Model Model::draw(Chance& chance) {
   // Rarely, enough to split frames and files into pieces, and to send the record off between checkpoints.
   model.burst_spikes = chance.one_in(300) ? 270'000 : 3;
   model.padding_bytes = chance.one_in(50) ? 200'000 : chance.below(100);
+  model.is_replayable = mix(model.seed + 1) % 2 == 0;
   return model;
 }
 
@@ -27,6 +28,7 @@ std::uint32_t Model::update(Neuron& neuron, SourceId id, Step step) const {
 
 Digest Model::deliver(Neuron& target, SourceId target_id, Spike spike) const {
   target.input[(spike.step + interval_steps) % Neuron::max_delay] += digest_of(spike);
+  learn(target, spike);
   return mix(digest_of(spike) + target_id);
 }
 
@@ -41,13 +43,12 @@ Reference::Reference(const Model& model)
   std::vector<Neuron> neurons;
   std::vector<std::vector<SourceId>> targets(model.neurons);
   for (SourceId id = 0; id < model.neurons; ++id) {
-    states_[0].push_back(neurons.emplace_back(model.initial(id)).state);
+    states_[0].push_back(neurons.emplace_back(model.initial(id)).digest());
     for (const SourceId source : model.sources_of(id)) targets[source].push_back(id);
   }
   for (Step step = 1; step <= model.last_step; ++step) {
     for (SourceId id = 0; id < model.neurons; ++id) {
       record_.insert(record_.end(), model.update(neurons[id], id, step), {step, id});
-      states_[step].push_back(neurons[id].state);
     }
     spikes_[step] = record_.size();
     Totals& totals = totals_[step] = totals_[step - 1];
@@ -55,6 +56,7 @@ Reference::Reference(const Model& model)
       totals[0] += targets[spike.source].size();
       for (const SourceId id : targets[spike.source]) totals[1] += model.deliver(neurons[id], id, spike);
     }
+    for (const Neuron& neuron : neurons) states_[step].push_back(neuron.digest());
   }
 }
 

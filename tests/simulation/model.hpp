@@ -14,6 +14,9 @@ struct Neuron {
 
   std::uint64_t state = 0;
   std::array<std::uint64_t, max_delay> input{};  ///< By step of arrival, modulo max_delay.
+  std::uint64_t learned = 0;                     ///< Follows from its sources' spikes.
+
+  std::uint64_t digest() const { return state + learned; }
 };
 
 struct Model {
@@ -24,6 +27,7 @@ struct Model {
   std::uint32_t update(Neuron& neuron, SourceId id, Step step) const;
   /// Returns what the delivery adds to the run's digest.
   Digest deliver(Neuron& target, SourceId target_id, Spike spike) const;
+  static void learn(Neuron& target, Spike spike) { target.learned += mix(digest_of(spike)); }
   std::vector<SourceId> sources_of(SourceId target) const;
 
   std::uint64_t seed = 0;
@@ -35,6 +39,7 @@ struct Model {
   Step burst_step = 0;  ///< All fire, and neuron 0 `burst_spikes` times.
   std::uint32_t burst_spikes = 0;
   std::size_t padding_bytes = 0;  ///< Of neuron 0's stored state.
+  bool is_replayable = false;     ///< Whether checkpoints may leave out what is learned.
 };
 
 /// The model's course, computed without the library.

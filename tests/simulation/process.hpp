@@ -25,6 +25,7 @@ enum class Stage {
   exchange,
   saved,
   rollback,
+  replay,
   move,
   close,
   leave,
@@ -108,6 +109,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   void on_state(Step step, SourceId id, std::uint64_t state) override;
   bool wants_move() override { return std::exchange(is_asked_to_move, false); }
   void on_close() override { reach(Stage::close); }
+  void on_replay() override { reach(Stage::replay); }
 
   void on_start(Step step) override;
   void on_interval(Interval /*interval*/) override { liveness(); }

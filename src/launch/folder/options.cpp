@@ -14,12 +14,14 @@ namespace {
 
 constexpr std::uint32_t most_traced_intervals = 10'000;
 
-constexpr std::array<OptionSpec, 14> specs{{
+constexpr std::array<OptionSpec, 15> specs{{
     {"processes", "P", nullptr, "Processes on all machines together (default: one on each)"},
     {"threads", "T", nullptr, "Thread partitions in each process (default: from the cores and the model)"},
     {"compression", "auto|on|off", "auto", "off sends one entry per receiving thread and synapse type"},
     {"duration", "MS", nullptr, "Model time to simulate, counted from step 0"},
     {"checkpoint-every", "MS|auto|never", "auto", "Model time between checkpoints"},
+    {"weights-every", "MS|auto|checkpoint", "auto",
+     "Model time between saves of learned weights, which are replayed from there"},
     {"audit", nullptr, "off", "Compute a digest of every delivery"},
     {"trace", "N|off", "off", "Write the last N intervals of every process to DIR/trace.json, for Perfetto"},
     {"routing", "auto|direct|routed", "auto",
@@ -120,6 +122,12 @@ Settings settings_from(const Options& options) {
     settings.checkpoint_when = CheckpointPolicy::When::periodic;
     settings.checkpoint_every_ms = every.number("auto, never or a positive time in ms", 1e-9);
   }
+  if (const Value every = value("weights-every"); every.is("checkpoint")) {
+    settings.weights = CheckpointPolicy::Replayable::copied;
+  } else if (!every.is("auto")) {
+    settings.weights = CheckpointPolicy::Replayable::replayed;
+    settings.weights_every_ms = every.number("auto, checkpoint or a positive time in ms", 1e-9);
+  }
   settings.balances = value("shares").is("auto");
   if (!settings.balances && !value("shares").is("equal")) {
     settings.engine.shares =
@@ -184,8 +192,11 @@ std::string disagreement(const Options& wanted, const Options& theirs) {
 std::string number_text(double number) { return fmt::format("{:.15g}", number); }
 
 CheckpointPolicy checkpoint_policy(const Settings& settings, double step_ms) {
-  const double steps = std::ceil(settings.checkpoint_every_ms / step_ms - 1e-6);
-  return {settings.checkpoint_when, static_cast<Step>(std::clamp<double>(steps, 1, max_step))};
+  const auto steps = [&](double ms) {
+    return static_cast<Step>(std::clamp<double>(std::ceil(ms / step_ms - 1e-6), 1, max_step));
+  };
+  return {settings.checkpoint_when, steps(settings.checkpoint_every_ms), settings.weights,
+          settings.weights_every_ms > 0 ? steps(settings.weights_every_ms) : 0};
 }
 
 }  // namespace spikemux::launch

@@ -32,7 +32,9 @@ struct Settings {
   std::optional<double> duration_ms;
   CheckpointPolicy::When checkpoint_when = CheckpointPolicy::When::automatic;
   double checkpoint_every_ms = 0;
-  Worker workers = 0;  ///< 0 if the user left it open.
+  CheckpointPolicy::Replayable weights = CheckpointPolicy::Replayable::automatic;
+  double weights_every_ms = 0;  ///< 0 if the run chooses.
+  Worker workers = 0;           ///< 0 if the user left it open.
   std::optional<Duration> evict_after;
   Duration timeout{};
   Duration progress_timeout{};

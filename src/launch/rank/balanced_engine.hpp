@@ -27,6 +27,8 @@ class BalancedEngine final : public Simulation {
   void close() override { engine_->close(); }
   Totals totals() const override { return engine_->totals(); }
   std::uint64_t state_bytes() const override { return engine_->state_bytes(); }
+  Replayer* replayer() override { return engine_->replayer(); }
+  std::optional<Digest> weights_digest(Step step) const { return engine_->weights_digest(step); }
 
   /// With the times and counts of the engines before the present one.
   sim::EngineStats stats() const;

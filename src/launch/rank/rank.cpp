@@ -2,6 +2,7 @@
 
 #include "launch/folder/finish.hpp"
 #include "launch/rank/balanced_engine.hpp"
+#include "launch/rank/learning_report.hpp"
 #include "launch/rank/report.hpp"
 #include "launch/system/files.hpp"
 #include "spikemux/trace.hpp"
@@ -21,6 +22,10 @@ RunResult with_times_of(const RunResult& first, RunResult again) {
   again.simulate += first.simulate;
   again.start = first.start;
   again.checkpoint += first.checkpoint;
+  again.replay += first.replay;
+  again.whole_checkpoints += first.whole_checkpoints;
+  again.brief_checkpoints += first.brief_checkpoints;
+  again.bases += first.bases;
   again.longest_unsaved = std::max(again.longest_unsaved, first.longest_unsaved);
   return again;
 }
@@ -78,6 +83,7 @@ class RankRun {
                                    monitor_.interval_times(), workers_->size(), binding_.holds()},
                                   *engine_);
     report["transport"] = context_.transport.name();
+    add_learning(report, communicator_, *engine_, *result_);
     if (job_.settings.traced_intervals > 0) write_trace();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);

@@ -26,6 +26,34 @@ SourceTrace initial_trace(const SynapseTypeSpec& type) {
   return trace;
 }
 
+void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out) {
+  out.varint(type);
+  out.varint(trace.last_step);
+  out.put(trace.first);
+  out.put(trace.second);
+}
+
+SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
+  const std::uint64_t type = in.varint();
+  if (type >= model.synapse_types.size()) throw FormatError("a stored trace has an unknown synapse type");
+  trace.last_step = static_cast<Step>(in.varint());
+  trace.first = in.get<double>();
+  trace.second = in.get<double>();
+  return static_cast<SynapseType>(type);
+}
+
+std::map<SynapseType, NeuronRange> traced_sources(const Model& model) {
+  std::map<SynapseType, NeuronRange> covers;
+  for (const Projection& projection : model.projections) {
+    if (!has_trace(model.synapse_types[projection.type])) continue;
+    const NeuronRange more = projection.sources;
+    NeuronRange& cover = covers.try_emplace(projection.type, more).first->second;
+    const SourceId first = std::min(cover.first, more.first);
+    cover = {first, std::max(cover.first + cover.size, more.first + more.size) - first};
+  }
+  return covers;
+}
+
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace) {
   const Step previous = std::exchange(trace.last_step, step);
   with_rule(type, step_ms, [&](const auto& rule) {

@@ -15,15 +15,6 @@ namespace spikemux::sim {
 
 namespace {
 
-Step longest_learning_delay(const Model& model) {
-  Step longest = 0;
-  for (const Projection& projection : model.projections) {
-    if (!learns(model.synapse_types[projection.type])) continue;
-    longest = std::max(longest, bounds_of(model, projection).max_delay);
-  }
-  return longest;
-}
-
 /// Drops all but the last `kept`.
 template <class T>
 void keep_last(std::vector<T>& values, std::size_t kept) {
@@ -36,7 +27,7 @@ double trace_after(const RecentSpikes& last, Step step, double exponent) {
   return HWY_NAMESPACE::decayed(last.traces[0], age * exponent) + 1;
 }
 
-double read_trace(ByteReader& in) {
+double read_past_trace(ByteReader& in) {
   const auto trace = in.get<double>();
   if (!(trace >= 1 && trace < infinity))
     throw FormatError("the trace of a neuron's past spikes is out of range");
@@ -44,6 +35,15 @@ double read_trace(ByteReader& in) {
 }
 
 }  // namespace
+
+Step longest_learning_delay(const Model& model) {
+  Step longest = 0;
+  for (const Projection& projection : model.projections) {
+    if (!learns(model.synapse_types[projection.type])) continue;
+    longest = std::max(longest, bounds_of(model, projection).max_delay);
+  }
+  return longest;
+}
 
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
   RecentSpikes& last = recent[index];
@@ -125,7 +125,7 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
   const bool lists_traces = traced == 0;
   if (lists_traces) traced = in.varint();
   if (traced == 0 || traced > spikes) throw FormatError("a neuron has a wrong number of past traces");
-  double trace = read_trace(in);
+  double trace = read_past_trace(in);
   const RecentSpikes& last = impl_->recent[index];
   // A branch lists its own traces, so any that it must work out are its origin's.
   const double exponent =
@@ -136,7 +136,7 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
     if (gap > max_step - step || step + gap == 0) throw FormatError("a past spike's step is out of range");
     step += gap;
     // The older ones take the first trace as a stand-in that nothing reads.
-    if (left < traced) trace = lists_traces ? read_trace(in) : trace_after(last, step, exponent);
+    if (left < traced) trace = lists_traces ? read_past_trace(in) : trace_after(last, step, exponent);
     impl_->append(index, static_cast<std::int32_t>(step), trace);
   }
   keep_last(impl_->past[index].traces, traced);

@@ -2,6 +2,7 @@
 // of a type, so it is kept once for a row of them.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <utility>
@@ -15,6 +16,19 @@ namespace spikemux::sim {
 SourceTrace initial_trace(const SynapseTypeSpec& type);
 /// Passes a spike sent at `step`. For tsodyks2, the effective weight is then w * release(trace).
 void advance_trace(const SynapseTypeSpec& type, double step_ms, Step step, SourceTrace& trace);
+
+/// For each type with a trace, the range that covers its sources.
+std::map<SynapseType, NeuronRange> traced_sources(const Model& model);
+void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out);
+SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace);
+
+/// No learning synapse has a longer one.
+Step longest_learning_delay(const Model& model);
+
+/// One learning synapse's term in the digest of all weights.
+inline Digest weight_digest(SourceId source, SourceId target, double weight) {
+  return mix(mix(std::uint64_t{source} << 32 | target) + std::bit_cast<std::uint64_t>(weight + 0.0));
+}
 
 /// advance_trace() for many traces, so that their exponentials share vectors.
 class TraceBatch {

@@ -1,2 +1,2 @@
 spikemux_add_library(engine PUBLIC spikemux::exchange spikemux::checkpoint spikemux::model
-                            PRIVATE spikemux::wiring spikemux::dynamics spikemux::numerics)
+                            PRIVATE spikemux::wiring spikemux::dynamics spikemux::replay spikemux::numerics)

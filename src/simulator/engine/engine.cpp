@@ -5,6 +5,7 @@
 #include "simulator/engine/history_trim.hpp"
 #include "simulator/engine/learned_weights.hpp"
 #include "simulator/engine/stopwatch.hpp"
+#include "simulator/engine/weight_replay.hpp"
 #include "simulator/engine/weight_samplers.hpp"
 #include "simulator/engine/worker_state.hpp"
 
@@ -21,7 +22,7 @@ constexpr Step steps_between_trims = 2000;
 // Workers meet only once per interval. Where overlap pays, they update, and then deliver the interval's
 // spikes as those come. Otherwise the exchange runs between two parallel regions, and its spikes are
 // delivered at the start of the next, or by save() and close().
-class Engine::Impl {
+class Engine::Impl final : public Replayer {
  public:
   Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
       : model_(model),
@@ -41,7 +42,7 @@ class Engine::Impl {
     traces_.reset_rows(workers);
   }
 
-  ~Impl() {
+  ~Impl() override {
     try {
       stop_idling();
     } catch (...) {  // No later interval needs what failed.
@@ -57,10 +58,7 @@ class Engine::Impl {
   void reset() {
     if (changed_) {
       workers_.run([&](Worker worker) { states_[worker]->reset_neurons(); });
-      write_learned_weights(network_, workers_,
-                            [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-                              states_[worker]->reset_synapses(index, weights);
-                            });
+      if (history_) draw_first_weights(model_, network_, workers_);
       traces_.clear();
       traces_.reset_rows(workers_);
     }
@@ -68,35 +66,52 @@ class Engine::Impl {
     start_at(0);
   }
 
-  void load(Step step, ItemReader& items) {
+  void load(Step step, ItemReader& items, bool is_brief) {
     changed_ = true;
     start_at(step);
     workers_.run([&](Worker worker) { states_[worker]->clear_input(step); });
-    write_learned_weights(network_, workers_,
-                          [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-                            states_[worker]->load(index, weights, items);
-                          });
+    (is_brief ? skip_learned_weights : write_learned_weights)(
+        network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+          states_[worker]->load(index, weights, items);
+        });
     traces_.restore_rows(communicator_, workers_);
     if (spikes_give_input(model_)) pass_spikes_in_flight();
   }
 
-  void save(ItemWriter& items) {
+  void save(ItemWriter& items, bool is_brief) {
     deliver();
     workers_.run([&](Worker worker) { states_[worker]->begin_save(); });
-    read_learned_weights(network_, workers_,
-                         [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-                           states_[worker]->save(index, weights, items);
-                         });
+    (is_brief ? skip_learned_weights : read_learned_weights)(
+        network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+          states_[worker]->save(index, weights, items);
+        });
+  }
+
+  Replayer* replayer() { return history_ ? this : nullptr; }
+  std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
+  std::span<const Spike> fired() const override { return fired_in_interval_; }
+  void save_brief(ItemWriter& items) override { save(items, true); }
+  void load_brief(Step step, ItemReader& items) override { load(step, items, true); }
+  void replay(const Past& past) override {
+    replay_weights(network_, communicator_, workers_, past, !std::exchange(changed_, true));
+  }
+  void make_whole(ItemReader& brief, ItemWriter& whole) override {
+    add_weights_to_items(network_, workers_, brief, whole);
+  }
+  std::optional<Digest> weights_digest(Step step) {
+    return history_ && step == step_ ? std::optional(digest_of_weights(network_, workers_)) : std::nullopt;
   }
 
   /// A weight is sampled once all spikes up to its step have passed, so that takes an exchange of its own.
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     const Stopwatch stopwatch(advance_time_);
     samples_.clear();
+    fired_in_interval_.clear();
     for (;;) {
       const std::optional<Step> sampled = weight_samplers_.first_sample(interval);
       const Step last = sampled.value_or(interval.last);
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
+      if (history_) fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
       if (sampled) {
         deliver();
         const Stopwatch sampling(sample_time_);
@@ -288,6 +303,7 @@ class Engine::Impl {
   Ballot ballot_;
   bool undelivered_ = false;
   alignas(64) std::vector<Spike> fired_;
+  std::vector<Spike> fired_in_interval_;  // which may have several exchanges
   std::vector<Sample> samples_;
   Step step_ = 0;
   Step first_step_ = 0;
@@ -303,8 +319,8 @@ Engine::~Engine() = default;
 
 Digest Engine::connect() { return impl_->connect(); }
 void Engine::reset() { impl_->reset(); }
-void Engine::load(Step step, ItemReader& items) { impl_->load(step, items); }
-void Engine::save(ItemWriter& items) { impl_->save(items); }
+void Engine::load(Step step, ItemReader& items) { impl_->load(step, items, false); }
+void Engine::save(ItemWriter& items) { impl_->save(items, false); }
 Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   return impl_->advance(interval, ballot, record);
 }
@@ -312,6 +328,8 @@ void Engine::take_samples(std::vector<Sample>& into) { impl_->take_samples(into)
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
+Replayer* Engine::replayer() { return impl_->replayer(); }
+std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
 EngineStats Engine::stats() const { return impl_->stats(); }
 
 }  // namespace spikemux::sim

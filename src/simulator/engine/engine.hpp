@@ -79,6 +79,11 @@ class Engine final : public Simulation {
   void close() override;
   Totals totals() const override;
   std::uint64_t state_bytes() const override;
+  Replayer* replayer() override;
+
+  /// This process's term of the digest of all learned weights. None unless the engine has the state of
+  /// `step`.
+  std::optional<Digest> weights_digest(Step step) const;
 
   EngineStats stats() const;
 

@@ -204,6 +204,20 @@ void read_learned_weights(Network& network, Workers& workers, const WeightList& 
   }
 }
 
+void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit) {
+  workers.run([&](Worker worker) {
+    for (std::uint32_t index = 0; index < network.share().of_worker(worker).size(); ++index)
+      visit(worker, index, {});
+  });
+}
+
+std::uint64_t learned_weight_bytes(const Network& network) {
+  std::uint64_t synapses = 0;
+  for (std::uint32_t position = 0; position < network.share().neurons().size(); ++position)
+    synapses += network.learning_onto(position);
+  return synapses * sizeof(double);
+}
+
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill) {
   for (Lists lists(network, workers); lists.next();) {
     lists.for_each_list(fill);

@@ -2,51 +2,18 @@
 
 #include <algorithm>
 #include <compare>
-#include <map>
 #include <utility>
 
 namespace spikemux::sim {
-namespace {
-
-void write_trace(SynapseType type, const SourceTrace& trace, ByteWriter& out) {
-  out.varint(type);
-  out.varint(trace.last_step);
-  out.put(trace.first);
-  out.put(trace.second);
-}
-
-SynapseType read_trace(const Model& model, ByteReader& in, SourceTrace& trace) {
-  const std::uint64_t type = in.varint();
-  if (type >= model.synapse_types.size()) throw FormatError("a stored trace has an unknown synapse type");
-  trace.last_step = static_cast<Step>(in.varint());
-  trace.first = in.get<double>();
-  trace.second = in.get<double>();
-  return static_cast<SynapseType>(type);
-}
-
-/// For each type with a trace, the range that covers its sources.
-std::map<SynapseType, NeuronRange> covers_of(const Model& model) {
-  std::map<SynapseType, NeuronRange> covers;
-  for (const Projection& projection : model.projections) {
-    if (!has_trace(model.synapse_types[projection.type])) continue;
-    const NeuronRange more = projection.sources;
-    NeuronRange& cover = covers.try_emplace(projection.type, more).first->second;
-    const SourceId first = std::min(cover.first, more.first);
-    cover = {first, std::max(cover.first + cover.size, more.first + more.size) - first};
-  }
-  return covers;
-}
-
-}  // namespace
 
 double SourceTraces::predict_count(const Model& model) {
   double count = 0;
-  for (const auto& [type, sources] : covers_of(model)) count += sources.size;
+  for (const auto& [type, sources] : traced_sources(model)) count += sources.size;
   return count;
 }
 
 SourceTraces::SourceTraces(Network& network) : network_(network) {
-  for (const auto& [type, sources] : covers_of(network.model())) types_.push_back({type, sources});
+  for (const auto& [type, sources] : traced_sources(network.model())) types_.push_back({type, sources});
   if (any()) entries_.resize(network.share().neurons().size());
 }
 

@@ -1,6 +1,5 @@
 #include "simulator/engine/worker_state.hpp"
 
-#include "simulator/engine/connection_lists.hpp"
 #include "simulator/engine/learned_weights.hpp"
 
 namespace spikemux::sim {
@@ -92,7 +91,7 @@ void WorkerState::save(std::uint32_t index, std::span<const double> weights, Ite
     out.raw(tile_input_[in_tile(index)]);
   }
   traces_.save(position, out);
-  if (!weights.empty()) history_->save(position, out);
+  if (network_.learning_onto(position) > 0) history_->save(position, out);
   const SourceId neuron = network_.share().neurons()[position];
   if (saves_spikes()) SpikesInFlight::save(saved_volleys_, neuron, input_.now(), out);
   items.add(neuron, item_);
@@ -115,7 +114,7 @@ void WorkerState::load(std::uint32_t index, std::span<double> weights, ItemReade
   tile_of(index).load(in_tile(index), in);
   input_.load(index, in);
   traces_.load(position, in);
-  if (!weights.empty()) history_->load(position, in);
+  if (network_.learning_onto(position) > 0) history_->load(position, in);
   if (keeps_spikes_ && !in.empty()) {
     in_flight_.load(network_.share().neurons()[position], input_.now(), in);
   } else {
@@ -127,17 +126,9 @@ void WorkerState::load(std::uint32_t index, std::span<double> weights, ItemReade
 void WorkerState::reset_neurons() {
   clear_input(0);
   for (NeuronGroup& tile : tiles_) tile.reset();
-}
-
-void WorkerState::reset_synapses(std::uint32_t index, std::span<double> weights) {
-  if (weights.empty()) return;
-  history_->clear(position_of(index));
-  const auto lists =
-      connections_onto(network_.wiring(), network_.share().of_worker(worker_).subspan(index, 1));
-  auto weight = weights.begin();
-  for (const Connection& connection : lists.front()) {
-    if (learns(network_.model().synapse_types[connection.type])) *weight++ = connection.weight;
-  }
+  for (std::uint32_t index = 0; history_ != nullptr && index < network_.share().of_worker(worker_).size();
+       ++index)
+    history_->clear(position_of(index));
 }
 
 std::size_t WorkerState::bytes() const {

@@ -42,9 +42,8 @@ class alignas(64) WorkerState {
   /// After the last load(): this worker's spikes in flight, and then the input that all processes' bring.
   std::vector<Volley> spikes_in_flight() const { return in_flight_.list(arrived()); }
   void pass_again(std::span<const Volley> volleys) { deliverer_.pass_again(volleys); }
-  /// Both go back to step 0.
+  /// Goes back to step 0.
   void reset_neurons();
-  void reset_synapses(std::uint32_t index, std::span<double> weights);
 
   Digest delivery_digest() const { return transmitter_.digest(); }
   Duration deliver_time() const { return deliver_time_; }

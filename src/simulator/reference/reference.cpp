@@ -82,6 +82,20 @@ class Network {
 
   std::span<const Sample> sample(Step step) { return recorders_.sample(step); }
 
+  std::optional<Digest> weights_digest() {
+    if (!stdp_) return std::nullopt;
+    Digest sum = 0;
+    for (SourceId source = 0; source < model_.neurons(); ++source) {
+      const SynapseState* state = adjacency_.states_of(source);
+      for (const Synapse& synapse : adjacency_.synapses_of(source)) {
+        if (learns(model_.synapse_types[synapse.type]))
+          sum += weight_digest(source, synapse.target, state->weight);
+        if (has_state(model_, grid_, synapse.type)) ++state;
+      }
+    }
+    return sum;
+  }
+
   void advance(Step step, std::vector<Spike>& fired, ReferenceResult& result) {
     const Spike overflow = neurons_.advance(step, pending_.take_next(), fired);
     if (overflow.step != 0) throw InputError(overflow_message(model_, overflow));
@@ -164,6 +178,7 @@ ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& 
     record(step, fired, network.sample(step));
   }
   result.simulate = std::chrono::steady_clock::now() - built;
+  result.weights_digest = network.weights_digest();
   return result;
 }
 

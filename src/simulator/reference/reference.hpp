@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "simulator/model/model.hpp"
@@ -14,6 +15,7 @@ struct ReferenceResult {
   std::uint64_t synapses = 0;
   std::uint64_t synaptic_events = 0;  ///< Deliveries between neurons, of all spikes up to the last step.
   Digest delivery_digest = 0;         ///< With `audit`.
+  std::optional<Digest> weights_digest = {};  ///< If any synapse type learns.
   Duration build{};
   Duration simulate{};
 };

@@ -1,0 +1,70 @@
+// Checkpoints that leave out what follows from the spikes, such as learned weights.
+//
+// A *whole* checkpoint has the items of Simulation::save(). A *brief* one lacks the replayable state, and
+// holds a log of every source's spikes since the last whole checkpoint, or since step 0. A *base* has whole
+// items too, but lies on each process's own disk alone: it shortens a replay, and nothing is lost with it.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "spikemux/bytes.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux {
+
+class ItemReader;
+class ItemWriter;
+
+/// All sources' spikes of some steps, in about 2 bytes a spike and 17 a source.
+class SpikeTrains {
+ public:
+  SpikeTrains(Interval steps, std::uint64_t sources) : steps_(steps), trains_(sources) {}
+
+  Interval steps() const { return steps_; }
+  /// Replaces `steps` by those of the source's spikes, which ascend. From any worker at the same time.
+  void read(SourceId source, std::vector<Step>& steps) const;
+
+  /// For the library. `list` has one array for each of some sources, of varints that add up to its steps from
+  /// steps().first - 1 on.
+  void add(Bytes list, const std::function<SourceId(std::uint32_t nth)>& source_of);
+
+ private:
+  Interval steps_;
+  std::vector<Bytes> lists_;
+  std::vector<ByteView> trains_;
+};
+
+/// What gives the replayable state of a brief checkpoint.
+struct Past {
+  Step step = 0;  ///< The checkpoint's.
+  Step base_step = 0;
+  ItemReader* base = nullptr;  ///< Whole items of `base_step`. Null if that is 0.
+  /// The spikes after `base_step`, some steps at a time, and null after `step`. Each result is valid until
+  /// the next call. In a run it is collective.
+  std::function<const SpikeTrains*()> next_spikes;
+};
+
+/// What a host adds to its Simulation if much of its state is an exact function of an earlier state and of
+/// all sources' spikes since. All calls come from the thread that called run().
+class Replayer {
+ public:
+  virtual ~Replayer() = default;
+  /// Roughly the size of this process's replayable state.
+  virtual std::uint64_t replayable_bytes() const = 0;
+  /// After each advance(): all of this process's spikes in it, recorded or not, and each source's in step
+  /// order.
+  virtual std::span<const Spike> fired() const = 0;
+  /// As Simulation::save(), without the replayable state.
+  virtual void save_brief(ItemWriter& items) = 0;
+  /// Collective: computes the replayable state of `past.step`. If that is a branch's first step, the spikes
+  /// count with the origin's parameters. One of the next two follows.
+  virtual void replay(const Past& past) = 0;
+  /// Collective: as Simulation::load(), and keeps what replay() has computed.
+  virtual void load_brief(Step step, ItemReader& items) = 0;
+  /// Gives the items that Simulation::save() would have given in place of `brief`.
+  virtual void make_whole(ItemReader& brief, ItemWriter& whole) = 0;
+};
+
+}  // namespace spikemux

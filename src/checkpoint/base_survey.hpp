@@ -1,0 +1,25 @@
+// Finds the whole items from which a brief checkpoint's replay can start.
+#pragma once
+
+#include "checkpoint/part_survey.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Equal on all processes, but for `parts.supplied`.
+struct ReplayStart {
+  std::optional<CheckpointId> id;  ///< None for step 0.
+  Shelf shelf = Shelf::checkpoints;
+  PartSurvey parts = {};
+  /// The anchor is step 0, or in place. Otherwise the next lost disk could take the checkpoint with it.
+  bool has_safe_anchor = true;
+
+  Step step() const { return id ? id->step : 0; }
+};
+
+/// Collective. For a checkpoint with the log of `logged`: the newest base of which no part is missing, or
+/// else the anchor. None if that is lost too.
+std::optional<ReplayStart> find_replay_start(const Context& context, const SearchPath& folders,
+                                             StepRange logged, const std::set<Path>& distrusted,
+                                             RunObserver& observer);
+
+}  // namespace spikemux::checkpoint

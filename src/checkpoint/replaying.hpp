@@ -1,0 +1,18 @@
+// Takes a host to the state of a brief checkpoint.
+#pragma once
+
+#include "checkpoint/base_survey.hpp"
+#include "checkpoint/part.hpp"
+#include "checkpoint/spike_log.hpp"
+
+namespace spikemux::checkpoint {
+
+/// Collective. Has the host replay the log of `brief`, this process's part, and returns that log.
+SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, const ReplayStart& start);
+
+/// Collective. Stores the brief checkpoint of `step` anew as a whole one, which needs no earlier files. The
+/// keepers must hold the record up to `step`.
+CheckpointId make_checkpoint_whole(const Context& context, Replayer& host, Step step, const PartSurvey& parts,
+                                   const ReplayStart& start);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,133 @@
+#include "checkpoint/spike_log.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace spikemux {
+
+void SpikeTrains::read(SourceId source, std::vector<Step>& steps) const {
+  steps.clear();
+  Step step = steps_.first - 1;
+  for (ByteReader gaps(trains_.at(source)); !gaps.empty();)
+    steps.push_back(step += static_cast<Step>(gaps.varint()));
+}
+
+void SpikeTrains::add(Bytes list, const std::function<SourceId(std::uint32_t)>& source_of) {
+  ByteReader input(lists_.emplace_back(std::move(list)));
+  for (std::uint32_t nth = 0; !input.empty(); ++nth) trains_.at(source_of(nth)) = input.view();
+}
+
+namespace checkpoint {
+namespace {
+
+/// For each source, about a dozen spikes. Fewer would not repay a pass over the host's state, and more would
+/// push what it knows of its own sources out of the cache.
+constexpr std::uint64_t train_bytes_at_once = 24;
+
+}  // namespace
+
+SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor)
+    : placement_(std::move(placement)),
+      rank_(rank),
+      anchor_(anchor),
+      trains_(placement_.count_on(rank), {{}, anchor}) {}
+
+SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stored)
+    : SpikeLog(std::move(placement), rank, anchor) {
+  Bytes item;
+  for (std::uint32_t index = 0; index < trains_.size(); ++index) {
+    Train& train = trains_[index];
+    stored.read(placement_.source_at(rank, index), item);
+    train.gaps = ByteReader(item).array<std::byte>();
+    for (ByteReader gaps(train.gaps); !gaps.empty();) train.last += static_cast<Step>(gaps.varint());
+    bytes_ += train.gaps.size();
+  }
+}
+
+void SpikeLog::add(std::span<const Spike> spikes) {
+  for (const Spike spike : spikes) {
+    const bool is_own = spike.source < placement_.sources() && placement_.rank_of(spike.source) == rank_;
+    Train* const train = is_own ? &trains_[placement_.index_of(spike.source)] : nullptr;
+    if (train == nullptr || spike.step < train->last) {
+      throw UsageError(fmt::format("rank {} fired a spike of source {} that is out of order or not its own",
+                                   rank_, spike.source));
+    }
+    const std::size_t before = train->gaps.size();
+    ByteWriter(train->gaps).varint(spike.step - std::exchange(train->last, spike.step));
+    bytes_ += train->gaps.size() - before;
+  }
+}
+
+void SpikeLog::save(Replayer& host, ItemWriter& stored) const {
+  struct WithTrains final : ItemWriter {
+    WithTrains(const SpikeLog& spikes, ItemWriter& output) : log(spikes), stored(output) {}
+
+    void add(SourceId id, ByteView item) override {
+      const bool is_own = id < log.placement_.sources() && log.placement_.rank_of(id) == log.rank_;
+      const ByteView train =
+          is_own ? log.train(log.placement_.index_of(id)) : ByteView();  // `stored` will object
+      Bytes both;
+      both.reserve(sizeof(std::uint64_t) + train.size() + item.size());
+      ByteWriter(both).array(train);
+      ByteWriter(both).raw(item);
+      stored.add(id, both);
+    }
+
+    const SpikeLog& log;
+    ItemWriter& stored;
+  } items(*this, stored);
+  host.save_brief(items);
+}
+
+void WithoutTrains::read(SourceId id, Bytes& item) {
+  stored_.read(id, item);
+  ByteReader input(item);
+  input.view();
+  item.erase(item.begin(), item.end() - static_cast<std::ptrdiff_t>(input.rest().size()));
+}
+
+void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
+  scratch.clear();
+  Step previous = steps.first - 1;
+  for (ByteReader ahead = rest_; !ahead.empty(); rest_ = ahead) {
+    const std::uint64_t gap = ahead.varint();
+    if (step_ > steps.last || gap > steps.last - step_) break;
+    step_ += static_cast<Step>(gap);
+    if (step_ >= steps.first) ByteWriter(scratch).varint(step_ - std::exchange(previous, step_));
+  }
+  ByteWriter(list).array(scratch);
+}
+
+LogCourier::LogCourier(const Context& context, const SpikeLog& log, StepRange range)
+    : context_(context), rest_(range) {
+  const std::uint64_t bytes =
+      all_reduce(context.communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
+  const std::uint64_t turns =
+      1 + bytes / (train_bytes_at_once * std::max<std::uint64_t>(1, context.placement.sources()));
+  steps_at_once_ = static_cast<Step>((range.last - log.anchor() + turns - 1) / turns);
+  for (std::uint32_t index = 0; index < context.placement.count_on(context.rank()); ++index) {
+    cursors_.emplace_back(log.train(index), log.anchor());
+  }
+}
+
+const SpikeTrains* LogCourier::next() {
+  trains_.reset();
+  if (rest_.empty()) return nullptr;
+  const Interval steps = {rest_.after + 1, rest_.after + std::min(steps_at_once_, rest_.steps())};
+  rest_.after = steps.last;
+  Bytes own;
+  Bytes scratch;
+  for (TrainCursor& cursor : cursors_) cursor.copy(steps, own, scratch);
+  std::vector<Bytes> lists = context_.communicator.all_gather(Channel::main, std::move(own));
+  trains_.emplace(steps, context_.placement.sources());
+  for (Rank rank = 0; rank < lists.size(); ++rank) {
+    trains_->add(std::move(lists[rank]),
+                 [&](std::uint32_t nth) { return context_.placement.source_at(rank, nth); });
+  }
+  return &*trains_;
+}
+
+}  // namespace checkpoint
+}  // namespace spikemux

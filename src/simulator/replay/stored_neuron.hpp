@@ -1,0 +1,28 @@
+// What a neuron's whole checkpoint item says about learning.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "simulator/model/model.hpp"
+#include "spikemux/bytes.hpp"
+
+namespace spikemux::sim {
+
+/// Points into the item.
+struct StoredNeuron {
+  /// For a model with learning synapses. Throws FormatError.
+  StoredNeuron(const Model& model, SourceId neuron, ByteView item);
+
+  /// Throws FormatError unless the list is as long as `into`.
+  void copy_weights(std::span<double> into) const;
+
+  ByteView weights;
+  ByteView traces;   ///< Of the neuron as a source: see read_traces().
+  ByteView history;  ///< For SpikeHistory::load(). Empty if there are no weights.
+};
+
+/// Takes one neuron's traces from `in`. A neuron that has not fired has none.
+std::vector<std::pair<SynapseType, SourceTrace>> read_traces(const Model& model, ByteReader& in);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,157 @@
+// Weights that are replayed from the spikes have the bits that the simulation gave them.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "checkpoint/scratch.hpp"
+#include "engine/harness.hpp"
+#include "simulator/dynamics/synapses.hpp"
+#include "simulator/engine/weights.hpp"
+#include "simulator/numerics/vector_targets.hpp"
+#include "simulator/reference/reference.hpp"
+#include "support/local_network.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+/// Busy neurons often see a spike at the very step of their own, and parrots fire several times in a step.
+/// Rare ones stay silent beyond the horizon of 84 ms, and for several turns of a replay. No neuron is
+/// recorded.
+std::string learning_model(std::string_view weight) {
+  std::string text = R"(
+    [[synapse_type]]
+    name = "quick"
+    model = "stdp_pl_synapse_hom"
+    params = { lambda = 0.01, alpha = 0.9, tau_plus = 3.0, Kplus = 0.5 }
+    [[synapse_type]]
+    name = "depressing"
+    model = "tsodyks2_synapse"
+    [[synapse_type]]
+    name = "additive"
+    model = "stdp_pl_synapse_hom"
+    params = { lambda = 0.002, alpha = 3.0, mu = 0.0 }
+    [[population]]
+    name = "parrots"
+    size = 2
+    model = "parrot_neuron"
+    record = false
+    [[stimulus]]
+    model = "poisson_generator"
+    target = "parrots"
+    rate = 1500.0
+  )";
+  for (const auto& [name, size, rate] : {std::tuple("busy", 9, 500.0), std::tuple("rare", 23, 6.0)}) {
+    text += fmt::format(R"(
+      [[population]]
+      name = "{0}"
+      size = {1}
+      model = "iaf_psc_exp"
+      record = false
+      params = {{ t_ref = 0.3, tau_syn_ex = 0.3, tau_minus = {{ distribution = "uniform", min = 5.0, max = 30.0 }} }}
+      [[stimulus]]
+      model = "poisson_generator"
+      target = "{0}"
+      rate = {2:.1f}
+      weight = 20000.0
+    )",
+                        name, size, rate);
+  }
+  for (const char* source : {"parrots", "busy", "rare"}) {
+    for (const char* target : {"busy", "rare"}) {
+      for (const char* type : {"quick", "depressing", "additive"}) {
+        text += fmt::format(R"(
+          [[projection]]
+          source = "{}"
+          target = "{}"
+          rule = "fixed_indegree"
+          indegree = 3
+          synapse_type = "{}"
+          weight = {}
+          delay = {{ distribution = "uniform", min = 1.0, max = 7.0 }}
+        )",
+                            source, target, type, weight);
+      }
+    }
+  }
+  return text;
+}
+
+Digest reference_digest(Model model, Step last_step) {
+  model.last_step = last_step;
+  return run_reference(model, false, [](Step, auto, auto) {}).weights_digest.value();
+}
+
+class Replaying : public testing::Test {
+ protected:
+  /// Resumes the run in the folder, with a rollback at its first interval, so that weights are also replayed
+  /// over learned ones. Returns the steps that were replayed.
+  Step run_to(Step last_step, const Layout& layout, Step base_period = max_step) {
+    struct RollsBack final : RunObserver {
+      void on_interval(Interval /*interval*/) override {
+        if (communicator != nullptr && ++intervals == 5) communicator->end_epoch();
+      }
+      Communicator* communicator = nullptr;
+      int intervals = 0;
+    };
+    std::atomic<Digest> digest = 0;
+    std::atomic<Step> replayed = 0;
+    spikemux::test::run_ranks(spikemux::test::make_machines(layout.processes), [&](Transport& transport) {
+      const auto scheduler = make_system_scheduler();
+      const auto workers = make_thread_pool(layout.workers);
+      Communicator communicator(transport, *scheduler, {});
+      const EngineOptions options{.threads = layout.threads, .compression = layout.compression};
+      Engine engine(model, communicator, *workers, options);
+      RollsBack observer;
+      if (communicator.rank() == 0) observer.communicator = &communicator;
+      const CheckpointPolicy policy{CheckpointPolicy::When::periodic, 1000,
+                                    CheckpointPolicy::Replayable::replayed, base_period};
+      const RunOptions run_options{scratch.path(), options.placement(model, layout.processes),
+                                   model.interval_steps, last_step, policy};
+      replayed = run(engine, communicator, *disk, run_options, observer).replayed_steps;
+      digest += engine.weights_digest(last_step).value();
+      communicator.leave();
+    });
+    EXPECT_EQ(digest, reference_digest(model, last_step)) << layout << " to step " << last_step;
+    return replayed;
+  }
+
+  Digest exported_digest() const {
+    Digest sum = 0;
+    for (const SynapseType type : {1, 3}) {
+      read_weights(model, scratch.path(), type,
+                   [&](SourceId source, SourceId target, double weight, Step /*delay*/) {
+                     sum += weight_digest(source, target, weight);
+                   });
+    }
+    return sum;
+  }
+
+  Model model = model_from(learning_model("1.3"), 500);
+  spikemux::test::Scratch scratch;
+  std::unique_ptr<Disk> disk = make_system_disk();
+};
+
+TEST_F(Replaying, StartsFromTheFirstWeightsAtEveryVectorWidth) {
+  run_to(3003, {});
+  const Digest expected = reference_digest(model, 3003);
+  for (const std::string& target : available_vector_targets()) {
+    use_vector_target(target);
+    EXPECT_EQ(run_to(3003, {.threads = 2, .workers = 2}), 3003U) << target;
+    EXPECT_EQ(exported_digest(), expected) << target;
+  }
+  use_vector_target("");
+  EXPECT_EQ(run_to(3100, {.processes = 2}), 3003U);
+}
+
+TEST_F(Replaying, StartsFromABaseOnAnyLayoutOrFromDrawnWeightsIfThatIsLost) {
+  model = model_from(learning_model(R"({ distribution = "uniform", min = 0.0, max = 3.0 })"), 500);
+  run_to(3003, {.processes = 2}, 2000);
+  EXPECT_EQ(exported_digest(), reference_digest(model, 3003));
+  EXPECT_EQ(run_to(3500, {.processes = 2, .threads = 3, .workers = 2}), 1003U);
+  EXPECT_EQ(run_to(4001, {.processes = 3, .threads = 2, .compression = Compression::off}), 1500U);
+  std::filesystem::remove(spikemux::test::files_in(scratch.path() / "checkpoints/bases", ".state").at(0));
+  EXPECT_EQ(exported_digest(), reference_digest(model, 4001));
+  EXPECT_EQ(run_to(4100, {.processes = 3}), 4001U);
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test
