@@ -49,6 +49,10 @@ void run_process(const Workload& workload, const Setting& setting) {
              (forecast.table_bytes + forecast.setup_bytes) / megabyte);
   fmt::print("sources: {} plain, {} sparse, {} dense; core-ns to build a connection: {:.1f}\n",
              stats.plain_sources, stats.sparse_sources, stats.dense_sources, result.build_ns);
+  const auto ms = [](Duration time) { return std::chrono::duration<double, std::milli>(time).count(); };
+  fmt::print("build, ms: count {:.0f}, assign_slots {:.0f}, place {:.0f}, finish {:.0f}\n",
+             ms(result.build.count), ms(result.build.assign), ms(result.build.place),
+             ms(result.build.finish));
 }
 
 void compare_layouts(Worker workers, bool bound) {
@@ -90,7 +94,10 @@ int main(int argc, char** argv) {
   Workload workload;
   Setting setting{.with_floor = true};
   app.add_option("--workers", setting.workers, "Operating-system threads")->check(CLI::Range(1, 256));
-  app.add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
+  CLI::Option* bind =
+      app.add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
+  app.add_flag("--awake", setting.awake, "Keep the workers on their cores while the made-up processes run")
+      ->needs(bind);
 
   CLI::App* process = app.add_subcommand("process", "One process of a large run; by default, of 4M neurons");
   process->add_option("--sources", workload.sources);

@@ -11,6 +11,14 @@ enum class Host { visitor, masked_rows, dispatcher, split, canonical, own_order,
 
 inline bool is_sorted(Host host) { return host == Host::sorted || host == Host::by_deadline; }
 
+/// Wall time inside the library.
+struct BuildTimes {
+  Duration count{};
+  Duration assign{};
+  Duration place{};  ///< Or to index sorted arrays.
+  Duration finish{};
+};
+
 struct Measurement;
 
 struct Setting {
@@ -20,11 +28,14 @@ struct Setting {
   Host host = Host::visitor;
   bool with_floor = false;
   bool bound = false;
+  /// Between intervals the bound workers keep their cores, and so their caches, as they do in a real run.
+  bool awake = false;
   std::function<void(const Measurement&)> after_interval{};  ///< Gets that interval's times.
 };
 
 /// Times for each delivery are the median interval's, in nanoseconds of wall time x cores in use.
 struct Measurement {
+  BuildTimes build;
   Sharing sharing = Sharing::automatic;
   double deliveries = 0;   ///< In an interval.
   double frames_ns = 0;    ///< Encoding, relaying and decoding, on one core while the others wait.

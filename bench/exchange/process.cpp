@@ -1,6 +1,7 @@
 #include "process.hpp"
 
 #include <sched.h>
+#include <unistd.h>
 
 #include <numeric>
 #include <utility>
@@ -45,6 +46,10 @@ struct RowReader {
   volatile std::int64_t sink = 0;
 };
 
+int core_of(Worker worker, Worker workers, const std::vector<int>& cores) {
+  return cores[worker * cores.size() / workers];
+}
+
 /// One core each, if there are enough, as the simulator's launcher does.
 std::unique_ptr<Workers> make_bound_workers(Worker workers) {
   const std::vector<int> cores = allowed_cores();
@@ -52,7 +57,7 @@ std::unique_ptr<Workers> make_bound_workers(Worker workers) {
     if (workers > cores.size()) return;
     cpu_set_t own;
     CPU_ZERO(&own);
-    CPU_SET(cores[worker * cores.size() / workers], &own);
+    CPU_SET(core_of(worker, workers, cores), &own);
     sched_setaffinity(0, sizeof own, &own);
   });
 }
@@ -61,12 +66,22 @@ std::unique_ptr<Workers> make_bound_workers(Worker workers) {
 
 std::vector<int> allowed_cores() {
   cpu_set_t allowed;
-  sched_getaffinity(0, sizeof allowed, &allowed);
+  sched_getaffinity(getpid(), sizeof allowed, &allowed);
   std::vector<int> cores;
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &allowed)) cores.push_back(core);
   }
   return cores;
+}
+
+void avoid_cores_of(Worker workers) {
+  const std::vector<int> cores = allowed_cores();
+  if (workers >= cores.size()) return;
+  cpu_set_t free;
+  CPU_ZERO(&free);
+  for (const int core : cores) CPU_SET(core, &free);
+  for (Worker worker = 0; worker < workers; ++worker) CPU_CLR(core_of(worker, workers, cores), &free);
+  sched_setaffinity(0, sizeof free, &free);
 }
 
 ExchangeOptions options_for(const Workload& workload, const Setting& setting) {
@@ -161,23 +176,24 @@ void Process::deliver_waiting() {
   if (sorted_) workers_->run([&](Worker worker) { sorted_->deliver_waiting(worker, receiver_of(worker)); });
 }
 
-Duration Process::build() {
+BuildTimes Process::build() {
   workers_->run([&](Worker worker) { rings_[worker] = LargeArray<std::int64_t>(ring_steps * ring_width_); });
-  if (is_sorted(setting_.host)) return build_sorted();
+  if (is_sorted(setting_.host)) return {.place = build_sorted()};
   const auto time_of = [](const auto& work) {
     const TimePoint start = Clock::now();
     work();
     return Clock::now() - start;
   };
-  Duration time = for_each_batch(
+  BuildTimes times;
+  times.count = for_each_batch(
       [&](const Batch& batch, auto) { exchange_.count(batch.thread, batch.type, batch.sources); });
-  time += time_of([&] { exchange_.assign_slots(); });
+  times.assign = time_of([&] { exchange_.assign_slots(); });
   allocate();
-  time += for_each_batch([&](const Batch& batch, auto slots) { place(batch, slots); },
-                         [&](const Batch& batch, auto slots) { store(batch, slots); });
-  time += time_of([&] { exchange_.finish(); });
+  times.place = for_each_batch([&](const Batch& batch, auto slots) { place(batch, slots); },
+                               [&](const Batch& batch, auto slots) { store(batch, slots); });
+  times.finish = time_of([&] { exchange_.finish(); });
   if (setting_.host == Host::masked_rows) masked_rows_.emplace(exchange_, synapses_);
-  return time;
+  return times;
 }
 
 void Process::allocate() {

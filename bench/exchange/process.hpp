@@ -11,6 +11,8 @@
 namespace spikemux::bench {
 
 std::vector<int> allowed_cores();
+/// Moves this thread to the cores that bound workers leave free, if there are any.
+void avoid_cores_of(Worker workers);
 ExchangeOptions options_for(const Workload& workload, const Setting& setting);
 
 class Process {
@@ -18,8 +20,7 @@ class Process {
   Process(const Workload& workload, const Setting& setting, Communicator& communicator);
 
   Exchange& exchange() { return exchange_; }
-  /// Returns the wall time spent inside the library.
-  Duration build();
+  BuildTimes build();
   /// `spikes` are those of all ranks. Only masked rows use them.
   void deliver(std::span<const Spike> spikes);
   void read_only();
