@@ -32,10 +32,12 @@ TEST(LongTables, SlotsPass2To32) {
   const auto found_by_spike = [&](SynapseType type, SourceId source) {
     const Spike spike{1, source};
     Batcher batcher(2);
-    index.dense.find({&spike, 1}, {type, type + 1}, table, batcher);
-    index.sparse.find({&spike, 1}, {type, type + 1}, batcher);
+    index.dense.find({&spike, 1}, table, batcher);
+    index.sparse.find({&spike, 1}, batcher);
     batcher.sort_by_type();
-    const Row row = batcher.next().rows[0];
+    detail::RowBatch batch = batcher.next();
+    if (batch.type != type) batch = batcher.next();
+    const Row row = batch.rows[0];
     return std::tuple(row.first, row.count, row.id);
   };
 

@@ -69,13 +69,6 @@ Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape) {
   return shape.workers > 1 && by_source < by_target ? Sharing::by_source : Sharing::by_target;
 }
 
-std::size_t type_claims_for(Worker workers, double rows_per_source) {
-  constexpr double fewest_rows_per_lookup = 4;
-  constexpr double most_claims_per_worker = 2;
-  return workers * static_cast<std::size_t>(
-                       std::min(rows_per_source / fewest_rows_per_lookup / workers, most_claims_per_worker));
-}
-
 bool counts_per_process(const ExchangeOptions& options, Worker workers) {
   if (options.compression == Compression::off) return false;
   if (options.sharing != Sharing::automatic) return options.sharing == Sharing::by_source;

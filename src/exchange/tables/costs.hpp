@@ -35,10 +35,6 @@ Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const F
 
 Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape);
 
-/// Into how many ranges workers that share by source should divide the types, if their rows lie in dense
-/// blocks. 0 if they should divide the spikes instead.
-std::size_t type_claims_for(Worker workers, double rows_per_source);
-
 /// Whether to count straight into one table for the process, which settles on Sharing::by_source.
 bool counts_per_process(const ExchangeOptions& options, Worker workers);
 

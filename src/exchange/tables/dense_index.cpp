@@ -27,16 +27,14 @@ DenseIndex::DenseIndex(const RowTable& table) {
     const Section& section = table.sections()[index];
     std::uint32_t row = section.first_row;
     for (const std::uint32_t block : table.dense_block_numbers(section)) {
-      dense_blocks_[--blocks_[block]] = {row, static_cast<std::uint16_t>(index),
-                                         static_cast<std::uint16_t>(section.type)};
+      dense_blocks_[--blocks_[block]] = {row, static_cast<std::uint32_t>(index)};
       row += dense_block_rows;
     }
   }
 }
 
 // Each level is fetched for all spikes before any of them goes on to the next.
-void DenseIndex::find(std::span<const Spike> spikes, TypeRange types, const RowTable& table,
-                      Batcher& batcher) const {
+void DenseIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
   if (dense_blocks_.empty()) return;
   const auto block_of = [blocks = blocks_.data(), last = blocks_.size() - 2](Spike spike) {
     return blocks + std::min<std::size_t>(spike.source / dense_block_rows, last);
@@ -48,23 +46,13 @@ void DenseIndex::find(std::span<const Spike> spikes, TypeRange types, const RowT
   std::size_t found = 0;
   for (const Spike spike : spikes) {
     const std::uint32_t* block = block_of(spike);
-    const std::span all(dense_blocks + block[0], dense_blocks + block[1]);
-    for (const DenseBlock dense_block : types.is_all() ? all : narrow(all, types)) {
+    for (const DenseBlock dense_block : std::span(dense_blocks + block[0], dense_blocks + block[1])) {
       hits[found++] = {dense_block.first_row + spike.source % dense_block_rows, dense_block.section,
                        spike.step, spike.source};
       if (found == hits.size()) add({hits.data(), std::exchange(found, 0)}, table, batcher);
     }
   }
   add({hits.data(), found}, table, batcher);
-}
-
-std::span<const DenseIndex::DenseBlock> DenseIndex::narrow(std::span<const DenseBlock> dense_blocks,
-                                                           TypeRange types) {
-  const auto position_of = [&](SynapseType type) {
-    return std::partition_point(dense_blocks.begin(), dense_blocks.end(),
-                                [&](DenseBlock dense_block) { return dense_block.type < type; });
-  };
-  return {position_of(types.first), position_of(types.end)};
 }
 
 void DenseIndex::add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher) {

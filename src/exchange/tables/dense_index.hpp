@@ -15,7 +15,7 @@ class DenseIndex {
   explicit DenseIndex(const RowTable& table);
 
   /// Adds the rows that a few hundred spikes reach, in the spikes' order.
-  void find(std::span<const Spike> spikes, TypeRange types, const RowTable& table, Batcher& batcher) const;
+  void find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const;
   std::size_t bytes() const {
     return blocks_.size() * sizeof(std::uint32_t) + dense_blocks_.size() * sizeof(DenseBlock);
   }
@@ -23,8 +23,7 @@ class DenseIndex {
  private:
   struct DenseBlock {
     std::uint32_t first_row;
-    std::uint16_t section;
-    std::uint16_t type;
+    std::uint32_t section;
   };
 
   /// A spike has reached a row, which may still turn out to be empty.
@@ -35,7 +34,6 @@ class DenseIndex {
     SourceId source;
   };
 
-  static std::span<const DenseBlock> narrow(std::span<const DenseBlock> dense_blocks, TypeRange types);
   static void add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher);
 
   // The blocks numbered b are dense_blocks_[blocks_[b]] up to dense_blocks_[blocks_[b + 1]], by type.

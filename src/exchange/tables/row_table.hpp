@@ -43,14 +43,6 @@ struct Section {
   std::uint32_t rows() const { return unpacked() + packed; }
 };
 
-struct TypeRange {
-  SynapseType first = 0;
-  SynapseType end = max_synapse_types;
-
-  bool contains(SynapseType type) const { return type - first < end - first; }
-  bool is_all() const { return first == 0 && end == max_synapse_types; }
-};
-
 struct CountedType {
   SynapseType type = 0;
   const Tally* tally = nullptr;

@@ -93,7 +93,7 @@ bool SparseIndex::fill(const RowTable& table, std::uint64_t first_source, std::u
   return has_bits;
 }
 
-void SparseIndex::find(std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const {
+void SparseIndex::find(std::span<const Spike> spikes, Batcher& batcher) const {
   if (records_.size() == 0) return;
   std::array<Match, most_spikes> room;
   const std::span<const Match> matches =
@@ -111,7 +111,6 @@ void SparseIndex::find(std::span<const Spike> spikes, TypeRange types, Batcher& 
   for (const Match& match : matches) {
     for (std::size_t at = match.first; at < match.end; ++at) {
       const RowRecord record = format.read(records + at * format.bytes());
-      if (!types.contains(record.type)) continue;
       out.add(record.type, {record.first, record.count, record.id, match.source}, match.step);
     }
   }

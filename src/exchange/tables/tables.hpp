@@ -56,7 +56,7 @@ struct Tables {
   void count_sorted(SynapseType types);
   /// Adds the worker's rows of at most SparseIndex::most_spikes spikes. Only for tables that are not per
   /// thread.
-  void find(Worker worker, std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const;
+  void find(Worker worker, std::span<const Spike> spikes, Batcher& batcher) const;
   /// The mean, with its share of the index. Only for tables that are not per thread.
   double packed_row_bytes(std::size_t table) const;
   /// The sources that have a row. Only for tables that are not per thread.

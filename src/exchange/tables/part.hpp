@@ -1,0 +1,57 @@
+// Blocks of spikes that were admitted together, and the two ways for workers to go through them.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <vector>
+
+#include "exchange/group/buffers.hpp"
+#include "exchange/routing/spike_router.hpp"
+#include "exchange/tables/tables.hpp"
+
+namespace spikemux::tables {
+
+/// What one thread needs to read parts.
+struct alignas(64) PartReader {
+  /// Replaces `spikes` by those of the router's blocks from `first` up to `end`.
+  void unpack(const SpikeRouter& router, std::size_t first, std::size_t end, std::vector<Spike>& spikes) {
+    spikes.clear();
+    for (std::size_t block = first; block < end; ++block) router.unpack(block, spikes);
+    entries += spikes.size();
+    group::shrink_after_burst(spikes);
+  }
+
+  std::size_t part = 0;
+  std::size_t slice = 0;  ///< How many it has taken of that part.
+  std::span<const Spike> unread;
+  std::vector<Spike> scratch;
+  std::vector<std::size_t> bucket_starts;
+  std::uint64_t entries = 0;  ///< That it unpacked itself.
+  /// The cache lines that led to the last interval's first spikes, and some with those.
+  std::array<const void*, 7> first_lines{};
+};
+
+class Part {
+ public:
+  struct Blocks {
+    Interval interval;
+    std::size_t first = 0;
+    std::span<const std::size_t> counts;  ///< Of each one's spikes, unwanted ones too. Valid during divide().
+    std::size_t spikes = 0;               ///< Their sum.
+  };
+
+  virtual ~Part() = default;
+  /// Before any worker sees the part.
+  virtual void divide(const Blocks& blocks, PartReader& admitter) = 0;
+  /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
+  virtual bool next_slice(PartReader& reader) = 0;
+  virtual std::size_t bytes() const = 0;
+};
+
+/// For tables that each worker has for itself: every worker reads all spikes.
+std::unique_ptr<Part> make_part_by_target(const Tables& tables, const SpikeRouter& router,
+                                          std::uint64_t sources);
+/// For one table that several workers share: each spike is read by whichever worker is free.
+std::unique_ptr<Part> make_part_by_source(const Tables& tables, const SpikeRouter& router);
+
+}  // namespace spikemux::tables
