@@ -52,25 +52,25 @@ class Host {
 
   InputSums copy_synapses(Network& network) {
     const InputGeometry& geometry = network.geometry();
-    if (geometry.neurons >> 16 != 0 || geometry.max_delay >> 16 != 0)
+    if (network.share().size() >> 16 != 0 || geometry.max_delay >> 16 != 0)
       throw InputError("too many neurons or too long a delay for the host's synapses");
     WeightBounds bounds{.small = infinity,
-                        .indegree = static_cast<double>(network.synapses()) / geometry.neurons};
+                        .indegree = static_cast<double>(network.synapses()) / network.share().size()};
     DeliveryBatch batch;
     for (SynapseType type = 0; type < network.stores().size(); ++type) {
       LargeArray<Synapse>& synapses = synapses_.emplace_back(network.exchange().slot_count(type));
       network.exchange().for_each_row(0, type, [&](const Row& row) {
-        batch.unpack(network.stores()[type], std::array{RowSpike{row}});
+        network.unpack(0, type, std::array{RowSpike{row}}, batch);
         for (std::uint32_t i = 0; i < row.count; ++i) {
           const float weight = batch.weights[i];
-          synapses[row.first + i] = {weight, static_cast<std::uint16_t>(geometry.index(batch.addresses[i])),
-                                     static_cast<std::uint16_t>(geometry.delay(batch.addresses[i]))};
+          synapses[row.first + i] = {weight, static_cast<std::uint16_t>(batch.positions[i]),
+                                     static_cast<std::uint16_t>(batch.delays[i])};
           if (weight != 0) bounds.small = std::min<double>(bounds.small, std::abs(weight));
           bounds.large = std::max<double>(bounds.large, std::abs(weight));
         }
       });
     }
-    return {geometry.neurons, geometry.max_delay, bounds};
+    return {network.share().size(), geometry.max_delay, bounds};
   }
 
   std::vector<LargeArray<Synapse>> synapses_;  // by type

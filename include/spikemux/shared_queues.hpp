@@ -37,6 +37,8 @@ class QueueChunks {
   std::vector<std::uint32_t> take_long_queues(Worker worker) {
     return std::exchange(workers_[worker].long_queues, {});
   }
+  /// While nobody appends to it.
+  bool is_empty(std::uint32_t queue) const;
   /// What drain_full() would find.
   std::size_t full_bytes(std::uint32_t queue) const;
   /// Call it on each worker once an interval, before that drains: it lets others have the chunks that this

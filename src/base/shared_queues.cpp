@@ -77,6 +77,11 @@ std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
   return chunk;
 }
 
+bool QueueChunks::is_empty(std::uint32_t queue) const {
+  return std::ranges::none_of(workers_,
+                              [&](const PerWorker& writer) { return writer.lanes[queue].end != nullptr; });
+}
+
 std::size_t QueueChunks::full_bytes(std::uint32_t queue) const {
   std::size_t chunks = 0;
   // C++20 has no atomic_ref to a constant.

@@ -1,4 +1,4 @@
-// The ways to deliver: packed records, 32-bit sums, rows read by deadline, and spikes as pending input.
+// The ways to deliver: packed records, rings, queues, late rows, and spikes as pending input.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -46,27 +46,29 @@ std::string balanced_network(std::string_view excitatory_weight = drawn_weight) 
          projection("n", 20, R"({ distribution = "normal", mean = -60.0, std = 6.0, max = 0.0 })");
 }
 
-Layout layout_with(DeliveryLimits limits, Rank processes = 2) {
-  limits.fewest_synapses_per_neuron = 0;
-  return {
-      .processes = processes, .threads = 2, .workers = 1, .delivery = limits, .saves_at = 195, .apart = true};
+Layout layout_with(Sharing sharing, DeliveryLimits limits) {
+  return {.processes = 2,
+          .threads = 6,
+          .workers = 3,
+          .sharing = sharing,
+          .delivery = limits,
+          .saves_at = 195,
+          .apart = true};
 }
 
-/// Each leaves rows for later in another way.
-const std::vector<Layout> deadline_layouts = {
-    layout_with({}),                        // the rest in one piece
-    layout_with({.cached_ring_bytes = 0}),  // the same, in a ring that holds just that
-    layout_with({.cached_ring_bytes = 0, .long_piece = 0, .shortest_piece = 0}),    // many pieces
-    layout_with({.cached_ring_bytes = 0, .long_piece = 0, .shortest_piece = 1e9}),  // the rest queued
-    layout_with({.cached_ring_bytes = 0, .largest_ring_bytes = 0}),                 // all queued
-    layout_with({.cached_ring_bytes = 90 << 10, .long_piece = 0}, 1),               // no wait to fill
-    layout_with({.cached_ring_bytes = 0, .later_rows = 5})};                        // too many to keep
+const std::vector<Layout> ways = {
+    layout_with(Sharing::by_target, {}),                                          // direct
+    layout_with(Sharing::by_target, {.synapses_to_split = 0}),                    // the same with late rows
+    layout_with(Sharing::by_target, {.ring_bytes = 0}),                           // queues of a worker's own
+    layout_with(Sharing::by_source, {}),                                          // one tile for each worker
+    layout_with(Sharing::by_source, {.block_bytes = 0, .synapses_to_split = 0}),  // tiles of 8, and late rows
+    layout_with(Sharing::by_source, {.synapses_to_split = 0, .late_rows = 5})};   // too many to keep
 
 void expect_reference_in_every_way(const Model& model) {
   for (const bool audit : {false, true}) {
     const Outcome expected = reference_outcome(model, audit);
     ASSERT_GT(expected.record.size(), 300);
-    for (const Layout& layout : deadline_layouts) {
+    for (const Layout& layout : ways) {
       EXPECT_EQ(Trial(model, audit).run_to(310, layout).run_to(model.last_step, layout, 100).outcome,
                 expected)
           << layout;
@@ -74,23 +76,23 @@ void expect_reference_in_every_way(const Model& model) {
   }
 }
 
-TEST(Deadlines, ChangeNoSpikeThroughSavesAndRollbacks) {
+TEST(Ways, ChangeNoSpikeThroughSavesAndRollbacks) {
   expect_reference_in_every_way(model_from(balanced_network(), 60));
 }
 
-TEST(Deadlines, ChangeNoSpikeWithWeightsThatNeedDoubles) {
+TEST(Ways, ChangeNoSpikeWithWeightsThatNeedDoubles) {
   expect_reference_in_every_way(
       model_from(balanced_network(R"({ distribution = "lognormal", mean = 2.0, std = 1.0 })"), 60));
 }
 
-TEST(Deadlines, ChangeNoSpikeBesideSynapsesWithState) {
+TEST(Ways, ChangeNoSpikeBesideSynapsesWithState) {
   const std::string learning = "[[synapse_type]]\nname = \"stdp\"\nmodel = \"stdp_pl_synapse_hom\"\n";
   expect_reference_in_every_way(
       model_from(learning + balanced_network() + projection("n", 20, drawn_weight, drawn_delay, "stdp"), 60));
 }
 
-// Volleys of 400 equal weights make every 32-bit sum carry many times, in both signs.
-TEST(SumRing, KeepsCarries) {
+// Volleys of 400 make the queues so long that their writers add them up, side by side.
+TEST(Ways, ChangeNoSpikeInABurst) {
   const std::string volleys = R"(
     [[population]]
     name = "choir"
@@ -150,7 +152,7 @@ TEST(SpikesInFlight, StandForThePendingSumsOfAStaticModel) {
   EXPECT_LT(bytes, 300 * 48);
 }
 
-TEST(Deadlines, KeepAFullBurstWithLongDelaysInBoundedMemory) {
+TEST(Ways, KeepAFullBurstWithLongDelaysInBoundedMemory) {
   const auto peak_bytes = [](int repeats) {
     std::string times = "1.0";
     while (--repeats > 0) times += ", 1.0";
@@ -162,7 +164,8 @@ TEST(Deadlines, KeepAFullBurstWithLongDelaysInBoundedMemory) {
             projection("choir", 100, "0.01", R"({ distribution = "uniform", min = 1.5, max = 20.0 })"),
         25);
     Trial trial(model, false);
-    trial.run_to(model.last_step, layout_with({.cached_ring_bytes = 0, .later_rows = 1000}));
+    trial.run_to(model.last_step,
+                 layout_with(Sharing::by_source, {.synapses_to_split = 0, .late_rows = 1000}));
     EXPECT_EQ(trial.outcome, reference_outcome(model, false));
     return static_cast<double>(trial.stats[0].neuron_bytes);
   };

@@ -33,15 +33,14 @@ void rejoin(Communicator& communicator) {
 }  // namespace
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout) {
-  return out
-         << fmt::format("{}x{} on {} workers, compression {}, sharing {}", layout.processes, layout.threads,
-                        layout.workers, static_cast<int>(layout.compression),
-                        static_cast<int>(layout.sharing))
-         << fmt::format(
-                ", rings of {} to {} bytes, rows of {}, pieces of {}, {} for later, saves at {}, apart {}",
-                layout.delivery.cached_ring_bytes, layout.delivery.largest_ring_bytes,
-                layout.delivery.shortest_cut_row, layout.delivery.shortest_piece, layout.delivery.later_rows,
-                layout.saves_at, layout.apart);
+  return out << fmt::format("{}x{} on {} workers, compression {}, sharing {}", layout.processes,
+                            layout.threads, layout.workers, static_cast<int>(layout.compression),
+                            static_cast<int>(layout.sharing))
+             << fmt::format(
+                    ", rings of {} bytes, blocks of {}, split from {}, {} late rows, saves at {}, apart {}",
+                    layout.delivery.ring_bytes, layout.delivery.block_bytes,
+                    layout.delivery.synapses_to_split, layout.delivery.late_rows, layout.saves_at,
+                    layout.apart);
 }
 
 std::ostream& operator<<(std::ostream& out, const Outcome& outcome) {

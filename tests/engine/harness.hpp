@@ -17,7 +17,7 @@ struct Layout {
   Sharing sharing = Sharing::automatic;
   DeliveryLimits delivery = {};
   Step saves_at = 0;   ///< It saves after this step, and goes on.
-  bool apart = false;  ///< Each process is on a machine of its own, so rows are read by deadline.
+  bool apart = false;  ///< Each process is on a machine of its own, so late rows wait.
 };
 
 std::ostream& operator<<(std::ostream& out, const Layout& layout);

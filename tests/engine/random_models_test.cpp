@@ -25,18 +25,16 @@ class Generator {
 
   Layout layout() {
     const auto threads = one_of<Thread>({1, 2, 3, 5, 8, 48});
-    return {static_cast<Rank>(between(1, 5)),
+    const auto workers = std::min(threads, one_of<Worker>({1, 2, 3, 4, 7, 24, 48}));
+    return {static_cast<Rank>(between(1, workers > 8 ? 2 : 5)),
             threads,
-            std::min<Worker>(threads, between(1, 4)),
+            workers,
             one_of({Compression::automatic, Compression::on, Compression::off}),
             one_of({Sharing::automatic, Sharing::by_target, Sharing::by_source}),
-            {.cached_ring_bytes = one_of<std::size_t>({0, 16 << 10, 2 << 20}),
-             .largest_ring_bytes = one_of<std::size_t>({0, 16 << 20, 16 << 20}),
-             .fewest_synapses_per_neuron = 0,
-             .long_piece = one_of({0.0, 48.0}),
-             .shortest_cut_row = one_of({0.0, 0.0, 12.0}),
-             .shortest_piece = one_of({0.0, 1.0, 1e9}),
-             .later_rows = one_of<std::size_t>({8, 1 << 16})},
+            {.ring_bytes = one_of<std::size_t>({0, 16 << 10, 16 << 20}),
+             .block_bytes = one_of<std::size_t>({0, 16 << 10, 512 << 10}),
+             .synapses_to_split = one_of({0.0, 0.0, 1e7}),
+             .late_rows = one_of<std::size_t>({8, 1 << 16})},
             static_cast<Step>(between(0, 600)),
             between(0, 2) > 0};
   }

@@ -56,8 +56,17 @@ class InputGrid {
   /// The same for many, each into its cell of `sums`. It overwrites the weights.
   void add(std::span<double> weights, const std::uint32_t* cells, double* sums, std::size_t stride) const;
 
-  /// False if the sums are what the neurons get as they stand.
-  bool needs_adding_up() const { return planes() > 1 || !exact_targets_.empty(); }
+  /// An effective weight of at least this size has all its digits in the first plane.
+  float smallest_coarse_weight() const { return static_cast<float>(sums_.quanta().front() * 0x1p23); }
+  bool has_fine_digits(float weight) const {
+    const double quanta = weight / sums_.quanta().front();
+    return quanta != std::trunc(quanta);
+  }
+
+  /// Whether all sums need add_up(). If not, it is enough to add up the single sums that have digits in a
+  /// further plane.
+  bool adds_up_all() const { return has_any_doubles_ || !exact_targets_.empty(); }
+  void add_up(double* sum, std::size_t stride) const { sums_.add_up(sum, 1, stride); }
   /// Turns one step's sums for some ascending neurons into what those get, in the first plane, and zeroes the
   /// other planes. A sum that is not exact ends up past the limit.
   void add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory,

@@ -12,10 +12,10 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Words = hn::CappedTag<std::uint32_t, 16>;
 using WordVector = hn::Vec<Words>;
 constexpr Words words;
-constexpr hn::RebindToFloat<Words> floats;
+using Floats = hn::RebindToFloat<Words>;
+constexpr Floats floats;
 constexpr hn::RebindToSigned<Words> ints;
 constexpr std::size_t most_lanes = 16;
-using FewWords = hn::CappedTag<std::uint32_t, DeliveryBatch::group>;
 
 /// The shuffles that load the first and the last four bytes of as many records as a vector has lanes.
 struct RecordLoader {
@@ -68,173 +68,162 @@ constexpr RecordLoader loaders[] = {RecordLoader(0), RecordLoader(1), RecordLoad
                                     RecordLoader(3), RecordLoader(4), RecordLoader(5),
                                     RecordLoader(6), RecordLoader(7), RecordLoader(8)};
 
-/// Copies records to the end of a batch, with the weights' codes in `cells`. Its members are copies, which
-/// the stores cannot alias.
-struct Unpacker {
-  Unpacker(const SynapseStore& store, DeliveryBatch& batch)
-      : loader(loaders[store.record_bytes()]),
-        records(store.record(0)),
-        address_mask(store.format().address_mask()),
-        address_offset(store.format().address_offset),
-        addresses(batch.addresses.data()),
-        codes(batch.cells.data()),
-        sent(batch.sent.data()) {}
-
-  /// A vector of a row's synapses from the i-th on. Returns their addresses.
-  template <class D>
-  HWY_INLINE hn::Vec<D> copy(D d, Slot first, Step step, std::size_t i) const {
-    hn::Vec<D> front;
-    hn::Vec<D> back;
-    loader.load(d, records + (first + i) * loader.record_bytes, front, back);
-    const auto address = hn::Add(hn::And(front, hn::Set(d, address_mask)), hn::Set(d, address_offset));
-    hn::StoreU(address, d, addresses + size + i);
-    hn::StoreU(back, d, codes + size + i);
-    hn::StoreU(hn::Set(d, step), d, sent + size + i);
-    return address;
-  }
-
-  /// The same for records that are nothing but a two-byte address, which need no shuffles.
-  template <class D>
-  HWY_INLINE void copy_bare(D d, Slot first, Step step, std::size_t i) const {
-    const auto* bare = reinterpret_cast<const std::uint16_t*>(records) + first + i;
-    const auto address = hn::PromoteTo(d, hn::LoadU(hn::Rebind<std::uint16_t, D>(), bare));
-    hn::StoreU(hn::Add(address, hn::Set(d, address_offset)), d, addresses + size + i);
-    hn::StoreU(hn::Set(d, step), d, sent + size + i);
-  }
-
-  RecordLoader loader;
-  const std::byte* records;
-  std::uint32_t address_mask;
-  std::uint32_t address_offset;
-  std::uint32_t* addresses;
-  std::uint32_t* codes;
-  Step* sent;
-  std::size_t size = 0;
-};
-
-/// The inverse of RecordFormat::encode.
-void decode_weights(const RecordFormat& format, DeliveryBatch& batch) {
-  const std::uint32_t* codes = batch.cells.data();
-  float* weights = batch.weights.data();
-  const std::size_t size = batch.size;
-  const int shift = static_cast<int>(32 - format.weight_bits);
-  const auto decode_all = [&](auto decode) HWY_ATTR {
-    for (std::size_t i = 0; i < size; i += hn::Lanes(words))
-      hn::StoreU(decode(hn::LoadU(words, codes + i)), floats, weights + i);
+/// Calls take(at, positions, delays, sent, weights) with vectors of the rows' synapses. `at` counts them, and
+/// the lanes past a row's end are to be overwritten. All that it reads are copies, which no store can alias.
+template <class Take>
+HWY_INLINE void for_each_vector(const SynapseStore& store, std::span<const RowSpike> rows,
+                                std::uint32_t first_target, Take take) {
+  const RecordFormat& format = store.format();
+  const RecordLoader loader = loaders[format.bytes];
+  const std::byte* records = store.record(0);
+  const int target_bits = static_cast<int>(format.target_bits);
+  const WordVector target_mask = hn::Set(words, (1U << target_bits) - 1);
+  const WordVector delay_mask = hn::Set(words, (1U << format.delay_bits) - 1);
+  const WordVector min_delay = hn::Set(words, format.min_delay);
+  const auto for_each = [&](auto load, auto decode) HWY_ATTR {
+    std::size_t at = 0;
+    for (const RowSpike row : rows) {
+      const WordVector sent = hn::Set(words, row.step);
+      const std::byte* first = records + row.first * loader.record_bytes;
+      for (std::size_t i = 0; i < row.count; i += hn::Lanes(words)) {
+        WordVector address;
+        WordVector code;
+        load(first + i * loader.record_bytes, address, code);
+        take(at + i, hn::And(address, target_mask) + hn::Set(words, first_target),
+             hn::And(hn::ShiftRightSame(address, target_bits), delay_mask) + min_delay, sent, decode(code));
+      }
+      at += row.count;
+    }
   };
+  const auto load_any = [&](const std::byte* at, WordVector& address, WordVector& code)
+                            HWY_ATTR { loader.load(words, at, address, code); };
+  const auto load_two_bytes = [](const std::byte* at, WordVector& address, WordVector& code) HWY_ATTR {
+    const hn::Rebind<std::uint16_t, Words> halves;
+    code = address = hn::PromoteTo(words, hn::LoadU(halves, reinterpret_cast<const std::uint16_t*>(at)));
+  };
+
+  // The inverse of RecordFormat::encode.
+  const int shift = static_cast<int>(32 - format.weight_bits);
   const float* palette = format.palette.data();
-  if (format.palette.size() == 1) {
-    decode_all([weight = palette[0]](WordVector) HWY_ATTR { return hn::Set(floats, weight); });
-  } else if (format.palette.size() > hn::Lanes(words)) {
-    decode_all([=](WordVector code) HWY_ATTR {
+  if (format.weight_bits == 0) {
+    const auto same = [weight = format.palette.empty() ? 0 : palette[0]](WordVector)
+                          HWY_ATTR { return hn::Set(floats, weight); };
+    return format.bytes == 2 ? for_each(load_two_bytes, same) : for_each(load_any, same);
+  }
+  if (format.palette.size() > hn::Lanes(words)) {
+    return for_each(load_any, [=](WordVector code) HWY_ATTR {
       return hn::GatherIndex(floats, palette, hn::BitCast(ints, hn::ShiftRightSame(code, shift)));
     });
-  } else if (!format.palette.empty()) {
+  }
+  if (!format.palette.empty()) {
     float table[most_lanes] = {};
     std::ranges::copy(format.palette, table);
-    decode_all([&](WordVector code) HWY_ATTR {
+    return for_each(load_any, [&](WordVector code) HWY_ATTR {
       const auto positions = hn::BitCast(ints, hn::ShiftRightSame(code, shift));
       return hn::TableLookupLanes(hn::LoadU(floats, table), hn::IndicesFromVec(floats, positions));
     });
-  } else if (format.weight_bits > 0) {
-    decode_all(
-        [shift, offset = format.magnitude_offset, whole = format.smallest_whole](WordVector code) HWY_ATTR {
-          const WordVector sign = hn::And(code, hn::Set(words, 1U << 31));
-          const WordVector magnitude = hn::ShiftRightSame(hn::Xor(code, sign), shift);
-          const auto stored = hn::BitCast(floats, hn::Add(magnitude, hn::Set(words, offset)));
-          const auto unstored = hn::Min(stored, hn::Sub(hn::Add(stored, stored), hn::Set(floats, whole)));
-          return hn::Or(unstored, hn::BitCast(floats, sign));
-        });
   }
+  for_each(load_any,
+           [shift, sign_mask = format.sign_mask, offset = format.magnitude_offset,
+            common_sign = format.common_sign, whole = format.smallest_whole](WordVector code) HWY_ATTR {
+             const WordVector sign = hn::And(code, hn::Set(words, sign_mask));
+             const WordVector magnitude = hn::ShiftRightSame(hn::Xor(code, sign), shift);
+             const auto stored = hn::BitCast(floats, magnitude + hn::Set(words, offset));
+             const auto unstored = hn::Min(stored, (stored + stored) - hn::Set(floats, whole));
+             return hn::Or(unstored, hn::BitCast(floats, hn::Or(sign, hn::Set(words, common_sign))));
+           });
 }
 
-void unpack_whole_rows(const SynapseStore& store, std::span<const RowSpike> rows, DeliveryBatch& batch) {
-  Unpacker unpacker(store, batch);
-  const RecordFormat& format = store.format();
-  const bool bare = format.weight_bits == 0 && format.bytes == 2;
-  const auto copy_all = [&](auto d) HWY_ATTR {
-    for (const RowSpike row : rows) {
-      if (bare) {
-        for (std::size_t i = 0; i < row.count; i += hn::Lanes(d))
-          unpacker.copy_bare(d, row.first, row.step, i);
-      } else {
-        for (std::size_t i = 0; i < row.count; i += hn::Lanes(d)) unpacker.copy(d, row.first, row.step, i);
-      }
-      unpacker.size += row.count;
-    }
-  };
-  // Wide vectors would read lines beyond a short row, which nobody has prefetched.
-  if (batch.size >= DeliveryBatch::long_row * rows.size()) {
-    copy_all(words);
-  } else {
-    copy_all(FewWords());
-  }
-  decode_weights(format, batch);
+void unpack_rows(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target,
+                 DeliveryBatch& batch) {
+  for_each_vector(store, rows, first_target,
+                  [positions = batch.positions.data(), delays = batch.delays.data(),
+                   steps = batch.sent.data(), weights = batch.weights.data()](
+                      std::size_t at, WordVector position, WordVector delay, WordVector sent, auto weight)
+                      HWY_ATTR {
+                        hn::StoreU(position, words, positions + at);
+                        hn::StoreU(delay, words, delays + at);
+                        hn::StoreU(sent, words, steps + at);
+                        hn::StoreU(weight, floats, weights + at);
+                      });
 }
 
-void unpack_row_pieces(const SynapseStore& store, std::span<const RowSpike> rows,
-                       const InputGeometry& geometry, Step through, std::uint32_t* counts,
-                       DeliveryBatch& batch) {
-  const FewWords d;
-  const hn::RebindToSigned<FewWords> signed_d;
-  const Step min_delay = geometry.min_delay;
-  const Step delays = geometry.max_delay - min_delay + 1;
-  const unsigned index_bits = geometry.index_bits;
-  Unpacker unpacker(store, batch);
-  for (const RowSpike row : rows) {
-    // The piece has the addresses up to this one. No synapse with the shortest delay is ever left for later.
-    const std::uint32_t last = (std::min(through - row.step - min_delay + 1, delays) << index_bits) - 1;
-    const std::size_t likely = *counts;
-    auto unread = hn::Sub(hn::Set(signed_d, static_cast<std::int32_t>(row.count - 1)), hn::Iota(signed_d, 0));
-    std::size_t count = 0;
-    std::size_t i = 0;
-    // The estimate ends the loop, so a wrong guess of that branch is known before the records have come.
-    do {
-      const auto address = hn::BitCast(signed_d, unpacker.copy(d, row.first, row.step, i));
-      const auto spare = hn::Sub(hn::Set(signed_d, static_cast<std::int32_t>(last)), address);
-      count += hn::CountTrue(signed_d, hn::Gt(hn::Or(spare, unread), hn::Set(signed_d, -1)));
-      unread = hn::Sub(unread, hn::Set(signed_d, static_cast<std::int32_t>(hn::Lanes(d))));
-      i += hn::Lanes(d);
-    } while (i < likely || ((count == i) & (i < row.count)));
-    *counts++ = static_cast<std::uint32_t>(count);
-    unpacker.size += count;
+/// InputGeometry::queue_of and row_of, for vectors.
+class Locator {
+ public:
+  HWY_INLINE Locator(const InputGeometry& geometry, Step now)
+      : geometry_(geometry),
+        ring_steps_(geometry.windows * geometry.window_steps),
+        to_ring_(geometry.is_direct ? (now + 1) % ring_steps_ - (now + 1) : now % ring_steps_ - (now + 1)),
+        per_window_(1 / static_cast<float>(geometry.window_steps)) {}
+
+  HWY_INLINE WordVector ring_cell(WordVector position, WordVector arrival, hn::Vec<Floats> weight) const {
+    return cell(position, in_ring(arrival), weight);
   }
-  batch.size = unpacker.size;
-  decode_weights(store.format(), batch);
-}
 
-/// InputGeometry::block_of and cell_of, for vectors.
-void locate_cells(const InputGeometry& shared_geometry, Step now, DeliveryBatch& batch) {
-  const InputGeometry geometry = shared_geometry;  // copies that the stores below cannot alias
-  const std::size_t size = batch.size;
-  const std::uint32_t* addresses = batch.addresses.data();
-  const float* weights = batch.weights.data();
-  const Step* sent = batch.sent.data();
-  Cell* cells = batch.cells.data();
-  std::uint32_t* blocks = batch.blocks.data();
-  const auto all = [](std::uint32_t value) HWY_ATTR { return hn::Set(words, value); };
-  const WordVector to_ring = all(geometry.min_delay + now % geometry.ring_steps() - (now + 1));
-  const auto per_window = hn::Set(floats, 1 / static_cast<float>(geometry.window_steps));
-
-  for (std::size_t i = 0; i < size; i += hn::Lanes(words)) {
-    const WordVector address =
-        hn::And(hn::LoadU(words, addresses + i), all((1U << geometry.owner_shift) - 1));
-    const WordVector index = hn::And(address, all((1U << geometry.index_bits) - 1));
-    const WordVector ahead =
-        hn::LoadU(words, sent + i) + to_ring + hn::ShiftRightSame(address, geometry.index_bits);
-    const WordVector step =
-        hn::Min(ahead, ahead - all(geometry.ring_steps()));  // the smaller has not wrapped
+  HWY_INLINE WordVector queued_cell(WordVector position, WordVector arrival, hn::Vec<Floats> weight,
+                                    WordVector& queue) const {
+    const WordVector step = in_ring(arrival);
     // Steps are below 2^17, so the quotient's rounding error is far below the half step of margin.
     const auto middle = hn::ConvertTo(floats, hn::BitCast(ints, step)) + hn::Set(floats, 0.5F);
-    const WordVector window = hn::BitCast(words, hn::ConvertTo(ints, middle * per_window));
-    const WordVector next = step - window * all(geometry.window_steps) + all(1);
-    const WordVector row = hn::Min(next, next - all(geometry.window_steps));
-    const WordVector block = window * all(geometry.tiles) + hn::ShiftRightSame(index, geometry.tile_bits);
-    const WordVector negative = hn::ShiftRight<31>(hn::BitCast(words, hn::LoadU(floats, weights + i)));
-    const WordVector in_block =
-        (row + row + negative) * all(geometry.sign_cells) + hn::And(index, all(geometry.tile_size() - 1));
-    hn::StoreU(block * all(geometry.block_cells()) + in_block, words, cells + i);
-    hn::StoreU(block, words, blocks + i);
+    const WordVector window = hn::BitCast(words, hn::ConvertTo(ints, middle * hn::Set(floats, per_window_)));
+    const WordVector next = step - window * all(geometry_.window_steps) + all(1);
+    queue =
+        window * all(geometry_.tiles) + hn::ShiftRightSame(position, static_cast<int>(geometry_.tile_bits));
+    return cell(position, wrapped(next, geometry_.window_steps), weight);
+  }
+
+ private:
+  static HWY_INLINE WordVector all(std::uint32_t value) { return hn::Set(words, value); }
+  /// For numbers below twice the period: the smaller has not wrapped around 0.
+  static HWY_INLINE WordVector wrapped(WordVector number, std::uint32_t period) {
+    return hn::Min(number, number - all(period));
+  }
+  HWY_INLINE WordVector in_ring(WordVector arrival) const {
+    return wrapped(arrival + all(to_ring_), ring_steps_);
+  }
+  HWY_INLINE WordVector cell(WordVector position, WordVector row, hn::Vec<Floats> weight) const {
+    const WordVector negative = hn::ShiftRight<31>(hn::BitCast(words, weight));
+    return (row + row + negative) * all(geometry_.sign_cells) +
+           hn::And(position, all(geometry_.tile_size() - 1));
+  }
+
+  InputGeometry geometry_;  // a copy that no store can alias
+  Step ring_steps_;
+  Step to_ring_;
+  float per_window_;
+};
+
+void locate_cells(const InputGeometry& geometry, Step now, DeliveryBatch& batch) {
+  const Locator locator(geometry, now);
+  const bool is_direct = geometry.is_direct;
+  const std::uint32_t* positions = batch.positions.data();
+  const Step* delays = batch.delays.data();
+  const Step* sent = batch.sent.data();
+  const float* weights = batch.weights.data();
+  Cell* cells = batch.cells.data();
+  std::uint32_t* queues = batch.queues.data();
+  for (std::size_t i = 0, size = batch.size; i < size; i += hn::Lanes(words)) {
+    const WordVector position = hn::LoadU(words, positions + i);
+    const WordVector arrival = hn::LoadU(words, sent + i) + hn::LoadU(words, delays + i);
+    const auto weight = hn::LoadU(floats, weights + i);
+    if (is_direct) {
+      hn::StoreU(locator.ring_cell(position, arrival, weight), words, cells + i);
+      continue;
+    }
+    WordVector queue;
+    hn::StoreU(locator.queued_cell(position, arrival, weight, queue), words, cells + i);
+    hn::StoreU(queue, words, queues + i);
+  }
+}
+
+void pack_queued(DeliveryBatch& batch) {
+  const float* weights = batch.weights.data();
+  const Cell* cells = batch.cells.data();
+  auto* items = reinterpret_cast<std::uint32_t*>(batch.items.data());
+  for (std::size_t i = 0, size = batch.size; i < size; i += hn::Lanes(words)) {
+    hn::StoreInterleaved2(hn::BitCast(words, hn::LoadU(floats, weights + i)), hn::LoadU(words, cells + i),
+                          words, items + 2 * i);
   }
 }
 
@@ -244,33 +233,31 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace spikemux::sim {
 
-HWY_EXPORT(unpack_whole_rows);
-HWY_EXPORT(unpack_row_pieces);
+HWY_EXPORT(unpack_rows);
 HWY_EXPORT(locate_cells);
+HWY_EXPORT(pack_queued);
 
 void DeliveryBatch::make_room(std::span<const RowSpike> rows) {
   size = 0;
   for (const RowSpike& row : rows) size += row.count;
-  if (size + slack > addresses.size()) {
-    for (auto* array : {&addresses, &sent, &cells, &blocks}) array->resize(size + slack);
+  if (size + slack > positions.size()) {
+    for (auto* array : {&positions, &delays, &sent, &cells, &queues}) array->resize(size + slack);
     weights.resize(size + slack);
+    items.resize(size + slack);
   }
 }
 
-void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> rows) {
+void DeliveryBatch::unpack(const SynapseStore& store, std::span<const RowSpike> rows,
+                           std::uint32_t first_target) {
   make_room(rows);
-  HWY_DYNAMIC_DISPATCH(unpack_whole_rows)(store, rows, *this);
-}
-
-void DeliveryBatch::unpack_pieces(const SynapseStore& store, std::span<const RowSpike> rows,
-                                  const InputGeometry& geometry, Step through, std::uint32_t* counts) {
-  make_room(rows);
-  HWY_DYNAMIC_DISPATCH(unpack_row_pieces)(store, rows, geometry, through, counts, *this);
+  HWY_DYNAMIC_DISPATCH(unpack_rows)(store, rows, first_target, *this);
 }
 
 void DeliveryBatch::locate(const InputGeometry& geometry, Step now) {
   HWY_DYNAMIC_DISPATCH(locate_cells)(geometry, now, *this);
 }
+
+void DeliveryBatch::pack_items() { HWY_DYNAMIC_DISPATCH(pack_queued)(*this); }
 
 }  // namespace spikemux::sim
 #endif

@@ -1,6 +1,7 @@
 // The synapses of some rows as parallel arrays, so that vector instructions can work on them.
 #pragma once
 
+#include <cstring>
 #include <span>
 #include <vector>
 
@@ -9,35 +10,46 @@
 
 namespace spikemux::sim {
 
+/// Only its first six bytes go into a queue.
+struct QueuedDelivery {
+  static constexpr std::size_t bytes = 6;
+
+  static float weight(const std::byte* item) { return read<float>(item); }
+  static Cell cell(const std::byte* item) { return read<std::uint16_t>(item + sizeof(float)); }
+
+  float effective_weight;
+  Cell in_block;
+
+ private:
+  template <class Field>
+  static Field read(const std::byte* at) {
+    Field field;
+    std::memcpy(&field, at, sizeof field);
+    return field;
+  }
+};
+
 struct DeliveryBatch {
   /// The arrays go on for so many elements past `size`, with any values.
   static constexpr std::size_t slack = 64;
 
-  /// Unpacking reads so many records at a time, and twice as many from rows that are long on average.
-  static constexpr std::size_t group = 8;
-  static constexpr std::size_t long_row = 64;
-  /// The memory that unpacking so many synapses of a short row touches.
-  static std::size_t bytes_read(std::size_t synapses, std::size_t record_bytes) {
-    return ((synapses + group - 1) / group * group - group / 2) * record_bytes +
-           group * sizeof(std::uint32_t);
-  }
-
-  /// Fills `addresses`, `sent` and, unless they learn, `weights`.
-  void unpack(const SynapseStore& store, std::span<const RowSpike> rows);
-  /// The same for the synapses whose input arrives by step `through`, of rows that are sorted by delay.
-  /// `counts` has a guess for each row, from 1 to its length, which is replaced by how many it gave.
-  void unpack_pieces(const SynapseStore& store, std::span<const RowSpike> rows, const InputGeometry& geometry,
-                     Step through, std::uint32_t* counts);
-  /// Fills `cells` and `blocks`, for input that arrives after step `now`. A weight's sign picks the cell.
+  /// Fills `positions`, `delays`, `sent` and, unless they learn, `weights`. See InputGeometry::first_target.
+  void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
+  /// Fills `cells` and, off the direct way, `queues`, for input that arrives after step `now`. A weight's
+  /// sign picks the cell.
   void locate(const InputGeometry& geometry, Step now);
+  /// Fills `items` from `cells` and `weights`.
+  void pack_items();
 
   std::size_t size = 0;
-  std::vector<std::uint32_t> addresses;
+  std::vector<std::uint32_t> positions;
+  std::vector<Step> delays;
+  std::vector<Step> sent;  ///< The step of each synapse's spike.
   std::vector<float> weights;
   std::vector<double> doubles;  ///< If not empty, these are the weights, and `weights` only their signs.
-  std::vector<Step> sent;       ///< The step of each synapse's spike.
   std::vector<Cell> cells;
-  std::vector<std::uint32_t> blocks;
+  std::vector<std::uint32_t> queues;
+  std::vector<QueuedDelivery> items;
 
  private:
   void make_room(std::span<const RowSpike> rows);

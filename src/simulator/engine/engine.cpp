@@ -1,13 +1,15 @@
 #include "simulator/engine/engine.hpp"
 
 #include <algorithm>
+#include <deque>
 
+#include "simulator/engine/deliverer.hpp"
 #include "simulator/engine/history_trim.hpp"
 #include "simulator/engine/learned_weights.hpp"
+#include "simulator/engine/neuron_items.hpp"
 #include "simulator/engine/stopwatch.hpp"
 #include "simulator/engine/weight_replay.hpp"
 #include "simulator/engine/weight_samplers.hpp"
-#include "simulator/engine/worker_state.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -19,9 +21,11 @@ constexpr Step steps_between_trims = 2000;
 
 }  // namespace
 
-// Workers meet only once per interval. Where overlap pays, they update, and then deliver the interval's
-// spikes as those come. Otherwise the exchange runs between two parallel regions, and its spikes are
-// delivered at the start of the next, or by save() and close().
+// An interval is two parallel regions: the workers update, and then deliver its spikes as those come.
+//
+// Workers that have rows and tiles of their own need not meet in between. So where an interval is too short
+// for an overlap to pay, its exchange runs outside the workers' one region, and its spikes are delivered at
+// the start of the next, or by save() and close().
 class Engine::Impl final : public Replayer {
  public:
   Impl(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options)
@@ -30,16 +34,15 @@ class Engine::Impl final : public Replayer {
         workers_(workers),
         audit_(options.audit),
         network_(model, communicator, workers, options),
-        traces_(network_),
+        input_(network_.geometry(), network_.grid(), workers.size(),
+               static_cast<double>(network_.synapses())),
+        neurons_(network_, workers, input_),
+        items_(network_, workers, neurons_, input_),
         weight_samplers_(network_, workers),
-        states_(workers.size()) {
-    if (std::any_of(model.synapse_types.begin(), model.synapse_types.end(), learns)) {
-      history_ = std::make_unique<SpikeHistory>(model, network_.share().neurons());
-    }
-    workers.run([&](Worker worker) {
-      states_[worker] = std::make_unique<WorkerState>(network_, worker, history_.get(), traces_, audit_);
-    });
-    traces_.reset_rows(workers);
+        times_(workers.size()) {
+    for (Worker worker = 0; worker < workers.size(); ++worker)
+      deliverers_.emplace_back(network_, neurons_, input_, worker, options);
+    neurons_.traces().reset_rows(workers);
   }
 
   ~Impl() override {
@@ -56,38 +59,29 @@ class Engine::Impl final : public Replayer {
   }
 
   void reset() {
-    if (changed_) {
-      workers_.run([&](Worker worker) { states_[worker]->reset_neurons(); });
-      if (history_) draw_first_weights(model_, network_, workers_);
-      traces_.clear();
-      traces_.reset_rows(workers_);
-    }
-    changed_ = false;
     start_at(0);
+    if (!std::exchange(changed_, false)) return;
+    items_.reset();
+    neurons_.traces().reset_rows(workers_);
   }
 
   void load(Step step, ItemReader& items, bool is_brief) {
     changed_ = true;
     start_at(step);
-    workers_.run([&](Worker worker) { states_[worker]->clear_input(step); });
-    (is_brief ? skip_learned_weights : write_learned_weights)(
-        network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-          states_[worker]->load(index, weights, items);
-        });
-    traces_.restore_rows(communicator_, workers_);
-    if (spikes_give_input(model_)) pass_spikes_in_flight();
+    items_.load(items, is_brief);
+    neurons_.traces().restore_rows(communicator_, workers_);
+    if (!spikes_give_input(model_)) return;
+    gather_volleys(communicator_, neurons_.in_flight().list(step), [&](std::span<const Volley> volleys) {
+      workers_.run([&](Worker worker) { deliverers_[worker].pass_again(volleys); });
+    });
   }
 
   void save(ItemWriter& items, bool is_brief) {
-    deliver();
-    workers_.run([&](Worker worker) { states_[worker]->begin_save(); });
-    (is_brief ? skip_learned_weights : read_learned_weights)(
-        network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
-          states_[worker]->save(index, weights, items);
-        });
+    deliver_all();
+    items_.save(items, is_brief);
   }
 
-  Replayer* replayer() { return history_ ? this : nullptr; }
+  bool learns() const { return neurons_.history() != nullptr; }
   std::uint64_t replayable_bytes() const override { return learned_weight_bytes(network_); }
   std::span<const Spike> fired() const override { return fired_in_interval_; }
   void save_brief(ItemWriter& items) override { save(items, true); }
@@ -99,7 +93,8 @@ class Engine::Impl final : public Replayer {
     add_weights_to_items(network_, workers_, brief, whole);
   }
   std::optional<Digest> weights_digest(Step step) {
-    return history_ && step == step_ ? std::optional(digest_of_weights(network_, workers_)) : std::nullopt;
+    if (!learns() || step != input_.now()) return std::nullopt;
+    return digest_of_weights(network_, workers_);
   }
 
   /// A weight is sampled once all spikes up to its step have passed, so that takes an exchange of its own.
@@ -111,9 +106,9 @@ class Engine::Impl final : public Replayer {
       const std::optional<Step> sampled = weight_samplers_.first_sample(interval);
       const Step last = sampled.value_or(interval.last);
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
-      if (history_) fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
+      if (learns()) fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());
       if (sampled) {
-        deliver();
+        deliver_last_exchange();
         const Stopwatch sampling(sample_time_);
         weight_samplers_.sample(last, samples_);
       }
@@ -127,16 +122,78 @@ class Engine::Impl final : public Replayer {
     samples_.clear();
   }
 
+  void close() {
+    deliver_all();
+    network_.exchange().close();
+  }
+
+  Totals totals() const {
+    Totals totals(total_count);
+    totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
+    for (const Deliverer& deliverer : deliverers_) totals[total_delivery_digest] += deliverer.digest();
+    if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = input_.now() - first_step_;
+    return totals;
+  }
+
+  std::uint64_t state_bytes() const {
+    const std::size_t usual_pending_bytes = spikes_give_input(model_) ? 2 : 256;
+    return network_.share().size() * (NeuronGroup::saved_bytes + usual_pending_bytes) + replayable_bytes();
+  }
+
+  EngineStats stats() const {
+    stop_idling();
+    const Times& busiest =
+        std::ranges::max(times_, {}, [](const Times& each) { return each.update + each.deliver; });
+    EngineStats stats{.synapses = network_.synapses(),
+                      .synapse_bytes = network_.bytes(),
+                      .neuron_bytes = neurons_.bytes() + input_.bytes(),
+                      .update = busiest.update,
+                      .deliver = busiest.deliver,
+                      .sample = sample_time_,
+                      .exchange = exchange_stats()};
+    for (const Deliverer& deliverer : deliverers_) stats.neuron_bytes += deliverer.bytes();
+    const Duration known =
+        stats.update + stats.deliver + stats.sample + stats.exchange.busy + stats.exchange.waiting;
+    if (times_.size() > 1) stats.wait_for_workers = std::max(Duration(), advance_time_ - known);
+    return stats;
+  }
+
+ private:
+  struct alignas(64) Times {
+    Duration update{};
+    Duration deliver{};
+  };
+
+  ExchangeStats exchange_stats() const { return network_.exchange().stats(); }
+
+  void stop_idling() const {
+    workers_.run([](Worker) {});
+  }
+
+  void start_at(Step step) {
+    workers_.run([&](Worker worker) {
+      deliverers_[worker].clear();
+      neurons_.offer_tiles(worker);
+    });
+    input_.restart_at(step);
+    neurons_.in_flight().restart(network_.longest_delay());
+    first_step_ = step;
+    undelivered_ = false;
+    deliveries_at_start_ = exchange_stats().deliveries;
+  }
+
   Ballot advance_to_exchange(Interval interval, Ballot ballot, std::vector<Spike>& record) {
+    Exchange& exchange = network_.exchange();
     changed_ = true;
     interval_ = interval;
     ballot_ = ballot;
-    const bool overlaps = network_.exchange().overlap_pays();
-    workers_.run_and_idle(overlaps ? update_and_exchange_ : deliver_and_update_, waits_);
+    const bool overlaps = network_.geometry().shares_work || exchange.overlap_pays();
+    overlaps ? workers_.run(update_) : workers_.run_and_idle(update_, waits_);
     undelivered_ = false;
-    if (history_ && interval.last / steps_between_trims != step_ / steps_between_trims)
-      trim_history(network_, workers_, interval.first, *history_);
-    step_ = interval.last;
+    input_.advance_to(interval.last);
+    if (learns() && interval.last / steps_between_trims != (interval.first - 1) / steps_between_trims)
+      trim_history(network_, workers_, interval.first, *neurons_.history());
+    if (overlaps) workers_.run(exchange_and_deliver_);
 
     const Spike overflow = gather_spikes();
     if (overflow.step != 0) {
@@ -145,117 +202,67 @@ class Engine::Impl final : public Replayer {
     }
     std::copy_if(fired_.begin(), fired_.end(), std::back_inserter(record),
                  [&](Spike spike) { return records_all_ || is_recorded(model_, spike.source); });
-
-    Exchange& exchange = network_.exchange();
     const Ballot tally =
         overlaps ? exchange.end_exchange() : exchange.exchange(interval, fired_, ballot, draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
-    if (!model_.recorders.empty()) {
-      const Stopwatch sampling(sample_time_);
-      for (const auto& state : states_)
-        samples_.insert(samples_.end(), state->samples().begin(), state->samples().end());
-    }
     undelivered_ = !overlaps;
+    if (!model_.recorders.empty()) gather_samples();
     return tally;
   }
 
-  void close() {
-    deliver();
-    workers_.run([&](Worker worker) { states_[worker]->complete_audit(); });
-    network_.exchange().close();
+  void update(Worker worker) {
+    if (undelivered_) deliver(worker);
+    const Stopwatch stopwatch(times_[worker].update);
+    neurons_.update(worker, interval_);
   }
 
-  Totals totals() const {
-    Totals totals(total_count);
-    totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
-    for (const auto& state : states_) totals[total_delivery_digest] += state->delivery_digest();
-    if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = step_ - first_step_;
-    return totals;
-  }
-
-  std::uint64_t state_bytes() const {
-    const std::size_t usual_pending_bytes = spikes_give_input(model_) ? 2 : 256;
-    std::uint64_t bytes = 0;
-    for (std::uint32_t position = 0; position < network_.share().neurons().size(); ++position) {
-      bytes +=
-          NeuronGroup::saved_bytes + usual_pending_bytes + network_.learning_onto(position) * sizeof(double);
+  void exchange_and_deliver(Worker worker) {
+    const Neurons::Results& results = neurons_.results(worker);
+    if (results.overflow.step == 0) {
+      network_.exchange().contribute(worker, interval_, results.fired, ballot_);
+    } else {
+      network_.exchange().contribute(worker, interval_, {}, {.any = overflow_vote});
     }
-    return bytes;
+    deliver(worker);
   }
 
-  EngineStats stats() const {
-    stop_idling();
-    EngineStats stats{.synapses = network_.synapses(),
-                      .synapse_bytes = network_.bytes(),
-                      .neuron_bytes = history_ ? history_->bytes() : 0,
-                      .exchange = exchange_stats()};
-    for (const auto& state : states_) {
-      stats.neuron_bytes += state->bytes();
-      if (state->update_time() + state->deliver_time() < stats.update + stats.deliver) continue;
-      stats.update = state->update_time();
-      stats.deliver = state->deliver_time();
-    }
-    stats.sample = sample_time_;
-    const Duration known =
-        stats.update + stats.deliver + stats.sample + stats.exchange.busy + stats.exchange.waiting;
-    if (states_.size() > 1) stats.wait_for_workers = std::max(Duration(), advance_time_ - known);
-    return stats;
+  void deliver(Worker worker) {
+    const Stopwatch stopwatch(times_[worker].deliver);
+    neurons_.offer_tiles(worker);
+    times_[worker].deliver -= network_.exchange().read_rows(worker, deliverers_[worker]);
   }
 
- private:
-  ExchangeStats exchange_stats() const { return network_.exchange().stats(); }
+  void deliver_last_exchange() {
+    if (undelivered_) workers_.run([&](Worker worker) { deliver(worker); });
+    undelivered_ = false;
+  }
 
-  void stop_idling() const {
-    workers_.run([](Worker) {});
+  /// The late rows too.
+  void deliver_all() {
+    deliver_last_exchange();
+    workers_.run([&](Worker worker) {
+      const Stopwatch stopwatch(times_[worker].deliver);
+      while (deliverers_[worker].catch_up()) continue;
+    });
   }
 
   /// Fills fired_, and returns the first overflow.
   Spike gather_spikes() {
     fired_.clear();
     Spike overflow;
-    for (Worker worker = 0; worker < states_.size(); ++worker) {
-      const WorkerState& state = *states_[worker];
-      fired_lists_[worker] = state.fired().data();
-      fired_.insert(fired_.end(), state.fired().begin(), state.fired().end());
-      overflow = first_overflow(overflow, state.overflow());
+    for (Worker worker = 0; worker < workers_.size(); ++worker) {
+      const Neurons::Results& results = neurons_.results(worker);
+      fired_lists_[worker] = results.fired.data();
+      fired_.insert(fired_.end(), results.fired.begin(), results.fired.end());
+      overflow = first_overflow(overflow, results.overflow);
     }
     return overflow;
   }
 
-  void start_at(Step step) {
-    first_step_ = step_ = step;
-    undelivered_ = false;
-    deliveries_at_start_ = exchange_stats().deliveries;
-  }
-
-  void pass_spikes_in_flight() {
-    std::vector<Volley> own;
-    for (const auto& state : states_) std::ranges::copy(state->spikes_in_flight(), std::back_inserter(own));
-    const std::vector<Volley> all = gather_volleys(communicator_, own);
-    workers_.run([&](Worker worker) { states_[worker]->pass_again(all); });
-  }
-
-  void deliver() {
-    if (undelivered_) workers_.run(deliver_);
-    undelivered_ = false;
-  }
-
-  void update_and_exchange(Worker worker) {
-    Exchange& exchange = network_.exchange();
-    WorkerState& state = *states_[worker];
-    try {
-      deliver_and_update_(worker);
-    } catch (...) {
-      exchange.cancel_exchange(std::current_exception());
-      throw;
-    }
-    if (state.overflow().step == 0) {
-      exchange.contribute(worker, interval_, state.fired(), ballot_);
-    } else {
-      exchange.contribute(worker, interval_, {}, {.any = overflow_vote});
-    }
-    while (!exchange.progress(worker) && state.draw_ahead()) continue;
-    state.deliver();
+  void gather_samples() {
+    const Stopwatch sampling(sample_time_);
+    for (Worker worker = 0; worker < workers_.size(); ++worker)
+      std::ranges::copy(neurons_.results(worker).samples, std::back_inserter(samples_));
   }
 
   /// All processes name the first overflow of any, so that the message is the same on every layout.
@@ -274,26 +281,24 @@ class Engine::Impl final : public Replayer {
     return population.recorded == population.neurons.size;
   });
   Network network_;
-  SourceTraces traces_;
+  PendingInput input_;
+  Neurons neurons_;
+  NeuronItems items_;
   WeightSamplers weight_samplers_;
-  std::unique_ptr<SpikeHistory> history_;
-  std::vector<std::unique_ptr<WorkerState>> states_;
-  std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(states_.size());
+  std::deque<Deliverer> deliverers_;  // by worker
+  std::vector<Times> times_;
+  std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(workers_.size());
   // Made once: a new one each interval would cost the workers a chain of cache misses.
-  const std::function<void(Worker)> deliver_ = [this](Worker worker) { states_[worker]->deliver(); };
-  const std::function<void(Worker)> update_and_exchange_ = [this](Worker worker) {
-    update_and_exchange(worker);
-  };
-  const std::function<void(Worker)> deliver_and_update_ = [this](Worker worker) {
-    if (undelivered_) states_[worker]->deliver();
-    states_[worker]->update(interval_);
+  const std::function<void(Worker)> update_ = [this](Worker worker) { update(worker); };
+  const std::function<void(Worker)> exchange_and_deliver_ = [this](Worker worker) {
+    exchange_and_deliver(worker);
   };
   const Workers::Waits waits_ = {
-      .idle = [this](Worker worker) { return states_[worker]->draw_ahead(); },
+      .idle = [this](Worker worker) { return neurons_.draw_ahead(worker); },
       // Its spikes are in another core's cache, and most likely where they were last time.
       .on_done =
           [this](Worker worker) {
-            states_[worker]->prefetch_results();
+            prefetch(&neurons_.results(worker));
             prefetch(fired_lists_[worker]);
           }};
   const std::function<bool()> draw_ahead_ = [this] { return waits_.idle(0); };
@@ -305,7 +310,6 @@ class Engine::Impl final : public Replayer {
   alignas(64) std::vector<Spike> fired_;
   std::vector<Spike> fired_in_interval_;  // which may have several exchanges
   std::vector<Sample> samples_;
-  Step step_ = 0;
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
   std::uint64_t deliveries_at_start_ = 0;
@@ -328,7 +332,7 @@ void Engine::take_samples(std::vector<Sample>& into) { impl_->take_samples(into)
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }
-Replayer* Engine::replayer() { return impl_->replayer(); }
+Replayer* Engine::replayer() { return impl_->learns() ? impl_.get() : nullptr; }
 std::optional<Digest> Engine::weights_digest(Step step) const { return impl_->weights_digest(step); }
 EngineStats Engine::stats() const { return impl_->stats(); }
 

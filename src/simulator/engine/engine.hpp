@@ -10,22 +10,16 @@
 namespace spikemux::sim {
 
 /// What decides between the ways to deliver. Only speed and memory depend on it: tests lower the limits to
-/// reach every way with small models. journal/delivery-by-deadline.md has the measurements.
+/// reach every way with small models. journal/rows-for-the-process.md has the measurements.
 struct DeliveryLimits {
-  /// A ring of sums of this size stays in a core's share of the caches, and always beats the queues.
-  std::size_t cached_ring_bytes = 2 << 20;
-  /// A ring up to this size takes a trip through memory in every interval. It still beats the queues if each
-  /// neuron has enough synapses to repay its cells.
-  std::size_t largest_ring_bytes = 8 << 20;
-  double fewest_synapses_per_neuron = 5000;
-  /// Each piece of a row costs a look-up of its page. So many synapses repay that, and a ring of fewer steps.
-  double long_piece = 48;
-  /// Rows with fewer synapses are read whole.
-  double shortest_cut_row = 12;
-  /// A piece of a row with fewer synapses costs more for its cache misses than they cost in the queues.
-  double shortest_piece = 6;
-  /// A worker keeps so many rows for later, or a sixteenth of its own. In a burst it reads the others whole.
-  std::size_t later_rows = 1 << 16;
+  /// A worker adds directly into a ring of up to this size, which stays in a core's share of the caches.
+  std::size_t ring_bytes = 3 << 20;
+  /// The sums of one tile and window.
+  std::size_t block_bytes = 512 << 10;
+  /// Reading late synapses apart costs a second visit to each row. That pays with so many for each worker.
+  double synapses_to_split = 1e7;
+  /// A worker keeps so many late rows for the next exchange. In a burst it reads the others at once.
+  std::size_t late_rows = 1 << 17;
 };
 
 struct EngineOptions {

@@ -24,8 +24,8 @@ void trim_history(Network& network, Workers& workers, Step undelivered, SpikeHis
   const std::vector<Interval> ranges = needed.ranges();
   const Share& share = network.share();
   workers.run([&](Worker worker) {
-    for (std::uint32_t at = share.first_position(worker); at < share.first_position(worker + 1); ++at)
-      history.keep_only(at, ranges);
+    for (std::uint32_t index = 0; index < share.of_worker(worker).size(); ++index)
+      history.keep_only(share.first_position(worker) + index, ranges);
   });
 }
 

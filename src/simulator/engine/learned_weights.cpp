@@ -14,20 +14,20 @@
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-/// Sets bit i of `chosen` if address i has one of `width` indices from `first` on. Reads into a batch's
+/// Sets bit i of `chosen` if position i has one of `width` indices from `first` on. Reads into a batch's
 /// slack.
-void choose_by_index(std::span<const std::uint32_t> addresses, unsigned index_bits, std::uint32_t first,
+void choose_by_index(std::span<const std::uint32_t> positions, unsigned index_bits, std::uint32_t first,
                      std::uint32_t width, std::uint64_t* chosen) {
   const hn::CappedTag<std::uint32_t, 16> d;
   const auto index_mask = hn::Set(d, (1U << index_bits) - 1);
-  for (std::size_t start = 0; start < addresses.size(); start += 64) {
+  for (std::size_t start = 0; start < positions.size(); start += 64) {
     std::uint64_t bits = 0;
     for (std::size_t i = 0; i < 64; i += hn::Lanes(d)) {
-      const auto index = hn::And(hn::LoadU(d, addresses.data() + start + i), index_mask);
+      const auto index = hn::And(hn::LoadU(d, positions.data() + start + i), index_mask);
       const auto within = hn::Lt(hn::Sub(index, hn::Set(d, first)), hn::Set(d, width));
       bits |= std::uint64_t{bits_of(d, within, hn::Lanes(d))} << i;
     }
-    *chosen++ = bits & ~std::uint64_t{0} >> (64 - std::min<std::size_t>(64, addresses.size() - start));
+    *chosen++ = bits & ~std::uint64_t{0} >> (64 - std::min<std::size_t>(64, positions.size() - start));
   }
 }
 
@@ -58,7 +58,7 @@ class Lists {
       longest = std::max(longest, synapses_onto(index, index + 1));
     const double budget = workers.size() * weight_list_bytes(synapses / workers.size()) / sizeof(double);
     weights_ = LargeArray<double>(static_cast<std::size_t>(budget) + longest);
-    if (network.hands_over() && synapses > 0) count_by_reader();
+    if (network.geometry().shares_work && synapses > 0) count_by_reader();
   }
 
   /// Moves on to the next indices. False after the last.
@@ -92,9 +92,9 @@ class Lists {
       std::vector<std::uint64_t> chosen;
       std::vector<std::uint32_t> order;
       runs_.read(reader, [&, geometry = network_.geometry(), first = first_, width = width_](
-                             std::span<const std::uint32_t> addresses, double* weights) {
-        chosen.resize((addresses.size() + 63) / 64);
-        HWY_DYNAMIC_DISPATCH(choose_by_index)(addresses, geometry.index_bits, first, width, chosen.data());
+                             std::span<const std::uint32_t> positions, double* weights) {
+        chosen.resize((positions.size() + 63) / 64);
+        HWY_DYNAMIC_DISPATCH(choose_by_index)(positions, geometry.index_bits, first, width, chosen.data());
         const auto for_each_chosen = [&](auto visit) {
           for (std::size_t word = 0; word < chosen.size(); ++word) {
             for (std::uint64_t bits = chosen[word]; bits != 0; bits &= bits - 1)
@@ -102,15 +102,15 @@ class Lists {
           }
         };
         // Nearly every weight and every eighth place in a list is a cache miss, so ask for both ahead.
-        order.resize(addresses.size());
+        order.resize(positions.size());
         std::uint32_t* end = order.data();
         for_each_chosen([&](std::uint32_t i) {
           prefetch(weights + i);
           *end++ = i;
         });
         for (const std::uint32_t i : std::span(order.data(), end)) {
-          double*& cursor =
-              cursors[geometry.owner(addresses[i]) * width + geometry.index(addresses[i]) - first];
+          const Worker owner = positions[i] >> geometry.index_bits;
+          double*& cursor = cursors[owner * width + positions[i] - (owner << geometry.index_bits) - first];
           prefetch(cursor + 8);
           pair(weights[i], *cursor++);
         }
@@ -133,11 +133,9 @@ class Lists {
     earlier_.assign(runs_.readers(), std::vector<std::uint32_t>(share_.neurons().size()));
     workers_.run([&](Worker reader) {
       if (reader + 1 >= runs_.readers()) return;
-      const InputGeometry geometry = network_.geometry();
       std::uint32_t* counts = earlier_[reader + 1].data();
-      runs_.read(reader, [&](std::span<const std::uint32_t> addresses, double* /*weights*/) {
-        for (const std::uint32_t address : addresses)
-          ++counts[share_.first_position(geometry.owner(address)) + geometry.index(address)];
+      runs_.read(reader, [&](std::span<const std::uint32_t> positions, double* /*weights*/) {
+        for (const std::uint32_t position : positions) ++counts[position];
       });
     });
     for (Worker reader = 1; reader < runs_.readers(); ++reader) {
@@ -158,13 +156,12 @@ class Lists {
     return start;
   }
 
-  /// Where the reader's part of each list starts, by the owner in an address and then by index.
+  /// Where the reader's part of each list starts, by worker and then by index.
   std::vector<double*> cursors_of(Worker reader) const {
-    const bool shared = network_.hands_over();
-    const Worker owners = shared ? workers_.size() : 1;
-    std::vector<double*> cursors(std::size_t{owners} * width_);
-    for (Worker owner = 0; owner < owners; ++owner) {
-      for_own_lists(shared ? owner : reader, [&](std::uint32_t index, std::span<double> list) {
+    const bool shared = network_.geometry().shares_work;
+    std::vector<double*> cursors(std::size_t{workers_.size()} * width_);
+    for (Worker owner = shared ? 0 : reader; owner < (shared ? workers_.size() : reader + 1); ++owner) {
+      for_own_lists(owner, [&](std::uint32_t index, std::span<double> list) {
         const std::size_t skipped = shared ? earlier_[reader][share_.first_position(owner) + index] : 0;
         cursors[owner * width_ + index - first_] = list.data() + skipped;
       });

@@ -26,7 +26,7 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history)
       common_(network.stores().size()),
       rule_(network.model().step_ms, history),
       traces_(network.model().step_ms) {
-  if (network.hands_over()) return;
+  if (network.geometry().shares_work) return;
   const std::span<const SourceId> neurons = network.share().of_worker(worker);
   const auto position_from = [&](SourceId neuron) {
     return network.share().first_position(worker) +
@@ -56,7 +56,7 @@ void Learner::transmit(SynapseType type, std::span<const RowSpike> rows, const T
     plan_batch(store, rows, next_pieces_);
     start_batch(store);
     batches_.resize(std::max(batches_.size(), pieces_.size()));
-    for (std::size_t i = 0; i < pieces_.size(); ++i) look_up(store, common_[type], pieces_[i], batches_[i]);
+    for (std::size_t i = 0; i < pieces_.size(); ++i) look_up(type, pieces_[i], batches_[i]);
     rule_.potentiate();
     for (std::size_t i = 0; i < pieces_.size(); ++i) {
       DeliveryBatch& batch = batches_[i];
@@ -146,18 +146,17 @@ void Learner::start_batch(SynapseStore& store) {
   rule_.start(std::get<StdpSynapse>(store.type().model), rows_);
 }
 
-void Learner::look_up(const SynapseStore& store, const Common& common, const Piece& piece,
-                      DeliveryBatch& batch) {
+void Learner::look_up(SynapseType type, const Piece& piece, DeliveryBatch& batch) {
   rule_.prefetcher().fetch(lines_between_steps);
   rule_.prefetcher().fetch_until(piece.lines_end + lead_lines);
-  batch.unpack(store, piece.rows);
-  network_.find_targets(worker_, batch, positions_, delays_);
+  network_.unpack(worker_, type, piece.rows, batch);
   static_assert(StdpRule::slack <= DeliveryBatch::slack);
-  std::fill_n(&positions_[batch.size], StdpRule::slack, positions_.front());
+  std::fill_n(&batch.positions[batch.size], StdpRule::slack, batch.positions.front());
   if (piece.shares) {
-    rule_.look_up_shared(piece.rows.size(), positions_.data(), common.delay, common.targets);
+    rule_.look_up_shared(piece.rows.size(), batch.positions.data(), common_[type].delay,
+                         common_[type].targets);
   } else {
-    rule_.look_up(piece.rows.size(), positions_.data(), delays_.data());
+    rule_.look_up(piece.rows.size(), batch.positions.data(), batch.delays.data());
   }
 }
 

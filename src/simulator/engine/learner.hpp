@@ -36,7 +36,7 @@ class Learner {
   /// Cuts a batch from the front of `rows` into pieces, and lists their lines.
   void plan_batch(SynapseStore& store, std::span<const RowSpike>& rows, std::vector<Piece>& pieces);
   void start_batch(SynapseStore& store);
-  void look_up(const SynapseStore& store, const Common& common, const Piece& piece, DeliveryBatch& batch);
+  void look_up(SynapseType type, const Piece& piece, DeliveryBatch& batch);
 
   Network& network_;
   Worker worker_;
@@ -50,8 +50,6 @@ class Learner {
   std::vector<Piece> next_pieces_;
   std::vector<StdpRow> rows_;
   std::vector<DeliveryBatch> batches_;  // by piece
-  std::vector<std::uint32_t> positions_;
-  std::vector<Step> delays_;
 };
 
 }  // namespace spikemux::sim

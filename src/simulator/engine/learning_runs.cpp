@@ -6,7 +6,7 @@
 namespace spikemux::sim {
 namespace {
 
-/// Few enough for their addresses to stay in the first-level cache.
+/// Few enough for their targets to stay in the first-level cache.
 constexpr Slot slots_at_once = 2048;
 /// A reader of shared rows takes 4 bytes for each neuron, so there is one for so many of a neuron's synapses.
 constexpr std::uint64_t synapses_per_reader = 8;
@@ -14,10 +14,10 @@ constexpr std::uint64_t synapses_per_reader = 8;
 constexpr std::uint64_t synapses_per_kept_run = 512;
 
 Worker count_readers(const Network& network, std::uint64_t synapses) {
-  const std::uint64_t indegree = synapses / std::max<std::size_t>(1, network.share().neurons().size());
+  const std::uint64_t indegree = synapses / std::max<std::size_t>(1, network.share().size());
   const Worker workers = network.share().workers();
-  return network.hands_over() ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader)
-                              : workers;
+  return network.geometry().shares_work ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader)
+                                        : workers;
 }
 
 }  // namespace
@@ -32,8 +32,8 @@ void LearningRuns::read(Worker reader, const Visit& visit) {
     for (Slot first = run.first; first < run.end; first += slots_at_once) {
       const RowSpike part{
           {.first = first, .count = static_cast<std::uint32_t>(std::min(slots_at_once, run.end - first))}};
-      batch.unpack(store, {&part, 1});
-      visit({batch.addresses.data(), batch.size}, store.learned(first));
+      network_.unpack(reader, run.type, {&part, 1}, batch);
+      visit({batch.positions.data(), batch.size}, store.learned(first));
     }
   };
   if (std::optional<std::vector<Run>>& kept = kept_[reader]; kept) {
@@ -49,7 +49,7 @@ void LearningRuns::read(Worker reader, const Visit& visit) {
 }
 
 void LearningRuns::find_runs(Worker reader, const std::function<void(const Run&)>& take) const {
-  const bool shared = network_.hands_over();
+  const bool shared = network_.geometry().shares_work;
   const std::uint64_t first = shared ? synapses_ * reader / readers() : 0;
   const std::uint64_t end = shared ? synapses_ * (reader + 1) / readers() : synapses_;
   std::uint64_t next_type = 0;

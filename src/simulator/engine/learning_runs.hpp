@@ -13,8 +13,8 @@ namespace spikemux::sim {
 /// workers' synapses are cut into consecutive parts, one for each reader.
 class LearningRuns {
  public:
-  /// Gets some synapses' addresses, with the slack of a DeliveryBatch, and their weights.
-  using Visit = std::function<void(std::span<const std::uint32_t> addresses, double* weights)>;
+  /// Gets some synapses' targets as positions, with the slack of a DeliveryBatch, and their weights.
+  using Visit = std::function<void(std::span<const std::uint32_t> positions, double* weights)>;
 
   LearningRuns(Network& network, std::uint64_t synapses);
 

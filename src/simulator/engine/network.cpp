@@ -1,10 +1,8 @@
 #include "simulator/engine/network.hpp"
 
 #include <algorithm>
-#include <mutex>
-#include <numeric>
 
-#include "simulator/engine/row_order.hpp"
+#include "simulator/engine/row_filer.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -27,19 +25,27 @@ Digest digest_of(const ConnectionBatch& batch, std::span<const SourceId> targets
 
 }  // namespace
 
-ExchangeOptions exchange_options(const Model& model, const Placement& placement,
-                                 const EngineOptions& options) {
+ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
+                                 const RowTypes& row_types, const EngineOptions& options) {
   double connections = 0;
   for (const Projection& projection : model.projections) {
     connections += bounds_of(model, projection).expected_connections;
   }
+  const InputGeometry::Process process = {Share::largest(placement.largest_count(), options.threads, workers),
+                                          workers, model.interval_steps, delay_bound(model)};
+  // The processes must name the same sharing, whatever their cores, so the cost of a hand-over steers it.
+  // Where no ring fits, every delivery is queued anyway.
+  const double handover_cost = !process.may_share_rows()                               ? 1e9
+                               : process.ring_fits(InputGrid(model), options.delivery) ? 1
+                                                                                       : 0;
   return {.placement = placement,
           .threads = options.threads,
-          .synapse_types = static_cast<SynapseType>(model.synapse_types.size()),
+          .synapse_types = row_types.size(),
           .compression = options.compression,
           .sharing = options.sharing,
           .expected_connections = static_cast<std::uint64_t>(connections / placement.processes()),
           .fewest_early_deliveries = options.fewest_early_deliveries,
+          .handover_cost = handover_cost,
           .hubs = options.hubs};
 }
 
@@ -57,25 +63,24 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       share_(placement_, communicator.rank(), options.threads, workers.size()),
       grid_(model),
       wiring_(model, [&](SourceId target) { return placement_.rank_of(target) == communicator.rank(); }),
-      row_types_(model, options.compression),
+      waits_(communicator.machines().count() > 1),
+      row_types_(model, options, waits_, communicator.size(), workers.size()),
       bounds_(bounds_by_type(model, row_types_)),
-      exchange_(communicator, workers, exchange_options(model, placement_, options)),
+      exchange_(communicator, workers,
+                exchange_options(model, placement_, workers.size(), row_types_, options)),
       learning_onto_(share_.neurons().size()) {
   const Step longest_delay = count_connections(workers);
   exchange_.assign_slots();
-  hands_over_ = exchange_.sharing() == Sharing::by_source;
-  geometry_.emplace(share_.largest(), hands_over_ ? workers.size() : 1, model.interval_steps, longest_delay);
-  std::vector<TypeSize> sizes;
-  for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
-    const SynapseTypeSpec& spec = model.synapse_types[type];
-    const Slot slots = exchange_.slot_count(type);
-    const std::uint32_t rows = exchange_.row_count(type);
-    stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_), slots, rows,
-                         options.audit && row_types_.is_mixed(type), grid_.has_doubles(type));
-    sizes.push_back({static_cast<double>(slots), static_cast<double>(rows)});
+  geometry_.emplace(
+      InputGeometry::Process{share_.largest(), workers.size(), model.interval_steps, longest_delay},
+      exchange_.sharing(), grid_, options.delivery);
+  for (SynapseType type = 0; type < row_types_.size(); ++type) {
+    const SynapseType model_type = row_types_.model_type(type);
+    const SynapseTypeSpec& spec = model.synapse_types[model_type];
+    stores_.emplace_back(spec, RecordFormat(spec, bounds_[type], grid_, *geometry_),
+                         exchange_.slot_count(type), exchange_.row_count(type),
+                         options.audit && row_types_.is_mixed(type), grid_.has_doubles(model_type));
   }
-  plan_.emplace(model, grid_, *geometry_, communicator.machines().count() > 1, workers.size(), bounds_, sizes,
-                options.delivery);
 
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) {
@@ -85,7 +90,6 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   });
   digest_ = digest;
   exchange_.finish();
-  sort_rows(workers);
 }
 
 void Network::connect(Communicator& communicator) {
@@ -94,67 +98,49 @@ void Network::connect(Communicator& communicator) {
       static_cast<Step>(all_reduce(communicator, Channel::main, {geometry_->max_delay}, Reduction::max)[0]);
 }
 
-void Network::sort_rows(Workers& workers) {
-  std::vector<std::vector<std::uint64_t>> samples(stores_.size());  // by type and delay
-  for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (plan_->by_pieces[type]) samples[type].resize(stores_[type].format().max_delay + 1);
-  }
-  std::mutex mutex;
-  workers.run([&](Worker worker) {
-    for (SynapseType type = 0; type < stores_.size(); ++type) {
-      if (samples[type].empty()) continue;
-      RowSorter sorter(stores_[type], *geometry_);
-      exchange_.for_each_row(worker, type, [&](const Row& row) { sorter.sort(row); });
-      const std::lock_guard lock(mutex);
-      sorter.add_sample(samples[type]);
-    }
-  });
-  for (SynapseType type = 0; type < stores_.size(); ++type)
-    stores_[type].set_delays(DelayShares(samples[type]));
-}
-
 Step Network::count_connections(Workers& workers) {
   const Step bound = delay_bound(model_);
   const bool measure = bound > trusted_delay_bound;
+  const Detail detail = measure || row_types_.has_late_parts() ? Detail::sources_and_delays : Detail::sources;
   std::vector<Step> longest(workers.size(), measure ? 0 : bound);
   workers.run([&](Worker worker) {
+    RowFiler filer(model_, row_types_);
     for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
-      wiring_.draw(share_.of_thread(thread), measure ? Detail::sources_and_delays : Detail::sources,
-                   [&](const ConnectionBatch& batch) {
-                     exchange_.count(thread, row_types_.of(batch.type), batch.sources);
-                     if (!measure || batch.delays.empty()) return;
-                     longest[worker] = std::max(longest[worker],
-                                                *std::max_element(batch.delays.begin(), batch.delays.end()));
+      wiring_.draw(share_.of_thread(thread), detail, [&](const ConnectionBatch& batch) {
+        filer.file({batch.type, batch.sources, {}, {}, batch.delays},
+                   [&](SynapseType row_type, const ConnectionBatch& some) {
+                     exchange_.count(thread, row_type, some.sources);
                    });
+        if (measure && !batch.delays.empty())
+          longest[worker] = std::max(longest[worker], std::ranges::max(batch.delays));
+      });
     }
   });
-  return *std::max_element(longest.begin(), longest.end());
+  return std::ranges::max(longest);
 }
 
 Digest Network::place_connections(Thread thread) {
   const std::vector<SourceId> neurons = share_.of_thread(thread);
   const Worker worker = thread % share_.workers();
-  const Worker owner = hands_over_ ? worker : 0;
-  const auto index_of = [stride = share_.threads_of(worker), first = thread / share_.workers()](
-                            std::uint32_t nth) { return nth * stride + first; };
+  const auto position_of = [stride = share_.threads_of(worker),
+                            first = share_.first_position(worker) + thread / share_.workers()](
+                               std::uint32_t nth) { return nth * stride + first; };
+  const std::uint32_t first_target = geometry_->first_target(worker);
   std::vector<Slot> slots;
   std::vector<std::uint32_t> addresses;
   std::vector<float> rounded;
   std::vector<std::uint32_t> codes;
-  Digest digest = 0;
 
-  wiring_.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
+  const auto place = [&](SynapseType row_type, const ConnectionBatch& batch) {
     const std::size_t size = batch.sources.size();
-    const SynapseType row_type = row_types_.of(batch.type);
     SynapseStore& store = stores_[row_type];
     slots.resize(size);
     exchange_.place(thread, row_type, batch.sources, slots);
 
     addresses.resize(size);
-    const InputGeometry geometry = *geometry_;  // a copy that the stores below cannot alias
-    for (std::size_t i = 0; i < size; ++i) {
-      addresses[i] = geometry.address(owner, batch.delays[i], index_of(batch.targets[i]));
-    }
+    const AddressFormat format = store.format();  // a copy that the stores below cannot alias
+    for (std::size_t i = 0; i < size; ++i)
+      addresses[i] = format.address(batch.delays[i], position_of(batch.targets[i]) - first_target);
     std::span<const float> weights = batch.weights;
     if (!has_trace(store.type())) {
       rounded.resize(size);
@@ -163,23 +149,27 @@ Digest Network::place_connections(Thread thread) {
     }
     store.put(slots, addresses, weights, batch.type, codes);
     store.put_doubles(slots, batch.doubles);
+    if (!learns(store.type())) return;
+    for (const std::uint32_t nth : batch.targets) ++learning_onto_[position_of(nth)];
+  };
 
-    if (learns(store.type())) {
-      std::uint32_t* onto = learning_onto_.data() + share_.first_position(worker);
-      for (const std::uint32_t nth : batch.targets) ++onto[index_of(nth)];
-    }
+  RowFiler filer(model_, row_types_);
+  Digest digest = 0;
+  wiring_.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
+    filer.file(batch, place);
     digest += digest_of(batch, neurons);
   });
   return digest;
 }
 
-void Network::for_own_rows(Worker worker, bool (*select)(const SynapseTypeSpec&),
-                           const std::function<void(SynapseType, const Row&)>& visit) const {
-  if (hands_over_ && worker != 0) return;  // every worker would be shown all rows
-  for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (!select(stores_[type].type())) continue;
-    exchange_.for_each_row(worker, type, [&](const Row& row) { visit(type, row); });
-  }
+void Network::for_own_rows(Worker worker, SynapseType type,
+                           const std::function<void(const Row&)>& visit) const {
+  if (!geometry_->shares_work) return exchange_.for_each_row(worker, type, visit);
+  // Every worker is shown all rows. It takes some neighbours at a time, whose state shares cache lines.
+  constexpr unsigned neighbour_bits = 8;
+  exchange_.for_each_row(worker, type, [&](const Row& row) {
+    if ((row.id >> neighbour_bits) % share_.workers() == worker) visit(row);
+  });
 }
 
 std::uint64_t Network::synapses() const {

@@ -4,22 +4,16 @@
 #include <optional>
 #include <vector>
 
-#include "simulator/dynamics/input_grid.hpp"
 #include "simulator/engine/delivery_batch.hpp"
-#include "simulator/engine/delivery_plan.hpp"
-#include "simulator/engine/engine.hpp"
-#include "simulator/engine/input_geometry.hpp"
-#include "simulator/engine/row_types.hpp"
 #include "simulator/engine/share.hpp"
-#include "simulator/engine/synapse_store.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
 
-ExchangeOptions exchange_options(const Model& model, const Placement& placement,
-                                 const EngineOptions& options);
 /// No connection has a longer delay.
 Step delay_bound(const Model& model);
+ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
+                                 const RowTypes& row_types, const EngineOptions& options);
 
 class Network {
  public:
@@ -35,27 +29,25 @@ class Network {
   const Wiring& wiring() const { return wiring_; }
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
-  /// Whether any worker may read a synapse, and not only its target's.
-  bool hands_over() const { return hands_over_; }
   const InputGeometry& geometry() const { return *geometry_; }
+  /// Whether exchanges cross a network, and so take long enough to be filled with work.
+  bool waits() const { return waits_; }
   /// In any process, from connect() on.
   Step longest_delay() const { return longest_delay_; }
   const RowTypes& row_types() const { return row_types_; }
-  const DeliveryPlan& plan() const { return *plan_; }
   /// Both by row type.
   std::span<const TypeBounds> bounds() const { return bounds_; }
   std::span<SynapseStore> stores() { return stores_; }
 
-  /// The targets' positions in the share and the delays, for synapses that `reader` unpacked. The vectors
-  /// only grow, and have the batch's slack.
-  void find_targets(Worker reader, const DeliveryBatch& batch, std::vector<std::uint32_t>& positions,
-                    std::vector<Step>& delays) const;
+  /// For rows that the exchange gave to `reader`.
+  void unpack(Worker reader, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) const {
+    batch.unpack(stores_[type], rows, geometry_->first_target(reader));
+  }
   /// The number of learning synapses onto the neuron at a position.
   std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
-  /// Calls visit(type, row) for the rows that `worker` is to look after, of the types that `select` picks.
-  /// All workers together see each row once.
-  void for_own_rows(Worker worker, bool (*select)(const SynapseTypeSpec&),
-                    const std::function<void(SynapseType, const Row&)>& visit) const;
+  /// The rows of a type that `worker` is to look after, by ascending source. All workers together see each
+  /// row once.
+  void for_own_rows(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
 
   /// This process's term of the wiring's digest.
   Digest digest() const { return digest_; }
@@ -67,21 +59,18 @@ class Network {
   Step count_connections(Workers& workers);
   /// Returns the thread's term of the digest.
   Digest place_connections(Thread thread);
-  /// Those that the plan reads by pieces.
-  void sort_rows(Workers& workers);
 
   const Model& model_;
   Placement placement_;
   Share share_;
   InputGrid grid_;
   Wiring wiring_;
+  bool waits_;
   RowTypes row_types_;
   std::vector<TypeBounds> bounds_;
   Exchange exchange_;
-  bool hands_over_ = false;
   Step longest_delay_ = 0;
   std::optional<InputGeometry> geometry_;
-  std::optional<DeliveryPlan> plan_;
   std::vector<SynapseStore> stores_;
   std::vector<std::uint32_t> learning_onto_;
   Digest digest_ = 0;

@@ -1,95 +1,89 @@
-// One worker's input that has been delivered but has not yet arrived.
+// A process's input that has been delivered but has not yet arrived.
 //
-// A delivery is added to the ring of sums if that reaches its step. Any other is appended to its block's
-// queue, and added just before the block's neurons are updated, in scratch space that stays in the cache.
-// Queues that a burst leaves no room for are folded into blocks of sums, which until then take no memory.
+// A delivery waits in its block's queue, and is added just before the tile's update, into sums that never
+// leave that worker's cache. A block takes memory of its own only if it is needed earlier: to bound a
+// burst, or to fill a wait. On the direct way there are no queues.
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <vector>
 
-#include "simulator/dynamics/input_grid.hpp"
-#include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/engine/block_queues.hpp"
-#include "simulator/engine/sum_ring.hpp"
+#include "simulator/engine/delivery_batch.hpp"
+#include "simulator/engine/sum_block.hpp"
+#include "spikemux/shared_queues.hpp"
 
 namespace spikemux::sim {
 
+/// Calls with a Worker may come from all workers at once, but not those that add beside those that take.
 class PendingInput {
  public:
-  /// The most memory that it takes while `queued` deliveries are pending beyond the ring.
-  static double predict_bytes(const InputGeometry& geometry, const InputGrid& grid, RingShape ring,
-                              double queued);
+  /// The most memory that it takes while `queued` deliveries are pending.
+  static double predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
+                              double synapses, double queued);
 
-  PendingInput(const InputGeometry& geometry, const InputGrid& grid, RingShape ring);
+  /// `synapses` are the process's.
+  PendingInput(const InputGeometry& geometry, const InputGrid& grid, Worker workers, double synapses);
 
   /// The last step whose input has been taken. All that is added arrives later.
   Step now() const { return now_; }
   void advance_to(Step step) { now_ = step; }
-
-  /// None of the batch's input arrives after `last_arrival`.
-  void add(DeliveryBatch& batch, Step last_arrival);
-  void queue(Step arrival, std::uint32_t index, float weight);
-
-  /// For a delivery that changes workers: the reader locates it, and its target's worker adds it. The ring
-  /// must be of doubles and reach the longest delay, if there is one.
-  void locate(DeliveryBatch& batch);
-  void prefetch(Delivery delivery) const {
-    if (ring_.steps() > 0) ring_.prefetch(delivery);
-  }
-  void add(std::span<const Delivery> deliveries);
-
-  /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows. `neurons` are
-  /// all of the worker's.
-  InputRows take(Interval steps, std::uint32_t tile, std::span<const SourceId> neurons);
-
-  /// Replaces `neurons` by the input of each of a tile's.
-  void save(std::uint32_t tile, std::vector<Bytes>& neurons);
-  static void save_nothing(ByteWriter& out) { out.varint(0); }
-  /// Adds what save() gave for one neuron.
-  void load(std::uint32_t index, ByteReader& in);
   /// Drops all input, and goes to `step`.
   void restart_at(Step step);
+
+  /// The batch's weights are what the targets are to add.
+  void add(Worker worker, DeliveryBatch& batch);
+  /// Adds up some 50 microseconds' worth of what the worker's tiles need next. False if that would not pay.
+  bool add_ahead(Worker worker);
+
+  /// Once an interval, before the worker's first take().
+  void begin_taking(Worker worker);
+  /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows ...
+  InputRows take(Worker worker, std::uint32_t tile, Interval steps, std::span<const SourceId> neurons);
+  /// ... and then calls this.
+  void end_taking(Worker worker, std::uint32_t tile, Interval steps);
+
+  /// Shows a tile's sums for the window of `step`, unless it has none, and changes nothing.
+  void peek(Worker worker, std::uint32_t tile, Step step, const std::function<void(const SumBlock&)>& visit);
+  /// Adds one of those sums again. Called by the tile's worker.
+  void add_sum(Worker worker, std::uint32_t position, Step arrival, bool inhibitory, std::size_t plane,
+               double sum);
 
   std::size_t bytes() const;
 
  private:
-  /// A block's sums.
-  struct Sums {
-    double* cells;
-    std::size_t plane_stride;
+  using Queues = SharedQueues<QueuedDelivery::bytes>;
 
-    double* plane(std::size_t number) const { return cells + number * plane_stride; }
+  struct alignas(64) Tile {
+    std::mutex mutex;                               // for adding before the update
+    std::vector<std::unique_ptr<SumBlock>> blocks;  // by window; most are null
   };
-  enum class Folded : std::uint8_t { never, once, now };
+  struct alignas(64) PerWorker {
+    std::unique_ptr<SumBlock> spare;  // zero, and in its cache
+    std::uint32_t tile_ahead = 0;     // among its own, for add_ahead()
+    bool is_adding_ahead = false;     // to that tile
+  };
 
-  void add_floats(DeliveryBatch& batch, Step last_arrival);
-  Sums folded_block(std::uint32_t block);
-  Sums scratch();
-  void add_queue(std::uint32_t block, Sums sums) const;
-  void make_room(std::size_t deliveries) {
-    if (!queues_.has_room(deliveries)) [[unlikely]]
-      fold_queues();
+  std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
+    return tiles_[queue % geometry_.tiles].blocks[queue / geometry_.tiles];
   }
-  void queue(Delivery delivery) {
-    make_room(1);
-    queues_.append(delivery.cell / geometry_.block_cells(), delivery);
-  }
-  void fold_queues();
-  /// The queued and folded input, in scratch space or in the folded block.
-  Sums sum_queued(Interval steps, std::uint32_t block);
-  void put_back_other_rows(Interval steps, std::uint32_t block);
-  void add_sum(Cell cell, std::size_t plane, double sum);
+  SumBlock& block_of(Worker worker, std::uint32_t queue);
+  std::unique_ptr<SumBlock> zero_block(Worker worker);
+  void keep_spare(Worker worker, std::unique_ptr<SumBlock> block);
+  void add_directly(Worker worker, DeliveryBatch& batch);
+  void enqueue(Worker worker, const DeliveryBatch& batch);
+  void add_full_chunks(Worker worker, std::uint32_t queue, std::size_t most_bytes);
 
   const InputGeometry& geometry_;
   const InputGrid& grid_;
-  Step now_ = 0;
-  SumRing ring_;
-  std::size_t planes_;
-  unsigned ahead_shift_;        // in a stored key
-  LargeArray<double> folded_;   // plane by plane
-  LargeArray<double> scratch_;  // the same for one block; all zero between uses
-  BlockQueues queues_;
-  std::vector<Folded> folded_state_;  // by block
+  Queues queues_;
+  std::vector<Tile> tiles_;
+  std::vector<PerWorker> workers_;
+  alignas(64) Step now_ = 0;
+
+  alignas(64) std::mutex spare_mutex_;
+  std::vector<std::unique_ptr<SumBlock>> spare_blocks_;
+  std::size_t block_bytes_ = 0;  // of all that were made
 };
 
 }  // namespace spikemux::sim

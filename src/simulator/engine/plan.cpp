@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/engine/learned_weights.hpp"
 #include "simulator/engine/pending_input.hpp"
 #include "simulator/engine/source_traces.hpp"
@@ -106,6 +107,11 @@ struct Census {
   }
 };
 
+struct TypeSize {
+  double synapses = 0;
+  double rows = 0;
+};
+
 /// By row type. `settings` name a sharing.
 std::vector<TypeSize> sizes_by_type(const Model& model, const Census& census, const ExchangeOptions& settings,
                                     Worker workers) {
@@ -135,31 +141,6 @@ struct StoreBytes {
         used += bytes;
         held += static_cast<double>(large_array_footprint(static_cast<std::size_t>(std::min(bytes, 1e19))));
       }
-    }
-  }
-};
-
-/// The input that lies neither in the ring nor in a cache: queued deliveries, and rows kept for later.
-struct LaterInput {
-  double queued = 0;
-  double row_bytes = 0;
-
-  LaterInput(const DeliveryPlan& delivery, std::span<const TypeBounds> bounds,
-             std::span<const TypeSize> sizes, const Census& census, const InputGeometry& geometry,
-             double spikes_per_step) {
-    const double mean_delay = census.synapses > 0 ? census.delay_steps / census.synapses : 0;
-    for (SynapseType type = 0; type < sizes.size(); ++type) {
-      const double longest = std::min(bounds[type].max_delay, geometry.max_delay);
-      const double pieces =
-          1 + (longest - delivery.first_piece_steps) / std::max<Step>(delivery.ring.steps, 1);
-      const bool stays_in_rows = delivery.by_pieces[type] && delivery.ring.steps > 0 &&
-                                 sizes[type].synapses >= delivery.shortest_piece * pieces * sizes[type].rows;
-      if (delivery.by_pieces[type]) {
-        const double kept_steps = (stays_in_rows ? longest : geometry.min_delay) + geometry.min_delay;
-        row_bytes += sizes[type].rows * spikes_per_step * kept_steps * sizeof(RowSpike);
-      }
-      if (!stays_in_rows && longest > delivery.ring.steps)
-        queued += sizes[type].synapses * spikes_per_step * mean_delay;
     }
   }
 };
@@ -216,28 +197,26 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double parts = options.shares.empty() ? processes : static_cast<double>(model.neurons()) / neurons;
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
-  const RowTypes row_types(model, options.compression);
+  const RowTypes row_types(model, options, false, processes, workers);
   const Census census(model, parts, row_types);
-  ExchangeOptions settings = exchange_options(model, placement, options);
+  ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   const double burst_exchange_bytes =
       Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
-  const InputGeometry geometry(Share::largest(most_neurons, options.threads, workers),
-                               exchange.sharing == Sharing::by_source ? workers : 1, model.interval_steps,
-                               delay_bound(model));
   const InputGrid grid(model);
+  const InputGeometry geometry({Share::largest(most_neurons, options.threads, workers), workers,
+                                model.interval_steps, delay_bound(model)},
+                               exchange.sharing, grid, options.delivery);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
   const std::vector<TypeSize> sizes = sizes_by_type(model, census, settings, workers);
-  const DeliveryPlan delivery(model, grid, geometry, processes > 1, workers, bounds, sizes, options.delivery);
   const auto input_bytes = [&](double queued) {
-    return workers * PendingInput::predict_bytes(geometry, grid, delivery.ring, queued / workers);
+    return PendingInput::predict_bytes(geometry, grid, workers, census.synapses, queued);
   };
   const double pending = census.delay_steps * spikes_per_step;
-  const LaterInput later(delivery, bounds, sizes, census, geometry, spikes_per_step);
-  const double most_later_bytes =
-      2.0 * sizeof(RowSpike) * workers * static_cast<double>(delivery.most_later_rows);
+  // Queues are longest just before an update, by half an interval's deliveries.
+  const double queued = pending + census.synapses * firing_share / 2;
   const StoreBytes stores(model, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
@@ -247,12 +226,9 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
               .buffer_bytes = exchange.buffer_bytes};
   const double histories = census.learning > 0 ? neurons : 0;
   result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
-                        input_bytes(later.queued) + later.row_bytes +
-                        histories * SpikeHistory::predict_bytes(rate_hz * history_s);
+                        input_bytes(queued) + histories * SpikeHistory::predict_bytes(rate_hz * history_s);
   result.burst_buffer_bytes =
-      burst_exchange_bytes + (later.row_bytes > 0 ? most_later_bytes : 0) +
-      input_bytes(delivery.ring.steps < geometry.max_delay ? census.synapses + pending : 0) -
-      input_bytes(later.queued);
+      burst_exchange_bytes + input_bytes(census.synapses + queued) - input_bytes(queued);
 
   const double while_running =
       result.buffer_bytes + result.neuron_bytes + SourceTraces::predict_bytes(traces) +

@@ -19,12 +19,19 @@ bool reaches_parrots(const Model& model, NeuronRange targets) {
   return std::any_of(first, last + 1, [](const Population& each) { return each.model->counts_spikes; });
 }
 
+constexpr std::uint32_t sign_bit = 1U << 31;
+
 std::uint32_t bits_of(float value) { return std::bit_cast<std::uint32_t>(value); }
+
+/// See RecordFormat::smallest_whole.
+std::uint32_t stored_bits(float size, float smallest_whole) {
+  return bits_of(std::max(size, size / 2 + smallest_whole / 2));
+}
 
 }  // namespace
 
 std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_types) {
-  std::vector<TypeBounds> all(model.synapse_types.size());
+  std::vector<TypeBounds> all(row_types.size());
   for (const Projection& projection : model.projections) {
     const ProjectionBounds bounds = bounds_of(model, projection);
     if (bounds.expected_connections == 0) continue;
@@ -32,33 +39,36 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
     type.synapses += bounds.expected_connections;
     type.min_delay = std::min(type.min_delay, bounds.min_delay);
     type.max_delay = std::max(type.max_delay, bounds.max_delay);
-    if (bounds.small_weight > 0) type.small_weight = std::min(type.small_weight, bounds.small_weight);
-    type.largest_weight = std::max(type.largest_weight, bounds.largest_weight);
+    const bool is_listed = projection.rule == Rule::from_file;
+    const ValueRange weights =
+        is_listed ? ValueRange{-bounds.largest_weight, bounds.largest_weight} : range_of(projection.weight);
+    type.weights = {std::min(type.weights.low, weights.low), std::max(type.weights.high, weights.high)};
     type.reaches_parrots = type.reaches_parrots || reaches_parrots(model, projection.targets);
-    if (projection.rule != Rule::from_file && projection.weight.kind == Distribution::Kind::constant) {
+    if (!is_listed && projection.weight.kind == Distribution::Kind::constant) {
       type.given_weights.push_back(static_cast<float>(projection.weight.mean));
     } else {
       type.weights_are_given = false;
     }
   }
-  for (TypeBounds& type : all) {
-    std::ranges::sort(type.given_weights);
-    type.given_weights.erase(std::unique(type.given_weights.begin(), type.given_weights.end()),
-                             type.given_weights.end());
+  for (SynapseType type = 0; type < model.synapse_types.size(); ++type) {
+    std::vector<float>& given = all[type].given_weights;
+    std::ranges::sort(given);
+    given.erase(std::unique(given.begin(), given.end()), given.end());
+    if (const std::optional<SynapseType> late = row_types.late_part_of(type)) {
+      all[*late] = all[type];
+      all[*late].min_delay = RowTypes::late_delay(model);
+      all[type].max_delay = RowTypes::late_delay(model) - 1;
+    }
   }
   return all;
 }
 
 RecordFormat::RecordFormat(const SynapseTypeSpec& type, const TypeBounds& bounds, const InputGrid& grid,
-                           const InputGeometry& geometry)
-    : max_delay(std::clamp(bounds.max_delay, geometry.min_delay, geometry.max_delay)) {
-  if (geometry.owner_bits > 0) {
-    address_bits = geometry.owner_shift + geometry.owner_bits;
-  } else {
-    const Step min_delay = std::clamp(bounds.min_delay, geometry.min_delay, max_delay);
-    address_offset = geometry.address(0, min_delay, 0);
-    address_bits = geometry.index_bits + std::bit_width(max_delay - min_delay);
-  }
+                           const InputGeometry& geometry) {
+  target_bits = geometry.target_bits;
+  const Step max_delay = std::clamp(bounds.max_delay, geometry.min_delay, geometry.max_delay);
+  min_delay = std::clamp(bounds.min_delay, geometry.min_delay, max_delay);
+  delay_bits = std::bit_width(max_delay - min_delay);
 
   const bool effective = !has_trace(type);  // the others' weights are rounded after they have changed
   if (learns(type) || bounds.synapses == 0) {
@@ -69,14 +79,22 @@ RecordFormat::RecordFormat(const SynapseTypeSpec& type, const TypeBounds& bounds
     weight_bits = std::bit_width(palette.size() - 1);
     palette.resize(std::size_t{1} << weight_bits, palette.back());  // so that any bits are a position
   } else if (effective) {
+    const auto [low, high] = bounds.weights;
     smallest_whole = static_cast<float>(grid.quantum() * 0x1p23);
-    magnitude_offset = bits_of(smallest_whole / 2);
-    const float largest = std::max(smallest_whole, grid.effective(bounds.largest_weight));
-    weight_bits = 1 + std::bit_width(bits_of(largest) - magnitude_offset);
+    // A draw may be rounded past its bound.
+    constexpr double margin = 1e-6;
+    magnitude_offset =
+        stored_bits(grid.effective(std::max({0.0, low, -high}) * (1 - margin)), smallest_whole);
+    const float largest = grid.effective(std::max(-low, high) * (1 + margin));
+    sign_mask = low < 0 && high > 0 ? sign_bit : 0;
+    common_sign = sign_mask == 0 && low < 0 ? sign_bit : 0;
+    weight_bits = std::bit_width((stored_bits(largest, smallest_whole) - magnitude_offset) | 1) +
+                  std::popcount(sign_mask);
   } else {
+    sign_mask = sign_bit;
     weight_bits = 32;
   }
-  bytes = std::max(2U, (address_bits + weight_bits + 7) / 8);
+  bytes = std::max(2U, (target_bits + delay_bits + weight_bits + 7) / 8);
 }
 
 void RecordFormat::encode(std::span<const float> weights, std::uint32_t* codes) const {
@@ -97,17 +115,17 @@ void RecordFormat::encode(std::span<const float> weights, std::uint32_t* codes) 
     }
     return;
   }
-  constexpr std::uint32_t sign = 1U << 31;
   const float whole = smallest_whole;  // copies that the stores below cannot alias
   const std::uint32_t offset = magnitude_offset;
+  const std::uint32_t sign = sign_mask;
   std::uint32_t used_bits = 0;
   for (std::size_t i = 0; i < weights.size(); ++i) {
-    const float size = std::abs(weights[i]);
-    const std::uint32_t magnitude = bits_of(std::max(size, size / 2 + whole / 2)) - offset;
+    const std::uint32_t magnitude = stored_bits(std::abs(weights[i]), whole) - offset;
     used_bits |= magnitude;
     codes[i] = (bits_of(weights[i]) & sign) | magnitude << shift;
   }
-  if (used_bits >> (weight_bits - 1) != 0) throw Error("a weight is larger than its projection's bound");
+  if (std::bit_width(used_bits) + std::popcount(sign) > weight_bits)
+    throw Error("a weight lies outside its projection's bounds");
 }
 
 }  // namespace spikemux::sim

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/record_format.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -51,12 +52,33 @@ std::vector<bool> share_a_source(const Model& model, const std::vector<SynapseTy
 
 }  // namespace
 
-RowTypes::RowTypes(const Model& model, Compression compression)
-    : row_types_(first_equals(model)),
-      mixed_(compression == Compression::off ? std::vector<bool>(row_types_.size())
-                                             : share_a_source(model, row_types_)) {
+RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes,
+                   Worker workers)
+    : row_types_(first_equals(model)) {
+  const bool compresses = options.compression != Compression::off;
+  const std::vector<bool> mixed =
+      compresses ? share_a_source(model, row_types_) : std::vector<bool>(row_types_.size());
   for (SynapseType type = 0; type < row_types_.size(); ++type) {
-    if (!mixed_[row_types_[type]]) row_types_[type] = type;
+    if (!mixed[row_types_[type]]) row_types_[type] = type;
+    kinds_.push_back({.model_type = type, .is_mixed = mixed[type]});
+  }
+  if (compresses && waits) set_late_synapses_apart(model, processes, workers, options.delivery);
+}
+
+// All processes need the same number of types, however many workers they have. So a late part may stay
+// unused.
+void RowTypes::set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
+                                       const DeliveryLimits& limits) {
+  const std::vector<TypeBounds> bounds = bounds_by_type(model, *this);
+  for (SynapseType type = 0; type < bounds.size(); ++type) {
+    const TypeBounds& own = bounds[type];
+    if (has_trace(model.synapse_types[type]) || own.max_delay < late_delay(model)) continue;
+    kinds_[type].is_late = own.min_delay >= late_delay(model);
+    if (kinds_[type].is_late || size() == max_synapse_types) continue;
+    Kind late = kinds_[type];
+    late.is_late = true;
+    kinds_.push_back(late);
+    if (own.synapses / processes / workers >= limits.synapses_to_split) kinds_[type].late_part = size() - 1;
   }
 }
 

@@ -2,26 +2,53 @@
 //
 // Copies of a type differ only in name. Where sources have several of them, one long row for all is read many
 // times faster than a short one for each. Types that learn stay apart: a checkpoint lists weights by type.
+//
+// A *late* synapse has a delay of two intervals or more, so the next update never needs its input. Where
+// exchanges take long, late synapses get rows of their own, which are read during the next exchange.
 #pragma once
 
-#include "simulator/model/model.hpp"
-#include "spikemux/exchange.hpp"
+#include <algorithm>
+#include <optional>
+
+#include "simulator/engine/engine.hpp"
 
 namespace spikemux::sim {
 
 class RowTypes {
  public:
-  /// Compression::off keeps all types apart, since it stands for sending an entry for each.
-  RowTypes(const Model& model, Compression compression);
+  static Step late_delay(const Model& model) { return 2 * model.interval_steps; }
 
-  /// The type itself, or an earlier one that is equal.
+  /// Compression::off keeps the model's types, since it stands for sending an entry for each. `waits` says
+  /// that exchanges cross a network.
+  RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes, Worker workers);
+
+  /// The model's types, and then the late parts.
+  SynapseType size() const { return static_cast<SynapseType>(kinds_.size()); }
+  /// For one of the model's types: itself, or an earlier one that is equal.
   SynapseType of(SynapseType type) const { return row_types_[type]; }
+  std::optional<SynapseType> late_part_of(SynapseType row_type) const { return kinds_[row_type].late_part; }
+  bool has_late_parts() const {
+    return std::ranges::any_of(kinds_, [](const Kind& kind) { return kind.late_part.has_value(); });
+  }
+  /// The first of the model's types in its rows.
+  SynapseType model_type(SynapseType row_type) const { return kinds_[row_type].model_type; }
   /// Whether its rows hold synapses of several of the model's types.
-  bool is_mixed(SynapseType row_type) const { return mixed_[row_type]; }
+  bool is_mixed(SynapseType row_type) const { return kinds_[row_type].is_mixed; }
+  bool is_late(SynapseType row_type) const { return kinds_[row_type].is_late; }
 
  private:
+  struct Kind {
+    SynapseType model_type = 0;
+    bool is_mixed = false;
+    bool is_late = false;
+    std::optional<SynapseType> late_part = {};
+  };
+
+  void set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
+                               const DeliveryLimits& limits);
+
   std::vector<SynapseType> row_types_;
-  std::vector<bool> mixed_;
+  std::vector<Kind> kinds_;
 };
 
 }  // namespace spikemux::sim

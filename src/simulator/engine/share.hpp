@@ -8,22 +8,25 @@
 
 namespace spikemux::sim {
 
-/// A neuron has an *index* among its worker's, which ascend, and a *position* among the process's, which
-/// are listed worker by worker.
+/// A neuron has an *index* among its worker's, which ascend, and a *position* in the process: the worker's
+/// number and then the index's bits. Where work is shared, its worker only builds it and updates it first.
 class Share {
  public:
   Share(const Placement& placement, Rank rank, Thread threads, Worker workers);
 
   Thread threads() const { return threads_; }
-  Worker workers() const { return static_cast<Worker>(first_position_.size() - 1); }
+  Worker workers() const { return static_cast<Worker>(sizes_.size()); }
+  std::uint32_t size() const { return placement_.count_on(rank_); }
 
+  /// By position. One without a neuron repeats another.
   std::span<const SourceId> neurons() const { return neurons_; }
   std::span<const SourceId> of_worker(Worker worker) const {
-    return neurons().subspan(first_position(worker), first_position(worker + 1) - first_position(worker));
+    return neurons().subspan(std::min<std::size_t>(first_position(worker), neurons_.size()), sizes_[worker]);
   }
-  std::uint32_t first_position(Worker worker) const { return first_position_[worker]; }
+  std::uint32_t first_position(Worker worker) const { return worker << index_bits_; }
+  Worker worker_at(std::uint32_t position) const { return position >> index_bits_; }
   /// The most neurons that any worker has.
-  std::uint32_t largest() const { return first_position(1); }
+  std::uint32_t largest() const { return sizes_[0]; }
   /// The same for a process of so many neurons.
   static std::uint32_t largest(std::uint32_t neurons, Thread threads, Worker workers) {
     return neurons / threads * ((threads + workers - 1) / workers) +
@@ -39,8 +42,9 @@ class Share {
   Placement placement_;
   Rank rank_;
   Thread threads_;
+  unsigned index_bits_;
   std::vector<SourceId> neurons_;
-  std::vector<std::uint32_t> first_position_;
+  std::vector<std::uint32_t> sizes_;  // by worker
 };
 
 }  // namespace spikemux::sim

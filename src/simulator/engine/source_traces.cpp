@@ -47,10 +47,16 @@ void SourceTraces::clear() {
   for (std::vector<Entry>& entries : entries_) entries.clear();
 }
 
+void SourceTraces::for_own_rows(Worker worker,
+                                const std::function<void(SynapseType, const Row&)>& visit) const {
+  for (const TypeSources& each : types_)
+    network_.for_own_rows(worker, each.type, [&](const Row& row) { visit(each.type, row); });
+}
+
 void SourceTraces::reset_rows(Workers& workers) {
   if (!any()) return;
   workers.run([&](Worker worker) {
-    network_.for_own_rows(worker, has_trace, [&](SynapseType type, const Row& row) {
+    for_own_rows(worker, [&](SynapseType type, const Row& row) {
       SynapseStore& store = network_.stores()[type];
       store.traces()[row.id] = initial_trace(store.type());
     });
@@ -59,7 +65,7 @@ void SourceTraces::reset_rows(Workers& workers) {
 
 Bytes SourceTraces::list_by_type(Rank rank) const {
   std::vector<Bytes> lists(network_.stores().size());
-  for (std::uint32_t nth = 0; nth < entries_.size(); ++nth) {
+  for (std::uint32_t nth = 0; nth < network_.share().size(); ++nth) {
     const SourceId source = network_.placement().source_at(rank, nth);
     for (const Entry& entry : entries_[network_.share().position_of(source)]) {
       const SynapseType type = network_.row_types().of(entry.type);  // equal types have equal traces
@@ -81,7 +87,7 @@ void SourceTraces::restore_rows(Communicator& communicator, Workers& workers) {
   // Rows come in the lists' order, so they only move a cursor on.
   workers.run([&](Worker worker) {
     std::vector<ByteReader> cursors(all.begin(), all.end());
-    network_.for_own_rows(worker, has_trace, [&](SynapseType type, const Row& row) {
+    for_own_rows(worker, [&](SynapseType type, const Row& row) {
       ByteReader& cursor = cursors[network_.placement().rank_of(row.source)];
       for (ByteReader in = cursor; !in.empty(); cursor = in) {
         const auto source = in.get<SourceId>();

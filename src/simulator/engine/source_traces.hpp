@@ -44,6 +44,8 @@ class SourceTraces {
     SourceTrace trace;
   };
 
+  /// Those with a trace, by type and then by source.
+  void for_own_rows(Worker worker, const std::function<void(SynapseType, const Row&)>& visit) const;
   /// This process's traces, by row type and then by source.
   Bytes list_by_type(Rank rank) const;
 

@@ -4,7 +4,7 @@
 // others holds each neuron's last few spikes instead of its pending sums, and loading it passes them again.
 #pragma once
 
-#include <deque>
+#include <functional>
 #include <vector>
 
 #include "simulator/model/model.hpp"
@@ -24,24 +24,44 @@ struct Volley {
   friend auto operator<=>(const Volley&, const Volley&) = default;
 };
 
-/// The last spikes of one worker's neurons.
+/// The last spikes of a process's neurons, each for as long as its source's longest delay. Workers may add
+/// and load at the same time.
 class SpikesInFlight {
  public:
-  /// Adds an interval's spikes, and forgets those that were sent in step `arrived` or before.
-  void add(std::span<const Spike> fired, Step arrived);
-  void clear() { volleys_.clear(); }
+  /// It keeps none unless spikes_give_input().
+  SpikesInFlight(const Model& model, Worker workers);
 
-  /// Those sent after step `arrived`, by source.
-  std::vector<Volley> list(Step arrived) const;
-  /// Writes one neuron's part of such a list, as of step `now`.
+  /// Forgets all. No delay in any process is longer than `longest_delay`.
+  void restart(Step longest_delay);
+  /// Adds spikes up to step `now`.
+  void add(Worker worker, std::span<const Spike> fired, Step now);
+
+  /// Those whose input may arrive after step `now`, by source.
+  std::vector<Volley> list(Step now) const;
+  /// Writes one neuron's part of such a list.
   static void save(std::span<const Volley> list, SourceId neuron, Step now, ByteWriter& out);
-  void load(SourceId neuron, Step now, ByteReader& in);
+  void load(Worker worker, SourceId neuron, Step now, ByteReader& in);
 
  private:
-  std::deque<Volley> volleys_;  // by interval, except for those that were loaded
+  /// Of the sources from `first` up to the next one's.
+  struct Reach {
+    SourceId first;
+    Step longest_delay;
+  };
+  struct alignas(64) List {
+    std::vector<Volley> volleys;
+    std::size_t size_when_pruned = 0;
+  };
+
+  bool has_arrived(Volley volley, Step now) const;
+
+  std::vector<Reach> reaches_;
+  Step longest_delay_ = 0;
+  std::vector<List> lists_;  // by worker
 };
 
-/// Collective: all processes' volleys, by source.
-std::vector<Volley> gather_volleys(Communicator& communicator, std::span<const Volley> own);
+/// Collective: shows all processes' volleys, a bounded number at a time and those by source.
+void gather_volleys(Communicator& communicator, std::span<const Volley> own,
+                    const std::function<void(std::span<const Volley>)>& visit);
 
 }  // namespace spikemux::sim

@@ -29,15 +29,12 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
   const auto record_of = [records = records_.data(), bytes](Slot slot) { return records + slot * bytes; };
   // Two overlapping halves cover a record of up to twice their size without a branch.
   const auto write_in = [&](auto half) {
-    scatter(slots, record_of,
-            [addresses, codes = scratch.data(), offset = format_.address_offset, bytes](std::byte* at,
-                                                                                        std::size_t i) {
-              const std::uint64_t record =
-                  (addresses[i] - offset) | std::uint64_t{codes[i]} << 32 >> (64 - 8 * bytes);
-              const std::uint64_t end = record >> 8 * (bytes - sizeof half);
-              std::memcpy(at, &record, sizeof half);
-              std::memcpy(at + bytes - sizeof half, &end, sizeof half);
-            });
+    scatter(slots, record_of, [addresses, codes = scratch.data(), bytes](std::byte* at, std::size_t i) {
+      const std::uint64_t record = addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * bytes);
+      const std::uint64_t end = record >> 8 * (bytes - sizeof half);
+      std::memcpy(at, &record, sizeof half);
+      std::memcpy(at + bytes - sizeof half, &end, sizeof half);
+    });
   };
   if (bytes >= sizeof(std::uint32_t)) {
     write_in(std::uint32_t());

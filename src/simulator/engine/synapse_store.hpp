@@ -4,7 +4,6 @@
 #include <array>
 
 #include "simulator/dynamics/synapses.hpp"
-#include "simulator/engine/delay_shares.hpp"
 #include "simulator/engine/record_format.hpp"
 #include "spikemux/exchange.hpp"
 #include "spikemux/large_array.hpp"
@@ -40,10 +39,6 @@ class SynapseStore {
   const RecordFormat& format() const { return format_; }
   std::size_t record_bytes() const { return format_.bytes; }
   const std::byte* record(Slot slot) const { return records_.data() + slot * format_.bytes; }
-  std::byte* record(Slot slot) { return records_.data() + slot * format_.bytes; }
-  /// Known only if the rows are sorted by delay.
-  const DelayShares& delays() const { return delays_; }
-  void set_delays(DelayShares delays) { delays_ = std::move(delays); }
 
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
@@ -65,7 +60,6 @@ class SynapseStore {
 
   const SynapseTypeSpec& type_;
   RecordFormat format_;
-  DelayShares delays_;
   LargeArray<std::byte> records_;
   LargeArray<double> learned_;
   LargeArray<double> doubles_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/engine/double_weights.hpp"
+#include "simulator/engine/row_batches.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -26,29 +27,28 @@ Transmitter::Transmitter(Network& network, Worker worker, const SpikeHistory* hi
   }
 }
 
-std::span<const RowSpike> Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
-                                                Interval arrivals,
-                                                const std::function<void(DeliveryBatch&)>& deliver) {
+void Transmitter::transmit(SynapseType type, std::span<const RowSpike> rows,
+                           const std::function<void(DeliveryBatch&)>& deliver) {
   SynapseStore& store = network_.stores()[type];
   const bool reaches_parrots = network_.bounds()[type].reaches_parrots;
   const bool releases_part = has_trace(store.type()) && !learns(store.type());
   const auto finish = [&](std::span<const RowSpike> pieces, DeliveryBatch& batch) {
     const auto releases = releases_part ? apply_release(store, pieces, batch) : std::span<const double>();
-    if (audit_ || reaches_parrots) network_.find_targets(worker_, batch, positions_, delays_);
     if (audit_) audit(type, pieces, batch);
     if (reaches_parrots) count_for_parrots(batch);
     if (!store.doubles().empty()) find_doubles(network_.grid(), store, pieces, releases, batch);
     deliver(batch);
     batch.doubles.clear();
   };
-  if (learns(store.type())) {
-    learner_->transmit(type, rows, std::ref(finish));
-    return {};
-  }
+  if (learns(store.type())) return learner_->transmit(type, rows, std::ref(finish));
   if (releases_part) {
     for (const RowSpike& row : rows) prefetch(&store.traces()[row.id]);
   }
-  return reader_.read(store, network_.geometry(), rows, arrivals, std::ref(finish));
+  RowBatches batches(store, rows);
+  for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next()) {
+    network_.unpack(worker_, type, some, batch_);
+    finish(some, batch_);
+  }
 }
 
 std::span<const double> Transmitter::apply_release(SynapseStore& store, std::span<const RowSpike> rows,
@@ -62,13 +62,14 @@ std::span<const double> Transmitter::apply_release(SynapseStore& store, std::spa
 void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const DeliveryBatch& batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
   const std::span<const std::uint16_t> model_types = network_.stores()[type].model_types();
+  const SynapseType model_type = network_.row_types().model_type(type);
   Digest sum = 0;
   std::size_t i = 0;
   for (const RowSpike& row : rows) {
     for (Slot slot = row.first; slot < row.first + row.count; ++slot, ++i) {
-      sum +=
-          delivery_digest(row.source, neurons[positions_[i]], model_types.empty() ? type : model_types[slot],
-                          row.step + delays_[i], batch.weights[i]);
+      sum += delivery_digest(row.source, neurons[batch.positions[i]],
+                             model_types.empty() ? model_type : model_types[slot], row.step + batch.delays[i],
+                             batch.weights[i]);
     }
   }
   digest_ += sum;
@@ -77,7 +78,7 @@ void Transmitter::audit(SynapseType type, std::span<const RowSpike> rows, const 
 void Transmitter::count_for_parrots(DeliveryBatch& batch) {
   const std::span<const SourceId> neurons = network_.share().neurons();
   for (std::size_t i = 0; i < batch.size; ++i) {
-    const SourceId target = neurons[positions_[i]];
+    const SourceId target = neurons[batch.positions[i]];
     const NeuronRange* range = first_reaching(parrots_, target);
     if (range != nullptr && range->contains(target)) batch.weights[i] = 1;
   }

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "simulator/engine/learner.hpp"
-#include "simulator/engine/row_reader.hpp"
 
 namespace spikemux::sim {
 
@@ -16,9 +15,9 @@ class Transmitter {
   Transmitter(Network& network, Worker worker, const SpikeHistory* history, bool audit);
 
   /// Calls `deliver` with batches whose weights are what the targets are to add: the effective ones, or 1 for
-  /// a parrot. `arrivals` and the result are those of RowReader::read; rows with state are read whole.
-  std::span<const RowSpike> transmit(SynapseType type, std::span<const RowSpike> rows, Interval arrivals,
-                                     const std::function<void(DeliveryBatch&)>& deliver);
+  /// a parrot.
+  void transmit(SynapseType type, std::span<const RowSpike> rows,
+                const std::function<void(DeliveryBatch&)>& deliver);
 
   /// The audit's digest of the deliveries since set_digest(0).
   Digest digest() const { return digest_; }
@@ -38,10 +37,7 @@ class Transmitter {
   std::vector<NeuronRange> parrots_;  // ascending
   std::optional<Learner> learner_;
   TraceBatch traces_;
-
-  RowReader reader_;
-  std::vector<std::uint32_t> positions_;
-  std::vector<Step> delays_;
+  DeliveryBatch batch_;
 };
 
 }  // namespace spikemux::sim

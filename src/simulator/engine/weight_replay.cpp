@@ -17,19 +17,19 @@ namespace {
 void for_own_learning_rows(Network& network, Worker worker,
                            const std::function<void(const LearningRow&)>& visit) {
   DeliveryBatch batch;
-  std::vector<std::uint32_t> positions;
-  std::vector<Step> delays;
-  network.for_own_rows(worker, learns, [&](SynapseType type, const Row& row) {
+  for (SynapseType type = 0; type < network.stores().size(); ++type) {
     SynapseStore& store = network.stores()[type];
-    const RowSpike whole{row};
-    batch.unpack(store, {&whole, 1});
-    network.find_targets(worker, batch, positions, delays);
-    visit({type,
-           row.source,
-           {positions.data(), batch.size},
-           {delays.data(), batch.size},
-           store.learned(row.first)});
-  });
+    if (!learns(store.type())) continue;
+    network.for_own_rows(worker, type, [&](const Row& row) {
+      const RowSpike whole{row};
+      network.unpack(worker, type, {&whole, 1}, batch);
+      visit({type,
+             row.source,
+             {batch.positions.data(), batch.size},
+             {batch.delays.data(), batch.size},
+             store.learned(row.first)});
+    });
+  }
 }
 
 std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t index) {

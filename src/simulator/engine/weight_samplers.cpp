@@ -28,16 +28,12 @@ std::vector<WeightSamplers::Synapse> WeightSamplers::find_synapses(Network& netw
   std::vector<std::vector<Synapse>> found(workers.size());
   workers.run([&](Worker worker) {
     DeliveryBatch batch;
-    std::vector<std::uint32_t> positions;
-    std::vector<Step> delays;
-    network.exchange().for_each_row(worker, row_type, [&](const Row& row) {
-      if (network.hands_over() && row.source % workers.size() != worker) return;  // all are shown every row
+    network.for_own_rows(worker, row_type, [&](const Row& row) {
       const RowSpike whole = {row};
-      batch.unpack(store, {&whole, 1});
-      network.find_targets(worker, batch, positions, delays);
+      network.unpack(worker, row_type, {&whole, 1}, batch);
       for (std::uint32_t i = 0; i < row.count; ++i) {
-        if (is_sampled[positions[i]] != 0)
-          found[worker].push_back({neurons[positions[i]], row.source, store.learned(row.first + i)});
+        if (is_sampled[batch.positions[i]] != 0)
+          found[worker].push_back({neurons[batch.positions[i]], row.source, store.learned(row.first + i)});
       }
     });
   });
