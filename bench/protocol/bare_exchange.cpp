@@ -116,6 +116,7 @@ int main(int argc, char** argv) {
   CLI::App app("Times the bare spike exchange");
   setup.add_options(app);
   app.add_option("--radix", variant.shape.radix)->check(CLI::Range(2, 65536));
+  app.add_option("--most-in-two-stages", variant.shape.most_in_two_stages, "Machines; 0 keeps to --radix");
   app.add_option("--fan-in", variant.shape.fan_in)->check(CLI::Range(1, 65536));
   app.add_option("--most-unpooled", variant.shape.most_unpooled, "More on one machine go by way of a leader");
   app.add_flag("--ack-round", variant.acknowledgement_round,

@@ -109,6 +109,20 @@ TEST(Plan, DirectReachesEveryoneOnce) {
   check_plans(layout, plans);
 }
 
+TEST(Plan, UpTo32MachinesTakeTwoStages) {
+  const auto sends_by_stage = [](Machine count, Rank rank) {
+    std::vector<std::size_t> sends;
+    for (const Stage& stage : Layout(test::make_machines(count, count)).routed(rank))
+      sends.push_back(stage.sends.size());
+    return sends;
+  };
+  for (Machine count = 2; count <= 32; ++count) {
+    for (Rank rank = 0; rank < count; ++rank) EXPECT_LE(sends_by_stage(count, rank).size(), 2) << count;
+  }
+  EXPECT_EQ(sends_by_stage(32, 0), (std::vector<std::size_t>{3, 7}));
+  EXPECT_EQ(sends_by_stage(64, 0), (std::vector<std::size_t>{3, 3, 3}));
+}
+
 TEST(Plan, MessagesGrowWithTheLogarithm) {
   EXPECT_EQ(most_messages_between_machines(test::make_machines(256, 256)), 12);
   EXPECT_EQ(most_messages_between_machines(test::make_machines(1024, 256)), 12);

@@ -40,6 +40,12 @@ std::uint32_t even_radix(std::uint32_t count, std::uint32_t radix) {
   return radix;
 }
 
+/// The wide stage comes last, where it brings many small frames that the workers deliver as they come.
+std::uint32_t last_radix_between(Machine machines, const Shape& shape) {
+  const bool saves_a_stage = machines <= shape.most_in_two_stages && stages_for(machines, shape.radix) > 2;
+  return saves_a_stage ? (machines + shape.radix - 1) / shape.radix : even_radix(machines, shape.radix);
+}
+
 /// A process's place in the tree over one machine. Every subtree's root is its first position.
 struct Branch {
   Arc subtree;
@@ -96,12 +102,12 @@ Plan Layout::direct(Rank rank) const {
 
 // Each piece of `group` first shares its data within itself. Then every member swaps that with the member at
 // the same place in each other piece. A shorter piece's last member also serves a longer piece's last.
-void Layout::add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self,
-                           std::uint32_t radix) const {
+void Layout::add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self, std::uint32_t radix,
+                           std::uint32_t last_radix) const {
   if (group.count == 1) return;
-  std::vector<Arc> pieces = split(group, even_radix(group.count, radix));
+  std::vector<Arc> pieces = split(group, last_radix);
   const Arc own = piece_with(pieces, self);
-  add_butterfly(plan, units, own, self, radix);
+  add_butterfly(plan, units, own, self, radix, even_radix(own.count, radix));
 
   std::rotate(pieces.begin(), std::find(pieces.begin(), pieces.end(), own), pieces.end());
   const std::uint32_t place = self - own.first;
@@ -140,7 +146,7 @@ Plan Layout::between_machines(Machine machine, const Shape& shape) const {
   const Units each(&machine_starts_);
   Plan plan;
   if (shape.hubs.empty()) {
-    add_butterfly(plan, each, {0, machines()}, machine, shape.radix);
+    add_butterfly(plan, each, {0, machines()}, machine, shape.radix, last_radix_between(machines(), shape));
     return plan;
   }
 
@@ -174,7 +180,7 @@ Plan Layout::routed(Rank rank, const Shape& shape) const {
   const Position self = position_of(rank);
   if (machines() == 1 && size() <= shape.most_unpooled) {
     Plan plan;
-    add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.radix);
+    add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.radix, even_radix(size(), shape.radix));
     return plan;
   }
   const Machine machine = machine_at(self);

@@ -37,7 +37,10 @@ struct Stage {
 using Plan = std::vector<Stage>;
 
 struct Shape {
-  std::uint32_t radix = 4;   ///< The most machines, or ranks of a run on one machine, that swap in a stage.
+  std::uint32_t radix = 4;  ///< The most machines, or ranks of a run on one machine, that swap in a stage.
+  /// Up to so many machines take a wider second stage in place of a third. A hop costs them more than the
+  /// extra messages do; see journal/routing.md.
+  Machine most_in_two_stages = 32;
   std::uint32_t fan_in = 8;  ///< Of the tree that pools a machine's data at its first rank.
   /// A run on one machine pools at its first rank if it has more processes than this. They then share cores,
   /// and a tree needs the fewest messages and links.
@@ -77,8 +80,9 @@ class Layout {
   /// Gathers the data of `children` from their first positions before `plan`, and gives them all other after
   /// it.
   Plan pooling(const std::vector<Arc>& children, Plan plan) const;
-  void add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self,
-                     std::uint32_t radix) const;
+  /// The last stage joins `last_radix` pieces of `group`, and each earlier one at most `radix`.
+  void add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self, std::uint32_t radix,
+                     std::uint32_t last_radix) const;
 
   std::vector<Rank> rank_at_;
   std::vector<Position> position_of_;
