@@ -23,6 +23,9 @@ from .settings import Settings
 
 MOST_LISTED = 20_000_000  # Connections of one link. Each takes about 2 µs to write, and again to read.
 MOST_DELAY_STEPS = 65535
+# A list is cheaper than many projections with few connections each.
+FEW_PIECES = 4
+CONNECTIONS_PER_PIECE = 100
 
 
 class Connector:
@@ -89,7 +92,8 @@ class Connector:
         if not all(laws.values()) or any(isinstance(value, np.ndarray) for value in link.values.values()):
             return False
         spans = cut_rule(link.rule["rule"], link.sources, link.targets, self._nodes)
-        if spans is None:
+        connections = expected_count(link.rule, len(link.sources), len(link.targets))
+        if spans is None or len(spans) > FEW_PIECES + connections / CONNECTIONS_PER_PIECE:
             return False
         _check_room(link.rule, link.sources, link.targets)
         link.values |= laws

@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from ..model import Table
+from . import random
 from .attributes import attribute_names, get_attribute, set_attributes
 from .catalog import NestModel, is_sequence
 from .collection import NodeCollection, collection_of, existing_ids, ids_of
@@ -17,7 +18,7 @@ from .errors import NESTError, ResultsNeeded, unsupported
 from .kernel import current, start
 from .node_status import facts_of
 from .nodes import Ids
-from .parameters import Parameter
+from .parameters import Parameter, as_parameter
 from .settings import VerbosityLevel
 from .synapse_collection import SynapseCollection, find_connections
 
@@ -118,6 +119,15 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
     if params:
         nodes.set(params)
     return nodes
+
+
+def CreateParameter(parametertype: str, specs: Mapping[str, float]) -> Parameter:
+    if parametertype == "constant":
+        return as_parameter(specs["value"])
+    if parametertype not in ("uniform", "uniform_int", "normal", "lognormal", "exponential"):
+        raise unsupported(f"a Parameter of the type {parametertype}")
+    parameter: Parameter = getattr(random, parametertype)(**specs)
+    return parameter
 
 
 def GetNodes(properties: Mapping[str, Any] | None = None, local_only: bool = False) -> NodeCollection:

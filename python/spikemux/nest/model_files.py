@@ -1,13 +1,14 @@
 """Saves a script's models, and leads the program's messages about them back to the script."""
 
+import json
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from ..errors import InputError, UnsupportedError
 from ..model import EdgeArrays, Model, Table
-from ..toml_text import COMMENT, format_value
+from ..toml_text import COMMENT
 
 NETWORK = ("synapse_type", "population", "projection")
 DEVICES = ("stimulus", "recorder")
@@ -37,10 +38,14 @@ class ModelFiles:
         return projection | {"file": self._edge_files[id(edges)][1]}
 
 
-def content(model: Model, kinds: tuple[str, ...]) -> str:
-    """Equal for models whose sections of these kinds say the same. Edge files never change."""
-    unsaid = {COMMENT: None, "file": None}
-    return format_value([[section | unsaid for section in model.document[kind]] for kind in kinds])
+def content(sections: Iterable[Table]) -> str:
+    """Equal for sections that say the same. Edge files never change."""
+    said = [section | {COMMENT: None, "file": None} for section in sections]
+    return json.dumps(said, default=lambda array: array.tolist())
+
+
+def sections_of(model: Model, kinds: tuple[str, ...]) -> Iterator[Table]:
+    return (section for kind in kinds for section in model.document[kind])
 
 
 @contextmanager

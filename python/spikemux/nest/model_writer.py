@@ -6,7 +6,7 @@ from pathlib import Path
 from ..model import Model, Table
 from ..runs import plan
 from ..toml_text import format_value
-from .model_files import NETWORK, ModelFiles, content, refusals_at_script_lines
+from .model_files import NETWORK, ModelFiles, content, refusals_at_script_lines, sections_of
 
 NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each process.
 
@@ -22,7 +22,7 @@ class ModelWriter:
         self._duration_ms = 0.0
 
     def advance(self, model: Model, new_state: Table) -> None:
-        network = content(model, NETWORK)
+        network = content(sections_of(model, NETWORK))
         if network != self._network or new_state:
             first, number = self._first_file, len(self._stages) + 1
             self._stages.append(

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from ..model import Model, Table
 from ..runs import Run, branch, resume, run
-from .model_files import DEVICES, NETWORK, ModelFiles, content, refusals_at_script_lines
+from .model_files import DEVICES, NETWORK, ModelFiles, content, refusals_at_script_lines, sections_of
 from .neurons import STATE, Neurons
 from .options import Options
 
@@ -21,6 +21,7 @@ class Stage:
     """Some Simulates with one model."""
 
     model: Model
+    content: str
     origin: Run | None
     new_state: Table  # As `--set` values.
 
@@ -36,14 +37,13 @@ class Runner:
 
     def advance(self, model: Model, new_state: Table, shows_progress: bool) -> None:
         self._shows_progress = shows_progress
-        stage, kinds = self._stage, NETWORK + DEVICES
-        is_same = stage is not None and content(model, kinds) == content(stage.model, kinds)
-        if stage and self.run and is_same and not new_state and not self._sampled:
+        stage, said = self._stage, content(sections_of(model, NETWORK + DEVICES))
+        if stage and self.run and said == stage.content and not new_state and not self._sampled:
             duration = model.document["simulation"]["duration_ms"]
             resume(self.run, duration=duration, progress=shows_progress, **self._options.run_options)
             self._stage = replace(stage, model=model)
         else:
-            self._start(Stage(model, self.run, new_state))
+            self._start(Stage(model, said, self.run, new_state))
             self._discard(stage.origin if stage else None)
 
     def state(self, population: Neurons, populations: list[Neurons]) -> NDArray[Any]:

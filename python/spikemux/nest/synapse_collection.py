@@ -127,9 +127,12 @@ class SynapseCollection:
 def find_connections(
     kernel: Kernel, sources: Ids | None, targets: Ids | None, model: str | None, label: int | None
 ) -> SynapseCollection:
-    def inside(link: Link) -> list[NDArray[np.bool_]]:
-        sides = ((link.sources, sources), (link.targets, targets))
-        return [np.ones(len(own), bool) if wanted is None else np.isin(own, wanted) for own, wanted in sides]
+    is_source, is_target = is_wanted = np.zeros((2, kernel.nodes.size + 1), bool)
+    for mask, ids in zip(is_wanted, (sources, targets), strict=True):
+        mask[slice(None) if ids is None else ids] = True
+
+    def inside(link: Link) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        return is_source[link.sources], is_target[link.targets]
 
     synapse = model and kernel.catalog[model]
     parts: list[tuple[Link, Rows]] = []

@@ -7,9 +7,12 @@ changed device's old section stops at the change, and a new one starts there.
 import math
 from collections.abc import Hashable, Mapping
 
+import numpy as np
+
 from ..model import Table
-from ..toml_text import COMMENT, format_value
+from ..toml_text import COMMENT
 from .errors import unsupported
+from .model_files import content
 from .settings import Settings
 
 # A section that stops so many steps after step s sends last in s, and one that starts there sends next.
@@ -34,7 +37,7 @@ class Timeline:
         """Makes these the sections from the next step on. A key always names the same device and targets."""
         before, self._open = self._open, {}
         for key, table in wanted.items():
-            text = format_value(table | {COMMENT: None})
+            text = content([table])
             old_text, old = before.pop(key, ("", None))
             self._open[key] = (text, old if text == old_text else self._replace(key, old, table))
         for _, old in before.values():
@@ -73,10 +76,9 @@ class Timeline:
     def _next_noise(self, old: Table, new: Table, step: int) -> int:
         """A noise_generator holds its currents until its next draw, unless its synapses change."""
         first = max(self._window(old)[0], 1)
-        same_synapses = all(
-            format_value([old.get(key, 0)]) == format_value([new.get(key, 0)]) for key in ("weight", "delay")
-        )
-        if old["model"] != "noise_generator" or step <= first or not same_synapses:
+        if old["model"] != "noise_generator" or step <= first:
+            return step
+        if not all(np.array_equal(old[key], new[key]) for key in ("weight", "delay")):
             return step
         return step + (first - step) % self._settings.steps_in(old["dt"], "dt")
 

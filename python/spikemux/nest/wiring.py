@@ -16,6 +16,8 @@ from .errors import unsupported
 from .links import Link, Piece
 from .nodes import Nodes
 
+MOST_EDGE_FILES = 32  # Of one synapse type. More links share one file, and so one gain.
+
 Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
 
 
@@ -50,7 +52,9 @@ class Wiring:
             for piece in link.pieces
         ]
         for name, parts in self.parts.items():
-            if listed := [part for part in parts if part.link.rule is None]:
+            all_listed = [part for part in parts if part.link.rule is None]
+            is_one_file = len(all_listed) > MOST_EDGE_FILES
+            for listed in [all_listed] if is_one_file else [[part] for part in all_listed]:
                 keys = {"rule": "from_file", "file": _edges(listed, nodes), "synapse_type": name}
                 keys = {COMMENT: listed[0].link.line, **keys, "stream": next(stream_numbers)}
                 self._projections.append(([part.link for part in listed], keys))
