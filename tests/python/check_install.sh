@@ -13,9 +13,10 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 cd "$scratch"
 unset PYTHONPATH SPIKEMUX_PROGRAM
-# With CMAKE_CXX_COMPILER_LAUNCHER=ccache, the second build finds the first one's objects: both sources lie side by
-# side in the scratch folder, and each is built inside itself.
-export TMPDIR=$scratch CCACHE_BASEDIR=$scratch SKBUILD_BUILD_DIR=build-wheel
+# With CMAKE_CXX_COMPILER_LAUNCHER=ccache, both builds find the objects of build-test/release: they have its compiler
+# and flags, and lie as deep inside their sources.
+export TMPDIR=$scratch CCACHE_BASEDIR=$scratch SKBUILD_BUILD_DIR=build-wheel/release
+export CXX=${CXX:-c++} SKBUILD_CMAKE_DEFINE=SPIKEMUX_WERROR=ON
 mkdir checkout
 git -C "$repository" ls-files -z --cached --others --exclude-standard |
   tar -C "$repository" --null --files-from - --ignore-failed-read -c | tar -C checkout -x
