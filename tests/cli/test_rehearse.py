@@ -37,6 +37,10 @@ def test_it_forecasts_a_real_run_and_leaves_nothing(lab):
         assert sum(report["phase_s"].values()) == pytest.approx(report["simulate_s"])
         rates = report["rehearsal"]["rates_hz"]
         assert rates["busy"] > 3 * rates["E"]
+    assert given["rehearsal"]["weight_bytes"] * 8 == real["saving"]["weight_bytes"]
+    assert given["rehearsal"]["checkpoint_bytes"] * 8 == pytest.approx(
+        real["saving"]["final_checkpoint_bytes"], rel=0.15
+    )
     stored = sum(file.stat().st_size for file in (lab.path / "run/record").iterdir())
     assert given["rehearsal"]["record_bytes"] == pytest.approx(stored, rel=0.15)
 
@@ -87,7 +91,10 @@ def test_refusals(lab):
         ((BALANCED, *LAYOUT, "--rates-from", "nowhere"), "holds no run"),
         ((BALANCED, *LAYOUT, "--rates-from", "other"), "has no population 'busy'"),
         ((BALANCED, *LAYOUT, "--compression", "off"), "cannot be rehearsed"),
-        ((ROOT / "models/cortex_4m.toml", *LAYOUT, "--set", "projection.0.indegree=1000000000"), "too large for this machine"),
+        (
+            (ROOT / "models/cortex_4m.toml", *LAYOUT, "--set", "projection.0.indegree=1000000000"),
+            "too large for this machine",
+        ),
     ]:
         assert cause in lab.call("rehearse", *words, expect=2).stderr
 

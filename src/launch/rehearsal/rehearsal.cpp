@@ -115,7 +115,9 @@ Report forecasts_of(Player& player, const RehearsalRequest& request) {
   const auto neurons = static_cast<double>(std::max<std::size_t>(1, player.rank.neurons().size()));
   const double span_s = result.last_step * model.step_ms / 1000;
   ItemCounter checkpoint;
-  player.rank.engine().save(checkpoint);
+  Replayer* const learning = player.rank.engine().replayer();
+  learning != nullptr ? learning->save_brief(checkpoint) : player.rank.engine().save(checkpoint);
+  const std::uint64_t weight_bytes = learning != nullptr ? learning->replayable_bytes() : 0;
 
   Report forecasts = {{"rank", request.rank},
                       {"own_rate_hz", static_cast<double>(result.recorded_spikes) / neurons / span_s},
@@ -123,7 +125,8 @@ Report forecasts_of(Player& player, const RehearsalRequest& request) {
                       {"delivery_core_ns", core_ns(player.run.stats.deliver)},
                       {"overall_core_ns", core_ns(result.simulate)},
                       {"per_interval", traffic_per_interval(player.run)},
-                      {"checkpoint_bytes", checkpoint.bytes.load()},
+                      {"checkpoint_bytes", checkpoint.bytes + weight_bytes},
+                      {"weight_bytes", weight_bytes},
                       {"record_bytes", std::round(record_bytes(model, player.activity))},
                       {"record_ms", model.last_step * model.step_ms}};
   for (std::size_t i = 0; i < model.populations.size(); ++i)
