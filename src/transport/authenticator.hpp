@@ -10,7 +10,7 @@
 
 namespace spikemux {
 
-/// For one direction of one connection: two senders must never share a key.
+/// A key serves one direction of one connection: two senders must never share a key.
 using LinkKey = std::array<unsigned char, 32>;
 using Tag = std::array<unsigned char, 16>;
 using LengthTag = std::uint64_t;
@@ -20,7 +20,7 @@ class Authenticator {
  public:
   Authenticator(const LinkKey& key, std::uint64_t number);
 
-  /// Of the concatenated parts.
+  /// The tag of the concatenated parts.
   Tag tag(std::span<const ByteView> parts) const;
   bool verify(const Tag& claimed, ByteView message) const;
   /// Lets a stream's reader refuse a false length at once, instead of waiting for bytes that never come.

@@ -87,7 +87,8 @@ void Connector::accept_all(std::uint32_t listener, TimePoint now) {
     const auto is_incoming = [](const auto& entry) { return !entry.second.dialled; };
     end(std::find_if(attempts_.begin(), attempts_.end(), is_incoming)->first, now);
   };
-  // Fewer than are tolerated, so that a flood cannot push a peer out before its hello has been read.
+  // Accepts fewer at once than may be open, so that a flood cannot push a peer out before its hello has been
+  // read.
   for (std::size_t accepted = 0; accepted < spare_incoming / 4; ++accepted) {
     if (Descriptor socket = accept_from(listeners_[listener].get())) {
       if (incoming_ == options_.machines.processes() + spare_incoming) end_oldest_incoming();
@@ -141,7 +142,7 @@ void Connector::dial(Rank peer, Dialling& dialling, TimePoint now) {
   if (dialling.renewed_attempt != 0) end(dialling.renewed_attempt, now);
   dialling.next = now + unanswered_retry;
   if (dialling.first_attempt != 0 && attempts_.at(dialling.first_attempt).is_local)
-    return;  // it cannot be cut
+    return;  // a local connection cannot be cut
 
   Descriptor socket = dial_locally(peer, dialling);
   const bool is_local = static_cast<bool>(socket);

@@ -61,8 +61,8 @@ class Connector {
     Rank peer() const { return hellos.theirs.from; }
   };
 
-  /// The first attempt is given long, in case the network is slow. Beside it a second is renewed often, in
-  /// case the network was cut and TCP has backed off.
+  /// `first_attempt` may take long, in case the network is slow. Beside it, `renewed_attempt` is often begun
+  /// anew, in case the network was cut and TCP has backed off.
   struct Dialling {
     TimePoint next;
     Duration backoff;
@@ -105,7 +105,7 @@ class Connector {
   LinkOwner& owner_;
   Credentials credentials_;
   Resolver resolver_;
-  std::vector<PolledSocket> listeners_;  ///< TCP, then Unix.
+  std::vector<PolledSocket> listeners_;  ///< The TCP listener, then the Unix one.
   std::map<AttemptId, Attempt> attempts_;
   AttemptId last_id_ = 0;
   std::size_t incoming_ = 0;  ///< The attempts that others dialled.

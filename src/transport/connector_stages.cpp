@@ -36,7 +36,7 @@ bool Connector::has_proved(const Attempt& attempt, HashPurpose purpose) const {
   return credentials_.verify(ByteReader(attempt.input).get<Proof>(), purpose, attempt.hellos);
 }
 
-/// An offer or a commitment.
+/// Sends an offer or a commitment.
 bool Connector::say_go_ahead(const Attempt& attempt, std::span<const int> descriptors) const {
   return say(attempt.socket, credentials_.prove(HashPurpose::go_ahead, attempt.hellos), descriptors);
 }

@@ -28,7 +28,7 @@ class Datagrams {
   Resolver& resolver_;
   Credentials credentials_;
   std::optional<PolledSocket> socket_;
-  /// Of the datagram that is being handled. An answer goes back there, which needs no look-up.
+  /// The sender of the datagram that is being handled. An answer goes back there, which needs no look-up.
   std::optional<std::pair<Rank, Address>> sender_;
   std::map<Rank, Bytes> unresolved_;
   TimePoint retry_at_;

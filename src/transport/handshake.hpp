@@ -66,7 +66,7 @@ class Credentials {
   Proof prove(HashPurpose purpose, const Hellos& hellos) const;
   bool verify(const Proof& proof, HashPurpose purpose, const Hellos& hellos) const;
   LinkKeys keys(HashPurpose purpose, const Hellos& hellos) const;
-  /// For a datagram, which no handshake precedes. So it shows who made it, but not when.
+  /// Signs a datagram. No handshake precedes one, so the signature shows who made it, but not when.
   Proof sign(Rank to, ByteView datagram) const;
   bool verify(const Proof& signature, ByteView datagram) const;
 

@@ -29,7 +29,7 @@ class Link {
 
  protected:
   Link(Rank peer, PolledSocket socket, Framer framer, Deframer deframer);
-  /// As much as fits. A failure counts as nothing written, and shows on the socket.
+  /// Writes as much as fits. A failure counts as nothing written, and shows on the socket.
   virtual std::size_t write(std::span<const ByteView> parts) = 0;
   virtual void on_backlog(bool /*any*/) {}
 
@@ -52,7 +52,7 @@ class TcpLink final : public Link {
   struct SendProgress {
     std::uint64_t acknowledged_bytes = 0;
     std::optional<TimePoint> stuck_since;  ///< Nothing if all is acknowledged.
-    bool has_worked = false;  ///< It has caught up with the sender, or carried the longest of messages.
+    bool has_worked = false;  ///< The link has caught up with the sender, or carried the longest of messages.
   };
 
   TcpLink(Rank peer, PolledSocket socket, const LinkKeys& keys)
@@ -60,7 +60,7 @@ class TcpLink final : public Link {
 
   bool serve_socket(Receiver& receiver, std::span<std::byte> scratch) override;
   bool is_flushed() const override;
-  /// Asks the kernel, unless nothing is open.
+  /// Asks the kernel, unless all is acknowledged already.
   SendProgress check_progress(TimePoint now);
 
  private:

@@ -24,8 +24,8 @@ class Poller {
  public:
   Poller();
 
-  /// For the handling thread. What the sleeper found since the last call; failing that, and with `look`,
-  /// what is ready now. Taking over the sleeper's findings saves a system call for each wake-up.
+  /// Gives the handling thread what the sleeping one found since the last call; failing that, and with
+  /// `look`, what is ready now. Taking over the sleeper's findings saves a system call for each wake-up.
   std::span<const Token> take_ready(bool look);
   /// A timer token follows no later than `time`.
   void remind_at(TimePoint time);

@@ -49,7 +49,7 @@ class RingMemory {
     return std::atomic_ref(*reinterpret_cast<std::uint64_t*>(start_ + capacity_));
   }
 
-  /// Of the chunk that the memory at `position` announces for this lap, or 0.
+  /// The size of the chunk that the memory at `position` announces for this lap, or 0.
   std::size_t announced_size(std::uint64_t position) const {
     const Header size = header(position).load() ^ lap_mark(position);
     return size >> size_bits == 0 ? size : 0;

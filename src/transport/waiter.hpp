@@ -20,7 +20,8 @@ class Waiter {
   void watch(SharedLink& link);
   void forget(const SharedLink& link);
   std::span<SharedLink* const> shared_links() const { return links_; }
-  /// That thread took a doorbell's ring, which the sleeper may then never hear.
+  /// Call it when the polling thread has read a doorbell's byte, which the sleeping thread may then never
+  /// see.
   void pass_on_doorbell();
 
   /// Spins for `spin` at most, looking at the sockets too if `busy_sockets`, and then sleeps.

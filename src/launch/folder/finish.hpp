@@ -1,4 +1,5 @@
-// Exit status 0 says that the result is in the first machine's folder, whole and readable. These check it.
+// Exit status 0 says that the result is in the first machine's folder, whole and readable. These functions
+// check that.
 #pragma once
 
 #include "launch/folder/manifest.hpp"

@@ -9,8 +9,8 @@
 
 namespace spikemux::launch {
 
-/// For the member that FolderLock finds alone, until all others have entered. It keeps changing the file, so
-/// whoever else is found alone can tell it from one that a crash left.
+/// The member that FolderLock finds alone holds a probe until all others have entered. The probe keeps
+/// changing the file, so another member that is found alone can tell it from a file that a crash left.
 class LockProbe {
  public:
   /// Throws InputError if another process holds the folder's probe.

@@ -41,7 +41,7 @@ std::optional<Manifest> readable_manifest(const Path& folder);
 void write_manifest(const Path& folder, const Manifest& manifest);
 void remove_manifest(const Path& folder);
 
-/// Of all that the ranks of a run must agree on.
+/// The digest of all that the ranks of a run must agree on.
 Digest agreement_digest(const Manifest& manifest);
 
 std::string hex(Digest digest);

@@ -43,7 +43,7 @@ void leave_note(const Path& folder, const TaskEnvironment& task, const std::stri
   write_bytes(file, note);
 }
 
-/// It polls, since a network file system tells of no changes.
+/// Polls for the file, since a network file system tells of no changes.
 std::string await_file(const Path& file, const std::string& awaited, Duration timeout) {
   SignalQueue signals;
   Reminder next_complaint(2s);

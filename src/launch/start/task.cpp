@@ -108,7 +108,8 @@ class StartedRank {
     }
     task_.rank = mpi_->rank();
     task_.size = mpi_->size();
-    // Now, while all have just met: these calls wait for a missing rank without a limit or a word.
+    // These calls come now, while all ranks have just met, since they wait for a missing rank without a limit
+    // or a word.
     bindings_ = mpi_->gather(own_binding());
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
   }

@@ -19,7 +19,7 @@ bool speaks_for_machine(Rank rank, const Machines& machines, const std::vector<R
 /// record at the end. No wait for a silent rank is, and none that lasts a minute.
 bool is_usual_wait(const Liveness& liveness, State state, Step last_step);
 
-/// Every rank has one, but only one on each machine speaks.
+/// Every rank has a Progress, but only one on each machine speaks.
 class Progress {
  public:
   Progress(const sim::Model& model, const Machines& machines, Rank rank, bool shows_line);
@@ -28,7 +28,7 @@ class Progress {
 
   /// Call several times a second.
   void update(const ProcessStatus& status, Duration waited, TimePoint now);
-  /// After a resume or a recovery. Safe from another thread.
+  /// Names the step from which a resume or a recovery goes on. Safe from another thread.
   void tell_of_start(Step step) const;
   void tell_of_blocked_datagrams() const;
 

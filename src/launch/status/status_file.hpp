@@ -25,7 +25,7 @@ struct ProcessStatus {
   State state = State::building;  ///< A launcher is `running` once it has started its ranks.
   Epoch epoch = 0;
   Step done_step = 0;
-  Step last_saved_step = 0;  ///< As this process knows it. What `status` shows comes from the folder's mark.
+  Step last_saved_step = 0;  ///< As this process knows it. `status` shows the folder's.
   std::vector<Rank> waiting_for = {};
 
   // Filled in by StatusFile.
@@ -44,7 +44,7 @@ class StatusFile {
   /// Never fails: a run must not end because it cannot be watched.
   void publish();
   void publish(State state);
-  /// For a forked child, which must not keep its parent's file locked.
+  /// Closes the file in a forked child, which must not keep its parent's file locked.
   void close() { file_ = {}; }
 
   /// Removes all other files. No other process may be alive.

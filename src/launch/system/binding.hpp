@@ -18,10 +18,10 @@ class Binding {
   /// A core for each worker, or none at all. Call it on a thread that is not yet bound.
   explicit Binding(std::span<const unsigned> cores);
 
-  /// On the worker's own thread, before it writes to its memory.
+  /// Binds the worker. Call it on the worker's own thread, before it writes to its memory.
   void enrol(Worker worker);
-  /// From any thread, several times a second: lets go if a worker had to queue for its core, and binds again
-  /// after a calm while.
+  /// Unbinds all workers if one had to queue for its core, and binds them again after a calm while. Call it
+  /// several times a second, from any thread.
   void review(TimePoint now);
   bool holds() const;
 

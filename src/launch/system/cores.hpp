@@ -34,7 +34,7 @@ class Cores {
   Worker workers() const { return workers_; }
   /// Whether a waiting process may keep its core busy.
   bool plentiful() const { return plentiful_; }
-  /// The reserved ones, by worker. `rank` counts from CoreSharers::first.
+  /// The reserved cores, by worker. `rank` counts from CoreSharers::first.
   std::span<const unsigned> of(Rank rank) const;
 
  private:

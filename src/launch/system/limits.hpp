@@ -7,10 +7,10 @@
 
 namespace spikemux::launch {
 
-/// The cores in this thread's binding, ascending.
+/// The cores on which this thread's new threads may run, ascending; see CoreSet.
 std::vector<unsigned> allowed_cores();
 
-/// How many of them it can keep busy at once. `root` is where /proc and /sys are found.
+/// How many of those cores the process can keep busy at once. `root` is where /proc and /sys are found.
 unsigned usable_core_count(const std::filesystem::path& root = "/");
 
 std::uint64_t usable_memory_bytes(const std::filesystem::path& root = "/");

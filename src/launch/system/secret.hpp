@@ -13,7 +13,7 @@ Bytes random_secret();
 /// The file's bytes, without the white space at their end.
 Bytes read_secret(const Path& file);
 
-/// By its permissions and those of all folders above it.
+/// Judges by the file's permissions and those of all folders above it.
 bool is_readable_by_all(const Path& file);
 
 }  // namespace spikemux::launch

@@ -5,12 +5,12 @@
 
 namespace spikemux::launch {
 
-/// Of all cores together, in the kernel's ticks.
+/// The times of all cores together, in the kernel's ticks.
 struct CoreTime {
   double used = 0;
   double stolen = 0;
 
-  /// Since the machine started. All 0 if the system does not tell.
+  /// The times since the machine started. All 0 if the system does not tell.
   static CoreTime now();
   /// From the text of /proc/stat.
   static CoreTime parse(std::string_view text);

@@ -43,7 +43,8 @@ class Transfers {
     MPI_Request request = MPI_REQUEST_NULL;
   };
 
-  /// In the order of the messages. Lists, because an empty deque would cost 600 bytes for every rank.
+  /// A peer's transfers are in the order of its messages. They are lists, because an empty deque would cost
+  /// 600 bytes for every rank.
   struct Peer {
     std::list<Transfer> waiting;
     std::list<Transfer> sending;
