@@ -1,0 +1,7 @@
+if(NOT TARGET spikemux::replay)
+  return()
+endif()
+find_package(CLI11 REQUIRED)
+add_executable(bench_replay replay.cpp)
+spikemux_set_flags(bench_replay)
+target_link_libraries(bench_replay PRIVATE spikemux::replay CLI11::CLI11 fmt::fmt)
