@@ -9,6 +9,7 @@
 #define HWY_TARGET_INCLUDE "simulator/replay/lanes.cpp"
 #include <hwy/foreach_target.h>
 
+#include "simulator/dynamics/lanes-inl.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
@@ -25,135 +26,161 @@ constexpr std::size_t width = hn::MaxLanes(d);
 constexpr std::size_t chains = 4;
 
 struct Gaps {
-  Numbers start;
-  Numbers end;
+  V end;
   V trace;
 };
 
 #if HWY_TARGET == HWY_SCALAR
-HWY_INLINE Gaps load_gaps(const Gap* const* gaps) {
-  return {hn::Set(di, gaps[0]->start), hn::Set(di, gaps[0]->end), hn::Set(d, gaps[0]->trace)};
+HWY_INLINE Gaps load_gaps(const Gap* const* gaps, std::ptrdiff_t offset) {
+  return {hn::Set(d, gaps[0][offset].end), hn::Set(d, gaps[0][offset].trace)};
 }
 #else
 /// Every second one of `gaps`, side by side.
 template <class D>
-HWY_INLINE hn::Vec<D> load_alternate(D whole, const Gap* const* gaps) {
+HWY_INLINE hn::Vec<D> load_alternate(D whole, const Gap* const* gaps, std::ptrdiff_t offset) {
   if constexpr (hn::MaxLanes(D()) <= 2) {
-    return hn::Load(whole, reinterpret_cast<const double*>(gaps[0]));
+    return hn::Load(whole, &gaps[0][offset].end);
   } else {
     const hn::Half<D> half;
-    return hn::Combine(whole, load_alternate(half, gaps + hn::MaxLanes(half)), load_alternate(half, gaps));
+    return hn::Combine(whole, load_alternate(half, gaps + hn::MaxLanes(half), offset),
+                       load_alternate(half, gaps, offset));
   }
 }
 
-/// A load for each lane and two shuffles are several times faster than two gathers.
-HWY_INLINE Gaps load_gaps(const Gap* const* gaps) {
-  const V even = load_alternate(d, gaps);
-  const V odd = load_alternate(d, gaps + 1);
-  const auto steps = hn::BitCast(hn::RebindToUnsigned<Doubles>(), hn::InterleaveLower(d, even, odd));
-  return {hn::And(hn::BitCast(di, steps), hn::Set(di, 0xffffffff)),
-          hn::BitCast(di, hn::ShiftRight<32>(steps)), hn::InterleaveUpper(d, even, odd)};
+/// A load for each lane and two shuffles take a third of the time of two gathers.
+HWY_INLINE Gaps load_gaps(const Gap* const* gaps, std::ptrdiff_t offset) {
+  const V even = load_alternate(d, gaps, offset);
+  const V odd = load_alternate(d, gaps + 1, offset);
+  return {hn::InterleaveLower(d, even, odd), hn::InterleaveUpper(d, even, odd)};
 }
 #endif
 
-/// For numbers from 0 to below 2^52. Others give anything.
-HWY_INLINE V as_doubles(Numbers numbers) {
-  return hn::Or(hn::BitCast(d, numbers), hn::Set(d, 0x1p52)) - hn::Set(d, 0x1p52);
-}
+/// The gap that one of the neurons is in, for each lane. A target's steps are those at which the synapse sees
+/// them.
+struct Side {
+  HWY_INLINE Side() = default;
+  HWY_INLINE Side(const Gap* const* gaps, V delay) : start(load_gaps(gaps, -1).end + delay) {
+    const Gaps present = load_gaps(gaps, 0);
+    end = present.end + delay;
+    trace = present.trace;
+    hwy::CopyBytes<sizeof addresses>(gaps, &addresses);
+  }
 
-HWY_INLINE void move_on(hn::Mask<decltype(di)> moves, const Gap** gaps) {
-  auto* addresses = reinterpret_cast<std::int64_t*>(gaps);
-  hn::Store(hn::Load(di, addresses) + hn::IfThenElseZero(moves, hn::Set(di, sizeof(Gap))), di, addresses);
-}
+  V start;
+  V end;
+  V trace;
+  Numbers addresses;
+};
+
+struct Constants {
+  V source_exponent;
+  V horizon;
+  V mu;
+  V depression_rate;
+};
 
 /// What one turn does to a vector of weights, apart from the weights themselves.
 struct Turn {
   V exponent;
   V factor;  ///< Of 2^exponent: the gain of a potentiation, or the target's trace.
-  hn::Mask<Doubles> potentiates;
   hn::Mask<Doubles> depresses;
+};
+
+struct alignas(64) Ties {
+  std::array<double, width> exponents;
+  std::array<double, width> factors;
+  std::array<double, width> steps;  ///< 0 in the other lanes.
+  std::array<const Gap*, width> gaps;
 };
 
 /// A target's spike that the synapse sees at the very step of its source's has potentiated, but does not yet
 /// count in the trace that depresses. So those lanes look further back.
-HWY_NOINLINE void look_behind_ties(const Lanes& lanes, std::size_t first, double* exponents,
-                                   double* factors) {
+HWY_NOINLINE void look_behind_ties(const double* target_exponents, Ties& lanes) {
   for (std::size_t i = 0; i < width; ++i) {
-    const std::int64_t now =
-        lanes.sources[first + i]->end - static_cast<std::int64_t>(lanes.delays[first + i]);
-    const Gap* gap = lanes.targets[first + i];
-    if (gap->start != now || gap->end == now) continue;
-    while (gap->start == now && gap->trace != 0) --gap;
-    exponents[i] = static_cast<double>(now - gap->start) * lanes.target_exponents[first + i];
-    factors[i] = gap->trace;
+    const double now = lanes.steps[i];
+    if (now == 0) continue;
+    const Gap* gap = lanes.gaps[i];
+    while (gap[-1].end == now) --gap;
+    lanes.exponents[i] = (now - gap[-1].end) * target_exponents[i];
+    lanes.factors[i] = gap->trace;
   }
 }
 
-struct Constants {
-  double lambda;
-  double source_exponent;
-  std::int64_t horizon;
-};
-
-HWY_INLINE Turn next_turn(const Constants& rule, Lanes& lanes, std::size_t first) {
-  const Gaps source = load_gaps(&lanes.sources[first]);
-  const Gaps target = load_gaps(&lanes.targets[first]);
-  const Numbers delay = hn::BitCast(di, hn::Load(hn::RebindToUnsigned<Doubles>(), &lanes.delays[first]));
-  const auto goes_on = hn::Lt(source.end, hn::Set(di, Gap::open));
-  const auto source_is_next = hn::Gt(target.end + delay, source.end);
-  const auto passes_source = hn::And(source_is_next, goes_on);
-  const auto passes_target = hn::AndNot(source_is_next, goes_on);
-  const Numbers age =
-      hn::IfThenElse(source_is_next, source.end - (target.start + delay), target.end + delay - source.start);
-
-  const auto by_source = hn::RebindMask(d, source_is_next);
-  const V rate = hn::IfThenElse(by_source, hn::Load(d, &lanes.target_exponents[first]),
-                                hn::Set(d, rule.source_exponent));
-  const auto is_in_reach =
-      hn::RebindMask(d, hn::AndNot(hn::Gt(age, hn::Set(di, rule.horizon)), passes_target));
-  Turn turn{as_doubles(hn::Max(age, hn::Zero(di))) * rate,
-            hn::IfThenElse(by_source, target.trace, hn::Set(d, rule.lambda) * source.trace),
-            hn::AndNot(hn::Eq(source.trace, hn::Zero(d)), is_in_reach), hn::RebindMask(d, passes_source)};
-  if (HWY_UNLIKELY(!hn::AllFalse(di, hn::And(passes_source, hn::Eq(age, hn::Zero(di)))))) {
-    HWY_ALIGN double exponents[width];
-    HWY_ALIGN double factors[width];
-    hn::Store(turn.exponent, d, exponents);
-    hn::Store(turn.factor, d, factors);
-    look_behind_ties(lanes, first, exponents, factors);
-    turn.exponent = hn::Load(d, exponents);
-    turn.factor = hn::Load(d, factors);
+HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t first, Side& source,
+                          Side& target) {
+  const V delay = hn::Load(d, &lanes.delays[first]);
+  const auto by_source = hn::Gt(target.end, source.end);
+  const V now = hn::Min(target.end, source.end);
+  const V age = now - hn::IfThenElse(by_source, target.start, source.start);
+  Turn turn{
+      age * hn::IfThenElse(by_source, hn::Load(d, &lanes.target_exponents[first]), rule.source_exponent),
+      hn::IfThenElse(by_source, target.trace, hn::IfThenElseZero(hn::Le(age, rule.horizon), source.trace)),
+      by_source};
+  if (HWY_UNLIKELY(!hn::AllFalse(d, hn::Eq(source.end, target.start)))) {
+    Ties tied;
+    hn::Store(turn.exponent, d, tied.exponents.data());
+    hn::Store(turn.factor, d, tied.factors.data());
+    hn::Store(hn::IfThenElseZero(hn::And(by_source, hn::Eq(now, target.start)), now - delay), d,
+              tied.steps.data());
+    hwy::CopyBytes<sizeof tied.gaps>(&target.addresses, &tied.gaps);
+    look_behind_ties(&lanes.target_exponents[first], tied);
+    turn.exponent = hn::Load(d, tied.exponents.data());
+    turn.factor = hn::Load(d, tied.factors.data());
   }
-  move_on(passes_source, &lanes.sources[first]);
-  move_on(passes_target, &lanes.targets[first]);
+
+  // Addresses pass through the same choices as doubles, so that no mask has to change its type.
+  const auto choose = [&](Numbers of_source, Numbers of_target) SPIKEMUX_INLINE_LAMBDA {
+    return hn::BitCast(di, hn::IfThenElse(by_source, hn::BitCast(d, of_source), hn::BitCast(d, of_target)));
+  };
+  const V stride =
+      hn::IfThenElseZero(hn::Lt(now, hn::Set(d, Gap::target_done)), hn::BitCast(d, hn::Set(di, sizeof(Gap))));
+  const Numbers addresses = choose(source.addresses, target.addresses) + hn::BitCast(di, stride);
+  alignas(64) std::array<const Gap*, width> gaps;
+  hwy::CopyBytes<sizeof gaps>(&addresses, &gaps);
+  asm("" : "+m"(gaps));  // Reading them back is quicker than taking each out of the vector.
+  const Gaps next = load_gaps(gaps.data(), 0);
+  source.start = hn::IfThenElse(by_source, now, source.start);
+  source.end = hn::IfThenElse(by_source, next.end, source.end);
+  source.trace = hn::IfThenElse(by_source, next.trace, source.trace);
+  source.addresses = choose(addresses, source.addresses);
+  target.start = hn::IfThenElse(by_source, target.start, now);
+  target.end = hn::IfThenElse(by_source, target.end, next.end + delay);
+  target.trace = hn::IfThenElse(by_source, target.trace, next.trace);
+  target.addresses = choose(target.addresses, addresses);
   return turn;
 }
 
 /// potentiated() and depressed(), with one exponential for both.
-HWY_INLINE V after_turn(const Turn& turn, V weight, V mu, V depression_rate) {
+HWY_INLINE V after_turn(const Constants& rule, const Turn& turn, V weight) {
   const V exponent =
-      hn::IfThenElse(turn.potentiates, log_power(d, weight, mu) + turn.exponent, turn.exponent);
+      hn::IfThenElse(turn.depresses, turn.exponent, log_power(d, weight, rule.mu) + turn.exponent);
   const V term = decayed(d, turn.factor, exponent);
-  return hn::IfThenElse(turn.depresses, depressed(d, weight, depression_rate, term),
-                        hn::IfThenElse(turn.potentiates, weight + term, weight));
+  return hn::IfThenElse(turn.depresses, depressed(d, weight, rule.depression_rate, term), weight + term);
 }
 
-void take_turns(const StdpSynapse& rule, double step_ms, std::size_t turns, Lanes& lanes) {
-  const Constants constants{rule.lambda, trace_exponent(step_ms, rule.tau_plus), stdp_horizon(rule, step_ms)};
-  const V mu = hn::Set(d, rule.mu);
-  const V depression_rate = hn::Set(d, rule.lambda * rule.alpha);
-  for (; turns > 0; --turns) {
-    for (std::size_t first = 0; first < Lanes::size; first += chains * width) {
-      Turn next[chains];
-      V weights[chains];
-#pragma GCC unroll 8
-      for (std::size_t i = 0; i < chains; ++i) next[i] = next_turn(constants, lanes, first + i * width);
-#pragma GCC unroll 8
-      for (std::size_t i = 0; i < chains; ++i) {
-        weights[i] = after_turn(next[i], hn::Load(d, &lanes.weights[first + i * width]), mu, depression_rate);
-      }
-#pragma GCC unroll 8
-      for (std::size_t i = 0; i < chains; ++i) hn::Store(weights[i], d, &lanes.weights[first + i * width]);
+void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, Lanes& lanes) {
+  const Constants rule{hn::Set(d, trace_exponent(step_ms, synapse.tau_plus)),
+                       hn::Set(d, stdp_horizon(synapse, step_ms)), hn::Set(d, synapse.mu),
+                       hn::Set(d, synapse.lambda * synapse.alpha)};
+  for (std::size_t first = 0; first < Lanes::size; first += chains * width) {
+    Side sources[chains];
+    Side targets[chains];
+    V weights[chains];
+    for (std::size_t i = 0; i < chains; ++i) {
+      const std::size_t at = first + i * width;
+      sources[i] = {&lanes.sources[at], hn::Zero(d)};
+      targets[i] = {&lanes.targets[at], hn::Load(d, &lanes.delays[at])};
+      weights[i] = hn::Load(d, &lanes.weights[at]);
     }
+    for (std::size_t turn = 0; turn < turns; ++turn) {
+      Turn next[chains];
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < chains; ++i)
+        next[i] = next_turn(rule, lanes, first + i * width, sources[i], targets[i]);
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < chains; ++i) weights[i] = after_turn(rule, next[i], weights[i]);
+    }
+    for (std::size_t i = 0; i < chains; ++i) hn::Store(weights[i], d, &lanes.weights[first + i * width]);
   }
 }
 

@@ -7,14 +7,19 @@
 
 namespace spikemux::sim {
 
-/// The time between two of a neuron's spikes. A neuron's gaps lie side by side, in order.
+/// The time up to one of a neuron's spikes. A neuron's gaps lie side by side, so each starts where the one
+/// before ends; before the first stands one that only has that end. Steps are doubles here, in which they are
+/// exact.
 struct alignas(16) Gap {
-  /// Later than any spike, and it takes any delay without wrapping.
-  static constexpr Step open = 0xf0000000;
+  /// The ends after a neuron's last spike. No delay makes up for their difference, so a target runs out
+  /// first.
+  static constexpr double target_done = 0x1p40;
+  static constexpr double source_done = 0x1p41;
 
-  Step start = 0;    ///< 0 before the first spike.
-  Step end = open;   ///< The next spike.
-  double trace = 0;  ///< Just after `start`.
+  double end = 0;
+  /// At its start: a target's trace, which is 0 only before its first spike, or lambda times a source's. The
+  /// latter is 0 after the last spike, since only a later one makes potentiations count.
+  double trace = 0;
 };
 
 /// Synapses of one type that need about equally many turns. Each turn passes one spike of either neuron.
@@ -23,14 +28,14 @@ struct alignas(64) Lanes {
 
   std::array<double, size> weights;
   std::array<double, size> target_exponents;  ///< trace_exponent() of tau_minus.
-  std::array<std::uint64_t, size> delays;
+  std::array<double, size> delays;
   /// The source's gap that starts with the last spike that has passed, and the target's in which the synapse
   /// saw it.
   std::array<const Gap*, size> sources;
   std::array<const Gap*, size> targets;
 };
 
-/// A lane whose source has reached its open gap does nothing in further turns.
+/// Further turns than a lane needs leave its weight as it is.
 void take_turns(const StdpSynapse& rule, double step_ms, std::size_t turns, Lanes& lanes);
 
 }  // namespace spikemux::sim

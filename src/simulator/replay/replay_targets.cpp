@@ -20,33 +20,36 @@ void ReplayTargets::take(std::size_t part, std::span<const Interval> needed, con
   for (std::uint32_t position = first; position < end; ++position) {
     if (!needed.empty()) history_.keep_only(position, needed);
     spikes.read(neurons_[position], steps);
-    size += history_.impl().past[position].steps.size() + steps.size() + 1;
+    size += history_.impl().past[position].steps.size() + steps.size() + 2;
   }
-  std::vector<Gap>& gaps = gaps_[part];
-  gaps.clear();
-  gaps.reserve(size);  // so that the pointers below hold
+  if (gaps_[part].size() < size) gaps_[part] = LargeArray<Gap>(size + size / 8);
+  Gap* next = gaps_[part].data();
   const auto add_spike = [&](Step step, double trace) {
-    gaps.back().end = step;
-    gaps.push_back({.start = step, .trace = trace});
+    next[-1].end = step;
+    *next++ = {Gap::target_done, trace};
   };
 
   for (std::uint32_t position = first; position < end; ++position) {
     const PastSpikes& past = history_.impl().past[position];
     Target& target = targets_[position];
     target.exponent = history_.impl().recent[position].trace_exponent;
-    target.first = &gaps.emplace_back();
+    *next++ = {0, 0};
+    *next++ = {Gap::target_done, 0};
+    target.before.fill(0);
+    std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), target.before.size()),
+                target.before.begin());
     // No synapse asks for the traces that the history has forgotten.
     const std::size_t untraced = past.steps.size() - past.traces.size();
     for (std::size_t i = 0; i < past.steps.size(); ++i) {
       add_spike(static_cast<Step>(past.steps[i]), i < untraced ? 1 : past.traces[i - untraced]);
     }
-    target.present = &gaps.back();
+    target.present = next - 1;
     spikes.read(neurons_[position], steps);
     for (const Step step : steps) {
       history_.add(position, step);
       add_spike(step, past.traces.back());
     }
-    target.last = &gaps.back();
+    target.spikes = static_cast<std::uint32_t>(steps.size());
   }
 }
 

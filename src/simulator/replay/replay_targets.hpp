@@ -5,6 +5,7 @@
 
 #include "simulator/dynamics/synapses.hpp"
 #include "simulator/replay/lanes.hpp"
+#include "spikemux/large_array.hpp"
 #include "spikemux/replay.hpp"
 
 namespace spikemux::sim {
@@ -12,12 +13,13 @@ namespace spikemux::sim {
 /// Some neurons, by position. They come in parts, which different workers may change at the same time.
 class ReplayTargets {
  public:
-  /// One neuron's gaps, from the oldest spike that a synapse may ask about to the last of those taken.
+  /// Leads to one neuron's gaps, which begin with the oldest spike that a synapse may ask about.
   struct alignas(32) Target {
-    const Gap* first = nullptr;
     const Gap* present = nullptr;  ///< The one in which the spikes that were taken last begin.
-    const Gap* last = nullptr;
     double exponent = 0;
+    std::uint32_t spikes = 0;  ///< Of those.
+    std::array<Step, 3>
+        before{};  ///< The spikes before them, newest first, and then zeros. So most searches end here.
   };
 
   /// At step 0. Keeps `neurons`.
@@ -33,8 +35,9 @@ class ReplayTargets {
  private:
   std::span<const SourceId> neurons_;
   SpikeHistory history_;
-  std::vector<Target> targets_;
-  std::vector<std::vector<Gap>> gaps_;  // by part
+  // Synapses read both at random, so small pages would cost a page walk for each.
+  LargeArray<Target> targets_;
+  std::vector<LargeArray<Gap>> gaps_;  // by part
 };
 
 }  // namespace spikemux::sim

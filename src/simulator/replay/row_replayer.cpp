@@ -1,7 +1,8 @@
 #include "simulator/replay/row_replayer.hpp"
 
 #include <algorithm>
-#include <numeric>
+#include <bit>
+#include <utility>
 
 #include "simulator/numerics/math.hpp"
 #include "spikemux/prefetch.hpp"
@@ -9,116 +10,110 @@
 namespace spikemux::sim {
 namespace {
 
-/// Enough that sorted neighbours need nearly equal turns, and few enough for their gaps to stay in the cache.
-constexpr std::size_t batch_synapses = 1024;
-constexpr std::size_t gaps_a_line = 64 / sizeof(Gap);
+/// When so many are full, all waiting synapses must go, in vectors that are partly empty.
+constexpr std::size_t usual_source_gaps = 1 << 14;
+/// So many synapses ahead, a target is fetched.
+constexpr std::size_t lead = 24;
+/// Of each target's gaps. A fixed number takes no branch.
+constexpr std::ptrdiff_t fetched_lines = 6;
+constexpr std::ptrdiff_t gaps_a_line = 64 / sizeof(Gap);
 
 }  // namespace
 
 void RowReplayer::add(const LearningRow& row) {
+  for (const std::uint32_t target : row.targets.first(std::min(lead, row.targets.size())))
+    prefetch(&targets_[target]);
   spikes_.read(row.source, steps_);
   if (steps_.empty()) return;
-  for (std::size_t next = 0; next < row.targets.size();) {
-    if (row.type != type_ || synapses_.size() == batch_synapses) finish();
+  const std::size_t gaps = steps_.size() + 2;
+  if (row.type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
+    finish();
     type_ = row.type;
-    const auto source_gap = static_cast<std::uint32_t>(source_gaps_.size());
-    add_source_gaps(sources_.trace(row.type, row.source));
-    const std::size_t size = synapses_.size();
-    synapses_.resize(std::min(batch_synapses, size + row.targets.size() - next));
-    for (Synapse& synapse : std::span(synapses_).subspan(size)) {
-      synapse = {row.weights + next, nullptr,          source_gap,
-                 row.targets[next],  row.delays[next], static_cast<std::uint32_t>(steps_.size())};
-      prefetch(&targets_[synapse.target]);
-      prefetch(synapse.weight);
-      ++next;
+    rule_ = &std::get<StdpSynapse>(model_.synapse_types[type_].model);
+    source_gaps_.reserve(std::max(usual_source_gaps, gaps));
+  }
+  const SourceTrace& trace = sources_.trace(row.type, row.source);
+  const Step last_passed = trace.last_step;
+  const Gap* const source_gap = add_source_gaps(trace);
+  const auto source_spikes = static_cast<std::uint32_t>(steps_.size());
+
+  for (std::size_t i = 0; i < row.targets.size(); ++i) {
+    prefetch(&targets_[row.targets[std::min(i + lead, row.targets.size() - 1)]]);
+    const ReplayTargets::Target& target = targets_[row.targets[i]];
+    // The target's later spikes have not yet potentiated. Its first gap starts at 0, so the search ends
+    // there.
+    const Step seen = last_passed - std::min(last_passed, row.delays[i]);
+    std::uint32_t earlier = 0;
+    for (const Step step : target.before) earlier += step > seen ? 1 : 0;
+    if (earlier == target.before.size()) {
+      while ((target.present - earlier - 1)->end > seen) ++earlier;
     }
+    const Gap* const target_gap = target.present - earlier;
+    const Gap* const last_gap = target.present + target.spikes;
+    for (std::ptrdiff_t line = 0; line < fetched_lines; ++line) {
+      prefetch(target_gap + std::min(line * gaps_a_line - 1, last_gap - target_gap));
+    }
+
+    const std::uint32_t turns = source_spikes + earlier + target.spikes;
+    Group& group = group_for(turns);
+    const std::uint32_t lane = group.size++;
+    group.turns = std::max(group.turns, turns);
+    group.weights[lane] = &row.weights[i];
+    group.lanes.weights[lane] = row.weights[i];
+    group.lanes.target_exponents[lane] = target.exponent;
+    group.lanes.delays[lane] = row.delays[i];
+    group.lanes.sources[lane] = source_gap;
+    group.lanes.targets[lane] = target_gap;
+    if (lane + 1 == Lanes::size) run(group);
   }
 }
 
-void RowReplayer::add_source_gaps(const SourceTrace& trace) {
-  source_gaps_.push_back({.start = trace.last_step, .trace = trace.first});
+const Gap* RowReplayer::add_source_gaps(SourceTrace trace) {
+  const StdpSynapse::TraceRule rule(*rule_, model_.step_ms);
+  decays_.resize(steps_.size());
+  double* exponents = decays_.data();
+  Step previous = trace.last_step;
+  for (const Step step : steps_)
+    rule.list_exponents((step - std::exchange(previous, step)) * model_.step_ms, exponents);
+  math::exp(decays_);
+
+  const Gap* const first = &source_gaps_.emplace_back(Gap{static_cast<double>(trace.last_step)}) + 1;
+  const double* decays = decays_.data();
   for (const Step step : steps_) {
-    source_gaps_.back().end = step;
-    source_gaps_.push_back({.start = step});
+    source_gaps_.push_back({static_cast<double>(step), rule_->lambda * trace.first});
+    rule.advance(std::exchange(trace.last_step, step), step, decays, trace);
   }
+  source_gaps_.push_back({Gap::source_done, 0});
+  return first;
+}
+
+/// Up to 64 turns, each number has a group. Larger ones share it with those within a 32nd.
+RowReplayer::Group& RowReplayer::group_for(std::uint32_t turns) {
+  std::size_t index = turns;
+  if (turns >= 64) {
+    const unsigned shift = std::bit_width(turns) - 6;
+    index = 32 * shift + (turns >> shift);
+  }
+  if (index >= groups_.size()) groups_.resize(index + 1);
+  return groups_[index];
 }
 
 void RowReplayer::finish() {
-  if (synapses_.empty()) return;
-  const auto& rule = std::get<StdpSynapse>(model_.synapse_types[type_].model);
-  trace_sources(rule);
-  find_target_gaps();
-  sort_by_turns();
-  for (std::size_t first = 0; first < sorted_.size(); first += Lanes::size) {
-    run(rule, std::span(sorted_).subspan(first, std::min(Lanes::size, sorted_.size() - first)));
+  for (Group& group : groups_) {
+    if (group.size == 0) continue;
+    Lanes& lanes = group.lanes;
+    // The idle lanes keep old numbers, which do no harm, but need gaps to read.
+    std::fill(lanes.sources.begin() + group.size, lanes.sources.end(), lanes.sources.front());
+    std::fill(lanes.targets.begin() + group.size, lanes.targets.end(), lanes.targets.front());
+    run(group);
   }
-  synapses_.clear();
   source_gaps_.clear();
 }
 
-void RowReplayer::trace_sources(const StdpSynapse& rule) {
-  const StdpSynapse::TraceRule traces(rule, model_.step_ms);
-  decays_.resize(source_gaps_.size());
-  double* exponents = decays_.data();
-  for (const Gap& gap : source_gaps_) {
-    if (gap.end != Gap::open) traces.list_exponents((gap.end - gap.start) * model_.step_ms, exponents);
-  }
-  math::exp(std::span(decays_.data(), exponents));
-  const double* decays = decays_.data();
-  for (std::size_t i = 0; i < source_gaps_.size(); ++i) {
-    const Gap& gap = source_gaps_[i];
-    if (gap.end == Gap::open) continue;
-    SourceTrace trace{gap.trace};
-    traces.advance(gap.start, gap.end, decays, trace);
-    source_gaps_[i + 1].trace = trace.first;
-  }
-}
-
-void RowReplayer::find_target_gaps() {
-  constexpr std::size_t lead = 16;
-  for (std::size_t i = 0; i < synapses_.size(); ++i) {
-    const ReplayTargets::Target& coming =
-        targets_[synapses_[std::min(i + lead, synapses_.size() - 1)].target];
-    prefetch(coming.present - std::min<std::ptrdiff_t>(coming.present - coming.first, gaps_a_line - 1));
-    prefetch(coming.present);
-
-    Synapse& synapse = synapses_[i];
-    const ReplayTargets::Target& target = targets_[synapse.target];
-    // The gap before all spikes starts at 0, so the search ends there at the latest.
-    const Step last_passed = source_gaps_[synapse.source_gap].start;
-    const Step seen = last_passed - std::min(last_passed, synapse.delay);
-    const Gap* gap = target.present;
-    for (int turn = 0; turn < 3; ++turn)
-      gap -= gap->start > seen ? 1 : 0;  // mostly enough, and without a branch
-    while (gap->start > seen) --gap;
-    synapse.target_gap = gap;
-    synapse.turns += static_cast<std::uint32_t>(target.last - gap);
-  }
-}
-
-void RowReplayer::sort_by_turns() {
-  constexpr std::uint32_t most = 255;
-  std::array<std::uint32_t, most + 1> starts{};
-  for (const Synapse& synapse : synapses_) ++starts[std::min(synapse.turns, most)];
-  std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), 0U);
-  sorted_.resize(synapses_.size());
-  for (const Synapse& synapse : synapses_) sorted_[starts[std::min(synapse.turns, most)]++] = &synapse;
-}
-
-void RowReplayer::run(const StdpSynapse& rule, std::span<const Synapse* const> synapses) const {
-  Lanes lanes;
-  std::uint32_t turns = 0;
-  for (std::size_t i = 0; i < Lanes::size; ++i) {
-    const Synapse& synapse = *synapses[std::min(i, synapses.size() - 1)];
-    lanes.weights[i] = *synapse.weight;
-    lanes.target_exponents[i] = targets_[synapse.target].exponent;
-    lanes.delays[i] = synapse.delay;
-    lanes.sources[i] = &source_gaps_[synapse.source_gap];
-    lanes.targets[i] = synapse.target_gap;
-    turns = std::max(turns, synapse.turns);
-  }
-  take_turns(rule, model_.step_ms, turns, lanes);
-  for (std::size_t i = 0; i < synapses.size(); ++i) *synapses[i]->weight = lanes.weights[i];
+void RowReplayer::run(Group& group) const {
+  take_turns(*rule_, model_.step_ms, std::exchange(group.turns, 0), group.lanes);
+  for (std::uint32_t lane = 0; lane < group.size; ++lane) *group.weights[lane] = group.lanes.weights[lane];
+  group.size = 0;
 }
 
 }  // namespace spikemux::sim

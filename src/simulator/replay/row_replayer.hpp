@@ -31,33 +31,30 @@ class RowReplayer {
   void finish();
 
  private:
-  struct Synapse {
-    double* weight;
-    const Gap* target_gap;
-    std::uint32_t source_gap;  // in source_gaps_
-    std::uint32_t target;
-    Step delay;
-    std::uint32_t turns;
+  /// Synapses that wait for others with about as many turns.
+  struct Group {
+    Lanes lanes{};
+    std::array<double*, Lanes::size> weights{};
+    std::uint32_t size = 0;
+    std::uint32_t turns = 0;
   };
 
-  void add_source_gaps(const SourceTrace& trace);
-  void trace_sources(const StdpSynapse& rule);
-  void find_target_gaps();
-  void sort_by_turns();
-  void run(const StdpSynapse& rule, std::span<const Synapse* const> synapses) const;
+  /// Returns the first gap of the source's spikes in steps_.
+  const Gap* add_source_gaps(SourceTrace trace);
+  Group& group_for(std::uint32_t turns);
+  void run(Group& group) const;
 
   const Model& model_;
   const ReplaySources& sources_;
   const ReplayTargets& targets_;
   const SpikeTrains& spikes_;
 
-  // The batch.
-  SynapseType type_ = 0;
-  std::vector<Synapse> synapses_;
-  std::vector<Gap> source_gaps_;
-  std::vector<const Synapse*> sorted_;
-  std::vector<double> decays_;
+  SynapseType type_ = 0;  // of all that wait
+  const StdpSynapse* rule_ = nullptr;
+  std::vector<Group> groups_;
+  std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
   std::vector<Step> steps_;
+  std::vector<double> decays_;
 };
 
 }  // namespace spikemux::sim
