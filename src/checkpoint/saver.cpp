@@ -115,7 +115,7 @@ Counts Saver::finish(bool verifies_record) {
   } catch (const Damage&) {
     damage = std::current_exception();  // for after the save, so that the recovery need not simulate again
   }
-  await(simulation, [&] { return final_counts_.has_value(); });
+  await(simulation, [&] { return final_counts_ && !is_storing_base_; });
   stop_tasks();
   if (error_ || damage) std::rethrow_exception(error_ ? error_ : damage);
   return *final_counts_;

@@ -182,4 +182,6 @@ class Lab(contextlib.ExitStack):
         expected = self.report(reference)
         for key in ("last_step", "spikes", "synapses", "synaptic_events", "record_digest", "delivery_digest"):
             assert report[key] == expected[key], key
+        if report["options"]["checkpoint-every"] != "never":  # which may end without the weights
+            assert report.get("weights_digest") == expected.get("weights_digest")
         assert f" {expected['spikes']} spikes" in self.call("compare", reference, folder).stdout

@@ -1,0 +1,89 @@
+"""Checkpoints without learned weights, which are replayed from the spikes."""
+
+import shutil
+
+import pytest
+from cluster import Cluster
+from lab import MODEL, ROOT
+
+BRIEF = ("--checkpoint-every", 30, "--weights-every")
+
+
+def weights(lab, folder):
+    return lab.call("weights", folder, "--synapse-type", "learning").stdout
+
+
+def saving(lab, folder="run"):
+    return lab.report(folder)["saving"]
+
+
+def checkpoint_steps(lab, folder):
+    return sorted(int(path.name[4:14]) for path in (lab.path / folder / "checkpoints").glob("step*"))
+
+
+def test_unrecorded_neurons_learn_as_with_whole_checkpoints(lab):
+    model = (MODEL, "--set", "population.E.record=3", "--audit")
+    lab.call("run", *model, "--out", "whole", "--duration", 400)
+    assert saving(lab, "whole")["brief_checkpoints"] == 0
+    lab.call("run", *model, "--out", "run", "--duration", 250.1, "--processes", 2, *BRIEF, 100)
+    assert saving(lab)["whole_checkpoints"] == 0
+    lab.call("resume", "run", "--duration", 400, "--processes", 3)
+    assert saving(lab)["replayed_steps"] in (101, 401, 1301)  # 401 unless the disk is slow
+    for key in ("record_digest", "delivery_digest", "weights_digest"):
+        assert lab.report()[key] == lab.report("whole")[key]
+    assert weights(lab, "run") == weights(lab, "whole")
+
+
+def test_a_lost_disk_and_then_the_next(lab):
+    cluster = Cluster(lab, 3)
+    commands = cluster.start_endless(3, "--weights-every", 100)
+    for machine in (1, 2):
+        commands[machine].crash()
+        shutil.rmtree(lab.path / cluster.folders[machine])
+        commands[machine] = cluster.resume(machine)
+        commands[machine].when_saved_again()
+    cluster.stop(commands)
+    assert saving(lab)["whole_checkpoints"] == 0
+    shutil.rmtree(lab.path / cluster.folders[0])
+    cluster.finish()
+    assert saving(lab)["replayed_steps"] == lab.report()["first_step"]
+
+
+def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
+    run = shutil.copytree(ROOT / "tests/data/release-0.3.0/saved", lab.path / "run")
+    lab.call("run", MODEL, "--out", "new", "--duration", 60.2)
+    assert weights(lab, "run") == weights(lab, "new")
+    lab.call("resume", "run", "--duration", 200, *BRIEF, 1000)
+    assert checkpoint_steps(lab, "run") == [602, 1800, 2000]
+    lab.call("resume", "new", "--duration", 200)
+    assert weights(lab, "run") == weights(lab, "new")
+
+    # Without the checkpoint that they build on, the later ones are lost, and say so.
+    damaged = shutil.copytree(run, lab.path / "damaged")
+    next(damaged.glob("checkpoints/step0000000602*/part1.state")).unlink()
+    assert "missing or damaged" in lab.call("weights", damaged, "--synapse-type", "learning", expect=2).stderr
+    assert "builds on that of step 602" in lab.call("resume", damaged, "--duration", 300).stderr
+    lab.check("damaged")
+
+    lab.call("resume", "run", "--duration", 300, "--processes", 3)
+    assert (lab.report()["first_step"], saving(lab)["replayed_steps"]) == (2000, 2000 - 602)
+    assert checkpoint_steps(lab, "run") == [2000, 2700, 3000]
+    lab.check()
+
+
+@pytest.mark.parametrize("base_every", [30, 100, 1000])
+def test_a_branch_replays_with_the_parameters_of_its_origin(lab, base_every):
+    for name, every in (("whole", "checkpoint"), ("brief", base_every)):
+        lab.call("run", MODEL, "--out", name, "--duration", 150, "--processes", 2, "--audit", *BRIEF, every)
+        origin = name
+        for duration, rate, tau in ((250, 0.2, 9), (350, 0.01, 40)):
+            changes = (f"synapse_type.learning.params.lambda={rate}", f"population.E.params.tau_minus={tau}")
+            branch = f"{name}{duration}"
+            options = ("--duration", duration, "--processes", 3, "--set", changes[0], "--set", changes[1])
+            lab.call("branch", origin, "--out", branch, *options)
+            origin = branch
+        lab.call("resume", origin, "--duration", 400)
+    assert saving(lab, "brief350")["replayed_steps"] > 0
+    for key in ("record_digest", "delivery_digest", "weights_digest"):
+        assert lab.report("brief350")[key] == lab.report("whole350")[key]
+    assert weights(lab, "brief250") == weights(lab, "whole250")
