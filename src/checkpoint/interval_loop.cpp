@@ -28,6 +28,12 @@ std::size_t spill_spikes_of(Rank processes) {
   return std::clamp<std::size_t>((4 << 20) / processes, 4 << 10, 256 << 10);
 }
 
+/// A run that logs writes whole checkpoints only where those are cheap or rare.
+std::uint64_t usual_state_bytes(Simulation& simulation, bool logs) {
+  const std::uint64_t bytes = simulation.state_bytes();
+  return logs ? bytes - std::min(bytes, simulation.replayer()->replayable_bytes()) : bytes;
+}
+
 }  // namespace
 
 IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
@@ -41,7 +47,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       first_step_(start.step),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
-      cadence_({scheduler_.now(), start.step}, simulation.state_bytes()),
+      cadence_({scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value())),
       step_(first_step_),
       cut_step_(first_step_),
       checkpoint_step_(start.saved),

@@ -221,6 +221,12 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }
 
+  if (choice.parts.anchor && !summary && choice.replay.step() < choice.step() &&
+      is_first_on_machine(context.communicator)) {
+    observer.on_notice(fmt::format("replaying the spikes of steps {} to {}, for what was learned from them",
+                                   choice.replay.step() + 1, choice.step()));
+  }
+
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
   restore_record(context, record, start.held, choice.parts.supplied);
