@@ -10,7 +10,7 @@
 #include <mutex>
 #include <vector>
 
-#include "exchange/tables/inbox.hpp"
+#include "exchange/tables/inbox/inbox.hpp"
 #include "spikemux/trace.hpp"
 
 namespace spikemux {

@@ -9,9 +9,9 @@
 #include "exchange/driver.hpp"
 #include "exchange/group/buffers.hpp"
 #include "exchange/group/member.hpp"
-#include "exchange/tables/builder.hpp"
 #include "exchange/tables/check_id.hpp"
-#include "exchange/tables/inbox.hpp"
+#include "exchange/tables/inbox/inbox.hpp"
+#include "exchange/tables/setup/builder.hpp"
 #include "spikemux/digest.hpp"
 #include "spikemux/hubs.hpp"
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "exchange/group/member.hpp"
-#include "exchange/tables/bit_string.hpp"
 #include "exchange/tables/check_id.hpp"
+#include "exchange/tables/lookup/bit_string.hpp"
 #include "spikemux/later_rows.hpp"
 
 namespace spikemux {

@@ -1,7 +1,7 @@
 // Slots beyond 2^32.
 #include <gtest/gtest.h>
 
-#include "exchange/tables/tables.hpp"
+#include "exchange/tables/lookup/tables.hpp"
 
 namespace spikemux::tables {
 namespace {

@@ -6,7 +6,7 @@
 #include <random>
 
 #include "exchange/harness.hpp"
-#include "exchange/tables/nth_one.hpp"
+#include "exchange/tables/lookup/nth_one.hpp"
 #include "spikemux/sorted_dispatcher.hpp"
 
 namespace spikemux::test {

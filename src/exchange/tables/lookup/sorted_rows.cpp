@@ -1,13 +1,13 @@
-#include "exchange/tables/sorted_rows.hpp"
+#include "exchange/tables/lookup/sorted_rows.hpp"
 
 #include <fmt/format.h>
 
 #include <array>
 #include <numeric>
 
-#include "exchange/tables/bit_string.hpp"
 #include "exchange/tables/check_id.hpp"
-#include "exchange/tables/nth_one.hpp"
+#include "exchange/tables/lookup/bit_string.hpp"
+#include "exchange/tables/lookup/nth_one.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {

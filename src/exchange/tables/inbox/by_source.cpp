@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "base/spin.hpp"
-#include "exchange/tables/part.hpp"
+#include "exchange/tables/inbox/part.hpp"
 
 namespace spikemux::tables {
 namespace {

@@ -1,8 +1,8 @@
-#include "exchange/tables/tables.hpp"
+#include "exchange/tables/lookup/tables.hpp"
 
 #include <algorithm>
 
-#include "exchange/tables/parallel.hpp"
+#include "exchange/tables/setup/parallel.hpp"
 
 namespace spikemux::tables {
 namespace {

@@ -2,8 +2,8 @@
 #include <algorithm>
 #include <atomic>
 
-#include "exchange/tables/inbox.hpp"
-#include "exchange/tables/part.hpp"
+#include "exchange/tables/inbox/inbox.hpp"
+#include "exchange/tables/inbox/part.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {

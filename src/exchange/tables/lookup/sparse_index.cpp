@@ -1,4 +1,4 @@
-#include "exchange/tables/sparse_index.hpp"
+#include "exchange/tables/lookup/sparse_index.hpp"
 
 #include <algorithm>
 #include <atomic>

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <vector>
 
-#include "exchange/tables/tables.hpp"
+#include "exchange/tables/lookup/tables.hpp"
 #include "spikemux/exchange.hpp"
 
 namespace spikemux::tables {

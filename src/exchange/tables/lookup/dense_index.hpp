@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "exchange/tables/batcher.hpp"
-#include "exchange/tables/row_table.hpp"
+#include "exchange/tables/delivery/batcher.hpp"
+#include "exchange/tables/lookup/row_table.hpp"
 
 namespace spikemux::tables {
 

@@ -11,9 +11,9 @@
 #include <span>
 #include <vector>
 
-#include "exchange/tables/packed_rows.hpp"
-#include "exchange/tables/source_bitmap.hpp"
-#include "exchange/tables/tally.hpp"
+#include "exchange/tables/lookup/packed_rows.hpp"
+#include "exchange/tables/lookup/source_bitmap.hpp"
+#include "exchange/tables/setup/tally.hpp"
 #include "spikemux/row.hpp"
 #include "spikemux/workers.hpp"
 

@@ -1,4 +1,4 @@
-#include "exchange/tables/builder.hpp"
+#include "exchange/tables/setup/builder.hpp"
 
 #include <fmt/format.h>
 
@@ -6,8 +6,8 @@
 #include <limits>
 
 #include "exchange/tables/check_id.hpp"
-#include "exchange/tables/costs.hpp"
-#include "exchange/tables/parallel.hpp"
+#include "exchange/tables/setup/costs.hpp"
+#include "exchange/tables/setup/parallel.hpp"
 
 namespace spikemux::tables {
 namespace {

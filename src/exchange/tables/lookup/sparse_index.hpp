@@ -7,10 +7,10 @@
 #include <span>
 #include <vector>
 
-#include "exchange/tables/batcher.hpp"
-#include "exchange/tables/directories.hpp"
-#include "exchange/tables/row_record.hpp"
-#include "exchange/tables/row_table.hpp"
+#include "exchange/tables/delivery/batcher.hpp"
+#include "exchange/tables/lookup/directories.hpp"
+#include "exchange/tables/lookup/row_record.hpp"
+#include "exchange/tables/lookup/row_table.hpp"
 
 namespace spikemux::tables {
 

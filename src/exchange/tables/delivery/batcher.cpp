@@ -1,4 +1,4 @@
-#include "exchange/tables/batcher.hpp"
+#include "exchange/tables/delivery/batcher.hpp"
 
 #include <algorithm>
 #include <utility>

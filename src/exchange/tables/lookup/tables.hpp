@@ -5,10 +5,10 @@
 #include <optional>
 #include <vector>
 
-#include "exchange/tables/dense_index.hpp"
-#include "exchange/tables/row_table.hpp"
-#include "exchange/tables/sorted_tables.hpp"
-#include "exchange/tables/sparse_index.hpp"
+#include "exchange/tables/lookup/dense_index.hpp"
+#include "exchange/tables/lookup/row_table.hpp"
+#include "exchange/tables/lookup/sorted_tables.hpp"
+#include "exchange/tables/lookup/sparse_index.hpp"
 
 namespace spikemux::tables {
 

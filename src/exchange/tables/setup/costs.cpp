@@ -1,9 +1,9 @@
-#include "exchange/tables/costs.hpp"
+#include "exchange/tables/setup/costs.hpp"
 
 #include <algorithm>
 #include <cmath>
 
-#include "exchange/tables/row_table.hpp"
+#include "exchange/tables/lookup/row_table.hpp"
 
 namespace spikemux::tables {
 namespace {

@@ -1,4 +1,4 @@
-#include "exchange/tables/target_table.hpp"
+#include "exchange/tables/inbox/target_table.hpp"
 
 #include <fmt/format.h>
 

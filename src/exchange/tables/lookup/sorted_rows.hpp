@@ -8,8 +8,8 @@
 
 #include <functional>
 
-#include "exchange/tables/batcher.hpp"
-#include "exchange/tables/source_bitmap.hpp"
+#include "exchange/tables/delivery/batcher.hpp"
+#include "exchange/tables/lookup/source_bitmap.hpp"
 
 namespace spikemux::tables {
 

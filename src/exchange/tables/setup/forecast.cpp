@@ -2,11 +2,11 @@
 #include <algorithm>
 #include <cmath>
 
-#include "exchange/tables/batcher.hpp"
-#include "exchange/tables/costs.hpp"
-#include "exchange/tables/sorted_rows.hpp"
-#include "exchange/tables/sparse_index.hpp"
-#include "exchange/tables/target_table.hpp"
+#include "exchange/tables/delivery/batcher.hpp"
+#include "exchange/tables/inbox/target_table.hpp"
+#include "exchange/tables/lookup/sorted_rows.hpp"
+#include "exchange/tables/lookup/sparse_index.hpp"
+#include "exchange/tables/setup/costs.hpp"
 
 namespace spikemux {
 namespace tables {

@@ -1,4 +1,4 @@
-#include "exchange/tables/directories.hpp"
+#include "exchange/tables/lookup/directories.hpp"
 
 #include <algorithm>
 #include <array>

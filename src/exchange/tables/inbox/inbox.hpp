@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "exchange/routing/spike_router.hpp"
-#include "exchange/tables/batcher.hpp"
-#include "exchange/tables/tables.hpp"
+#include "exchange/tables/delivery/batcher.hpp"
+#include "exchange/tables/lookup/tables.hpp"
 
 namespace spikemux::tables {
 

@@ -7,7 +7,7 @@
 
 #include "exchange/group/buffers.hpp"
 #include "exchange/routing/spike_router.hpp"
-#include "exchange/tables/tables.hpp"
+#include "exchange/tables/lookup/tables.hpp"
 
 namespace spikemux::tables {
 

@@ -1,11 +1,11 @@
-#include "exchange/tables/row_table.hpp"
+#include "exchange/tables/lookup/row_table.hpp"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <limits>
 
-#include "exchange/tables/parallel.hpp"
+#include "exchange/tables/setup/parallel.hpp"
 
 namespace spikemux::tables {
 namespace {

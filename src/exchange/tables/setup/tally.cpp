@@ -1,4 +1,4 @@
-#include "exchange/tables/tally.hpp"
+#include "exchange/tables/setup/tally.hpp"
 
 #include <algorithm>
 #include <bit>

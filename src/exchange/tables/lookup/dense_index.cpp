@@ -1,4 +1,4 @@
-#include "exchange/tables/dense_index.hpp"
+#include "exchange/tables/lookup/dense_index.hpp"
 
 #include <algorithm>
 #include <array>

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "exchange/tables/tables.hpp"
+#include "exchange/tables/lookup/tables.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/placement.hpp"
 

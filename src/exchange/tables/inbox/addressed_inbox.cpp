@@ -6,8 +6,8 @@
 #include <atomic>
 #include <utility>
 
-#include "exchange/tables/inbox.hpp"
-#include "exchange/tables/target_table.hpp"
+#include "exchange/tables/inbox/inbox.hpp"
+#include "exchange/tables/inbox/target_table.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "exchange/tables/sorted_rows.hpp"
+#include "exchange/tables/lookup/sorted_rows.hpp"
 
 namespace spikemux::tables {
 

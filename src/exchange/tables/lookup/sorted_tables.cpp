@@ -1,4 +1,4 @@
-#include "exchange/tables/sorted_tables.hpp"
+#include "exchange/tables/lookup/sorted_tables.hpp"
 
 #include <fmt/format.h>
 
