@@ -209,9 +209,6 @@ TEST(RouterMisuse, GivesAUsageError) {
     std::vector<Spike> received;
     EXPECT_THROW(router.exchange({1, 5}, {}, {}, received), UsageError);
     EXPECT_THROW(router.subscribe(std::vector<std::uint64_t>(1)), UsageError);
-    router.subscribe(std::vector<std::uint64_t>(2));
-    EXPECT_THROW(router.exchange({1, 5}, std::vector<Spike>{{6, 0}}, {}, received), UsageError);
-    EXPECT_THROW(router.exchange({1, 5}, std::vector<Spike>{{5, 100}}, {}, received), UsageError);
   });
 }
 

@@ -47,7 +47,7 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   group::shrink_after_burst(scratch_block_);
   group::shrink_after_burst(frame_);
   coder_ = KeyCoder(interval);
-  make_keys(interval, fired);
+  make_keys(fired);
   sort_keys(own_keys_, limit_at(own_), scratch_keys_);
   if (layout_.size() > 1) write_block(own_keys_, limit_at(own_), own_block_);
   group::shrink_after_burst(own_keys_);
@@ -58,20 +58,12 @@ void Frames::begin(Interval interval, std::span<const Spike> fired) {
   if (!fired.empty()) packed_.push_back(own_);
 }
 
-void Frames::make_keys(Interval interval, std::span<const Spike> fired) {
+void Frames::make_keys(std::span<const Spike> fired) {
   const Rank size = layout_.size();
-  const std::uint64_t sources = placement_.sources();
   own_keys_.resize(fired.size());
   Key* key = own_keys_.data();
   for (const Spike spike : fired) {
     const SourceId source = spike.source;
-    if (source >= sources || (round_robin_ ? source % size : placement_.rank_of(source)) != rank_) {
-      throw UsageError(fmt::format("source {} fired on rank {}, where it does not live", source, rank_));
-    }
-    if (spike.step < interval.first || spike.step > interval.last) {
-      throw UsageError(fmt::format("source {} fired at step {}, outside the interval from {} to {}", source,
-                                   spike.step, interval.first, interval.last));
-    }
     *key++ = coder_.key(round_robin_ ? source / size : placement_.index_of(source), spike.step);
   }
 }

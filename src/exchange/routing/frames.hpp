@@ -52,7 +52,7 @@ class Frames {
   std::size_t buffer_bytes() const;
 
  private:
-  void make_keys(Interval interval, std::span<const Spike> fired);
+  void make_keys(std::span<const Spike> fired);
   ByteView select(group::Position origin, const SourceSet& set);
   template <class ForEachKey>
   void append(group::Position origin, const SourceSet& wanted, std::size_t count, ForEachKey for_each_key,

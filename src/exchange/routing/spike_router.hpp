@@ -31,7 +31,7 @@ class SpikeRouter {
   /// here. Senders and relays learn what to pass on, and both ends of every link compare a digest of it.
   void subscribe(std::span<const std::uint64_t> wanted);
 
-  /// `fired` holds this process's spikes of the interval, in any order.
+  /// `fired` holds this process's spikes of the interval, in any order. The caller has checked that.
   void begin(Interval interval, std::span<const Spike> fired, Ballot ballot);
   /// The same interval protocol for content that differs by receiver; needs no subscription. Both vectors are
   /// indexed by rank. `outgoing` must last until the exchange is complete, which fills `incoming`.
