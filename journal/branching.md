@@ -39,3 +39,8 @@ now keep their own rows, which slows only a model with many copies of one such t
 
 The input grid seemed to follow from the wiring alone. It also takes `x`, and `lambda` where additive learning starts from 0. Freezing
 such a rule would have rounded its learned weights to whole numbers. A branch with another grid is now refused.
+
+Release 0.3.0 promised that any parameter acts from the next step on, and its tests only compared layouts of the branch. Against NEST,
+four were wrong: `tau_minus` (a checkpoint derived a neuron's last traces from the first, with the new value), a longer `tau_plus`
+(the spikes it needs were trimmed, by each process's rows), `V_reset` of a refractory `iaf_cond_exp`, and `refractory_input` switched off over held input.
+`tests/data/branches` now has NEST's result for every parameter. [branch-changes.md](branch-changes.md) has the design.

@@ -198,6 +198,23 @@ def test_from_a_folder_of_the_last_release(lab, stimulated):
     lab.check(model=stimulated)
 
 
+def test_a_new_resting_potential_does_not_move_those_of_an_old_release(lab):
+    shutil.copytree(ROOT / "tests/data/release-0.2.1/saved", lab.path / "old")
+    lab.call("run", MODEL, "--out", "new", "--duration", 60.2)
+    for origin in ("old", "new"):
+        lab.call(
+            "branch",
+            origin,
+            "--out",
+            f"{origin}-2",
+            "--duration",
+            150,
+            "--set",
+            "population.E.params.E_L=-66",
+        )
+    lab.call("compare", "old-2", "new-2")
+
+
 def test_types_may_become_equal_and_differ_again(lab):
     model = ROOT / "tests/data/nest-cases/copied_types/model.toml"
     lab.call("run", model, "--out", "0", "--audit", "--duration", 60)

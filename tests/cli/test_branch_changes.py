@@ -54,7 +54,7 @@ def test_every_parameter_acts_as_in_nest(lab):
         check_against_nest(lab, case, case)
 
 
-@pytest.mark.parametrize("case", ["tau_minus"])
+@pytest.mark.parametrize("case", ["tau_minus", "V_m", "gain"])
 def test_a_change_outlasts_saves_and_further_branches(lab, case):
     lab.call("run", MODEL, "--out", "warm")
     lab.call("branch", "warm", "--out", "no_step", *as_options(CHANGES[case]))
@@ -65,18 +65,39 @@ def test_a_change_outlasts_saves_and_further_branches(lab, case):
     check_against_nest(lab, "last", case)
 
 
+def test_every_parameter_of_a_later_stimulus_gives_the_run_from_the_start(lab):
+    lists = {"spike_times": [45, 50], "rate_times": [45, 50], "amplitude_times": [44, 52]}
+    lists |= {"rate_values": [9000, 500], "amplitude_values": [300, -200]}
+    text, changes = NOISY, {}
+    for number, (model, listed) in enumerate(json.loads(lab.call("models").stdout)["stimuli"].items()):
+        text += f'[[stimulus]]\nmodel = "{model}"\ntarget = "E"\nstart = 35\n'
+        values = {name: lists.get(name, 3 if name == "dt" else 400) for name in listed["parameters"]}
+        values |= {"start": 31, "stop": 58, "weight": 1.5, "delay": 2, "neurons": 15}
+        changes |= {f"stimulus.{number}.{name}": value for name, value in values.items()}
+    (lab.path / "m.toml").write_text(text + BACKGROUND)
+    lab.call("run", "m.toml", "--out", "warm", "--audit", "--processes", 3)
+    lab.call("branch", "warm", "--out", "run", "--duration", 60, "--processes", 2, *as_options(changes))
+    lab.check(model="run/model/model.toml")
+
+
 def test_what_cannot_act_is_refused_by_name(lab):
+    late = '[[stimulus]]\nmodel = "spike_generator"\ntarget = "late"\nspike_times = [2, 85]\n'
     unused = '[[synapse_type]]\nname = "unused"\nmodel = "tsodyks2_synapse"\n'
-    (lab.path / "m.toml").write_text(MODEL.read_text() + unused)
+    (lab.path / "m.toml").write_text(MODEL.read_text() + unused + late)
     lab.call(
         "run", "m.toml", "--out", "warm", "--duration", 80, "--set", "synapse_type.learning.params.tau_plus=2"
     )
     for change, cause in [
         ("synapse_type.learning.params.tau_plus=2.5", "the origin has forgotten"),
-        ("synapse_type.learning.params.Kplus=1", "initial value"),
+        ("synapse_type.learning.params.Kplus=1", "may have forgotten"),
         ("synapse_type.unused.params.U=0.1", "no projection has this type"),
         ("population.early.params.tau_minus=5", "no learning synapse ends on"),
         ("stimulus.0.spike_times=[5, 79.9]", "it is over when the branch begins at 80 ms"),
+        ("stimulus.0.weight=2", "it is over"),
+        ("stimulus.2.start=5", "it is over"),
+        ("stimulus.2.stream=7", "draws nothing"),
+        ("stimulus.2.weight=2", "a parrot fires whatever the weight"),
+        ("projection.excitation_exp.gain=0", None),
         ("recorder.exp.stop=50", None),
         ("stimulus.0.spike_times=[5, 80]", None),
         ("synapse_type.learning.params.tau_plus=1", None),
@@ -103,6 +124,7 @@ def spikes_before_the_pulse(lab, origin, folder, text, *options):
 def test_another_file_keeps_the_origins_overrides_and_noise(lab):
     (lab.path / "m.toml").write_text(NOISY + BACKGROUND)
     overrides = {"population.E.params.I_e": 100, "population.E.params.tau_m": 12, "stimulus.0.rate": 7000}
+    overrides["population.E.params.V_m"] = -60
     lab.call("run", "m.toml", "--out", "warm", "--seed", 5, *as_options(overrides))
     lab.call("branch", "warm", "--out", "control", "--duration", 80)
     control = lab.call("spikes", "control").stdout
@@ -111,6 +133,8 @@ def test_another_file_keeps_the_origins_overrides_and_noise(lab):
     moved = NOISY + PULSE + BACKGROUND
     new = "  stimulus.0 (poisson_generator on E) is new"
     assert spikes_before_the_pulse(lab, "warm", "moved", moved) == (control, [new])
+    repeated = as_options({key: value for key, value in overrides.items() if key.startswith("population")})
+    assert spikes_before_the_pulse(lab, "warm", "repeated", moved, *repeated) == (control, [new])
     lab.call("branch", "warm", "--out", "middle", "--model", "other.toml", "--duration", 50)
     assert spikes_before_the_pulse(lab, "middle", "same", moved) == (control, [])
     gone = "  the origin's stimulus.0 (poisson_generator on E) is gone"

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "launch/rank/calibration.hpp"
+#include "simulator/engine/branch_items.hpp"
 #include "spikemux/hubs.hpp"
 
 namespace spikemux::launch {
@@ -65,6 +66,12 @@ Digest BalancedEngine::connect() {
 
 std::optional<Placement> BalancedEngine::placement() const {
   return options_.placement(job_.model, communicator_.size());
+}
+
+void BalancedEngine::load(Step step, ItemReader& items) {
+  if (!sim::BranchItems::are_needed(job_.model, step)) return engine_->load(step, items);
+  sim::BranchItems changed(job_.model, placement().value(), communicator_, items);
+  engine_->load(step, changed);
 }
 
 void BalancedEngine::agree_on_shares() {

@@ -20,7 +20,7 @@ class BalancedEngine final : public Simulation {
   Digest connect() override;
   std::optional<Placement> placement() const override;
   void reset() override { engine_->reset(); }
-  void load(Step step, ItemReader& items) override { engine_->load(step, items); }
+  void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override { engine_->save(items); }
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   void take_samples(std::vector<Sample>& into) override { engine_->take_samples(into); }

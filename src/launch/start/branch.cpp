@@ -26,12 +26,15 @@ auto unless_left_to_others(Rank members, const Read& read) -> std::optional<decl
   return {};
 }
 
-/// The saved input and the learned weights are exact only on the origin's grid.
+/// The saved input and the learned weights are exact only on the origin's grid. A gain scales both with the
+/// grid.
 bool have_one_grid(const sim::Model& origin, const sim::Model& branch) {
   const auto shape = [](const sim::InputGrid& grid) {
     return std::tuple(grid.planes(), grid.quantum(), grid.limit());
   };
-  return shape(sim::InputGrid(origin)) == shape(sim::InputGrid(branch));
+  sim::Model changed = origin;
+  changed.synapse_types = branch.synapse_types;
+  return shape(sim::InputGrid(origin)) == shape(sim::InputGrid(changed));
 }
 
 bool sets_duration(const Request& request) {
@@ -111,7 +114,7 @@ Options BranchPoint::complete(Request& request, Rank members) const {
   return inherited;
 }
 
-std::string BranchPoint::check(const Request& request, const sim::Model& model) const {
+std::string BranchPoint::check(Request& request, const sim::Model& model) const {
   const sim::Model& before = stored_.model();
   if (const std::string difference = sim::wiring_difference(before, model); !difference.empty()) {
     throw InputError(difference + "; a branch keeps the neurons and the wiring of its origin");
@@ -131,7 +134,10 @@ std::string BranchPoint::check(const Request& request, const sim::Model& model) 
   if (step > 0) sim::check_changes(before, model, step, changes);
   std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
                                  step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
-  for (const sim::Change& change : changes) text += "\n  " + change.text;
+  for (const sim::Change& change : changes) {
+    text += "\n  " + change.text;
+    if (change.restart) request.overrides.inheritance.value().restarts.insert(*change.restart);
+  }
   if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
   return text;
 }

@@ -18,8 +18,9 @@ class BranchPoint {
   /// Fills in the model file if the request leaves it open, and what the model inherits. Returns the options
   /// that the origin passes on. Those are only defaults, since another machine's folder may have newer ones.
   Options complete(Request& request, Rank members) const;
-  /// Throws InputError unless the request's `model` can go on from here. Returns what differs, for the user.
-  std::string check(const Request& request, const sim::Model& model) const;
+  /// Throws InputError unless the request's `model` can go on from here. Notes its restarts in the request,
+  /// and returns what differs, for the user.
+  std::string check(Request& request, const sim::Model& model) const;
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
 

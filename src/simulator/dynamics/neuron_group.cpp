@@ -6,6 +6,7 @@
 #include "simulator/dynamics/drive.hpp"
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/probes.hpp"
+#include "simulator/dynamics/saved_neuron.hpp"
 #include "simulator/dynamics/tile.hpp"
 
 namespace spikemux::sim {
@@ -13,9 +14,6 @@ namespace {
 
 /// Populations with fewer neurons in a group share tiles, since a tile costs about so many neurons' time.
 constexpr std::size_t small_population = 32;
-
-/// Set in a saved neuron's first byte if E_L follows its variables. Release 0.2.1 did not save that.
-constexpr std::uint8_t has_resting_bit = 0x80;
 
 /// The number of neurons at the front that are in one population.
 std::size_t run_size(const Population& population, std::span<const SourceId> neurons) {
@@ -59,6 +57,7 @@ class NeuronGroup::Impl {
 
   void reset() {
     parts_.clear();
+    inherited_ = InheritedInput(neurons_.size());
     for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().tile.size) {
       const NeuronModel& model = *population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
@@ -69,8 +68,9 @@ class NeuronGroup::Impl {
     parts_.shrink_to_fit();
   }
 
-  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired,
+  Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired,
                std::vector<Sample>& samples) {
+    const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval);
     rows_.resize(interval.steps());
     for (Step i = 0, row = interval.first % input.rows; i < rows_.size(); ++i) {
       rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
@@ -79,6 +79,7 @@ class NeuronGroup::Impl {
     Spike overflow;
     for (Part& part : parts_)
       update(part, interval, input, {&neurons_[part.first], fired, overflow}, samples);
+    inherited_.release_if_empty();
     drawn_ahead_ = 0;
     return overflow;
   }
@@ -90,32 +91,25 @@ class NeuronGroup::Impl {
     return false;
   }
 
-  /// The model, the last refractory step as an integer, the other variables, and E_L.
   void save(std::uint32_t index, ByteWriter& out) const {
     const Part& part = parts_[part_of(index)];
     const NeuronModel& model = *part.tile.model;
-    out.put<std::uint8_t>(model.number | (model.variables > 0 ? has_resting_bit : 0));
-    for (std::size_t i = 0; i < model.variables; ++i) {
-      const double value = part.tile.at(index - part.first, i);
-      i == variable::refractory_until ? out.put(static_cast<Step>(value)) : out.put(value);
-    }
-    if (model.variables > 0) out.put(part.tile.coefficient_of(index - part.first, coefficient::resting));
+    SavedNeuron saved{.inherited = inherited_.of(index)};
+    for (std::size_t i = 0; i < model.variables; ++i)
+      saved.variables[i] = part.tile.at(index - part.first, i);
+    if (model.variables > 0)
+      saved.resting = part.tile.coefficient_of(index - part.first, coefficient::resting);
+    saved.write(model, out);
   }
 
   void load(std::uint32_t index, ByteReader& in) {
     Part& part = parts_[part_of(index)];
     const NeuronModel& model = *part.tile.model;
-    const std::size_t neuron = index - part.first;
-    const auto head = in.get<std::uint8_t>();
-    const bool has_resting = model.variables > 0 && (head & has_resting_bit) != 0;
-    if (head != (model.number | (has_resting ? has_resting_bit : 0)))
-      throw FormatError("a saved neuron is of another model");
+    SavedNeuron saved = SavedNeuron::read(model, in);
+    if (saved.resting) saved.set_resting(part.tile.coefficient_of(index - part.first, coefficient::resting));
     for (std::size_t i = 0; i < model.variables; ++i)
-      part.tile.at(neuron, i) = i == variable::refractory_until ? in.get<Step>() : in.get<double>();
-    if (!has_resting) return;
-    // The potential is relative to E_L. A branch that changes E_L must not move it.
-    const double shift = in.get<double>() - part.tile.coefficient_of(neuron, coefficient::resting);
-    if (shift != 0) part.tile.at(neuron, variable::potential) += shift;
+      part.tile.at(index - part.first, i) = saved.variables[i];
+    inherited_.set(index, std::move(saved.inherited));
   }
 
   std::size_t bytes() const {
@@ -157,6 +151,7 @@ class NeuronGroup::Impl {
   const Model& model_;
   std::vector<SourceId> neurons_;
   PoissonTables poisson_tables_;
+  InheritedInput inherited_{0};
   std::vector<Part> parts_;
   std::vector<StepRow> rows_;    ///< Of the interval's steps.
   std::size_t drawn_ahead_ = 0;  ///< Parts, since the last update.

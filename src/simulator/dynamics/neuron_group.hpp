@@ -43,7 +43,7 @@ class NeuronGroup {
   std::size_t bytes() const;
   /// bytes() of a group that has this share (0 ... 1) of every population.
   static double predict_bytes(const Model& model, double share);
-  /// The most that save() writes for a neuron.
+  /// The most that save() writes for a neuron, but for its InheritedInput.
   static constexpr std::size_t saved_bytes = 1 + sizeof(Step) + most_variables * sizeof(double);
 
  private:

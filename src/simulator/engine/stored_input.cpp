@@ -9,6 +9,8 @@ namespace {
 /// Key 0 ends a neuron's sums.
 constexpr std::uint64_t inhibitory_bit = 1;
 
+unsigned ahead_shift_for(std::size_t planes) { return 1 + std::bit_width((planes - 1) | 1); }
+
 /// A row of a block's sums, with the key that is stored before each.
 struct KeyedRow {
   KeyedRow(std::uint64_t number, const double* row, Bytes& scratch) : sums(row) {
@@ -42,11 +44,18 @@ void save_rows(std::span<const KeyedRow> rows, std::span<Bytes> neurons) {
 
 }  // namespace
 
+std::optional<StoredSum> read_stored_sum(std::size_t planes, Step max_delay, ByteReader& in) {
+  const std::uint64_t key = in.varint();
+  if (key == 0) return {};
+  const std::uint64_t ahead = key >> ahead_shift_for(planes);
+  const std::size_t plane = (key - (ahead << ahead_shift_for(planes))) >> 1;
+  if (ahead == 0 || ahead > max_delay || plane >= planes)
+    throw FormatError("a neuron's pending input does not fit the model");
+  return StoredSum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
+}
+
 StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, PendingInput& input)
-    : geometry_(geometry),
-      input_(input),
-      planes_(grid.planes()),
-      ahead_shift_(1 + std::bit_width((planes_ - 1) | 1)) {}
+    : geometry_(geometry), input_(input), planes_(grid.planes()), ahead_shift_(ahead_shift_for(planes_)) {}
 
 void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
   const Step now = input_.now();
@@ -72,15 +81,8 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
 }
 
 void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
-  while (const std::uint64_t key = in.varint()) {
-    const std::uint64_t ahead = key >> ahead_shift_;
-    const std::size_t plane = (key - (ahead << ahead_shift_)) >> 1;
-    if (ahead == 0 || ahead > geometry_.max_delay || plane >= planes_) {
-      throw FormatError("a neuron's pending input does not fit the model");
-    }
-    input_.add_sum(worker, position, static_cast<Step>(input_.now() + ahead), (key & inhibitory_bit) != 0,
-                   plane, in.get<double>());
-  }
+  while (const auto sum = read_stored_sum(planes_, geometry_.max_delay, in))
+    input_.add_sum(worker, position, input_.now() + sum->ahead, sum->inhibitory, sum->plane, sum->value);
 }
 
 }  // namespace spikemux::sim

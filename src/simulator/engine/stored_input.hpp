@@ -1,12 +1,23 @@
 // Pending input as a checkpoint holds it: for each neuron its sums that are not zero, in no layout's terms.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "simulator/engine/pending_input.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
+
+struct StoredSum {
+  Step ahead = 0;  ///< The steps until it arrives.
+  bool inhibitory = false;
+  std::size_t plane = 0;
+  double value = 0;
+};
+
+/// The next of a neuron's sums on a grid of so many planes. Empty after the last.
+std::optional<StoredSum> read_stored_sum(std::size_t planes, Step max_delay, ByteReader& in);
 
 class StoredInput {
  public:

@@ -9,20 +9,36 @@
 namespace spikemux::sim {
 namespace {
 
-/// The last step in which something of the stimulus can act on a neuron. 0 if it sends nothing.
-std::int64_t last_effect(const Stimulus& stimulus, double step_ms) {
-  const auto delay = static_cast<std::int64_t>(delay_in_steps(range_of(stimulus.delay_ms).high, step_ms));
-  const auto last_of = [&](const Stretches& stretches, bool has_noise, std::int64_t lag) -> std::int64_t {
-    const auto last = std::find_if(stretches.rbegin(), stretches.rend(),
-                                   [&](const Stretch& stretch) { return has_noise || stretch.value != 0; });
-    return last == stretches.rend() ? 0 : last->last + lag;
+constexpr const char* ignored_by_parrots = "that has no effect, since a parrot fires whatever the weight";
+
+/// What a stimulus sends in the steps from `first` on, as numbers to compare. Empty if that is nothing.
+std::vector<double> signal_from(const Stimulus& stimulus, std::int64_t first) {
+  std::vector<double> numbers;
+  const auto add = [&](const Stretches& stretches, double noise, Step noise_steps) {
+    for (const Stretch& each : from_step(stretches, first)) {
+      if (each.value == 0 && noise == 0) continue;
+      for (const std::int64_t step : {std::max(each.first, first), each.last, each.first % noise_steps})
+        numbers.push_back(static_cast<double>(step));
+      numbers.insert(numbers.end(), {each.value, noise, static_cast<double>(noise_steps)});
+    }
   };
-  return std::visit(
-      Cases{
-          [&](const ListedSpikes& spikes) { return spikes.steps.empty() ? 0 : spikes.steps.back() + delay; },
-          [&](const PoissonSpikes& spikes) { return last_of(spikes.rate_hz, false, delay); },
-          [&](const Current& current) { return last_of(current.mean, current.std != 0, delay + 1); }},
-      stimulus.signal);
+  std::visit(Cases{[&](const ListedSpikes& spikes) {
+                     numbers.assign(std::lower_bound(spikes.steps.begin(), spikes.steps.end(), first),
+                                    spikes.steps.end());
+                   },
+                   [&](const PoissonSpikes& spikes) { add(spikes.rate_hz, 0, 1); },
+                   [&](const Current& current) {
+                     add(current.mean, current.std, current.std == 0 ? 1 : current.noise_steps);
+                   }},
+             stimulus.signal);
+  return numbers;
+}
+
+bool draws(const Stimulus& stimulus) {
+  const auto* current = std::get_if<Current>(&stimulus.signal);
+  return std::holds_alternative<PoissonSpikes>(stimulus.signal) ||
+         (current != nullptr && current->std != 0) || stimulus.weight.kind != Distribution::Kind::constant ||
+         stimulus.delay_ms.kind != Distribution::Kind::constant;
 }
 
 /// Each function says why a change is refused, and is empty if it is not.
@@ -35,6 +51,7 @@ class Limits {
     if (!change.now || change.key == "name") return {};
     if (change.kind == "synapse_type") return of_synapse_type(change);
     if (change.kind == "population") return of_population(change);
+    if (change.kind == "projection") return of_gain(change);
     if (change.kind == "stimulus") return of_stimulus(change);
     return change.kind == "recorder" ? of_recorder(change) : "";
   }
@@ -53,8 +70,8 @@ class Limits {
                  ? ""
                  : "that has no effect, since no projection has this type";
     }
-    if (change.key == "params.Kplus" || change.key == "params.u" || change.key == "params.x")
-      return "that is an initial value, which a branch takes from its origin";
+    if (change.key == "params.Kplus")
+      return "that initial value would pair with spikes that the origin may have forgotten";
     if (change.key != "params.tau_plus") return {};
     const auto horizon_in = [&](const Model& model) {
       return stdp_horizon(std::get<StdpSynapse>(model.synapse_types[*change.now].model), model.step_ms);
@@ -70,22 +87,47 @@ class Limits {
   std::string of_population(const Change& change) const {
     const Population& population = branch_.populations[*change.now];
     const auto learns_onto_it = [&](const Projection& each) {
-      return learns(branch_.synapse_types[each.type]) && overlap(each.targets, population.neurons);
+      return learns(branch_.synapse_types[each.type]) && overlap(each.targets, population.neurons) > 0;
     };
     if (change.key == "params.tau_minus" && std::ranges::none_of(branch_.projections, learns_onto_it))
       return "that has no effect, since no learning synapse ends on this population";
-    for (const Recordable& variable : population.model->recordables) {
-      if (change.key == fmt::format("params.{}", variable.name))
-        return "that is an initial value, which a branch takes from its origin";
-    }
     return {};
   }
 
-  /// A new stimulus that never sends anything is allowed: it is the control among others that do.
+  std::string of_gain(const Change& change) const {
+    const Projection& now = branch_.projections[*change.now];
+    const double before = origin_.projections[*change.now].gain;
+    const auto takes_weights = [&](const Population& each) {
+      return !each.model->counts_spikes && overlap(now.targets, each.neurons) > 0;
+    };
+    if (before == now.gain) return {};
+    if (learns(branch_.synapse_types[now.type]))
+      return before == 0 ? "a gain of 0 has erased the learned weights; branch from a run before that" : "";
+    return std::ranges::any_of(branch_.populations, takes_weights) ? "" : ignored_by_parrots;
+  }
+
+  /// What can still act on a neuron after the branch's step.
+  std::vector<double> rest_of(const Stimulus& stimulus) const {
+    const auto delay =
+        static_cast<std::int64_t>(delay_in_steps(range_of(stimulus.delay_ms).high, branch_.step_ms));
+    return signal_from(stimulus,
+                       step_ + 1 - delay - (std::holds_alternative<Current>(stimulus.signal) ? 1 : 0));
+  }
+
+  /// A stimulus that never sends anything is allowed: it is the control among others that do.
   std::string of_stimulus(const Change& change) const {
-    std::int64_t last = last_effect(branch_.stimuli[*change.now], branch_.step_ms);
-    if (change.before) last = std::max(last, last_effect(origin_.stimuli[*change.before], origin_.step_ms));
-    return last == 0 || last > step_ ? "" : is_over();
+    const Stimulus& now = branch_.stimuli[*change.now];
+    const Stimulus& before = change.before ? origin_.stimuli[*change.before] : now;
+    const std::vector<double> whole = signal_from(now, 0);
+    if (rest_of(now).empty() && rest_of(before).empty()) return whole.empty() ? "" : is_over();
+    if (change.key == "stream" && !draws(now)) return "that has no effect, since this stimulus draws nothing";
+    if (change.key == "weight" && population_of(branch_, now.targets.range.first).model->counts_spikes)
+      return ignored_by_parrots;
+    const bool is_of_signal =
+        change.key == "start" || change.key == "stop" ||
+        std::ranges::count(now.model->parameters, change.key, &StimulusParameter::name) > 0;
+    return is_of_signal && rest_of(now) == rest_of(before) && whole != signal_from(before, 0) ? is_over()
+                                                                                              : "";
   }
 
   std::string of_recorder(const Change& change) const {
@@ -103,8 +145,6 @@ class Limits {
         "that has no effect, since it is over when the branch begins at {:.10g} ms; times count from 0",
         step_ * branch_.step_ms);
   }
-
-  static bool overlap(NeuronRange a, NeuronRange b) { return a.contains(b.first) || b.contains(a.first); }
 
   const Model& origin_;
   const Model& branch_;

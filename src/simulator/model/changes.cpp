@@ -4,6 +4,7 @@
 
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
+#include "simulator/model/sections.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -48,37 +49,103 @@ void add_sections(std::string_view kind, toml::table& origin, toml::table& branc
       visit_differences(
           *before[*pair.before], *now[*pair.now],
           [&](const std::string& key, const toml::node* old_value, const toml::node* value) {
-            if (kind == "projection" && key != "gain") return;  // only another spelling
+            // Parameters are compared in the models, and the wiring can differ only in its spelling.
+            if (key.starts_with("params.") || (kind == "projection" && key != "gain")) return;
             add(key, describe_change(section, key, describe_value(old_value), describe_value(value)));
           });
     }
   }
 }
 
-/// From the models, since a type's new value also reaches its copies.
-void add_synapse_types(const Model& origin, const Model& branch, std::vector<Change>& changes) {
-  for (std::size_t type = 0; type < branch.synapse_types.size(); ++type) {
+struct Documents {
+  toml::table origin;
+  toml::table branch;
+  bool has_other_file = false;
+  std::optional<toml::table> given;  ///< The origin's file, if it is known and the branch has another.
+};
+
+/// A parameter of a population or synapse type.
+struct Parameter {
+  std::string_view kind;
+  std::size_t position = 0;
+  std::size_t table = 0;  ///< Among the document's, which lacks the built-in type.
+  std::string_view section;
+  std::string_view name;
+  bool is_initial = false;
+
+  const toml::node* find_in(const toml::table& document) const {
+    return document[kind][table]["params"][name].node();
+  }
+
+  /// An option that names an initial value asks for a restart, unless it repeats the origin's for another
+  /// file.
+  bool is_asked_for(const Documents& documents) const {
+    const toml::node* value = find_in(documents.branch);
+    if (!is_initial || value == nullptr || !is_from_option(*value)) return false;
+    return !documents.has_other_file ||
+           (documents.given && are_equal(find_in(*documents.given), find_in(documents.origin)));
+  }
+
+  Change change(std::string_view before, std::string_view now) const {
+    const std::string key = fmt::format("params.{}", name);
+    const std::string subject = fmt::format("{}.{}", kind, section);
+    if (!is_initial) return {kind, position, position, key, describe_change(subject, key, before, now)};
+    return {kind,
+            position,
+            position,
+            key,
+            fmt::format("{}.{}: the state is set to {}", subject, key, now),
+            Restart{std::string(kind), position, std::string(name)}};
+  }
+};
+
+/// A type's new value also reaches its copies.
+void add_synapse_types(const Model& origin, const Model& branch, const Documents& documents,
+                       std::vector<Change>& changes) {
+  for (std::size_t type = 1; type < branch.synapse_types.size(); ++type) {
     const SynapseTypeSpec& now = branch.synapse_types[type];
     for_each_parameter(now.model, [&](std::string_view name, double value, SynapseCondition /*condition*/) {
+      const bool is_initial = name == "u" || name == "x" || name == "Kplus";
+      const Parameter parameter = {"synapse_type", type, type - 1, now.name, name, is_initial};
       const double before = synapse_parameter(origin.synapse_types[type].model, name).value();
-      if (before == value) return;
-      const std::string key = fmt::format("params.{}", name);
-      changes.push_back(
-          {"synapse_type", type, type, key,
-           describe_change("synapse_type." + now.name, key, fmt::to_string(before), fmt::to_string(value))});
+      if (before != value || parameter.is_asked_for(documents))
+        changes.push_back(parameter.change(fmt::to_string(before), fmt::to_string(value)));
     });
+  }
+}
+
+void add_populations(const Model& origin, const Model& branch, const Documents& documents,
+                     std::vector<Change>& changes) {
+  for (std::size_t at = 0; at < branch.populations.size(); ++at) {
+    const Population& now = branch.populations[at];
+    for (const NeuronParameter& each : now.model->parameters) {
+      const Parameter parameter = {"population", at, at, now.name, each.name, each.is_initial};
+      const auto describe = [&](const toml::table& document) {
+        const toml::node* value = parameter.find_in(document);
+        return value != nullptr ? describe_value(value) : fmt::to_string(each.default_value);
+      };
+      const NeuronValue& before = origin.populations[at].parameters.at(each.key);
+      if (value_digest(before) != value_digest(now.parameters.at(each.key)) ||
+          parameter.is_asked_for(documents))
+        changes.push_back(parameter.change(describe(documents.origin), describe(documents.branch)));
+    }
   }
 }
 
 }  // namespace
 
 std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides) {
-  toml::table before = load_document(overrides.inheritance.value().model, {});
-  toml::table now = load_document(branch.file, overrides);
+  const Inheritance& inheritance = overrides.inheritance.value();
+  Documents documents = {load_document(inheritance.model, {}),
+                         load_document(branch.file, overrides),
+                         branch.file != inheritance.model,
+                         {}};
+  if (documents.has_other_file && inheritance.given) documents.given = load_document(*inheritance.given, {});
   std::vector<Change> changes;
-  add_synapse_types(origin, branch, changes);
+  add_synapse_types(origin, branch, documents, changes);
+  add_populations(origin, branch, documents, changes);
   for (const std::string_view kind : {"population", "projection", "stimulus", "recorder"})
-    add_sections(kind, before, now, changes);
+    add_sections(kind, documents.origin, documents.branch, changes);
   return changes;
 }
 

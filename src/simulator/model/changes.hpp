@@ -11,9 +11,11 @@ struct Change {
   std::optional<std::size_t> before, now;  ///< The section's positions in the two models.
   std::string key;                         ///< Such as params.I_e. Empty for a whole section.
   std::string text;                        ///< For the user.
+  std::optional<Restart> restart = {};     ///< If it sets an initial value.
 };
 
 /// `branch` comes from its file and `overrides`, which have an inheritance. It has the wiring of `origin`.
+/// An initial value that --set names is a change also if the origin began with the same.
 std::vector<Change> list_changes(const Model& origin, const Model& branch, const ModelOverrides& overrides);
 
 }  // namespace spikemux::sim

@@ -20,20 +20,22 @@ SourceId neuron_of(double id, std::string_view column, double neurons, const Edg
                            id, neurons));
 }
 
-Edge edge_of(const EdgeTable::Row& row, const Model& model, SynapseType type, const EdgeTable& table) {
+Edge edge_of(const EdgeTable::Row& row, const Model& model, const Projection& projection,
+             const EdgeTable& table) {
   const auto neurons = static_cast<double>(model.neurons());
   const double step_ms = model.step_ms;
-  const double weight = row[EdgeTable::weight];
+  const double weight = row[EdgeTable::weight] * projection.gain;
   const double delay_ms = row[EdgeTable::delay];
   const double delay = delay_in_steps(delay_ms, step_ms);
-  if (!std::isfinite(weight)) table.refuse(fmt::format("the weight must be a finite number, not {}", weight));
+  if (!std::isfinite(row[EdgeTable::weight]))
+    table.refuse(fmt::format("the weight must be a finite number, not {}", row[EdgeTable::weight]));
   if (!std::isfinite(delay_ms))
     table.refuse(fmt::format("the delay must be a finite number, not {}", delay_ms));
   if (!is_valid_weight(weight)) table.refuse(describe_bad_weight(weight));
   if (!is_valid_delay(delay)) table.refuse(describe_bad_delay(delay_ms, step_ms));
   const SourceId source = neuron_of(row[EdgeTable::source], "source", neurons, table);
   const SourceId target = neuron_of(row[EdgeTable::target], "target", neurons, table);
-  const bool stays = stays_double(model, type, population_of(model, target), weight);
+  const bool stays = stays_double(model, projection.type, population_of(model, target), weight);
   return {source, target, (stays ? weight : static_cast<float>(weight)) + 0.0,  // -0 is a spelling of 0.
           static_cast<Step>(delay)};
 }
@@ -65,7 +67,7 @@ Digest stream_edges(const Model& model, const Projection& projection,
   for (bool more = true; more; batch.clear()) {
     EdgeTable::Row row;
     while (batch.size() < rows_per_batch && (more = table.next(row))) {
-      batch.push_back(edge_of(row, model, projection.type, table));
+      batch.push_back(edge_of(row, model, projection, table));
       further_columns.check_row();
     }
     if (batch.empty()) break;

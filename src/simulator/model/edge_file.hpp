@@ -11,7 +11,7 @@ namespace spikemux::sim {
 struct Edge {
   SourceId source = 0;
   SourceId target = 0;
-  double weight = 0;  ///< Rounded to float32, unless it stays a double.
+  double weight = 0;  ///< Times the gain. Rounded to float32, unless it stays a double.
   Step delay = 0;
 };
 

@@ -2,6 +2,7 @@
 
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
+#include "simulator/model/gain.hpp"
 #include "simulator/model/sections.hpp"
 #include "spikemux/disk.hpp"
 
@@ -21,8 +22,12 @@ std::optional<Path> if_there(const Path& file) {
 /// An origin that is a branch itself, and has made no step yet, still has the checkpoint of its own origin.
 /// So the values of that one go along as `earlier`: only all machines together know the origin's last step.
 toml::table saved_values(toml::table values, Step step) {
-  const toml::table* earlier = values["earlier"].as_table();
-  if (earlier != nullptr && values["earlier_step"].value<Step>() == step) return *earlier;
+  toml::table* earlier = values["earlier"].as_table();
+  if (earlier != nullptr && values["earlier_step"].value<Step>() == step) {
+    for (const toml::node& restart : *values["restarts"].as_array())
+      (*earlier)["restarts"].as_array()->push_back(*restart.as_array());
+    return *earlier;
+  }
   values.erase("earlier");
   return values;
 }
@@ -33,6 +38,13 @@ toml::table list_saved_values(const Inheritance& inheritance) {
   for (const char* kind : {"synapse_type", "population"}) {
     if (origin.contains(kind)) values.insert(kind, std::move(*origin[kind].as_array()));
   }
+  toml::array gains, restarts;
+  for (const toml::table* projection : sections_of(origin, "projection"))
+    gains.push_back((*projection)["gain"].value_or(1.0));
+  for (const Restart& each : inheritance.restarts)
+    restarts.push_back(toml::array(each.kind, static_cast<std::int64_t>(each.position), each.parameter));
+  values.insert("gains", std::move(gains));
+  values.insert("restarts", std::move(restarts));
   if (inheritance.saved_with) {
     values.insert("earlier_step", inheritance.first_step);
     values.insert("earlier",
@@ -83,8 +95,15 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.interval_steps = branch.interval_steps;
   read_synapse_types(document, draft);
   read_populations(document, draft);
-  model.projections = branch.projections;
-  return std::make_shared<OriginModel>(OriginModel{step, std::move(model)});
+  const std::vector<Field> gains = document.get("gains").elements();
+  for (const Projection& projection : branch.projections)
+    model.projections.push_back(with_gain(model, projection, gains.at(model.projections.size()).number()));
+  std::set<Restart> restarts;
+  for (const Field& restart : document.get("restarts").elements()) {
+    const std::vector<Field> parts = restart.elements();
+    restarts.insert({parts.at(0).text(), parts.at(1).whole_number(0, UINT32_MAX), parts.at(2).text()});
+  }
+  return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts)});
 }
 
 }  // namespace spikemux::sim

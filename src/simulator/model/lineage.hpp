@@ -3,7 +3,8 @@
 //   given.toml         The user's file, before --set and --seed. A branch with another file finds those by
 //   it. origin.toml,       For a branch: the origin's model.toml and given.toml, so that the same command can
 //   be origin-given.toml  recognised when the origin is gone. saved-with.toml    For a branch: the values
-//   under which the checkpoint of its first step was saved.
+//   under which the checkpoint of its first step was saved,
+//                      and the initial values that it sets anew.
 #pragma once
 
 #include "simulator/model/model_file.hpp"
@@ -14,6 +15,7 @@ namespace spikemux::sim {
 struct OriginModel {
   Step step = 0;
   Model model;
+  std::set<Restart> restarts;
 };
 
 /// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, or a

@@ -104,7 +104,10 @@ struct Projection {
   double probability = 0;
   bool allow_autapses = true;
   bool allow_multapses = true;
-  Distribution weight = Distribution::constant(1);
+  Distribution weight =
+      Distribution::constant(1);  ///< Times the gain, as are the weights in `file` and `given`.
+  Distribution weight_before_gain = Distribution::constant(1);
+  double gain = 1;
   Distribution delay_ms = Distribution::constant(1);
   EdgeFile file;
   /// By the target population's position; excitatory, then inhibitory. Empty if the weights are drawn.

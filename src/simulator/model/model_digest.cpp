@@ -71,6 +71,7 @@ class Digester {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,
             p.weight, p.delay_ms, p.file.rows, p.file.digest);
     if (has_doubles(p)) add(true);
+    if (p.gain != 1) (*this)(std::string_view("gain"), p.gain, p.weight_before_gain);
   }
   void add(const Stimulus& s) {
     constexpr StimulusParameter rate = PoissonGenerator::rate;
@@ -96,6 +97,12 @@ Digest model_digest(const Model& model) {
   Digester add;
   add(model.seed, model.step_ms, model.synapse_types, model.populations, model.projections, model.stimuli);
   if (!model.recorders.empty()) add(model.recorders);
+  return add.result();
+}
+
+Digest value_digest(const NeuronValue& value) {
+  Digester add;
+  add(value);
   return add.result();
 }
 

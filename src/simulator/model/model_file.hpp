@@ -2,18 +2,28 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
 
+/// An initial value, such as a population's V_m, that a branch gives to the state at its first step.
+struct Restart {
+  std::string kind;  ///< As in [[kind]].
+  std::size_t position = 0;
+  std::string parameter;
+  friend auto operator<=>(const Restart&, const Restart&) = default;
+};
+
 /// The files of a branch's origin, which lineage.hpp describes. A run of release 0.3 has only the first.
 struct Inheritance {
   std::filesystem::path model;
   std::optional<std::filesystem::path> given = {};
   std::optional<std::filesystem::path> saved_with = {};
-  Step first_step = 0;  ///< Of the origin, if it is a branch too.
+  Step first_step = 0;              ///< Of the origin, if it is a branch too.
+  std::set<Restart> restarts = {};  ///< What the branch does not take from the origin's state.
 };
 
 struct ModelOverrides {

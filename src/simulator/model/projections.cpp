@@ -3,10 +3,11 @@
 #include <utility>
 
 #include "simulator/model/edge_file.hpp"
-#include "simulator/model/given_weights.hpp"
+#include "simulator/model/gain.hpp"
 #include "simulator/model/limits.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
+#include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -27,7 +28,7 @@ constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
 constexpr std::uint64_t max_total_number = std::uint64_t{1} << 48;
 
 Rule read_rule(const Table& table) {
-  Names keys = {"name", "rule", "synapse_type", "allow_autapses", "allow_multapses", "stream"};
+  Names keys = {"name", "rule", "synapse_type", "allow_autapses", "allow_multapses", "stream", "gain"};
   keys.insert(keys.end(), std::begin(keys_of_drawn_rules), std::end(keys_of_drawn_rules));
   for (const auto& [key, rule] : rule_keys) keys.push_back(key);
   if (!table.find("rule")) table.allow_only(keys);  // It may be the mistyped one.
@@ -65,20 +66,17 @@ NeuronRange read_neurons(const Field& field, const ModelDraft& draft) {
   return {static_cast<SourceId>(first - 1), static_cast<std::uint32_t>(last - first + 1)};
 }
 
-/// The positions of their populations. These have one model, so a weight has one precision for all targets.
-std::vector<std::size_t> target_populations(const Field& field, const Model& model, NeuronRange targets) {
+/// So that a weight has one precision for all targets.
+void require_one_model(const Field& field, const Model& model, NeuronRange targets) {
   const std::size_t first = find_population(model.populations, targets.first);
   const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
-  std::vector<std::size_t> positions;
   for (std::size_t position = first; position <= last; ++position) {
     if (model.populations[position].model != model.populations[first].model) {
       field.refuse(fmt::format("the targets must have one neuron model, but have {} and {}",
                                model.populations[first].model->name,
                                model.populations[position].model->name));
     }
-    positions.push_back(position);
   }
-  return positions;
 }
 
 /// `indegree` or `N`, which is spread over so many `targets`.
@@ -117,11 +115,11 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
   projection.sources = read_neurons(table.get("source"), draft);
   projection.targets = read_neurons(table.get("target"), draft);
   read_rule_parameters(table, projection);
-  if (const auto weight = table.find("weight")) projection.weight = read_weight(*weight);
-  for (const std::size_t population :
-       target_populations(table.get("target"), draft.model, projection.targets)) {
-    if (projection.weight.kind == Distribution::Kind::constant)
-      note_given_weight(draft.model, population, projection.weight.mean, projection);
+  require_one_model(table.get("target"), draft.model, projection.targets);
+  if (const auto weight = table.find("weight")) projection.weight_before_gain = read_weight(*weight);
+  apply_gain(draft.model, projection);
+  for (const double weight : {range_of(projection.weight).low, range_of(projection.weight).high}) {
+    if (!is_valid_weight(weight)) table.get("gain").refuse("with this gain, " + describe_bad_weight(weight));
   }
   if (const auto delay = table.find("delay")) {
     projection.delay_ms = read_delay(*delay, step_ms);
@@ -147,6 +145,10 @@ Projection read_projection(const Table& table, const ModelDraft& draft) {
   projection.allow_autapses = read_permission(table, "allow_autapses", projection.rule);
   projection.allow_multapses = read_permission(table, "allow_multapses", projection.rule);
   if (const auto type = table.find("synapse_type")) projection.type = draft.synapse_types.position_of(*type);
+  if (const auto gain = table.find("gain")) {
+    if (gain->number() < 0) gain->must_be("at least 0");
+    projection.gain = gain->number();
+  }
   if (projection.rule == Rule::from_file) {
     projection.file.path = find_edge_file(table.get("file"), draft.folder);
   } else {

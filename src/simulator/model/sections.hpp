@@ -56,6 +56,7 @@ void read_stimuli(const Table& document, ModelDraft& draft);
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft);
 
 Digest model_digest(const Model& model);
+Digest value_digest(const NeuronValue& value);
 Digest projection_digest(const Projection& projection);
 
 }  // namespace spikemux::sim

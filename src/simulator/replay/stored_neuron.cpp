@@ -2,30 +2,22 @@
 
 #include <algorithm>
 
+#include "simulator/dynamics/saved_neuron.hpp"
 #include "simulator/dynamics/synapses.hpp"
 
 namespace spikemux::sim {
-namespace {
 
-/// See NeuronGroup::save().
-void skip_state(const NeuronModel& model, ByteReader& in) {
-  const bool has_resting = in.get<std::uint8_t>() != model.number;
-  for (std::size_t i = 0; i < model.variables; ++i)
-    in.raw(i == variable::refractory_until ? sizeof(Step) : sizeof(double));
-  if (has_resting) in.get<double>();
-}
-
-void skip_pending_input(ByteReader& in) {
+ByteView take_pending_input(ByteReader& in) {
+  const ByteView all = in.rest();
   while (in.varint() != 0) in.get<double>();
+  return all.first(all.size() - in.rest().size());
 }
-
-}  // namespace
 
 StoredNeuron::StoredNeuron(const Model& model, SourceId neuron, ByteView item) {
   ByteReader in(item);
   weights = in.raw(in.count(sizeof(double)) * sizeof(double));
-  skip_state(*population_of(model, neuron).model, in);
-  skip_pending_input(in);
+  SavedNeuron::read(*population_of(model, neuron).model, in);
+  take_pending_input(in);
   traces = in.rest();
   read_traces(model, in);
   history = in.rest();

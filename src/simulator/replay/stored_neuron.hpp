@@ -22,6 +22,9 @@ struct StoredNeuron {
   ByteView history;  ///< For SpikeHistory::load(). Empty if there are no weights.
 };
 
+/// Takes one neuron's pending sums from `in`.
+ByteView take_pending_input(ByteReader& in);
+
 /// Takes one neuron's traces from `in`. A neuron that has not fired has none.
 std::vector<std::pair<SynapseType, SourceTrace>> read_traces(const Model& model, ByteReader& in);
 

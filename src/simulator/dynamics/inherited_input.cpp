@@ -1,0 +1,46 @@
+#include "simulator/dynamics/inherited_input.hpp"
+
+#include <cmath>
+#include <utility>
+
+#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/numerics/distribution_parameters.hpp"
+
+namespace spikemux::sim {
+
+void InheritedInput::set(std::uint32_t neuron, std::vector<StepInput> inputs) {
+  if (empty() && inputs.empty()) return;
+  inputs_.resize(neurons_);
+  left_ += inputs.size() - inputs_[neuron].size();
+  inputs_[neuron] = std::move(inputs);
+}
+
+InputRows InheritedInput::add_to(const InputRows& sums, Interval interval) {
+  const std::size_t width = padded(neurons_) + max_doubles;
+  cells_.assign(2 * width * interval.steps(), 0);
+  // The limit is for the new spikes alone, so a sum that has reached it becomes infinite here.
+  const InputRows rows = {cells_.data(), cells_.data() + width, 2 * width, interval.steps(), infinity};
+  const auto take = [&](double& cell) {
+    const double sum = std::exchange(cell, 0);
+    return std::abs(sum) < sums.limit ? sum : std::copysign(infinity, sum);
+  };
+  for (Step step = interval.first; step <= interval.last; ++step) {
+    const std::size_t from = step % sums.rows * sums.stride;
+    const std::size_t to = step % rows.rows * rows.stride;
+    for (std::size_t i = 0; i < neurons_; ++i) {
+      rows.excitatory[to + i] = take(sums.excitatory[from + i]);
+      rows.inhibitory[to + i] = take(sums.inhibitory[from + i]);
+    }
+  }
+  for (std::size_t i = 0; i < neurons_; ++i) {
+    for (auto& inputs = inputs_[i]; !inputs.empty() && inputs.back().step <= interval.last;
+         inputs.pop_back(), --left_) {
+      const std::size_t cell = inputs.back().step % rows.rows * rows.stride + i;
+      rows.excitatory[cell] += inputs.back().excitatory;
+      rows.inhibitory[cell] += inputs.back().inhibitory;
+    }
+  }
+  return rows;
+}
+
+}  // namespace spikemux::sim

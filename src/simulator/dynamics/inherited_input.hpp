@@ -1,0 +1,47 @@
+// The input that was on its way when a branch changed a gain.
+//
+// It has the origin's weights, which the branch's InputGrid may be unable to hold. So each neuron keeps its
+// totals, and adds them to the exact sums of the new spikes, as it does with a stimulus.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "simulator/dynamics/input_rows.hpp"
+
+namespace spikemux::sim {
+
+/// What a neuron gets from other neurons in one step.
+struct StepInput {
+  Step step = 0;
+  double excitatory = 0;
+  double inhibitory = 0;
+};
+
+/// Of a group of neurons. It takes no memory once all has arrived.
+class InheritedInput {
+ public:
+  explicit InheritedInput(std::size_t neurons) : neurons_(neurons) {}
+
+  bool empty() const { return left_ == 0; }
+  /// What has not arrived yet. The steps descend.
+  std::vector<StepInput> of(std::uint32_t neuron) const {
+    return empty() ? std::vector<StepInput>() : inputs_[neuron];
+  }
+  void set(std::uint32_t neuron, std::vector<StepInput> inputs);
+
+  /// Moves the interval's `sums` into rows of its own, and adds what arrives then. The rows are valid until
+  /// the next call of any function here.
+  InputRows add_to(const InputRows& sums, Interval interval);
+  void release_if_empty() {
+    if (empty() && !inputs_.empty()) *this = InheritedInput(neurons_);
+  }
+
+ private:
+  std::size_t neurons_;
+  std::size_t left_ = 0;
+  std::vector<std::vector<StepInput>> inputs_;
+  std::vector<double> cells_;
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,102 @@
+// An item has a neuron's learned weights, its state and its pending sums. Then come either its spikes in
+// flight, or its traces as a source and its spikes as a target.
+#include "simulator/engine/branch_items.hpp"
+
+#include <algorithm>
+
+#include "simulator/dynamics/neuron_parameters.hpp"
+#include "simulator/dynamics/synapses.hpp"
+#include "simulator/engine/stored_input.hpp"
+#include "simulator/model/lineage.hpp"
+#include "simulator/replay/stored_neuron.hpp"
+
+namespace spikemux::sim {
+
+bool BranchItems::are_needed(const Model& model, Step step) {
+  return model.origin && step == model.origin->step;
+}
+
+BranchItems::BranchItems(const Model& model, const Placement& placement, Communicator& communicator,
+                         ItemReader& saved)
+    : model_(model), saved_(saved), has_traces_(!spikes_give_input(model)) {
+  if (std::ranges::equal(model.projections, model.origin->model.projections, {}, &Projection::gain,
+                         &Projection::gain))
+    return;
+  const auto is_own = [&](SourceId neuron) { return placement.rank_of(neuron) == communicator.rank(); };
+  synapses_.emplace(model, is_own,
+                    has_traces_ ? std::vector<Volley>() : gather_spikes_in_flight(placement, communicator));
+}
+
+std::vector<Volley> BranchItems::gather_spikes_in_flight(const Placement& placement,
+                                                         Communicator& communicator) {
+  const Step now = model_.origin->step;
+  SpikesInFlight own(model_, 1);
+  own.restart(max_delay_steps);
+  Bytes item;
+  for (std::uint32_t nth = 0; nth < placement.count_on(communicator.rank()); ++nth) {
+    const SourceId id = placement.source_at(communicator.rank(), nth);
+    saved_.read(id, item);
+    ByteReader in(item);
+    in.array<double>();
+    SavedNeuron::read(*population_of(model_, id).model, in);
+    take_pending_input(in);
+    if (!in.empty()) own.load(0, id, now, in);
+  }
+  std::vector<Volley> all;
+  gather_volleys(communicator, own.list(now),
+                 [&](std::span<const Volley> some) { all.insert(all.end(), some.begin(), some.end()); });
+  std::ranges::sort(all);
+  return all;
+}
+
+void BranchItems::read(SourceId neuron, Bytes& item) {
+  Bytes saved;
+  saved_.read(neuron, saved);
+  ByteReader in(saved);
+  item.clear();
+  ByteWriter out(item);
+
+  std::vector<double> learned = in.array<double>();
+  if (synapses_) synapses_->scale(neuron, learned);
+  out.array(learned);
+
+  const NeuronModel& neuron_model = *population_of(model_, neuron).model;
+  SavedNeuron state = SavedNeuron::read(neuron_model, in);
+  if (neuron_model.variables > 0) set_neuron(neuron, state);
+  if (synapses_) synapses_->add_input(neuron, in, state.inherited);
+  state.write(neuron_model, out);
+
+  synapses_ ? StoredInput::save_nothing(out) : out.raw(take_pending_input(in));
+  if (has_traces_) copy_traces(in, out);
+  if (has_traces_ || !synapses_) out.raw(in.rest());
+}
+
+void BranchItems::set_neuron(SourceId id, SavedNeuron& neuron) const {
+  const OriginModel& origin = *model_.origin;
+  const std::size_t population = find_population(model_.populations, id);
+  const auto setup_in = [&](const Model& model) {
+    return set_up_neurons(model, model.populations[population], {&id, 1}).front();
+  };
+  if (!neuron.resting) neuron.resting = setup_in(origin.model).coefficients[coefficient::resting];
+  for (const Recordable& recordable : model_.populations[population].model->recordables) {
+    if (!origin.restarts.contains({"population", population, std::string(recordable.name)})) continue;
+    const NeuronSetup setup = setup_in(model_);
+    neuron.set_resting(setup.coefficients[coefficient::resting]);
+    neuron.variables[recordable.variable] = setup.state[recordable.variable];
+  }
+}
+
+/// A source that has not fired has none, and starts from the branch's initial values anyway.
+void BranchItems::copy_traces(ByteReader& in, ByteWriter& out) const {
+  auto traces = read_traces(model_, in);
+  out.varint(traces.size());
+  for (auto& [type, trace] : traces) {
+    if (const auto* synapse = std::get_if<Tsodyks2Synapse>(&model_.synapse_types[type].model)) {
+      if (model_.origin->restarts.contains({"synapse_type", type, "u"})) trace.first = synapse->u;
+      if (model_.origin->restarts.contains({"synapse_type", type, "x"})) trace.second = synapse->x;
+    }
+    write_trace(type, trace, out);
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,105 @@
+#include "simulator/engine/origin_synapses.hpp"
+
+#include <algorithm>
+
+#include "simulator/engine/connection_lists.hpp"
+#include "simulator/engine/stored_input.hpp"
+#include "simulator/model/lineage.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+Model with_types_apart(const Model& model) {
+  Model apart = model;
+  apart.synapse_types.clear();
+  for (Projection& projection : apart.projections) {
+    apart.synapse_types.push_back(model.synapse_types[projection.type]);
+    projection.type = static_cast<SynapseType>(apart.synapse_types.size() - 1);
+  }
+  return apart;
+}
+
+bool scales_learned_weights(const Model& origin, const Model& branch) {
+  return !std::ranges::equal(origin.projections, branch.projections,
+                             [&](const Projection& before, const Projection& now) {
+                               return before.gain == now.gain || !learns(origin.synapse_types[before.type]);
+                             });
+}
+
+}  // namespace
+
+OriginSynapses::OriginSynapses(const Model& branch, const std::function<bool(SourceId)>& wanted,
+                               std::vector<Volley> in_flight)
+    : branch_(branch),
+      origin_(branch.origin->model),
+      step_(branch.origin->step),
+      grid_(origin_),
+      apart_(with_types_apart(origin_)),
+      in_flight_(std::move(in_flight)),
+      has_fired_(origin_.neurons()),
+      scales_(scales_learned_weights(origin_, branch)),
+      // A model that has spikes in flight has no learning synapses.
+      wiring_(apart_, wanted, [&](SynapseType type) {
+        return !in_flight_.empty() || (scales_ && learns(apart_.synapse_types[type]));
+      }) {
+  for (const Volley volley : in_flight_) has_fired_[volley.source] = true;
+}
+
+void OriginSynapses::scale(SourceId neuron, std::span<double> learned) const {
+  if (!scales_ || learned.empty()) return;
+  std::vector<Connection> list = std::move(connections_onto(wiring_, {&neuron, 1}).front());
+  if (list.size() != learned.size()) throw FormatError("a neuron's stored weights do not fit the model");
+  std::ranges::stable_sort(list, {}, [&](const Connection& each) {
+    return std::pair(origin_.projections[each.type].type, each.source);
+  });
+  for (std::size_t i = 0; i < list.size(); ++i) {
+    const double before = origin_.projections[list[i].type].gain;
+    const double now = branch_.projections[list[i].type].gain;
+    if (now != before) learned[i] *= now / before;
+  }
+}
+
+double* OriginSynapses::planes_of(Step arrival, bool inhibitory, Sums& sums) const {
+  return &sums.try_emplace(arrival, 2 * grid_.planes()).first->second[inhibitory ? grid_.planes() : 0];
+}
+
+void OriginSynapses::pass_spikes(SourceId neuron, Sums& sums) const {
+  const bool counts_spikes = population_of(origin_, neuron).model->counts_spikes;
+  wiring_.draw({&neuron, 1}, Detail::all, [&](const ConnectionBatch& batch) {
+    const bool has_doubles = grid_.has_doubles(origin_.projections[batch.type].type);
+    for (std::size_t i = 0; i < batch.sources.size(); ++i) {
+      if (!has_fired_[batch.sources[i]]) continue;
+      const double weight = has_doubles && batch.is_double(i) ? grid_.effective_double(batch.weight(i))
+                                                              : grid_.effective(batch.weights[i]);
+      const auto first = std::ranges::lower_bound(in_flight_, batch.sources[i], {}, &Volley::source);
+      for (const Volley volley :
+           std::span(first,
+                     std::ranges::upper_bound(first, in_flight_.end(), first->source, {}, &Volley::source))) {
+        const Step arrival = volley.step + batch.delays[i];
+        if (arrival <= step_) continue;
+        double* planes = planes_of(arrival, !counts_spikes && weight < 0, sums);
+        for (std::uint32_t nth = 0; nth < volley.count; ++nth)
+          grid_.add(counts_spikes ? 1 : weight, planes, 1);
+      }
+    }
+  });
+}
+
+void OriginSynapses::add_input(SourceId neuron, ByteReader& saved, std::vector<StepInput>& inputs) const {
+  Sums sums;
+  while (const auto sum = read_stored_sum(grid_.planes(), max_delay_steps, saved))
+    planes_of(step_ + sum->ahead, sum->inhibitory, sums)[sum->plane] += sum->value;
+  if (!in_flight_.empty()) pass_spikes(neuron, sums);
+  std::map<Step, StepInput, std::greater<>> totals;
+  for (const StepInput& input : inputs) totals[input.step] = input;
+  for (auto& [arrival, planes] : sums) {
+    double* inhibitory = &planes[grid_.planes()];
+    grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1);
+    StepInput& total = totals[arrival];
+    total = {arrival, total.excitatory + planes.front(), total.inhibitory + *inhibitory};
+  }
+  inputs.clear();
+  for (const auto& [arrival, total] : totals) inputs.push_back(total);
+}
+
+}  // namespace spikemux::sim

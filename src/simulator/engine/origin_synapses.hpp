@@ -1,0 +1,44 @@
+// The synapses of a branch's origin, with the gains that they had there. They are drawn anew for each neuron.
+#pragma once
+
+#include <map>
+
+#include "simulator/dynamics/inherited_input.hpp"
+#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/spikes_in_flight.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+
+/// Any number of threads may call it, for the neurons that are `wanted`.
+class OriginSynapses {
+ public:
+  /// `in_flight` has the spikes in flight of all processes, by source.
+  OriginSynapses(const Model& branch, const std::function<bool(SourceId)>& wanted,
+                 std::vector<Volley> in_flight);
+
+  /// Multiplies each of a neuron's learned weights by its projection's new gain over the old one.
+  void scale(SourceId neuron, std::span<double> learned) const;
+
+  /// Reads the pending sums of the neuron's item, and adds them and the spikes in flight to `inputs`.
+  void add_input(SourceId neuron, ByteReader& sums, std::vector<StepInput>& inputs) const;
+
+ private:
+  /// By step of arrival: the excitatory sum's planes, then the inhibitory one's.
+  using Sums = std::map<Step, std::vector<double>>;
+
+  double* planes_of(Step arrival, bool inhibitory, Sums& sums) const;
+  void pass_spikes(SourceId neuron, Sums& sums) const;
+
+  const Model& branch_;
+  const Model& origin_;
+  Step step_;
+  InputGrid grid_;
+  Model apart_;  ///< The origin with a type for each projection, so that a connection tells which it is of.
+  std::vector<Volley> in_flight_;
+  std::vector<bool> has_fired_;  ///< By source: whether it is among those.
+  bool scales_;
+  Wiring wiring_;
+};
+
+}  // namespace spikemux::sim
