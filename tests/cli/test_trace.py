@@ -21,3 +21,14 @@ def test_a_trace_has_every_rank_and_both_ends_of_every_frame(lab):
             assert names[f"to rank {peer}"] == names[f"from rank {peer}"] == 5
     starts, ends = ([event["id"] for event in events if event["ph"] == end] for end in "sf")
     assert len(set(starts)) == 5 * 3 * 2 and sorted(starts) == sorted(ends)
+
+    def bound_slice(end):
+        """As Perfetto binds an arrow: to the innermost slice around it."""
+        lane = [each for each in slices if each["tid"] == end["tid"]]
+        around = [each for each in lane if each["ts"] <= end["ts"] < each["ts"] + each["dur"]]
+        return max(around, key=lambda each: each["ts"])
+
+    starts, ends = ({event["id"]: event for event in events if event["ph"] == end} for end in "sf")
+    for frame, start in starts.items():  # Perfetto drops or turns an arrow unless both hold.
+        assert start["ts"] < ends[frame]["ts"]
+        assert bound_slice(start)["ts"] < bound_slice(ends[frame])["ts"]

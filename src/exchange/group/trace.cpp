@@ -1,20 +1,13 @@
 #include "spikemux/trace.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <array>
-#include <iterator>
-#include <limits>
 #include <utility>
 
+#include "exchange/group/trace_json.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux {
 namespace {
-
-using Event = Trace::Event;
-using Kind = Trace::Kind;
 
 std::int64_t now_ns(Scheduler& scheduler) { return Duration(scheduler.now().time_since_epoch()).count(); }
 
@@ -34,76 +27,6 @@ std::int64_t clock_offset_ns(Communicator& communicator) {
   std::ranges::sort(offsets);
   return offsets[offsets.size() / 2];
 }
-
-/// Shows a rank as a process with two threads. One has worker 0's phases. The other has a slice for each
-/// frame, from the exchange's last event up to the frame's coming, and an arrow that leads there from its
-/// sending.
-class RankWriter {
- public:
-  RankWriter(std::string& json, Rank rank, const Machines& machines, std::int64_t start_ns)
-      : json_(json), rank_(rank), start_ns_(start_ns) {
-    name("process", 0, fmt::format("rank {} on machine {}", rank, machines.of(rank)));
-    name("thread", phases, "worker 0");
-    name("thread", frames, "exchange");
-  }
-
-  void write(const Event& event) {
-    if (event.kind <= Kind::wait) {
-      constexpr std::array names{"compute", "deliver", "wait"};
-      if (phase_ != nullptr) slice(phases, names.at(static_cast<std::size_t>(phase_->kind)), *phase_, event);
-      phase_ = &event;
-      return;
-    }
-    if (event.kind == Kind::begin) {
-      step_ = event.value;
-    } else if (event.kind == Kind::sent) {
-      slice(frames, fmt::format("to rank {}", event.value), *last_, event);
-      arrow("s", event, rank_, event.value);
-    } else {
-      slice(frames, fmt::format("from rank {}", event.value), *last_, event);
-      arrow("f", event, event.value, rank_);
-    }
-    last_ = &event;
-  }
-
- private:
-  static constexpr int phases = 1;
-  static constexpr int frames = 2;
-
-  template <class... Args>
-  void print(const char* type, int lane, fmt::format_string<Args...> fields, Args&&... args) {
-    json_ += json_.empty() ? "[\n" : ",\n";
-    fmt::format_to(std::back_inserter(json_), R"({{"ph":"{}","pid":{},"tid":{},)", type, rank_ + 1,
-                   2 * rank_ + lane);
-    fmt::format_to(std::back_inserter(json_), fields, std::forward<Args>(args)...);
-    json_ += '}';
-  }
-
-  void name(const char* what, int lane, const std::string& text) {
-    print("M", lane, R"("name":"{}_name","args":{{"name":"{}"}})", what, text);
-  }
-
-  void slice(int lane, std::string_view text, const Event& from, const Event& to) {
-    print("X", lane, R"("name":"{}","ts":{:.3f},"dur":{:.3f},"args":{{"step":{}}})", text,
-          us(from.time_ns - start_ns_), us(to.time_ns - from.time_ns), step_);
-  }
-
-  /// Just inside the slice that ends with `event`.
-  void arrow(const char* end, const Event& event, Rank from, Rank to) {
-    print(end, frames, R"("name":"frame","cat":"frame","bp":"e","ts":{:.3f},"id":{})",
-          us(event.time_ns - start_ns_ - 1),
-          (std::uint64_t{step_} % (1U << 20) * max_processes + from) * max_processes + to);
-  }
-
-  static double us(std::int64_t ns) { return static_cast<double>(ns) * 1e-3; }
-
-  std::string& json_;
-  Rank rank_;
-  std::int64_t start_ns_;
-  Step step_ = 0;
-  const Event* phase_ = nullptr;
-  const Event* last_ = nullptr;  // of the exchange
-};
 
 }  // namespace
 
@@ -130,18 +53,12 @@ std::string Trace::gather(Communicator& communicator) const {
   ByteWriter(parcels[0].bytes).array(own);
   parcels = communicator.all_to_all(Channel::main, std::move(parcels));
 
-  std::vector<std::vector<Event>> all;
-  std::int64_t start_ns = std::numeric_limits<std::int64_t>::max();
+  std::vector<std::vector<Event>> by_rank;
   for (const Parcel& parcel : parcels) {
-    all.push_back(ByteReader(parcel.bytes).array<Event>());
-    if (!all.back().empty()) start_ns = std::min(start_ns, all.back().front().time_ns);
+    by_rank.resize(communicator.size());
+    by_rank[parcel.peer] = ByteReader(parcel.bytes).array<Event>();
   }
-  std::string json;
-  for (std::size_t i = 0; i < all.size(); ++i) {
-    RankWriter writer(json, parcels[i].peer, communicator.machines(), start_ns);
-    for (const Event& event : all[i]) writer.write(event);
-  }
-  return json.empty() ? json : json + "\n]\n";
+  return trace_json(std::move(by_rank), communicator.machines());
 }
 
 }  // namespace spikemux
