@@ -12,3 +12,15 @@ are now moved apart instead.
 **HDF5 and cairo** are linked into the one program, which with them loads 65 shared libraries and starts in 20 ms.
 They are 10 of the 31 ms that a tiny run takes. A plug-in would save that, but the program would then need a second file wherever it
 is copied, so it was not built; the CMake options leave them out. SVG needs neither, so a build without them can still plot.
+
+## What the readers want of a report
+
+BMTK 1.0.6 and libsonata (its source of November 2024) were run on the files; Perfetto's rules are from its source only.
+
+- BMTK wants `index_pointer` and `element_pos`. The first is a hard link, and the second is never written, so neither takes room.
+- BMTK counts int((stop − start) / step) frames, so the stop is raised by a last digit where that falls short. libsonata adds up the step until it
+  is within 1e-6 ms of the stop, and found one frame too many in 110 s at 0.2 ms. Lowering the stop would mend that and cost BMTK its last frame,
+  so the step changes instead, by less than the stop's last digit. I had hoped that some step would also keep libsonata's times within its
+  tolerance. One does for 110 s at 0.2 ms, but none of those tried for 100 s at 0.1 ms.
+- Perfetto drops an arrow whose end comes before its start, and leads the others from the slice that begins first. So a frame's coming is
+  delayed to its sending where the clocks disagree, and both ends have a slice of 2 ns.

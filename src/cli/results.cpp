@@ -13,6 +13,7 @@
 #include "simulator/engine/connection_lists.hpp"
 #include "simulator/engine/weights.hpp"
 #include "simulator/model/names.hpp"
+#include "simulator/output/trace_reader.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::cli {
@@ -72,6 +73,39 @@ class Recorded {
   bool lacks_report_ = false;
 };
 
+/// A sim::FindSynapses. It loads the wiring only when asked, since that may be in long edge files.
+class SynapseFinder {
+ public:
+  SynapseFinder(Path folder, std::string recorder)
+      : folder_(std::move(folder)), recorder_(std::move(recorder)) {}
+
+  std::vector<std::vector<sim::SampledSynapse>> operator()(SynapseType type,
+                                                           std::span<const SourceId> targets) {
+    if (!stored_) stored_.emplace(folder_, launch::read_manifest(folder_).value());
+    const sim::NeuronSet& sampled = sim::recorder_named(stored_->model(), recorder_).neurons;
+    const auto is_wanted = [&](SourceId target) { return wants_all_ || sampled.contains(target); };
+    if (!std::ranges::all_of(targets, is_wanted)) {  // a branch's origin sampled them
+      wants_all_ = true;
+      wiring_.reset();
+    }
+    if (!wiring_)
+      wiring_.emplace(stored_->model(), is_wanted, [&](SynapseType each) { return each == type; });
+    std::vector<std::vector<sim::SampledSynapse>> lists;
+    for (const std::vector<sim::Connection>& connections : sim::connections_onto(*wiring_, targets)) {
+      lists.emplace_back().reserve(connections.size());
+      for (const sim::Connection& each : connections) lists.back().push_back({each.source, each.weight});
+    }
+    return lists;
+  }
+
+ private:
+  Path folder_;
+  std::string recorder_;
+  std::optional<launch::StoredModel> stored_;
+  std::optional<sim::Wiring> wiring_;
+  bool wants_all_ = false;
+};
+
 }  // namespace
 
 int compare(const Arguments& arguments) {
@@ -94,20 +128,8 @@ int spikes(const Arguments& arguments) {
 
 int traces(const Arguments& arguments) {
   const Recorded run(arguments.request.folder);
-  std::optional<launch::StoredModel>
-      stored;  // Only weights need the wiring, which may be in long edge files.
-  const auto find_synapses = [&](SynapseType type, std::span<const SourceId> targets) {
-    if (!stored) stored.emplace(run.folder(), launch::read_manifest(run.folder()).value());
-    const sim::Wiring wiring(
-        stored->model(), [&](SourceId target) { return std::ranges::binary_search(targets, target); },
-        [&](SynapseType each) { return each == type; });
-    std::vector<std::vector<sim::SampledSynapse>> lists;
-    for (const std::vector<sim::Connection>& connections : sim::connections_onto(wiring, targets)) {
-      lists.emplace_back();
-      for (const sim::Connection& each : connections) lists.back().push_back({each.source, each.weight});
-    }
-    return lists;
-  };
+  SynapseFinder finder(run.folder(), arguments.recorder);
+  const sim::FindSynapses find_synapses = std::ref(finder);
   run.note_if_unfinished(sim::export_traces(run.folder(), arguments.recorder, arguments.trace_format,
                                             arguments.filter, find_synapses, arguments.output));
   return launch::exit_finished;

@@ -1,9 +1,11 @@
 """Samples have the record's promises."""
 
+import os
 import shutil
 import signal
+import subprocess
 
-from lab import ENDLESS, MODEL, send
+from lab import ENDLESS, MODEL, PROGRAM, send
 
 RECORDERS = """
 [[recorder]]
@@ -43,3 +45,15 @@ def test_samples_have_no_gap_or_repeat_after_deaths_and_a_crash(lab):
         expected = lab.call("traces", reference, "--recorder", recorder).stdout
         assert expected.count("\n") > 100
         assert lab.call("traces", "run", "--recorder", recorder).stdout == expected
+
+
+def test_a_recorder_on_a_huge_population_takes_no_memory_to_plan(lab):
+    (lab.path / "huge.toml").write_text(
+        "simulation.duration_ms = 1\n"
+        "population = [{ name = 'E', size = 100_000_000, model = 'iaf_psc_delta' }]\n"
+        "recorder = [{ name = 'V', model = 'multimeter', target = 'E', record_from = ['V_m'] }]\n"
+    )
+    plan = subprocess.Popen([PROGRAM, "plan", lab.path / "huge.toml", "--processes", "4096"])
+    _, status, usage = os.wait4(plan.pid, 0)
+    assert status == 0
+    assert usage.ru_maxrss < 300_000  # kB, where a list of the neurons has 400,000

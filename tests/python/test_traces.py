@@ -100,7 +100,9 @@ def test_a_sonata_report_has_a_column_for_each_element(run, tmp_path):
         assert mapping == {
             "node_ids": [1, 8, 69],
             "index_pointers": [0, 2, 4, 6],
+            "index_pointer": [0, 2, 4, 6],
             "element_ids": [0, 1] * 3,
+            "element_pos": [0] * 6,
             "time": [11, 101, 1],
         }
         assert file["report/E/data"].attrs["units"] == "pA,mV"
@@ -112,6 +114,19 @@ def test_a_sonata_report_has_a_column_for_each_element(run, tmp_path):
     with h5py.File(tmp_path / "w.h5") as file:
         assert np.array_equal(file["report/E/mapping/element_ids"], last["source"] - 1)
         assert np.array_equal(file["report/E/data"][-1], last["weight"].astype(np.float32))
+
+
+def test_bmtk_reads_every_frame_of_a_report(tmp_path):
+    compartment = pytest.importorskip("bmtk.utils.reports.compartment")
+    model = spikemux.Model(100)
+    model.add_population("E", 3, "iaf_psc_exp", params={"I_e": [300, 400, 500]})
+    model.add_recorder("V", "multimeter", "E", record_from=["V_m"], interval=0.1)
+    run = spikemux.run(model, tmp_path / "run", progress=False)
+    for to_ms in 64, 100:
+        run.export_traces("V", tmp_path / f"{to_ms}.h5", "sonata", to_ms=to_ms)
+        data = compartment.CompartmentReport(str(tmp_path / f"{to_ms}.h5"), mode="r").data(node_id=0)
+        assert data.shape == (10 * to_ms, 1)
+    assert data[-1, 0] == pytest.approx(-58.0005, abs=1e-4)  # NEST's
 
 
 def test_the_plot_has_a_panel_for_each_quantity(run, tmp_path):

@@ -5,12 +5,11 @@ namespace spikemux::sim {
 Probes::Probes(const Model& model, std::span<const SourceId> neurons) : neurons_(neurons.data()) {
   for (const Recorder& recorder : model.recorders) {
     Probe probe{&recorder, std::get_if<Multimeter>(&recorder.model), {}};
-    if (probe.meter == nullptr || recorder.neurons.back() < neurons.front() ||
-        recorder.neurons.front() > neurons.back())
+    if (probe.meter == nullptr ||
+        recorder.neurons.position_of(neurons.front()) == recorder.neurons.position_of(neurons.back() + 1))
       continue;
     for (std::uint32_t position = 0; position < neurons.size(); ++position) {
-      if (std::ranges::binary_search(recorder.neurons, neurons[position]))
-        probe.positions.push_back(position);
+      if (recorder.neurons.contains(neurons[position])) probe.positions.push_back(position);
     }
     if (!probe.positions.empty()) probes_.push_back(std::move(probe));
   }

@@ -151,13 +151,13 @@ double bytes_per_entry(double spikes_per_step, Compression compression) {
   return spikes_per_step > 0 ? (std::max(0.0, -std::log2(spikes_per_step)) + 1.5) / 8 : 0;
 }
 
-double learning_synapses_onto(const Model& model, SynapseType type, std::span<const SourceId> neurons) {
+double learning_synapses_onto(const Model& model, SynapseType type, const NeuronSet& neurons) {
   double synapses = 0;
   for (const Projection& projection : model.projections) {
     const NeuronRange targets = projection.targets;
     if (projection.type != type || !learns(model.synapse_types[type]) || targets.size == 0) continue;
-    const auto reached = std::ranges::lower_bound(neurons, targets.first + targets.size) -
-                         std::ranges::lower_bound(neurons, targets.first);
+    const auto reached =
+        neurons.position_of(targets.first + targets.size) - neurons.position_of(targets.first);
     synapses +=
         bounds_of(model, projection).expected_connections * static_cast<double>(reached) / targets.size;
   }

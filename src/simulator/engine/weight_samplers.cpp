@@ -16,11 +16,11 @@ WeightSamplers::WeightSamplers(Network& network, Workers& workers) {
 
 std::vector<WeightSamplers::Synapse> WeightSamplers::find_synapses(Network& network, Workers& workers,
                                                                    SynapseType type,
-                                                                   std::span<const SourceId> targets) {
+                                                                   const NeuronSet& targets) {
   const std::span<const SourceId> neurons = network.share().neurons();
   std::vector<std::uint8_t> is_sampled(neurons.size());  // by position
   for (std::size_t position = 0; position < neurons.size(); ++position)
-    is_sampled[position] = std::ranges::binary_search(targets, neurons[position]) ? 1 : 0;
+    is_sampled[position] = targets.contains(neurons[position]) ? 1 : 0;
   if (std::ranges::count(is_sampled, 1) == 0) return {};
 
   const SynapseType row_type = network.row_types().of(type);

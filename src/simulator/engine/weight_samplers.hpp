@@ -28,7 +28,7 @@ class WeightSamplers {
   };
 
   static std::vector<Synapse> find_synapses(Network& network, Workers& workers, SynapseType type,
-                                            std::span<const SourceId> targets);
+                                            const NeuronSet& targets);
 
   std::vector<Sampler> samplers_;
 };

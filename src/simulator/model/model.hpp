@@ -12,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
@@ -26,33 +27,6 @@ inline constexpr Step max_delay_steps = 65535;
 
 /// A distribution, or one number for each neuron of the population.
 using NeuronValue = std::variant<Distribution, std::vector<double>>;
-
-struct NeuronRange {
-  SourceId first = 0;
-  std::uint32_t size = 0;
-  bool contains(SourceId neuron) const { return neuron - first < size; }
-};
-
-/// How many neurons lie in both.
-inline std::uint32_t overlap(NeuronRange a, NeuronRange b) {
-  const SourceId first = std::max(a.first, b.first);
-  return std::max(first, std::min(a.first + a.size, b.first + b.size)) - first;
-}
-
-/// Some neurons of one population.
-struct NeuronSet {
-  NeuronRange range;                  ///< The smallest that holds them.
-  std::vector<SourceId> listed = {};  ///< Ascending. Empty if they fill the range.
-
-  bool contains(SourceId neuron) const {
-    return range.contains(neuron) && (listed.empty() || std::ranges::binary_search(listed, neuron));
-  }
-  std::size_t size() const { return listed.empty() ? range.size : listed.size(); }
-  /// How many members are below `member`.
-  std::size_t position_of(SourceId member) const {
-    return listed.empty() ? member - range.first : std::ranges::lower_bound(listed, member) - listed.begin();
-  }
-};
 
 /// Keys a section's random draws. By default it is the section's position among those of its kind.
 using Stream = std::uint32_t;

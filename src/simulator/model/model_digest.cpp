@@ -86,7 +86,11 @@ class Digester {
     if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
     if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);
   }
-  void add(const Recorder& r) { (*this)(r.id, r.neurons, r.interval, r.start, r.stop); }
+  void add(const Recorder& r) {
+    (*this)(r.id, r.neurons.size());
+    for (std::size_t nth = 0; nth < r.neurons.size(); ++nth) add(r.neurons[nth]);
+    (*this)(r.interval, r.start, r.stop);
+  }
 
   Digest digest_ = 0;
 };

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/model/neuron_range.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/stimuli/signal.hpp"
 #include "spikemux/types.hpp"
@@ -42,7 +43,7 @@ struct Recorder {
   std::uint32_t id = 0;
   std::variant<Multimeter, WeightSampler> model;
   std::size_t population = 0;
-  std::vector<SourceId> neurons;  ///< Ascending.
+  NeuronSet neurons;
   Step interval = 1;
   Step start = 0;
   Step stop = max_step;

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <numeric>
-
 #include "simulator/model/neuron_set.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/time_grid.hpp"
@@ -48,15 +46,6 @@ std::vector<Named<RecorderModel>> named(const std::variant<Models...>& /*any*/) 
   return {{Models::name, Models()}...};
 }
 
-std::vector<SourceId> read_neurons(const Table& table, const Population& population) {
-  NeuronSet set = read_neuron_set(table.find("neurons"), population);
-  if (set.range.size == 0) table.get("neurons").refuse("a recorder needs at least one neuron");
-  if (!set.listed.empty()) return std::move(set.listed);
-  std::vector<SourceId> neurons(set.range.size);
-  std::iota(neurons.begin(), neurons.end(), set.range.first);
-  return neurons;
-}
-
 void read_times(const Table& table, Recorder& recorder, double step_ms) {
   const auto interval = table.find("interval");
   const double default_steps = 1000 / in_microseconds(step_ms);
@@ -78,7 +67,8 @@ Recorder read_recorder(const Table& table, const ModelDraft& draft) {
   recorder.name = table.get("name").text();
   recorder.population = draft.populations.position_of(table.get("target"));
   const Population& population = draft.model.populations[recorder.population];
-  recorder.neurons = read_neurons(table, population);
+  recorder.neurons = read_neuron_set(table.find("neurons"), population);
+  if (recorder.neurons.size() == 0) table.get("neurons").refuse("a recorder needs at least one neuron");
   const std::string meaning = std::visit(
       [&](auto& model) { return read_into(model, table, draft, *population.model); }, recorder.model);
   const std::string identity = fmt::format("{}\n{}\n{}", recorder.name, table.get("model").text(), meaning);

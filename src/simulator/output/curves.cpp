@@ -18,29 +18,34 @@ void add_value(Curve& curve, std::size_t column, double value) {
   range = {std::min(range.low, value), std::max(range.high, value)};
 }
 
-/// Collects one panel from each step's samples, of which every `stride`-th is its own.
+/// Collects one panel from portions of samples, of which every `stride`-th is its own.
 class PanelMaker {
  public:
   PanelMaker(std::size_t first, std::size_t stride, bool has_synapses)
       : first_(first), stride_(stride), has_synapses_(has_synapses) {}
 
-  void add(std::span<const Sample> samples, std::size_t column) {
-    double sum = 0;
-    count_ = samples.size() / stride_;
-    for (std::size_t nth = 0; nth < count_; ++nth) {
-      const Sample& sample = samples[first_ + nth * stride_];
-      sum += sample.value;
-      if (nth >= most_single_curves) continue;
+  void add(std::span<const Sample> portion, std::size_t column) {
+    if (portion.front().step != step_) {
+      end_step();
+      step_ = portion.front().step;
+      column_ = column;
+      sum_ = 0;
+      count_ = 0;
+    }
+    for (std::size_t at = first_; at < portion.size(); at += stride_) {
+      const Sample& sample = portion[at];
+      sum_ += sample.value;
+      if (++count_ > most_single_curves) continue;
       const std::pair key(sample.source, sample.index);
       if (singles_.size() < most_single_curves || singles_.contains(key))
         add_value(singles_[key], column, sample.value);
     }
-    add_value(mean_, column, sum / static_cast<double>(count_));
   }
 
   bool empty() const { return count_ == 0; }
 
   CurvePanel finish(const std::string& title) && {
+    end_step();
     CurvePanel panel{title, {}};
     for (auto& [key, curve] : singles_) {
       curve.name = has_synapses_ ? fmt::format("synapse {} onto {}", key.second + 1, key.first + 1)
@@ -53,10 +58,17 @@ class PanelMaker {
   }
 
  private:
+  void end_step() {
+    if (count_ > 0) add_value(mean_, column_, sum_ / static_cast<double>(count_));
+  }
+
   std::size_t first_;
   std::size_t stride_;
   bool has_synapses_;
-  std::size_t count_ = 0;
+  Step step_ = 0;
+  std::size_t column_ = 0;
+  double sum_ = 0;
+  std::size_t count_ = 0;  ///< So far in that step.
   std::map<std::pair<SourceId, std::uint32_t>, Curve> singles_;
   Curve mean_;
 };

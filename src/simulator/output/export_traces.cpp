@@ -2,11 +2,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <algorithm>
-
 #include "simulator/output/destination.hpp"
 #include "simulator/output/nest_header.hpp"
 #include "simulator/output/optional/sonata.hpp"
+#include "simulator/output/source_order.hpp"
 #include "simulator/output/trace_table.hpp"
 
 namespace spikemux::sim {
@@ -20,30 +19,51 @@ std::string header_of(const TraceTable& table, TraceFormat format) {
   return fmt::format("{}\t{}\n", nest_header, fmt::join(table.names(), "\t"));
 }
 
-void write_text(TraceTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
-  constexpr std::size_t longest_number = 32;
-  const bool is_csv = format == TraceFormat::csv;
-  const char separator = is_csv ? ',' : '\t';
-  const bool has_synapses = table.has_synapses();
+constexpr std::size_t longest_number = 32;
+
+/// With the separator before it.
+std::string time_field(TimeScale time, Step step, TraceFormat format) {
+  const double ms = time.milliseconds(step);
+  return format == TraceFormat::csv ? fmt::format(",{}", ms) : fmt::format("\t{:.3f}", ms);
+}
+
+void write_neurons(TraceTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
+  const char separator = format == TraceFormat::csv ? ',' : '\t';
   const std::size_t values = table.names().size();
-  out.write(header_of(table, format));
-  for (auto rows = table.next(); !rows.empty(); rows = table.next()) {
-    const double time_ms = time.milliseconds(rows.front().values->step);
-    const std::string when = is_csv ? fmt::format(",{}", time_ms) : fmt::format("\t{:.3f}", time_ms);
-    if (has_synapses) std::ranges::stable_sort(rows, {}, &TraceTable::Row::source);
-    for (const TraceTable::Row& row : rows) {
-      char* at = out.room((3 + values) * longest_number);
-      const auto add = [&](auto number) { at = fmt::format_to(at, FMT_COMPILE("{}{}"), separator, number); };
-      at = fmt::format_to(at, FMT_COMPILE("{}"), (has_synapses ? row.source : row.neuron) + 1);
-      if (has_synapses && is_csv) add(row.neuron + 1);
-      at = std::ranges::copy(when, at).out;
-      for (const Sample& sample : std::span(row.values, values)) add(sample.value);
-      if (has_synapses && !is_csv) add(row.neuron + 1);
+  for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
+    const std::string when = time_field(time, portion.front().step, format);
+    for (; !portion.empty(); portion = portion.subspan(values)) {
+      char* at = out.room((2 + values) * longest_number);
+      at = fmt::format_to(at, FMT_COMPILE("{}{}"), portion.front().source + 1, when);
+      for (const Sample& sample : portion.first(values))
+        at = fmt::format_to(at, FMT_COMPILE("{}{}"), separator, sample.value);
       *at++ = '\n';
       out.filled_to(at);
     }
   }
-  out.finish();
+}
+
+/// The record has a step's weights by target, and the text has them by source.
+void write_synapses(TraceTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
+  SourceOrder order;
+  for (auto portion = table.next(); !portion.empty();) {
+    const Step step = portion.front().step;
+    for (; !portion.empty() && portion.front().step == step; portion = table.next()) {
+      const std::vector<SourceId> sources = table.sources_of(portion);
+      for (std::size_t i = 0; i < portion.size(); ++i)
+        order.add({sources[i], portion[i].source, portion[i].value});
+    }
+    const std::string when = time_field(time, step, format);
+    order.drain([&](std::span<const SourceOrder::Row> rows) {
+      for (const auto& [source, target, weight] : rows) {
+        char* at = out.room(4 * longest_number);
+        out.filled_to(
+            format == TraceFormat::csv
+                ? fmt::format_to(at, FMT_COMPILE("{},{}{},{}\n"), source + 1, target + 1, when, weight)
+                : fmt::format_to(at, FMT_COMPILE("{}{}\t{}\t{}\n"), source + 1, when, weight, target + 1));
+      }
+    });
+  }
 }
 
 }  // namespace
@@ -56,7 +76,9 @@ Step export_traces(const Path& run, const std::string& recorder, TraceFormat for
     export_sonata(output, [&](const auto& file) { write_sonata_report(selection, table, file); });
   } else {
     OutputStream out(output);
-    write_text(table, selection.time(), format, out);
+    out.write(header_of(table, format));
+    (table.has_synapses() ? write_synapses : write_neurons)(table, selection.time(), format, out);
+    out.finish();
   }
   return selection.last_step();
 }

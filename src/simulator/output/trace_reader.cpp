@@ -28,13 +28,16 @@ TraceReader::TraceReader(const Selection& selection, const Recorder& recorder)
     : recorder_(recorder), steps_(selection.steps()), reader_(selection.open_record()) {}
 
 std::span<const Sample> TraceReader::next() {
-  step_.clear();
+  constexpr std::size_t enough = 16384;
+  portion_.clear();
   for (;; rest_ = rest_.subspan(1)) {
     if (rest_.empty()) rest_ = reader_->next_samples();
-    if (rest_.empty()) return step_;
+    if (rest_.empty()) return portion_;
     const Sample& sample = rest_.front();
-    if (sample.step > (step_.empty() ? steps_.last : step_.front().step)) return step_;
-    if (sample.step >= steps_.first && sample.recorder == recorder_.id) step_.push_back(sample);
+    if (sample.step > (portion_.empty() ? steps_.last : portion_.front().step)) return portion_;
+    if (sample.step < steps_.first || sample.recorder != recorder_.id) continue;
+    if (portion_.size() >= enough && sample.source != portion_.back().source) return portion_;
+    portion_.push_back(sample);
   }
 }
 

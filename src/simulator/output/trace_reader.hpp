@@ -1,4 +1,4 @@
-// One recorder's samples, step by step.
+// One recorder's samples, in portions.
 #pragma once
 
 #include "simulator/output/selection.hpp"
@@ -14,7 +14,7 @@ class TraceReader {
   /// Keeps both references.
   TraceReader(const Selection& selection, const Recorder& recorder);
 
-  /// Those of the next step that has any among the selection's, by neuron and index. Empty at the end.
+  /// The next of the selection's: all of some neurons in one step, by neuron and index. Empty at the end.
   std::span<const Sample> next();
 
  private:
@@ -22,7 +22,7 @@ class TraceReader {
   Interval steps_;
   std::unique_ptr<RecordReader> reader_;
   std::span<const Sample> rest_;
-  std::vector<Sample> step_;
+  std::vector<Sample> portion_;
 };
 
 }  // namespace spikemux::sim

@@ -1,5 +1,7 @@
-// A recorder's samples as a table, with a row for each neuron or synapse and step.
+// A recorder's samples, with the synapses that a weight_sampler's belong to. Its memory grows with neither.
 #pragma once
+
+#include <map>
 
 #include "simulator/output/trace_reader.hpp"
 
@@ -7,12 +9,6 @@ namespace spikemux::sim {
 
 class TraceTable {
  public:
-  struct Row {
-    SourceId neuron = 0;             ///< A synapse's target.
-    SourceId source = 0;             ///< Only a synapse has one.
-    const Sample* values = nullptr;  ///< One for each of names().
-  };
-
   /// Keeps all three references.
   TraceTable(const Selection& selection, const Recorder& recorder, const FindSynapses& find_synapses);
 
@@ -20,26 +16,36 @@ class TraceTable {
   const Recorder& recorder() const { return recorder_; }
   std::span<const std::string_view> names() const { return names_; }
 
-  /// Those of the next step, by neuron and then by source. Valid until the next call, and empty at the end.
-  std::span<Row> next();
-  /// The rows, without values, of each step that this run's model has sampled. A branch's origin may have had
+  /// As TraceReader::next(), and also for weights that do not learn.
+  std::span<const Sample> next();
+  /// The source of each synapse in such a portion.
+  std::vector<SourceId> sources_of(std::span<const Sample> portion);
+  /// Visits the neurons that this run's model samples, with their synapses. A branch's origin may have had
   /// others.
-  std::vector<Row> usual_rows();
+  void for_each_target(const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit);
+  /// For a sample that the model cannot have given.
+  [[noreturn]] void refuse_samples() const;
 
  private:
-  /// For weights that do not learn.
   std::span<const Sample> next_given_weights();
-  const std::vector<SampledSynapse>& synapses_onto(SourceId target);
+  /// Some of the recorder's neurons from the `first`-th on, with their synapses loaded.
+  std::vector<SourceId> load_targets_from(std::size_t first);
+  /// Puts the synapses onto these ascending neurons into `synapses_`, until the next call.
+  void load(std::span<const SourceId> targets);
 
   const Recorder& recorder_;
   const FindSynapses& find_synapses_;
   TraceReader reader_;
-  Interval steps_left_;
-  bool is_constant_ = false;
   std::vector<std::string_view> names_;
+
   std::map<SourceId, std::vector<SampledSynapse>> synapses_;
+  std::size_t kept_bytes_ = 0;
+  std::vector<SourceId> passing_;  ///< Those in `synapses_` that there is no room to keep.
+
+  bool is_constant_ = false;
+  Interval steps_left_;
+  std::size_t given_targets_ = 0;  ///< In the next sampled step.
   std::vector<Sample> given_;
-  std::vector<Row> rows_;
 };
 
 }  // namespace spikemux::sim

@@ -7,16 +7,15 @@ namespace {
 
 std::vector<std::vector<const double*>> weights_onto(const Model& model, const InputGrid& grid,
                                                      Adjacency& adjacency, SynapseType type,
-                                                     std::span<const SourceId> targets) {
+                                                     const NeuronSet& targets) {
   std::vector<std::vector<const double*>> lists(targets.size());
   if (!std::holds_alternative<StdpSynapse>(model.synapse_types[type].model)) return lists;
   for (SourceId source = 0; source < model.neurons(); ++source) {
     const SynapseState* state = adjacency.states_of(source);
     for (const Synapse& synapse : adjacency.synapses_of(source)) {
       if (!has_state(model, grid, synapse.type)) continue;
-      const auto target = std::ranges::lower_bound(targets, synapse.target);
-      if (synapse.type == type && target != targets.end() && *target == synapse.target)
-        lists[target - targets.begin()].push_back(&state->weight);
+      if (synapse.type == type && targets.contains(synapse.target))
+        lists[targets.position_of(synapse.target)].push_back(&state->weight);
       ++state;
     }
   }

@@ -85,7 +85,7 @@ std::uint32_t SortedRows::low_of(Slot slot) const {
 }
 
 Row SortedRows::narrow(Row bucket, std::uint32_t low) const {
-  const auto count_below = [&](std::uint32_t end) {
+  const auto position_of = [&](std::uint32_t end) {
     std::uint32_t below = 0;
     for (std::uint32_t above = bucket.count; below < above;) {
       const std::uint32_t middle = std::midpoint(below, above);
@@ -97,8 +97,8 @@ Row SortedRows::narrow(Row bucket, std::uint32_t low) const {
     }
     return below;
   };
-  const std::uint32_t before = count_below(low);
-  return {.first = bucket.first + before, .count = count_below(low + 1) - before};
+  const std::uint32_t before = position_of(low);
+  return {.first = bucket.first + before, .count = position_of(low + 1) - before};
 }
 
 // Each level is fetched for all spikes before any of them goes on to the next.

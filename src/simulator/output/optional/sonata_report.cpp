@@ -6,12 +6,12 @@
 
 #include "simulator/output/optional/hdf5.hpp"
 #include "simulator/output/optional/sonata.hpp"
+#include "simulator/output/report_times.hpp"
 
 namespace spikemux::sim {
 namespace {
 
 using namespace hdf5;
-using Row = TraceTable::Row;
 
 template <class T>
 Handle write_vector(hid_t group, const char* name, hid_t type, const std::vector<T>& values) {
@@ -20,40 +20,116 @@ Handle write_vector(hid_t group, const char* name, hid_t type, const std::vector
   return dataset;
 }
 
-/// A column of the data is an *element* of a node: one of its recorded values, or a synapse onto it.
-void write_mapping(hid_t report, const TraceTable& table, std::span<const Row> rows, SourceId first_neuron,
-                   const std::vector<double>& times_ms) {
-  std::vector<std::uint64_t> node_ids, index_pointers;
-  std::vector<std::uint32_t> element_ids;
-  for (const Row& row : rows) {
-    if (node_ids.empty() || node_ids.back() != row.neuron - first_neuron) {
-      node_ids.push_back(row.neuron - first_neuron);
-      index_pointers.push_back(element_ids.size());
-    }
-    for (std::uint32_t value = 0; value < table.names().size(); ++value)
-      element_ids.push_back(table.has_synapses() ? row.source : value);
+/// Fills a vector or a matrix from its first cell on, row by row.
+template <class T>
+class CellWriter {
+ public:
+  CellWriter(hid_t dataset, hid_t type, hsize_t columns)
+      : dataset_(dataset), type_(type), space_(H5Dget_space(dataset)), columns_(columns) {}
+
+  hsize_t size() const { return row_ * columns_ + column_ + cells_.size(); }
+
+  void add(T cell) {
+    constexpr std::size_t most_cells = 1 << 20;
+    cells_.push_back(cell);
+    if (cells_.size() == most_cells || column_ + cells_.size() == columns_) flush();
   }
-  index_pointers.push_back(element_ids.size());
-  const Handle mapping = create_group(report, "mapping");
-  const std::uint8_t yes = 1;
-  set_attribute(write_vector(mapping, "node_ids", H5T_NATIVE_UINT64, node_ids), "sorted", H5T_STD_U8LE, &yes);
-  write_vector(mapping, "index_pointers", H5T_NATIVE_UINT64, index_pointers);
-  write_vector(mapping, "element_ids", H5T_NATIVE_UINT32, element_ids);
-  set_text_attribute(write_vector(mapping, "time", H5T_NATIVE_DOUBLE, times_ms), "units", "ms");
+
+ private:
+  void flush() {
+    const std::array<hsize_t, 2> start = {row_, column_}, count = {1, cells_.size()};
+    const int unused = 2 - checked(H5Sget_simple_extent_ndims(space_));
+    checked(
+        H5Sselect_hyperslab(space_, H5S_SELECT_SET, &start.at(unused), nullptr, &count.at(unused), nullptr));
+    checked(H5Dwrite(dataset_, type_, vector_space(cells_.size()), space_, H5P_DEFAULT, cells_.data()));
+    column_ = (column_ + cells_.size()) % columns_;
+    if (column_ == 0) ++row_;
+    cells_.clear();
+  }
+
+  hid_t dataset_;
+  hid_t type_;
+  Handle space_;
+  hsize_t columns_;
+  hsize_t row_ = 0;
+  hsize_t column_ = 0;
+  std::vector<T> cells_;
+};
+
+/// A column of the data is an *element* of a node: one of its recorded values, or a synapse onto it.
+struct Columns {
+  explicit Columns(TraceTable& table) {
+    const auto add = [&](SourceId neuron, std::size_t elements) {
+      if (elements == 0) return;
+      neurons.push_back(neuron);
+      starts.push_back(starts.back() + elements);
+    };
+    if (table.has_synapses()) {
+      table.for_each_target([&](SourceId target, auto synapses) { add(target, synapses.size()); });
+    } else {
+      const NeuronSet& sampled = table.recorder().neurons;
+      for (std::size_t nth = 0; nth < sampled.size(); ++nth) add(sampled[nth], table.names().size());
+    }
+  }
+
+  std::uint64_t count() const { return starts.back(); }
+
+  std::vector<SourceId> neurons;
+  std::vector<std::uint64_t> starts = {0};  ///< Each neuron's first column, and then the end.
+};
+
+void write_element_ids(hid_t mapping, TraceTable& table, const Columns& columns) {
+  const Handle dataset = create_dataset(mapping, "element_ids", H5T_NATIVE_UINT32, columns.count());
+  CellWriter<std::uint32_t> ids(dataset, H5T_NATIVE_UINT32, columns.count());
+  if (table.has_synapses()) {
+    table.for_each_target([&](SourceId /*target*/, std::span<const SampledSynapse> synapses) {
+      for (const SampledSynapse& synapse : synapses) ids.add(synapse.source);
+    });
+  } else {
+    while (ids.size() < columns.count()) ids.add(ids.size() % table.names().size());
+  }
 }
 
-/// NaN stands where the rows lack one of the `columns`.
-void fill_frame(std::span<const Row> columns, std::span<const Row> rows, std::size_t values,
-                std::span<float> frame) {
-  std::ranges::fill(frame, std::numeric_limits<float>::quiet_NaN());
-  auto row = rows.begin();
-  for (std::size_t column = 0; column < columns.size(); ++column) {
-    while (row != rows.end() && row->neuron < columns[column].neuron) ++row;
-    if (row == rows.end() || row->neuron != columns[column].neuron) continue;
-    for (std::size_t value = 0; value < values; ++value)
-      frame[column * values + value] = static_cast<float>(row->values[value].value);
-    ++row;
+void write_mapping(hid_t report, TraceTable& table, const Columns& columns, SourceId first_neuron,
+                   const std::array<double, 3>& times_ms) {
+  const Handle mapping = create_group(report, "mapping");
+  std::vector<std::uint64_t> node_ids(columns.neurons.begin(), columns.neurons.end());
+  for (std::uint64_t& id : node_ids) id -= first_neuron;
+  const std::uint8_t yes = 1;
+  set_attribute(write_vector(mapping, "node_ids", H5T_NATIVE_UINT64, node_ids), "sorted", H5T_STD_U8LE, &yes);
+  write_vector(mapping, "index_pointers", H5T_NATIVE_UINT64, columns.starts);
+  write_element_ids(mapping, table, columns);
+  const std::vector<double> times(times_ms.begin(), times_ms.end());
+  set_text_attribute(write_vector(mapping, "time", H5T_NATIVE_DOUBLE, times), "units", "ms");
+  // BMTK's name for libsonata's pointers, and its positions on a section. Unwritten, those are 0 and take no
+  // room.
+  checked(H5Lcreate_hard(mapping, "index_pointers", mapping, "index_pointer", H5P_DEFAULT, H5P_DEFAULT));
+  create_dataset(mapping, "element_pos", H5T_IEEE_F32LE, columns.count());
+}
+
+/// NaN stands where the record lacks a sample. The frames are those of the recorder's steps from `first` on.
+void write_frames(hid_t data, TraceTable& table, const Columns& columns, Step first, hsize_t frames) {
+  CellWriter<float> cells(data, H5T_NATIVE_FLOAT, columns.count());
+  const auto skip_to = [&](hsize_t cell) {
+    while (cells.size() < cell) cells.add(std::numeric_limits<float>::quiet_NaN());
+  };
+  const Step interval = table.recorder().interval;
+  for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
+    const Step step = portion.front().step;
+    if (step < first || (step - first) % interval != 0) continue;
+    const hsize_t frame = (step - first) / interval;
+    if (frame >= frames) break;
+    std::size_t node =
+        std::ranges::lower_bound(columns.neurons, portion.front().source) - columns.neurons.begin();
+    for (const Sample& sample : portion) {
+      while (node < columns.neurons.size() && columns.neurons[node] < sample.source) ++node;
+      if (node == columns.neurons.size() || columns.neurons[node] != sample.source) continue;
+      if (sample.index >= columns.starts[node + 1] - columns.starts[node]) table.refuse_samples();
+      skip_to(frame * columns.count() + columns.starts[node] + sample.index);
+      cells.add(static_cast<float>(sample.value));
+    }
   }
+  skip_to(frames * columns.count());
 }
 
 std::string units_of(const Recorder& recorder) {
@@ -71,10 +147,10 @@ void write_sonata_report(const Selection& selection, TraceTable& table, const Pa
   const Population& population = selection.model().populations[recorder.population];
   const Step last = std::min(selection.steps().last, recorder.stop);
   const std::uint64_t first = recorder.next_sample(selection.steps().first);
-  const std::vector<Row> columns = table.usual_rows();
-  if (first > last || columns.empty()) throw InputError("there is no sample to export, and SONATA needs one");
-  std::vector<float> frame(columns.size() * table.names().size());
-  const std::array<hsize_t, 2> size = {(last - first) / recorder.interval + 1, frame.size()};
+  const Columns columns(table);
+  if (first > last || columns.count() == 0)
+    throw InputError("there is no sample to export, and SONATA needs one");
+  const std::array<hsize_t, 2> size = {(last - first) / recorder.interval + 1, columns.count()};
 
   Handle root = create_sonata_file(file);
   {
@@ -83,24 +159,13 @@ void write_sonata_report(const Selection& selection, TraceTable& table, const Pa
     const double first_ms = selection.time().milliseconds(first);
     const double interval_ms = selection.time().milliseconds(recorder.interval);
     write_mapping(report, table, columns, population.neurons.first,
-                  {first_ms, first_ms + static_cast<double>(size[0]) * interval_ms, interval_ms});
+                  report_times(first_ms, interval_ms, size[0]));
     const Handle in_file(H5Screate_simple(2, size.data(), nullptr));
     const Handle data(
         H5Dcreate2(report, "data", H5T_IEEE_F32LE, in_file, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
     set_text_attribute(data, "variable", fmt::format("{}", fmt::join(table.names(), ",")).c_str());
     set_text_attribute(data, "units", units_of(recorder).c_str());
-
-    const Handle in_memory = vector_space(frame.size());
-    std::span<const Row> rows = table.next();
-    for (hsize_t nth = 0; nth < size[0]; ++nth) {
-      const std::uint64_t step = first + nth * recorder.interval;
-      while (!rows.empty() && rows.front().values->step < step) rows = table.next();
-      const bool has_step = !rows.empty() && rows.front().values->step == step;
-      fill_frame(columns, has_step ? rows : rows.first(0), table.names().size(), frame);
-      const std::array<hsize_t, 2> start = {nth, 0}, count = {1, frame.size()};
-      checked(H5Sselect_hyperslab(in_file, H5S_SELECT_SET, start.data(), nullptr, count.data(), nullptr));
-      checked(H5Dwrite(data, H5T_NATIVE_FLOAT, in_memory, in_file, H5P_DEFAULT, frame.data()));
-    }
+    write_frames(data, table, columns, first, size[0]);
   }
   checked(H5Fclose(root.release()));
 }
