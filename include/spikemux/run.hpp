@@ -60,6 +60,9 @@ class Simulation {
   /// After each advance(): appends this process's samples of that interval, in any order. They are stored
   /// with the spikes, and under the same promises.
   virtual void take_samples(std::vector<Sample>& /*samples*/) {}
+  /// For an interval with millions: take_samples() is called again while this is true, so each call can give
+  /// a portion of some thousands. All of a portion must sort after those of the one before.
+  virtual bool has_more_samples() const { return false; }
   /// Collective: completes the last interval, and makes the exchange's closing round.
   virtual void close() = 0;
   /// This process's contribution since reset() or load(). Asked after save() and after close().

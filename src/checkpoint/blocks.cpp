@@ -14,6 +14,7 @@ namespace spikemux::checkpoint {
 namespace {
 
 constexpr std::size_t entries_per_block = 16384;
+constexpr std::size_t samples_per_block = 8192;
 constexpr std::size_t max_varint_bytes = 5;
 
 std::uint32_t header_check(const BlockHeader& header) {
@@ -26,27 +27,44 @@ std::byte* put_varint(std::byte* out, std::uint32_t value) {
   return out;
 }
 
-/// Reads a difference, and adds it to `value`.
-void add_varint(ByteReader& input, std::uint32_t& value) {
-  const std::uint64_t difference = input.varint();
+void add_checked(std::uint64_t difference, std::uint32_t& value) {
   if (difference > std::numeric_limits<std::uint32_t>::max() - value) {
     throw FormatError("an entry is out of range");
   }
   value += static_cast<std::uint32_t>(difference);
 }
 
-// An entry is stored as its difference from the one before in its step, or else from one of zeros.
+/// Reads a difference, and adds it to `value`.
+void add_varint(ByteReader& input, std::uint32_t& value) { add_checked(input.varint(), value); }
 
-std::byte* put_entry(std::byte* out, Spike spike, Spike before) {
-  return put_varint(out, spike.source - before.source);
+void append_block(Step last_step, std::uint32_t count_and_kind, ByteView payload, Bytes& blocks) {
+  BlockHeader header{.last_step = last_step,
+                     .count_and_kind = count_and_kind,
+                     .payload_bytes = static_cast<std::uint32_t>(payload.size()),
+                     .payload_checksum = checksum(payload)};
+  header.check = header_check(header);
+  ByteWriter(blocks).put(header);
+  blocks.insert(blocks.end(), payload.begin(), payload.end());
 }
 
-std::byte* put_entry(std::byte* out, const Sample& sample, const Sample& before) {
-  out = put_varint(out, sample.recorder - before.recorder);
-  out = put_varint(out, sample.source - before.source);
-  out = put_varint(out, sample.index);
-  std::memcpy(out, &sample.value, sizeof sample.value);
-  return out + sizeof sample.value;
+/// A spike is stored as its difference from the one before in its step.
+void encode_block(std::span<const Spike> spikes, Bytes& blocks) {
+  const std::size_t steps = std::min<std::size_t>(spikes.size(), spikes.back().step - spikes[0].step + 1);
+  Bytes payload((spikes.size() + 2 * steps) * max_varint_bytes);
+  std::byte* out = payload.data();
+  Step step = 0;
+  for (std::size_t first = 0, end = 0; first < spikes.size(); first = end) {
+    while (end < spikes.size() && spikes[end].step == spikes[first].step) ++end;
+    out = put_varint(out, spikes[first].step - std::exchange(step, spikes[first].step));
+    out = put_varint(out, static_cast<std::uint32_t>(end - first));
+    SourceId before = 0;
+    for (const Spike spike : spikes.subspan(first, end - first))
+      out = put_varint(out, spike.source - std::exchange(before, spike.source));
+  }
+  payload.resize(out - payload.data());
+  if (payload.size() >= BlockHeader::of_samples)
+    throw InputError("the record of one step takes more than 2 GiB");
+  append_block(step, static_cast<std::uint32_t>(spikes.size()), payload, blocks);
 }
 
 void advance_entry(ByteReader& input, Spike& spike) { add_varint(input, spike.source); }
@@ -58,35 +76,69 @@ void advance_entry(ByteReader& input, Sample& sample) {
   sample.value = input.get<double>();
 }
 
+/// Spikes, and the samples of format version 2.
 template <class Entry>
-void encode_block(std::span<const Entry> entries, Bytes& blocks) {
-  constexpr std::size_t most_entry_bytes =
-      is_sample<Entry> ? 3 * max_varint_bytes + sizeof(double) : max_varint_bytes;
-  const std::size_t steps = std::min<std::size_t>(entries.size(), entries.back().step - entries[0].step + 1);
-  Bytes payload(entries.size() * most_entry_bytes + 2 * steps * max_varint_bytes);
-  std::byte* out = payload.data();
-  Step step = 0;
-  for (std::size_t first = 0, end = 0; first < entries.size(); first = end) {
-    while (end < entries.size() && entries[end].step == entries[first].step) ++end;
-    out = put_varint(out, entries[first].step - std::exchange(step, entries[first].step));
-    out = put_varint(out, static_cast<std::uint32_t>(end - first));
-    static constexpr Entry zeros;
-    const Entry* before = &zeros;
-    for (const Entry& entry : entries.subspan(first, end - first))
-      out = put_entry(out, entry, *std::exchange(before, &entry));
+void decode_steps(ByteReader& input, std::span<Entry> rest) {
+  for (Step step = 0; !rest.empty();) {
+    const Step previous = step;
+    add_varint(input, step);
+    const std::uint64_t count = input.varint();
+    if (step == previous || count == 0 || count > rest.size())
+      throw FormatError("a step's entries are wrong");
+    Entry current{.step = step};
+    for (Entry& entry : rest.first(count)) {
+      advance_entry(input, current);
+      entry = current;
+    }
+    rest = rest.subspan(count);
   }
-  payload.resize(out - payload.data());
-  if (payload.size() >= BlockHeader::of_samples)
-    throw InputError("the record of one step takes more than 2 GiB");
-  BlockHeader header{.last_step = step,
-                     .count_and_kind = static_cast<std::uint32_t>(entries.size()) |
-                                       (is_sample<Entry> ? BlockHeader::of_samples : 0),
-                     .payload_bytes = static_cast<std::uint32_t>(payload.size()),
-                     .payload_checksum = checksum(payload)};
-  header.check = header_check(header);
-  ByteWriter writer(blocks);
-  writer.put(header);
-  writer.raw(payload);
+}
+
+/// How a sample follows from the one before. A larger tag is 1 more than the distance to a later source,
+/// which begins with the index of the last whole key.
+enum Tag : std::uint32_t { whole_key, next_index };
+constexpr std::size_t most_sample_bytes = 1 + 4 * max_varint_bytes + sizeof(double);
+
+std::byte* put_sample(std::byte* out, const Sample& sample, const Sample& before,
+                      std::uint32_t& first_index) {
+  const bool same_frame = sample.step == before.step && sample.recorder == before.recorder;
+  const std::uint32_t source_tag = sample.source - before.source + 1;
+  if (same_frame && sample.source == before.source && sample.index == std::uint64_t{before.index} + 1) {
+    out = put_varint(out, next_index);
+  } else if (same_frame && source_tag > next_index && sample.index == first_index) {
+    out = put_varint(out, source_tag);
+  } else {
+    first_index = sample.index;
+    out = put_varint(out, whole_key);
+    for (const std::uint32_t field :
+         {sample.step - before.step, sample.recorder, sample.source, sample.index})
+      out = put_varint(out, field);
+  }
+  std::memcpy(out, &sample.value, sizeof sample.value);
+  return out + sizeof sample.value;
+}
+
+void decode_tagged(ByteReader& input, std::span<Sample> samples) {
+  Sample current;
+  std::uint32_t first_index = 0;
+  for (Sample& sample : samples) {
+    const std::uint64_t tag = input.varint();
+    if (tag == next_index) {
+      add_checked(1, current.index);
+    } else if (tag != whole_key) {
+      add_checked(tag - 1, current.source);
+      current.index = first_index;
+    } else {
+      Sample next{.step = current.step};
+      for (std::uint32_t* field : {&next.step, &next.recorder, &next.source, &next.index})
+        add_varint(input, *field);
+      if (next < current) throw FormatError("its samples are out of order");
+      current = next;
+      first_index = next.index;
+    }
+    sample = {current.step, current.recorder, current.source, current.index, input.get<double>()};
+  }
+  if (samples.front().step == 0) throw FormatError("a sample has no step");
 }
 
 void sort_entries(std::vector<Sample>& samples) { sort_samples(samples); }
@@ -112,8 +164,7 @@ void sort_entries(std::vector<Spike>& spikes) {
   }
 }
 
-/// Walks through one kind of a sequence of blocks, one decoded block at a time.
-template <class Entry>
+/// Walks through the spikes of a sequence of blocks, one decoded block at a time.
 class BlockCursor {
  public:
   BlockCursor(ByteView blocks, Step skip_through) : input_(blocks), skip_through_(skip_through) {}
@@ -123,15 +174,15 @@ class BlockCursor {
     while (rest_.empty() && !input_.empty()) {
       const BlockHeader header = read_block_header(input_);
       const ByteView payload = input_.raw(header.payload_bytes);
-      if (header.has_samples() != is_sample<Entry> || header.last_step <= skip_through_) continue;
+      if (header.has_samples() || header.last_step <= skip_through_) continue;
       decode_block(header, payload, entries_);
       rest_ = entries_;
     }
     return rest_.empty() ? std::numeric_limits<Step>::max() : rest_.back().step;
   }
 
-  std::span<const Entry> take_through(Step step) {
-    const std::span<const Entry> taken = within(rest_, {0, step});
+  std::span<const Spike> take_through(Step step) {
+    const std::span<const Spike> taken = within(rest_, {0, step});
     rest_ = rest_.subspan(taken.size());
     return taken;
   }
@@ -139,43 +190,9 @@ class BlockCursor {
  private:
   ByteReader input_;
   Step skip_through_;
-  std::vector<Entry> entries_;
-  std::span<const Entry> rest_;
+  std::vector<Spike> entries_;
+  std::span<const Spike> rest_;
 };
-
-bool lies_within(ByteView blocks, StepRange range) {
-  for (ByteReader input(blocks); !input.empty();) {
-    const BlockHeader header = read_block_header(input);
-    const std::uint64_t first_step = ByteReader(input.raw(header.payload_bytes)).varint();
-    if (first_step <= range.after || header.last_step > range.last) return false;
-  }
-  return true;
-}
-
-template <class Entry>
-void append_slices(std::span<const Bytes> sequences, std::span<const StepRange> slices,
-                   std::span<Bytes> sliced) {
-  std::vector<BlockCursor<Entry>> cursors;
-  cursors.reserve(sequences.size());
-  for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, slices.front().after);
-  BlockEncoder<Entry> encoder;
-  std::vector<Entry> entries;
-  for (std::size_t i = 0; i < slices.size(); ++i) {
-    for (Step through = slices[i].after; through < slices[i].last;) {
-      through = slices[i].last;
-      for (auto& cursor : cursors) through = std::min(through, cursor.decoded_through());
-      entries.clear();
-      for (auto& cursor : cursors) {
-        const std::span<const Entry> run = within(cursor.take_through(through), slices[i]);
-        entries.insert(entries.end(), run.begin(), run.end());
-      }
-      if (cursors.size() > 1) sort_entries(entries);
-      encoder.add(entries);
-    }
-    encoder.flush();
-    ByteWriter(sliced[i]).raw(encoder.take());
-  }
-}
 
 }  // namespace
 
@@ -185,6 +202,45 @@ BlockHeader read_block_header(ByteReader& input) {
     throw FormatError("a block of the record has a wrong header");
   }
   return header;
+}
+
+template <class Entry>
+Sequence blocks_of(const Sequence& sequence) {
+  Sequence blocks;
+  for (const ByteView piece : sequence) {
+    for (ByteReader input(piece); !input.empty();) {
+      const ByteView start = input.rest();
+      const BlockHeader header = read_block_header(input);
+      input.raw(header.payload_bytes);
+      if (header.has_samples() == is_sample<Entry>)
+        blocks.push_back(start.first(sizeof header + header.payload_bytes));
+    }
+  }
+  return blocks;
+}
+
+std::size_t bytes_in(const Sequence& sequence) {
+  std::size_t bytes = 0;
+  for (const ByteView piece : sequence) bytes += piece.size();
+  return bytes;
+}
+
+Bytes joined(const Sequence& sequence) {
+  Bytes blocks;
+  blocks.reserve(bytes_in(sequence));
+  for (const ByteView piece : sequence) blocks.insert(blocks.end(), piece.begin(), piece.end());
+  return blocks;
+}
+
+bool lies_within(ByteView blocks, StepRange range) {
+  for (ByteReader input(blocks); !input.empty();) {
+    const BlockHeader header = read_block_header(input);
+    ByteReader payload(input.raw(header.payload_bytes));
+    if (header.has_tags()) payload.varint();
+    const std::uint64_t first_step = payload.varint();
+    if (first_step <= range.after || header.last_step > range.last) return false;
+  }
+  return true;
 }
 
 void check_block(const BlockHeader& header, ByteView payload) {
@@ -197,21 +253,13 @@ void decode_block(const BlockHeader& header, ByteView payload, std::vector<Entry
   check_block(header, payload);
   entries.resize(header.count());
   ByteReader input(payload);
-  Step step = 0;
-  for (std::span<Entry> rest = entries; !rest.empty();) {
-    const Step previous = step;
-    add_varint(input, step);
-    const std::uint64_t count = input.varint();
-    if (step == previous || count == 0 || count > rest.size())
-      throw FormatError("a step's entries are wrong");
-    Entry current{.step = step};
-    for (Entry& entry : rest.first(count)) {
-      advance_entry(input, current);
-      entry = current;
-    }
-    rest = rest.subspan(count);
+  if constexpr (is_sample<Entry>) {
+    header.has_tags() ? decode_tagged(input, entries) : decode_steps<Sample>(input, entries);
+  } else {
+    decode_steps<Spike>(input, entries);
   }
-  if (step != header.last_step || !input.empty()) throw FormatError("a block of the record ends wrongly");
+  if (entries.back().step != header.last_step || !input.empty())
+    throw FormatError("a block of the record ends wrongly");
 }
 
 template <class Entry>
@@ -228,7 +276,7 @@ void BlockEncoder<Entry>::add(std::span<const Entry> entries) {
 
 template <class Entry>
 void BlockEncoder<Entry>::flush() {
-  if (!open_.empty()) encode_block<Entry>(open_, blocks_);
+  if (!open_.empty()) encode_block(open_, blocks_);
   open_.clear();
 }
 
@@ -236,6 +284,32 @@ template <class Entry>
 Bytes BlockEncoder<Entry>::take() {
   return std::exchange(blocks_, {});
 }
+
+void BlockEncoder<Sample>::add(std::span<const Sample> samples) {
+  while (!samples.empty()) {
+    const std::size_t count = std::min(samples.size(), samples_per_block - count_);
+    room_.resize(std::max(room_.size(), used_ + count * most_sample_bytes));
+    std::byte* out = room_.data() + used_;
+    const Sample* before = &before_;
+    for (const Sample& sample : samples.first(count))
+      out = put_sample(out, sample, *std::exchange(before, &sample), first_index_);
+    before_ = *before;
+    used_ = out - room_.data();
+    count_ += count;
+    samples = samples.subspan(count);
+    if (count_ == samples_per_block) flush();
+  }
+}
+
+void BlockEncoder<Sample>::flush() {
+  if (count_ == 0) return;
+  append_block(before_.step, count_ | BlockHeader::of_samples | BlockHeader::tagged, {room_.data(), used_},
+               blocks_);
+  used_ = count_ = 0;
+  before_ = {};
+}
+
+Bytes BlockEncoder<Sample>::take() { return std::exchange(blocks_, {}); }
 
 template <class Entry>
 Bytes pack(std::vector<Entry> entries) {
@@ -249,15 +323,35 @@ Bytes pack(std::vector<Entry> entries) {
 template void decode_block(const BlockHeader&, ByteView, std::vector<Spike>&);
 template void decode_block(const BlockHeader&, ByteView, std::vector<Sample>&);
 template class BlockEncoder<Spike>;
-template class BlockEncoder<Sample>;
+template Sequence blocks_of<Spike>(const Sequence&);
+template Sequence blocks_of<Sample>(const Sequence&);
 template Bytes pack(std::vector<Spike>);
 template Bytes pack(std::vector<Sample>);
 
 std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices) {
   if (sequences.size() == 1 && slices.size() == 1 && lies_within(sequences[0], slices[0]))
-    return {sequences[0]};
-  std::vector<Bytes> sliced(slices.size());
-  for_each_kind([&]<class Entry>(Entry) { append_slices<Entry>(sequences, slices, sliced); });
+    return {joined(blocks_of<Spike>({sequences[0]}))};
+  std::vector<BlockCursor> cursors;
+  cursors.reserve(sequences.size());
+  for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, slices.front().after);
+  BlockEncoder<Spike> encoder;
+  std::vector<Spike> spikes;
+  std::vector<Bytes> sliced;
+  for (const StepRange slice : slices) {
+    for (Step through = slice.after; through < slice.last;) {
+      through = slice.last;
+      for (auto& cursor : cursors) through = std::min(through, cursor.decoded_through());
+      spikes.clear();
+      for (auto& cursor : cursors) {
+        const std::span<const Spike> run = within(cursor.take_through(through), slice);
+        spikes.insert(spikes.end(), run.begin(), run.end());
+      }
+      if (cursors.size() > 1) sort_entries(spikes);
+      encoder.add(spikes);
+    }
+    encoder.flush();
+    sliced.push_back(encoder.take());
+  }
   return sliced;
 }
 

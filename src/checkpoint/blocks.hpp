@@ -1,5 +1,6 @@
-// Sorted entries of the record, packed into checksummed blocks. A block holds whole steps of either spikes or
-// samples. In a sequence of blocks each kind ascends by itself, so sequences of later steps can be appended.
+// Sorted entries of the record, packed into checksummed blocks. A block holds either whole steps of spikes,
+// or samples, of which a step may have many blocks. In a sequence of blocks each kind ascends by itself, so
+// sequences of later steps can be appended.
 #pragma once
 
 #include <algorithm>
@@ -32,6 +33,7 @@ void for_each_kind(const Visit& visit) {
 
 struct BlockHeader {
   static constexpr std::uint32_t of_samples = 1U << 31;
+  static constexpr std::uint32_t tagged = 1U << 30;  ///< With of_samples. Format version 2 had no tags.
 
   Step last_step = 0;
   std::uint32_t count_and_kind = 0;
@@ -39,9 +41,21 @@ struct BlockHeader {
   std::uint32_t check = 0;  ///< Of the fields above, so that a reader can skip a block unread.
   Digest payload_checksum = 0;
 
-  std::uint32_t count() const { return count_and_kind & ~of_samples; }
+  std::uint32_t count() const { return count_and_kind & (has_samples() ? tagged - 1 : of_samples - 1); }
   bool has_samples() const { return (count_and_kind & of_samples) != 0; }
+  bool has_tags() const { return has_samples() && (count_and_kind & tagged) != 0; }
 };
+
+/// A sequence of blocks that lies in several pieces, each of whole blocks.
+using Sequence = std::vector<ByteView>;
+
+/// Those of one kind, each as a piece.
+template <class Entry>
+Sequence blocks_of(const Sequence& sequence);
+std::size_t bytes_in(const Sequence& sequence);
+Bytes joined(const Sequence& sequence);
+/// Whether all entries of these blocks do.
+bool lies_within(ByteView blocks, StepRange range);
 
 /// These three throw FormatError.
 BlockHeader read_block_header(ByteReader& input);
@@ -64,6 +78,25 @@ class BlockEncoder {
   Bytes blocks_;
 };
 
+template <>
+class BlockEncoder<Sample> {
+ public:
+  /// Sorted, and none before those added earlier.
+  void add(std::span<const Sample> samples);
+  /// Ends the last block.
+  void flush();
+  /// The blocks completed since the last call.
+  Bytes take();
+
+ private:
+  Bytes room_;  // for the open block's payload
+  std::size_t used_ = 0;
+  std::uint32_t count_ = 0;
+  Sample before_;
+  std::uint32_t first_index_ = 0;
+  Bytes blocks_;
+};
+
 /// The part of sorted entries that lies in `range`.
 template <class Entry>
 std::span<const Entry> within(std::span<const Entry> sorted, StepRange range) {
@@ -75,7 +108,7 @@ std::span<const Entry> within(std::span<const Entry> sorted, StepRange range) {
 template <class Entry>
 Bytes pack(std::vector<Entry> entries);
 
-/// The entries of several sequences of blocks, as one sequence for each of some consecutive `slices`.
+/// The spikes of several sequences of blocks, as one sequence for each of some consecutive `slices`.
 std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices);
 /// The same for one slice.
 Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range);

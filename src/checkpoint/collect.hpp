@@ -1,13 +1,13 @@
-// Brings all processes' recorded spikes to the keepers of the record.
+// Brings all processes' recorded spikes and samples to the keepers of the record.
 #pragma once
 
 #include "checkpoint/archive.hpp"
 
 namespace spikemux::checkpoint {
 
-/// Collective, on Channel::record. `own` holds this process's spikes of `offered`, whose start all share.
-/// Returns the last step that all offered, once the keepers have synced every spike up to it.
+/// Collective, on Channel::record. `own` holds this process's entries of `offered`, whose start all share.
+/// Returns the last step that all offered, once the keepers have synced every entry up to it.
 Step collect_record(const Context& context, const Archive& archive, StepRange offered,
-                    std::span<const Bytes> own);
+                    std::span<const Sequence> own);
 
 }  // namespace spikemux::checkpoint

@@ -34,6 +34,9 @@ std::uint64_t usual_state_bytes(Simulation& simulation, bool logs) {
   return logs ? bytes - std::min(bytes, simulation.replayer()->replayable_bytes()) : bytes;
 }
 
+/// In sum for a segment that is too large to be merged again.
+std::size_t spill_samples_of(Rank processes) { return std::max<std::size_t>(480'000 / processes, 1 << 10); }
+
 }  // namespace
 
 IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
@@ -89,7 +92,7 @@ bool IntervalLoop::advance() {
   const Ballot tally = simulation_.advance(interval, ballot, record_);
   if ((tally.any & ballot.any) != ballot.any)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
-  simulation_.take_samples(samples_);
+  samples_.take_from(simulation_, interval);
   if (log_) log_->add(simulation_.replayer()->fired());
   step_ = interval.last;
   observer_.on_interval(interval);
@@ -123,9 +126,9 @@ Ballot IntervalLoop::cast_ballot() {
 /// Sooner towards the end, so that few spikes are left for the final save to collect.
 bool IntervalLoop::is_spill_due() const {
   const bool nears_end = options_.last_step - step_ <= (step_ - cut_step_) / 4;
-  constexpr std::size_t spikes_per_sample = 6;  // by their stored bytes
-  return record_.size() + spikes_per_sample * samples_.size() >=
-         (nears_end ? spill_spikes_ / 16 : spill_spikes_);
+  const std::size_t divisor = nears_end ? 16 : 1;
+  return record_.size() >= spill_spikes_ / divisor ||
+         samples_.count() >= spill_samples_of(context_.communicator.size()) / divisor;
 }
 
 void IntervalLoop::checkpoint() {
@@ -179,10 +182,9 @@ Counts IntervalLoop::end() {
 }
 
 SaveJob IntervalLoop::cut_record() {
-  SaveJob job{.step = step_, .spikes = std::exchange(record_, {}), .samples = std::exchange(samples_, {})};
+  SaveJob job{.step = step_, .spikes = std::exchange(record_, {}), .samples = samples_.cut()};
   cut_step_ = step_;
   record_.reserve(std::min(job.spikes.size() + job.spikes.size() / 4, 2 * spill_spikes_));
-  samples_.reserve(std::min(job.samples.size() + job.samples.size() / 4, spill_spikes_));
   return job;
 }
 

@@ -49,7 +49,7 @@ class IntervalLoop {
   Cadence cadence_;
   Step step_;
   std::vector<Spike> record_;
-  std::vector<Sample> samples_;
+  SamplePacker samples_;
   Step cut_step_;         // after which record_ begins
   Step checkpoint_step_;  // of the latest one begun
   TimePoint checkpoint_time_;

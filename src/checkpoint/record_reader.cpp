@@ -43,7 +43,7 @@ class RecordReader::Impl {
         entries = segment->next<Entry>({position.given, position.piece_end});
         position.segment = std::move(segment);
       });
-      position.given = entries.empty() ? position.piece_end : entries.back().step;
+      position.given = entries.empty() ? position.piece_end : pass(entries);
     }
     return entries;
   }
@@ -55,6 +55,17 @@ class RecordReader::Impl {
     std::optional<SegmentReader> segment;
     Step piece_end = 0;
   };
+
+  /// Each returns the last step that is surely given in full.
+  static Step pass(std::span<const Spike> spikes) { return spikes.back().step; }
+
+  /// After a compaction, a step's samples come again from their start. It drops those that were given.
+  Step pass(std::span<const Sample>& samples) {
+    const Sample last = samples.back();
+    samples = {std::upper_bound(samples.begin(), samples.end(), last_sample_), samples.end()};
+    last_sample_ = std::max(last_sample_, last);
+    return last.step - 1;
+  }
 
   /// A running simulation replaces files by larger ones. So a failure is damage only if nothing has changed.
   template <class Read>
@@ -88,6 +99,7 @@ class RecordReader::Impl {
   std::vector<std::string> names_;
   Step last_step_ = 0;
   std::array<Position, 2> positions_;
+  Sample last_sample_;
 };
 
 RecordReader::RecordReader(Disk& disk, const Path& folder) : impl_(std::make_unique<Impl>(disk, folder)) {}

@@ -120,7 +120,9 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());
-    collect_record(context, archive, only_in_tails, tails);
+    std::vector<Sequence> sequences(tails.size());
+    std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return Sequence{tail}; });
+    collect_record(context, archive, only_in_tails, sequences);
   }
   if (!context.keeps_record()) return;
   archive.prune(step);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <limits>
 #include <utility>
 
 #include "checkpoint/collect.hpp"
@@ -16,15 +15,15 @@ namespace {
 constexpr std::size_t max_queued_jobs = 4;
 constexpr std::size_t max_backlog_bytes = 32 << 20;
 constexpr std::size_t offer_bytes = 4 << 20;
+/// A checkpoint waits for the keepers rather than hold more of the record, such as a large sample of weights.
+constexpr std::size_t max_tail_bytes = 8 << 20;
 
-template <class Entry>
-Bytes pack_checked(std::vector<Entry> entries, StepRange range) {
-  for (const Entry& entry : entries) {
-    if (entry.step > range.after && entry.step <= range.last) continue;
-    throw UsageError(fmt::format("a {} of step {} was recorded in another interval",
-                                 is_sample<Entry> ? "sample" : "spike", entry.step));
+Bytes pack_checked(std::vector<Spike> spikes, StepRange range) {
+  for (const Spike spike : spikes) {
+    if (spike.step > range.after && spike.step <= range.last) continue;
+    throw UsageError(fmt::format("a spike of step {} was recorded in another interval", spike.step));
   }
-  return pack(std::move(entries));
+  return pack(std::move(spikes));
 }
 
 }  // namespace
@@ -79,7 +78,10 @@ void Saver::submit(SaveJob job) {
     }
   }
   await(simulation, [&] { return jobs_.size() < max_queued_jobs && backlog_bytes_ < max_backlog_bytes; });
-  update([&] { jobs_.push_back(std::move(job)); });
+  update([&] {
+    backlog_bytes_ += job.samples.bytes;
+    jobs_.push_back(std::move(job));
+  });
 }
 
 void Saver::submit_base(Step step, std::unique_ptr<PartWriter> part) {
@@ -152,7 +154,7 @@ void Saver::pack_jobs() {
     SaveJob job = pop(jobs_);
     if (job.step > packed_step_) add_to_backlog(job);
     if (!job.part && !job.ends_run) continue;
-    Commit commit{std::move(job), packed_counts_, copy_backlog(std::numeric_limits<std::size_t>::max())};
+    Commit commit{std::move(job), packed_counts_};
     commit.counts.add({.totals = commit.job.totals});
     update([&] { commits_.push_back(std::move(commit)); });
   }
@@ -162,42 +164,49 @@ void Saver::add_to_backlog(SaveJob& job) {
   const StepRange range = {std::exchange(packed_step_, job.step), job.step};
   for (const Spike spike : job.spikes) packed_counts_.record_digest += digest_of(spike);
   packed_counts_.recorded_spikes += job.spikes.size();
-  Bytes packed = pack_checked(std::move(job.spikes), range);
-  ByteWriter(packed).raw(pack_checked(std::move(job.samples), range));
-  const auto blocks = std::make_shared<const Bytes>(std::move(packed));
+  Bytes spikes = pack_checked(std::move(job.spikes), range);
+  const std::size_t spike_bytes = spikes.size();
+  job.samples.add(std::move(spikes));
+  const auto entries = std::make_shared<const PackedEntries>(std::move(job.samples));
   update([&] {
-    backlog_.push_back({job.step, blocks});
-    backlog_bytes_ += blocks->size();
+    backlog_.push_back({job.step, entries});
+    backlog_bytes_ += spike_bytes;
   });
 }
 
-Saver::Backlog Saver::copy_backlog(std::size_t enough_bytes) {
-  Backlog backlog;
-  std::deque<Batch> batches;
-  {
-    const std::lock_guard lock(mutex_);
-    backlog.range = {collected_step_, collected_step_};
-    batches = backlog_;
-  }
-  for (; !batches.empty() && backlog.blocks.size() < enough_bytes; batches.pop_front()) {
-    ByteWriter(backlog.blocks).raw(*batches.front().blocks);
-    backlog.range.last = batches.front().last;
+Sequence Saver::Backlog::blocks() const {
+  Sequence all;
+  for (const Batch& batch : batches)
+    all.insert(all.end(), batch.entries->pieces.begin(), batch.entries->pieces.end());
+  return all;
+}
+
+Saver::Backlog Saver::backlog_through(Step last, std::size_t enough_bytes) const {
+  const Step collected = std::min(collected_step_, last);
+  Backlog backlog{{collected, collected}};
+  for (const Batch& batch : backlog_) {
+    if (batch.last > last || backlog.bytes >= enough_bytes) break;
+    backlog.batches.push_back(batch);
+    backlog.bytes += batch.entries->bytes;
+    backlog.range.last = batch.last;
   }
   return backlog;
 }
 
 void Saver::collect_backlog() {
   Archive archive(context_);
-  while (await(collector, [&] { return !backlog_.empty(); })) {
-    const Backlog backlog = copy_backlog(offer_bytes);
-    const Step collected = collect_record(context_, archive, backlog.range, std::span(&backlog.blocks, 1));
+  Backlog backlog;
+  while (
+      await(collector, [&] { return !(backlog = backlog_through(max_step, offer_bytes)).batches.empty(); })) {
+    const Step collected = collect_record(context_, archive, backlog.range, std::array{backlog.blocks()});
+    backlog = {};
     if (context_.keeps_record()) archive.prune(collected);
     bool is_ending = false;
     update([&] {
       collected_step_ = collected;
       is_ending = is_ending_;
       for (; !backlog_.empty() && backlog_.front().last <= collected; backlog_.pop_front()) {
-        backlog_bytes_ -= backlog_.front().blocks->size();
+        backlog_bytes_ -= backlog_.front().entries->bytes;
       }
     });
     if (context_.keeps_record() && !is_ending) archive.compact(collected);
@@ -213,10 +222,15 @@ void Saver::commit(Commit commit) {
   const std::optional<Step> anchor = job.part ? job.part->anchor() : std::nullopt;
   std::optional<CheckpointId> stored;
   if (job.part) {
+    Backlog tail;
+    const auto has_short_tail = [&] {
+      return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
+    };
+    if (!await(committer, has_short_tail)) return;
     Copying copying{job.ends_run ? Window::full_speed : Window::beside_spikes};
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
-    stored = store_part(context_, std::move(job.part), commit.tail.range, commit.tail.blocks, commit.counts,
-                        copying);
+    stored =
+        store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);
     if (!stored) return update([&] { given_up_step_ = job.step; });
     const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
     part_bytes_ = file ? file->size() : 0;

@@ -14,6 +14,7 @@
 #include "checkpoint/archive.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/recovery.hpp"
+#include "checkpoint/sample_packer.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -21,7 +22,7 @@ namespace spikemux::checkpoint {
 struct SaveJob {
   Step step = 0;
   std::vector<Spike> spikes = {};         ///< Recorded since the previous job.
-  std::vector<Sample> samples = {};       ///< Likewise.
+  PackedEntries samples = {};             ///< Likewise.
   std::unique_ptr<PartWriter> part = {};  ///< With all items added, if this is a checkpoint.
   Totals totals = {};                     ///< Since the epoch began.
   std::optional<CheckpointId> base = {};  ///< The newest that all processes have stored.
@@ -59,18 +60,20 @@ class Saver {
 
   struct Batch {
     Step last = 0;
-    std::shared_ptr<const Bytes> blocks;
+    std::shared_ptr<const PackedEntries> entries;
   };
 
   struct Backlog {
     StepRange range;
-    Bytes blocks;
+    std::vector<Batch> batches = {};
+    std::size_t bytes = 0;
+
+    Sequence blocks() const;
   };
 
   struct Commit {
     SaveJob job;
     Counts counts;
-    Backlog tail;
   };
 
   std::unique_ptr<Task> spawn(void (Saver::*loop)());
@@ -86,7 +89,8 @@ class Saver {
 
   void pack_jobs();
   void add_to_backlog(SaveJob& job);
-  Backlog copy_backlog(std::size_t enough_bytes);
+  /// The oldest batches up to step `last`, until they have `enough_bytes`. The caller holds the mutex.
+  Backlog backlog_through(Step last, std::size_t enough_bytes) const;
   void collect_backlog();
   void commit_jobs();
   void commit(Commit commit);
@@ -109,8 +113,8 @@ class Saver {
   std::deque<Commit> commits_;
   std::deque<SaveJob> bases_;
   bool is_storing_base_ = false;
-  std::deque<Batch> backlog_;  // packed, and not yet with the keepers
-  std::size_t backlog_bytes_ = 0;
+  std::deque<Batch> backlog_;      // packed, and not yet with the keepers
+  std::size_t backlog_bytes_ = 0;  // with the samples of `jobs_`
   Step collected_step_;
   bool is_ending_ = false;
   Step given_up_step_ = 0;

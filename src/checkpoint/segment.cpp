@@ -21,6 +21,8 @@ SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Diges
 
 void SegmentWriter::append(ByteView blocks) {
   if (!blocks.empty()) file_.file().write(end_, blocks);
+  constexpr std::uint64_t sync_stride = 8 << 20;  // so that the disk works while a large segment comes
+  if ((end_ + blocks.size()) / sync_stride > end_ / sync_stride) file_.file().begin_sync();
   end_ += blocks.size();
 }
 
@@ -76,7 +78,7 @@ BlockHeader SegmentReader::next_header() {
   if (header.last_step <= passed || header.last_step > last_step_) {
     throw FormatError("its blocks are out of order");
   }
-  passed = header.last_step;
+  passed = header.last_step - (header.has_tags() ? 1 : 0);  // that step may go on in the next block
   offset_ += sizeof header + header.payload_bytes;
   return header;
 }

@@ -36,8 +36,8 @@ class SegmentReader {
 
   Digest model() const { return model_; }
   const SealedFile& file() const { return file_; }
-  /// The next spikes or samples in `range`, as whole steps and valid until the next call. Empty at the end.
-  /// It passes over the other kind.
+  /// The next spikes or samples in `range`, valid until the next call; spikes as whole steps. Empty at the
+  /// end. It passes over the other kind.
   template <class Entry>
   std::span<const Entry> next(StepRange range);
   /// Checks the rest of the file without decoding it.
@@ -49,7 +49,7 @@ class SegmentReader {
 
   SealedFile file_;
   Step last_step_;
-  std::array<Step, 2> passed_;  // the last step of the spikes, and of the samples
+  std::array<Step, 2> passed_;  // no later block has spikes, or samples, up to this step
   Digest model_ = 0;
   std::uint64_t offset_ = body_offset;
   Bytes buffer_;

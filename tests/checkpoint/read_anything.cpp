@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "checkpoint/part.hpp"
+#include "checkpoint/sample_stream.hpp"
 #include "checkpoint/segment.hpp"
 
 namespace spikemux::test {
@@ -113,6 +114,7 @@ std::optional<Bytes> read_as_part(ByteView file) {
     content.put(part.header());
     content.raw(part.counts().to_bytes());
     content.raw(merge_blocks(std::array{part.tail(), Bytes()}, {0, max_step}));
+    content.raw(merge_samples(std::array{part.tail()}, {0, max_step}));
     Bytes item;
     for (const ItemEntry& entry : part.index()) {
       part.read(entry.id, item);

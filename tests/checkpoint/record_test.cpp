@@ -54,7 +54,7 @@ TEST_F(Record, KeepsBurstsMultiplicitiesAndTheLargestNumbers) {
   EXPECT_EQ(read_record(folder), spikes);
 }
 
-TEST_F(Record, KeepsSamplesBesideSpikesInAboutElevenBytesEach) {
+TEST_F(Record, KeepsSamplesBesideSpikesInAboutNineBytesEach) {
   const auto spikes = sorted(random_spikes(40'000, 100, 5000));
   std::vector<Sample> samples;
   RecordWriter writer(*disk, folder);
@@ -66,7 +66,40 @@ TEST_F(Record, KeepsSamplesBesideSpikesInAboutElevenBytesEach) {
   writer.finish(120);
   EXPECT_EQ(read_record(folder), spikes);
   EXPECT_TRUE(read_samples(folder) == samples);
-  EXPECT_LT(std::filesystem::file_size(files_in(folder, ".spikes").at(0)), 12 * samples.size());
+  EXPECT_LT(std::filesystem::file_size(files_in(folder, ".spikes").at(0)), 21 * samples.size() / 2);
+}
+
+/// One step, of several blocks.
+std::vector<Sample> crowded_step() {
+  std::vector<Sample> samples;
+  for (const SourceId source : {0U, 1U, 500U, 4'000'000'000U}) {
+    for (std::uint32_t index = 0; index < 5000; ++index)
+      samples.push_back({7, 3, source, index, 1.0 / (index + 1)});
+  }
+  samples.push_back({7, 4, 0, ~0U, 1});
+  samples.push_back({7, 4, ~0U, ~0U, 2});
+  return samples;
+}
+
+TEST_F(Record, GivesEachSampleOnceIfItsSegmentIsReplacedWithinAStep) {
+  const std::vector<Sample> samples = crowded_step();
+  RecordWriter writer(*disk, folder);
+  writer.add({}, samples);
+  writer.finish(9);
+  const Path first = files_in(folder, ".spikes").at(0);
+  RecordReader reader(*disk, folder);
+  std::span<const Sample> batch = reader.next_samples();
+  ASSERT_LT(batch.size(), samples.size() / 2);
+
+  SegmentWriter replacement(*disk, first.parent_path(), {{0, 9}, 1}, 0);
+  replacement.append(pack<Sample>({samples.begin(), samples.begin() + 100}));
+  replacement.append(pack<Sample>({samples.begin() + 100, samples.end()}));
+  replacement.finish();
+  std::filesystem::resize_file(first, 0);  // as a file server shows a removed file to its reader
+
+  std::vector<Sample> read;
+  for (; !batch.empty(); batch = reader.next_samples()) read.insert(read.end(), batch.begin(), batch.end());
+  EXPECT_TRUE(read == samples);
 }
 
 TEST_F(Record, MayBeEmptyOrAbsent) {

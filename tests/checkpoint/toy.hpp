@@ -15,6 +15,7 @@ struct ToyModel {
   std::size_t largest_item_words = 40;
   Step interval_steps = 5;
   Step first_sampled_step = 1;
+  Step crowded_step = 0;        ///< If an interval ends with it, each source then has 3,000 samples more.
   Step kicked_from = max_step;  ///< From this step on it behaves otherwise. It changes the digest.
 };
 
@@ -54,6 +55,7 @@ class Toy final : public Simulation {
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
     samples_.clear();
+    crowding_ = interval.last == model_.crowded_step ? 0 : states_.size();
     for (std::uint32_t i = 0; i < states_.size(); ++i) {
       for (Step step = interval.first; step <= interval.last; ++step) {
         states_[i] = mix(states_[i] + step + (step >= model_.kicked_from ? 1 : 0));
@@ -74,7 +76,15 @@ class Toy final : public Simulation {
 
   void take_samples(std::vector<Sample>& samples) override {
     samples.insert(samples.end(), samples_.begin(), samples_.end());
+    if (!has_more_samples()) return;
+    samples_.clear();
+    for (std::uint32_t index = 0; index < 3000; ++index)
+      samples.push_back({model_.crowded_step, ~0U, source(crowding_), index,
+                         static_cast<double>(states_[crowding_] % (index + 1))});
+    ++crowding_;
   }
+
+  bool has_more_samples() const override { return crowding_ < states_.size(); }
 
   void close() override { exchange({}); }
   Totals totals() const override { return totals_; }
@@ -110,6 +120,7 @@ class Toy final : public Simulation {
   std::vector<std::uint64_t> states_;
   Totals totals_;
   std::vector<Sample> samples_;
+  std::size_t crowding_ = 0;  // the source whose portion of the crowded step is next
 };
 
 struct Expected {
@@ -126,7 +137,8 @@ inline Expected simulate_plainly(const ToyModel& model, Step last_step) {
   Expected expected;
   for (Step step = 0; step < last_step; step += model.interval_steps) {
     toy.advance({step + 1, std::min(step + model.interval_steps, last_step)}, {}, expected.record);
-    toy.take_samples(expected.samples);
+    do toy.take_samples(expected.samples);
+    while (toy.has_more_samples());
   }
   std::sort(expected.samples.begin(), expected.samples.end());
   std::sort(expected.record.begin(), expected.record.end());

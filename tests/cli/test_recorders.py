@@ -5,7 +5,7 @@ import shutil
 import signal
 import subprocess
 
-from lab import ENDLESS, MODEL, PROGRAM, send
+from lab import ENDLESS, MODEL, PROGRAM, ROOT, send
 
 RECORDERS = """
 [[recorder]]
@@ -57,3 +57,14 @@ def test_a_recorder_on_a_huge_population_takes_no_memory_to_plan(lab):
     _, status, usage = os.wait4(plan.pid, 0)
     assert status == 0
     assert usage.ru_maxrss < 300_000  # kB, where a list of the neurons has 400,000
+
+
+def test_the_samples_of_release_0_3_0_open_and_go_on(lab):
+    run = shutil.copytree(ROOT / "tests/data/release-0.3.0-samples", lab.path / "run")
+    lab.call("resume", "run", "--duration", 30, "--processes", 3)
+    assert lab.report()["first_step"] == 200
+    lab.call("reference", run / "model/model.toml", "--out", "whole", "--duration", 30)
+    for recorder, rows in ("V", 30 * 3), ("w", 6 * 2 * 4):
+        expected = lab.call("traces", "whole", "--recorder", recorder).stdout
+        assert expected.count("\n") == 1 + rows
+        assert lab.call("traces", "run", "--recorder", recorder).stdout == expected

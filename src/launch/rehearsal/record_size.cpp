@@ -27,7 +27,7 @@ double samples_in_a_step(const sim::Model& model, const sim::Recorder& recorder)
   } else if (const auto* sampler = std::get_if<sim::WeightSampler>(&recorder.model)) {
     for (const sim::Projection& projection : model.projections) {
       if (projection.type == sampler->type && sim::learns(model.synapse_types[projection.type]) &&
-          !recorder.neurons.empty() && projection.targets.contains(recorder.neurons.front())) {
+          projection.targets.contains(recorder.neurons[0])) {
         per_neuron += sim::bounds_of(model, projection).expected_connections / projection.targets.size;
       }
     }

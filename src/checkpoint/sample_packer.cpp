@@ -1,0 +1,37 @@
+#include "checkpoint/sample_packer.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "checkpoint/sample_sort.hpp"
+
+namespace spikemux::checkpoint {
+
+void SamplePacker::take_from(Simulation& simulation, Interval interval) {
+  do {
+    portion_.clear();
+    simulation.take_samples(portion_);
+    if (portion_.empty()) continue;
+    sort_samples(portion_);
+    for (const Step step : {portion_.front().step, portion_.back().step}) {
+      if (step < interval.first || step > interval.last)
+        throw UsageError(fmt::format("a sample of step {} was recorded in another interval", step));
+    }
+    if (portion_.front() < newest_)
+      throw UsageError("a portion of samples must follow all of the one before");
+    newest_ = portion_.back();
+    count_ += portion_.size();
+    encoder_.add(portion_);
+    packed_.add(encoder_.take());
+  } while (simulation.has_more_samples());
+}
+
+PackedEntries SamplePacker::cut() {
+  encoder_.flush();
+  packed_.add(encoder_.take());
+  count_ = 0;
+  return std::exchange(packed_, {});
+}
+
+}  // namespace spikemux::checkpoint
