@@ -11,14 +11,17 @@ namespace spikemux {
 
 using namespace std::chrono_literals;
 
-/// Counts a worker as waiting while it lives, and books that time.
+/// Counts a worker as waiting while it lives, and books that time. Until the exchange begins, it waits for
+/// the other workers and not for peers.
 class Driver::Waiting {
  public:
-  Waiting(Driver& driver, Worker worker)
+  Waiting(Driver& driver, Worker worker, std::uint64_t exchange)
       : driver_(driver),
         worker_(worker),
+        exchange_(exchange),
         own_(driver.workers_[worker]),
-        start_(driver.router_.now() - own_.relaying),
+        start_(driver.router_.now()),
+        relayed_before_(own_.relaying),
         phase_before_(driver.enter(worker, Trace::Kind::wait)) {
     ++driver_.waiting_workers_;
   }
@@ -27,14 +30,21 @@ class Driver::Waiting {
   ~Waiting() {
     --driver_.waiting_workers_;
     driver_.enter(worker_, phase_before_);
-    own_.waiting += driver_.router_.now() - own_.relaying - start_;
+    const bool has_begun = driver_.begun() >= exchange_;
+    const TimePoint now = driver_.router_.now();
+    const TimePoint begin =
+        has_begun ? std::max(start_, driver_.begun_at_.load(std::memory_order_relaxed)) : now;
+    own_.waiting_for_begin += begin - start_;
+    own_.waiting += now - begin - (own_.relaying - relayed_before_);
   }
 
  private:
   Driver& driver_;
   Worker worker_;
+  std::uint64_t exchange_;
   PerWorker& own_;
-  TimePoint start_;  // on a clock that stands still while the worker relays
+  TimePoint start_;
+  Duration relayed_before_;
   Trace::Kind phase_before_;
 };
 
@@ -73,6 +83,7 @@ void Driver::begin(Interval interval, std::span<const Spike> fired, Ballot ballo
     fail(std::current_exception());
     throw;
   }
+  begun_at_.store(router_.now(), std::memory_order_relaxed);
   begun_.store(exchange, std::memory_order_release);
   news_.advance();
 }
@@ -162,13 +173,13 @@ void Driver::block_until(Worker worker, std::uint64_t exchange, bool admit, Done
 
 void Driver::await_begin(Worker worker, std::uint64_t exchange) {
   if (begun() >= exchange) return;
-  const Waiting waiting(*this, worker);
+  const Waiting waiting(*this, worker, exchange);
   block_until(worker, exchange, false, [&] { return begun() >= exchange || failed_; });
   if (begun() < exchange) throw_if_failed();
 }
 
 void Driver::await_spikes(Worker worker, std::uint64_t exchange, detail::Handover* handover) {
-  const Waiting waiting(*this, worker);
+  const Waiting waiting(*this, worker, exchange);
   const auto has_news = [&] {
     return is_over(exchange) || (begun() >= exchange && inbox_.has_unread(worker));
   };
@@ -194,18 +205,27 @@ void Driver::await_spikes(Worker worker, std::uint64_t exchange, detail::Handove
 
 void Driver::await_end(Worker worker, std::uint64_t exchange) {
   if (is_over(exchange)) return;
-  const Waiting waiting(*this, worker);
+  const Waiting waiting(*this, worker, exchange);
   block_until(worker, exchange, false, [&] { return is_over(exchange); });
 }
 
 void Driver::await_end_alone() {
-  const Duration before = workers_[0].waiting;
+  PerWorker& own = workers_[0];
+  const Duration waited = own.waiting;
+  const Duration relayed = own.relaying;
   await_end(0, begun());
-  waiting_alone_ += std::exchange(workers_[0].waiting, before) - before;
+  waiting_alone_ += std::exchange(own.waiting, waited) - waited;
+  own.relaying = relayed;  // No other worker waited meanwhile.
 }
 
 Duration Driver::waiting() const {
-  return waiting_alone_ + std::ranges::min_element(workers_, {}, &PerWorker::waiting)->waiting;
+  Duration least = Duration::max();
+  Duration relaying{};
+  for (const PerWorker& worker : workers_) {
+    least = std::min(least, worker.waiting + worker.relaying);
+    relaying += worker.relaying;
+  }
+  return waiting_alone_ + std::max(Duration(), least - relaying);
 }
 
 }  // namespace spikemux

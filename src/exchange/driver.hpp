@@ -56,14 +56,17 @@ class Driver {
     return trace_ != nullptr && worker == 0 ? trace_->enter(phase) : phase;
   }
   /// The time that the worker has spent in the calls above.
-  Duration time_of(Worker worker) const { return workers_[worker].relaying + workers_[worker].waiting; }
-  /// That of the worker that waited least.
+  Duration time_of(Worker worker) const {
+    return workers_[worker].relaying + workers_[worker].waiting + workers_[worker].waiting_for_begin;
+  }
+  /// For peers, of the worker that waited least. The time in which another worker relayed is left out.
   Duration waiting() const;
 
  private:
   struct alignas(64) PerWorker {
     Duration relaying{};
     Duration waiting{};
+    Duration waiting_for_begin{};
     std::atomic<std::uint64_t> has_sent_all_in = 0;  ///< Names an exchange and a number of its parts.
   };
   class Waiting;
@@ -86,6 +89,7 @@ class Driver {
   std::exception_ptr failure_;
 
   alignas(64) std::atomic<std::uint64_t> begun_ = 0;
+  std::atomic<TimePoint> begun_at_;
   std::atomic<std::uint64_t> completed_ = 0;
   std::atomic<bool> failed_ = false;
   Ballot tally_;

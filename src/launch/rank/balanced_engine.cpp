@@ -34,6 +34,8 @@ std::vector<T> gather(Communicator& communicator, const T& own) {
 void add_times_and_counts(sim::EngineStats& total, const sim::EngineStats& part) {
   total.update += part.update;
   total.deliver += part.deliver;
+  total.sample += part.sample;
+  total.wait_for_workers += part.wait_for_workers;
   total.exchange.busy += part.exchange.busy;
   total.exchange.waiting += part.exchange.waiting;
   total.exchange.entries += part.exchange.entries;
