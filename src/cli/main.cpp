@@ -101,6 +101,12 @@ class CommandLine {
     add_hosts(branch);
     branch.add_flag("--resume", request_.resume_if_started,
                     "If --out already holds this branch, go on with it");
+    branch
+        .add_option("--restart", request_.overrides.restart_keys, "Give the state these initial values again")
+        ->type_name("KEY,...")
+        ->allow_extra_args(false)
+        ->delimiter(',');
+    branch.add_flag("--allow-no-effect", request_.allows_no_effect, "Accept changes that can have no effect");
 
     CLI::App& reference =
         add_command("reference", "Simulate a model uncompressed, on one process and one thread",

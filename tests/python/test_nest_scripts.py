@@ -90,3 +90,9 @@ def test_a_model_of_any_size_is_written_as_rules(tmp_path):
     assert (tmp_path / "m.toml").stat().st_size < 1500
     [projection] = tomllib.loads((tmp_path / "m.toml").read_text())["projection"]
     assert (projection["source"], projection["indegree"]) == ({"first": 1, "last": 2000000}, 10000)
+
+
+def test_a_branch_restarts_only_initial_values(network, tmp_path):
+    origin = spikemux.run(network, tmp_path / "origin", duration=5, progress=False)
+    with pytest.raises(spikemux.InputError, match="--restart population.E.params.I_e: name an initial value"):
+        spikemux.branch(origin, tmp_path / "branch", restart=["population.E.params.I_e"], progress=False)

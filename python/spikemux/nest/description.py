@@ -62,12 +62,6 @@ class Description:
         for link in self._links("neuron", "spike_recorder"):
             for population, _, ids in self._by_population(link.sources):
                 recorded[population] = max(recorded[population], int(ids.max()) - population.first_id + 1)
-        learning = {
-            population
-            for link in self._links("neuron", "neuron")
-            if link.learns
-            for population, _ in self._nodes.group(link.targets)
-        }
         return [
             {
                 COMMENT: ", ".join(each.lines),
@@ -75,7 +69,7 @@ class Description:
                 "size": each.size,
                 "model": each.model.original,
                 "record": {0: False, each.size: True}.get(recorded[each], recorded[each]),
-                "params": each.params(each in learning) or None,
+                "params": each.params() or None,
             }
             for each in self._nodes.populations
         ]

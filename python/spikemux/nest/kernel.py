@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ..model import Table
 from ..runs import Run
 from .catalog import Catalog
 from .connect import Connector
@@ -97,17 +96,11 @@ class Kernel:
 
     def _advance(self, last_step: int) -> None:
         model = self._description.model_until(last_step)
-        new_state: Table = {}
-        for population, key in self.new_state:
-            value = population.params()[key]
-            path = f"population.{population.name}.params.{key}"
-            new_state |= {f"{path}.0": value[0]} if isinstance(value, np.ndarray) else {path: value}
+        restarts = [f"population.{population.name}.params.{key}" for population, key in self.new_state]
         if self.writer is not None:
-            self.writer.advance(model, new_state)
+            self.writer.advance(model, restarts)
         else:
-            self._runner.advance(
-                model, new_state, self.options.progress or self.settings.values["print_time"]
-            )
+            self._runner.advance(model, restarts, self.options.progress or self.settings.values["print_time"])
         self.new_state = {}
         self._gains = {link: link.gain for link in self.connector.links}
         self._state.cache_clear()

@@ -3,9 +3,8 @@
 import shlex
 from pathlib import Path
 
-from ..model import Model, Table
+from ..model import Model
 from ..runs import plan
-from ..toml_text import format_value
 from .model_files import NETWORK, ModelFiles, content, refusals_at_script_lines, sections_of
 
 NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each process.
@@ -18,15 +17,15 @@ class ModelWriter:
         self._first_file = file
         self._files = ModelFiles()
         self._network = ""
-        self._stages: list[tuple[Path, Table]] = []  # Each file, and the state that it sets.
+        self._stages: list[tuple[Path, list[str]]] = []  # Each file, and its keys for --restart.
         self._duration_ms = 0.0
 
-    def advance(self, model: Model, new_state: Table) -> None:
+    def advance(self, model: Model, restarts: list[str]) -> None:
         network = content(sections_of(model, NETWORK))
-        if network != self._network or new_state:
+        if network != self._network or restarts:
             first, number = self._first_file, len(self._stages) + 1
             self._stages.append(
-                (first.with_stem(f"{first.stem}-{number}") if number > 1 else first, new_state)
+                (first.with_stem(f"{first.stem}-{number}") if number > 1 else first, restarts)
             )
         file = self._files.save(model, self._stages[-1][0].absolute())
         neurons = sum(population["size"] for population in model.document["population"])
@@ -40,10 +39,13 @@ class ModelWriter:
         if not self._network:
             return None
         lines = [f"wrote the model for {self._duration_ms:g} ms, which this simulates:"]
-        for number, (file, state) in enumerate(self._stages, 1):
-            start = (
-                ["run", str(file)] if number == 1 else ["branch", f"run-{number - 1}", "--model", str(file)]
-            )
-            sets = [f"--set={key}={format_value(value)}" for key, value in state.items()]
-            lines.append(shlex.join(["spikemux", *start, *sets, "--out", f"run-{number}"]))
+        for number, (file, restarts) in enumerate(self._stages, 1):
+            branch = [
+                "branch",
+                f"run-{number - 1}",
+                "--allow-no-effect",
+                *(f"--restart={key}" for key in restarts),
+            ]
+            start = [*branch, "--model"] if number > 1 else ["run"]
+            lines.append(shlex.join(["spikemux", *start, str(file), "--out", f"run-{number}"]))
         return "\n  ".join(lines)

@@ -67,7 +67,7 @@ class Neurons:
             self.values[key] = np.full(self.size, value)
         return np.asarray(self.values[key])
 
-    def params(self, learns: bool = False) -> Table:
+    def params(self) -> Table:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""
         params = {}
         for key, value in neuron_params(self.model.original, self.values).items():
@@ -76,6 +76,4 @@ class Neurons:
                 params[key] = value.law.table()
             elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:
                 params[key] = value
-        if not learns:  # Then it has no effect, and a branch would refuse a new one.
-            params.pop("tau_minus", None)
         return params

@@ -111,7 +111,9 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
         if np.ndim(value) > 1:
             raise NESTError(f"{key} must be a number, or a list with one for each node")
         if _is_in_run(kernel, population, key):
-            raise unsupported(f"setting {key} after Simulate")
+            if len(ids) < population.size:  # A branch sets the state of a whole population.
+                population.values[key] = kernel.state(population, key)
+            kernel.new_state[population, key] = None
     population.set(ids - population.first_node, values, kernel.settings)
 
 

@@ -23,7 +23,7 @@ class Stage:
     model: Model
     content: str
     origin: Run | None
-    new_state: Table  # As `--set` values.
+    restarts: list[str]  # The keys of the initial values that the script has set again.
 
 
 class Runner:
@@ -35,15 +35,15 @@ class Runner:
         self._shows_progress = False
         self._sampled: list[Neurons] = []  # Their state is recorded at the end of each Simulate.
 
-    def advance(self, model: Model, new_state: Table, shows_progress: bool) -> None:
+    def advance(self, model: Model, restarts: list[str], shows_progress: bool) -> None:
         self._shows_progress = shows_progress
         stage, said = self._stage, content(sections_of(model, NETWORK + DEVICES))
-        if stage and self.run and said == stage.content and not new_state and not self._sampled:
+        if stage and self.run and said == stage.content and not restarts and not self._sampled:
             duration = model.document["simulation"]["duration_ms"]
             resume(self.run, duration=duration, progress=shows_progress, **self._options.run_options)
             self._stage = replace(stage, model=model)
         else:
-            self._start(Stage(model, said, self.run, new_state))
+            self._start(Stage(model, said, self.run, restarts))
             self._discard(stage.origin if stage else None)
 
     def state(self, population: Neurons, populations: list[Neurons]) -> NDArray[Any]:
@@ -71,7 +71,8 @@ class Runner:
             if stage.origin is None:
                 self.run = run(file, out, **options)
             else:
-                self.run = branch(stage.origin, out, model=file, set=stage.new_state, **options)
+                options |= {"restart": stage.restarts or None, "allow_no_effect": True}
+                self.run = branch(stage.origin, out, model=file, **options)
         self._stage = stage
 
     def _with_state_recorders(self, model: Model) -> Model:

@@ -4,7 +4,6 @@ A branch treats a stimulus as if it had always been there, but in NEST what a ge
 changed device's old section stops at the change, and a new one starts there.
 """
 
-import math
 from collections.abc import Hashable, Mapping
 
 import numpy as np
@@ -51,7 +50,7 @@ class Timeline:
             self._stop(old, max(step, min(self._next_noise(old, table, step), stop)))
             step = max(step, self._window(old)[1]) if table["model"] == "noise_generator" else step
         start = max(start, step)
-        if start >= stop or not self._has_future(table):
+        if start >= stop:
             return None
         name = f"{table['name']}_{len(self.sections) + 1}"
         section = table | {"name": name, "start": self._settings.file_ms(start) or None}
@@ -67,7 +66,7 @@ class Timeline:
                 f"changing a generator with many drawn weights or delays after Simulate ({section[COMMENT]})"
             )
         start, stop = self._window(section)
-        if step < stop and self._has_future(section):
+        if step < stop:
             section["stop"] = self._settings.file_ms(max(start, step))
 
     def _next_step(self, model: str) -> int:
@@ -81,10 +80,6 @@ class Timeline:
         if not all(np.array_equal(old[key], new[key]) for key in ("weight", "delay")):
             return step
         return step + (first - step) % self._settings.steps_in(old["dt"], "dt")
-
-    def _has_future(self, table: Table) -> bool:
-        times = table.get("spike_times", [math.inf])
-        return len(times) > 0 and bool(times[-1] > self._settings.file_ms(self._settings.step))
 
     def _window(self, table: Table) -> tuple[int, int]:
         start, stop = (table.get(key) for key in ("start", "stop"))

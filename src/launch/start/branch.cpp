@@ -131,7 +131,7 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
                     model.last_step * model.step_ms, step * model.step_ms));
   }
   const std::vector<sim::Change> changes = sim::list_changes(before, model, request.overrides);
-  if (step > 0) sim::check_changes(before, model, step, changes);
+  if (step > 0) sim::check_changes(before, model, step, changes, request.allows_no_effect);
   std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
                                  step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
   for (const sim::Change& change : changes) {

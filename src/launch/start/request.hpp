@@ -16,6 +16,7 @@ struct Request {
   sim::ModelOverrides overrides;   ///< But for the duration, which is one of the options.
   std::optional<Path> origin;      ///< For a branch: the run that also gives the model and options left open.
   bool resume_if_started = false;
+  bool allows_no_effect = false;  ///< Of a branch's changes.
   Options options;
   HostOptions host_options;
   TransportChoice transport = TransportChoice::automatic;

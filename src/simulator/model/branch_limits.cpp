@@ -154,10 +154,12 @@ class Limits {
 
 }  // namespace
 
-void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes) {
+void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes,
+                   bool allows_no_effect) {
   const Limits limits(origin, branch, step, changes);
   for (const Change& change : changes) {
-    if (const std::string objection = limits.objection_to(change); !objection.empty())
+    const std::string objection = limits.objection_to(change);
+    if (!objection.empty() && !(allows_no_effect && objection.starts_with("that has no effect")))
       throw InputError(fmt::format("{}; {}", change.text, objection));
   }
 }

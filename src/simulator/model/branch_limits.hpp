@@ -7,6 +7,7 @@
 namespace spikemux::sim {
 
 /// Throws an InputError that names the first such change. The branch begins after `step`, which is above 0.
-void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes);
+void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes,
+                   bool allows_no_effect);
 
 }  // namespace spikemux::sim

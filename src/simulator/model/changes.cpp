@@ -5,6 +5,7 @@
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
 #include "simulator/model/sections.hpp"
+#include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -61,6 +62,7 @@ struct Documents {
   toml::table origin;
   toml::table branch;
   bool has_other_file = false;
+  std::span<const std::string> restart_keys;
   std::optional<toml::table> given;  ///< The origin's file, if it is known and the branch has another.
 };
 
@@ -77,9 +79,11 @@ struct Parameter {
     return document[kind][table]["params"][name].node();
   }
 
-  /// An option that names an initial value asks for a restart, unless it repeats the origin's for another
-  /// file.
+  /// --restart asks for a restart. So does a --set of an initial value, unless it repeats the origin's for
+  /// another file.
   bool is_asked_for(const Documents& documents) const {
+    const std::string key = fmt::format("{}.{}.params.{}", kind, section, name);
+    if (is_initial && std::ranges::count(documents.restart_keys, key) > 0) return true;
     const toml::node* value = find_in(documents.branch);
     if (!is_initial || value == nullptr || !is_from_option(*value)) return false;
     return !documents.has_other_file ||
@@ -139,11 +143,20 @@ std::vector<Change> list_changes(const Model& origin, const Model& branch, const
   Documents documents = {load_document(inheritance.model, {}),
                          load_document(branch.file, overrides),
                          branch.file != inheritance.model,
+                         overrides.restart_keys,
                          {}};
   if (documents.has_other_file && inheritance.given) documents.given = load_document(*inheritance.given, {});
   std::vector<Change> changes;
   add_synapse_types(origin, branch, documents, changes);
   add_populations(origin, branch, documents, changes);
+  for (const std::string& key : overrides.restart_keys) {
+    const auto restarts_it = [&](const Change& each) {
+      return each.restart && each.text.starts_with(key + ":");
+    };
+    if (std::ranges::none_of(changes, restarts_it))
+      throw InputError(
+          fmt::format("--restart {}: name an initial value, such as population.NAME.params.V_m", key));
+  }
   for (const std::string_view kind : {"population", "projection", "stimulus", "recorder"})
     add_sections(kind, documents.origin, documents.branch, changes);
   return changes;

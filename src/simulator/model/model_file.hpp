@@ -31,6 +31,7 @@ struct ModelOverrides {
   std::optional<std::uint64_t> seed = {};
   std::vector<std::string> assignments = {};    ///< KEY=VALUE, such as population.E.params.I_e=10.
   std::optional<Inheritance> inheritance = {};  ///< For a branch. The other overrides go on top.
+  std::vector<std::string> restart_keys = {};   ///< For a branch: initial values that set the state again.
 };
 
 /// `surveyed` may be the projections of an equal model, such as the original of a copy. The edge files are
