@@ -56,7 +56,6 @@ void update(benchmark::State& state, const Workload& load) {
   LargeArray<double> cells(2 * stride * rows);
   const InputRows input = {cells.data(), cells.data() + stride * rows, stride, rows, 1e9};
   std::vector<Spike> fired;
-  std::vector<Sample> no_samples;
   Step last = 0;
   double spikes = 0;
   constexpr Step steps = 60;
@@ -65,7 +64,7 @@ void update(benchmark::State& state, const Workload& load) {
     fired.clear();
     const TimePoint start = std::chrono::steady_clock::now();
     for (const Step end = last + steps; last < end; last += load.interval_steps)
-      group.update({last + 1, last + load.interval_steps}, input, fired, no_samples);
+      group.update({last + 1, last + load.interval_steps}, input, fired);
     best = std::min<Duration>(best, std::chrono::steady_clock::now() - start);
     spikes += static_cast<double>(fired.size());
   }

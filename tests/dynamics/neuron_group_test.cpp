@@ -23,7 +23,8 @@ class Bench {
  public:
   Bench(const Model& model, std::vector<SourceId> ids)
       : neurons(std::move(ids)),
-        group(model, neurons),
+        store(model, neurons),
+        group(model, neurons, &store),
         stride_(neurons.size() + 8),
         cells_(2 * rows * stride_) {
     for (std::size_t i = 0; i < cells_.size(); ++i) cells_[i] = i % stride_ < neurons.size() ? 0 : 2 * limit;
@@ -36,8 +37,10 @@ class Bench {
   }
 
   Spike update(Interval interval) {
-    const Spike overflow = group.update(
-        interval, {cells_.data(), &cells_[rows * stride_], stride_, rows, limit}, fired, samples);
+    store.begin(interval);
+    const Spike overflow =
+        group.update(interval, {cells_.data(), &cells_[rows * stride_], stride_, rows, limit}, fired);
+    while (store.has_more()) store.take(samples);
     EXPECT_TRUE(cells_ == empty_);
     std::sort(fired.begin(), fired.end());
     return overflow;
@@ -56,6 +59,7 @@ class Bench {
 
   static constexpr Step rows = 43;
   std::vector<SourceId> neurons;
+  SampleStore store;
   NeuronGroup group;
   std::vector<Spike> fired;
   std::vector<Sample> samples;
@@ -170,10 +174,10 @@ TEST(NeuronGroup, HasThemWithSubsteps) {
 TEST(NeuronGroup, HasThemInLongIntervals) { expect_as_reference(varied_model(), 2, 42); }
 
 TEST(NeuronGroup, SamplesAbsolutePotentialsAfterStartUpToStop) {
-  const Model model =
-      model_of(population("a", 3, "iaf_psc_exp", "E_L = [-65, -60, -58], V_m = [-65, -60, -58]") +
-               "[[recorder]]\nname = 'v'\nmodel = 'multimeter'\ntarget = 'a'\nneurons = [3, 1]\n"
-               "record_from = ['V_m']\ninterval = 0.7\nstart = 0.7\nstop = 2.1");
+  Model model = model_of(population("a", 3, "iaf_psc_exp", "E_L = [-65, -60, -58], V_m = [-65, -60, -58]") +
+                         "[[recorder]]\nname = 'v'\nmodel = 'multimeter'\ntarget = 'a'\nneurons = [3, 1]\n"
+                         "record_from = ['V_m']\ninterval = 0.7\nstart = 0.7\nstop = 2.1");
+  model.interval_steps = Bench::rows;
   Bench bench(model, {0, 1, 2});
   bench.run(1, 50);
   const std::uint32_t id = model.recorders[0].id;

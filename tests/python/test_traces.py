@@ -161,4 +161,5 @@ def test_the_plan_counts_the_memory_of_sampled_weights(network):
     network.document["population"][0]["size"] = 1_000_000
     without = spikemux.plan(network)["memory_bytes"]["peak_rss"]
     network.add_recorder("w", "weight_sampler", "E", synapse_type="learning", interval=100)
-    assert spikemux.plan(network)["memory_bytes"]["peak_rss"] - without > 10_000_000 * 100
+    added = spikemux.plan(network)["memory_bytes"]["peak_rss"] - without
+    assert 25 < added / 10_000_000 < 40  # A weight has a slot, a value, and one or two packed samples.

@@ -24,6 +24,7 @@ class BalancedEngine final : public Simulation {
   void save(ItemWriter& items) override { engine_->save(items); }
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   void take_samples(std::vector<Sample>& into) override { engine_->take_samples(into); }
+  bool has_more_samples() const override { return engine_->has_more_samples(); }
   void close() override { engine_->close(); }
   Totals totals() const override { return engine_->totals(); }
   std::uint64_t state_bytes() const override { return engine_->state_bytes(); }

@@ -42,10 +42,9 @@ Step LoneRank::end_of_exchange(Interval steps) const {
 
 std::span<const Spike> LoneRank::advance(Interval interval) {
   record_.clear();
-  samples_.clear();
   others_.release(interval.last);
   engine_.advance(interval, {}, record_);
-  engine_.take_samples(samples_);
+  for (; engine_.has_more_samples(); samples_.clear()) engine_.take_samples(samples_);
   return record_;
 }
 

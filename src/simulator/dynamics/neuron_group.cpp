@@ -50,8 +50,8 @@ bool varies(const NeuronValue& value) {
 
 class NeuronGroup::Impl {
  public:
-  Impl(const Model& model, std::span<const SourceId> neurons)
-      : model_(model), neurons_(neurons.begin(), neurons.end()) {
+  Impl(const Model& model, std::span<const SourceId> neurons, SampleStore* samples)
+      : model_(model), samples_(samples), neurons_(neurons.begin(), neurons.end()) {
     reset();
   }
 
@@ -62,14 +62,13 @@ class NeuronGroup::Impl {
       const NeuronModel& model = *population_of(model_, neurons_[first]).model;
       const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
       const std::span<const SourceId> neurons(&neurons_[first], setups.size());
-      parts_.push_back(
-          {first, Tile(model, setups), Drive(model_, poisson_tables_, neurons), Probes(model_, neurons)});
+      parts_.push_back({first, Tile(model, setups), Drive(model_, poisson_tables_, neurons),
+                        samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
     }
     parts_.shrink_to_fit();
   }
 
-  Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired,
-               std::vector<Sample>& samples) {
+  Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired) {
     const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval);
     rows_.resize(interval.steps());
     for (Step i = 0, row = interval.first % input.rows; i < rows_.size(); ++i) {
@@ -77,8 +76,7 @@ class NeuronGroup::Impl {
       row = row + 1 == input.rows ? 0 : row + 1;
     }
     Spike overflow;
-    for (Part& part : parts_)
-      update(part, interval, input, {&neurons_[part.first], fired, overflow}, samples);
+    for (Part& part : parts_) update(part, interval, input, {&neurons_[part.first], fired, overflow});
     inherited_.release_if_empty();
     drawn_ahead_ = 0;
     return overflow;
@@ -133,8 +131,7 @@ class NeuronGroup::Impl {
            parts_.begin() - 1;
   }
 
-  void update(Part& part, Interval interval, const InputRows& input, const TileOutput& output,
-              std::vector<Sample>& samples) {
+  void update(Part& part, Interval interval, const InputRows& input, const TileOutput& output) {
     part.tile.prefetch_start();
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
@@ -143,12 +140,13 @@ class NeuronGroup::Impl {
           {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})});
       kernel_for(part.tile, drive)(part.tile, {rest.first(drive.steps), input.from(part.first), drive},
                                    output);
-      if (!part.probes.empty()) part.probes.sample(part.tile, first + drive.steps - 1, samples);
+      if (!part.probes.empty()) part.probes.sample(part.tile, first + drive.steps - 1);
       rest = rest.subspan(drive.steps);
     }
   }
 
   const Model& model_;
+  SampleStore* samples_;
   std::vector<SourceId> neurons_;
   PoissonTables poisson_tables_;
   InheritedInput inherited_{0};
@@ -157,13 +155,12 @@ class NeuronGroup::Impl {
   std::size_t drawn_ahead_ = 0;  ///< Parts, since the last update.
 };
 
-NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons)
-    : impl_(std::make_unique<Impl>(model, neurons)) {}
+NeuronGroup::NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples)
+    : impl_(std::make_unique<Impl>(model, neurons, samples)) {}
 NeuronGroup::~NeuronGroup() = default;
 
-Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector<Spike>& fired,
-                          std::vector<Sample>& samples) {
-  return impl_->update(interval, input, fired, samples);
+Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector<Spike>& fired) {
+  return impl_->update(interval, input, fired);
 }
 
 bool NeuronGroup::draw_ahead(Interval interval) { return impl_->draw_ahead(interval); }

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "simulator/dynamics/input_rows.hpp"
+#include "simulator/dynamics/sample_store.hpp"
 #include "simulator/model/model.hpp"
 #include "spikemux/bytes.hpp"
-#include "spikemux/sample.hpp"
 
 namespace spikemux::sim {
 
@@ -19,16 +19,14 @@ void check_neurons(const Model& model);
 class NeuronGroup {
  public:
   /// At step 0. Keeps `model` by reference. `neurons` ascend. Throws InputError if drawn parameters break a
-  /// condition of their model.
-  NeuronGroup(const Model& model, std::span<const SourceId> neurons);
+  /// condition of their model. update() writes what multimeters measure to `samples`, if that is given.
+  NeuronGroup(const Model& model, std::span<const SourceId> neurons, SampleStore* samples = nullptr);
   ~NeuronGroup();
 
   /// Makes the interval's steps, zeroes the input that it used, and appends the spikes; each neuron's come
   /// in step order. Returns the first spike-shaped (step, neuron) whose input reached the limit, or whose
   /// parrot would fire more often than max_multiplicity; its step is 0 if there is none.
-  /// It also appends the samples of the model's multimeters.
-  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired,
-               std::vector<Sample>& samples);
+  Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired);
 
   /// Draws a little of the interval's random input ahead of update(), in under a microsecond for each
   /// stimulus. False when no more can be.

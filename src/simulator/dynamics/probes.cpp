@@ -2,29 +2,24 @@
 
 namespace spikemux::sim {
 
-Probes::Probes(const Model& model, std::span<const SourceId> neurons) : neurons_(neurons.data()) {
-  for (const Recorder& recorder : model.recorders) {
-    Probe probe{&recorder, std::get_if<Multimeter>(&recorder.model), {}};
-    if (probe.meter == nullptr ||
-        recorder.neurons.position_of(neurons.front()) == recorder.neurons.position_of(neurons.back() + 1))
-      continue;
-    for (std::uint32_t position = 0; position < neurons.size(); ++position) {
-      if (recorder.neurons.contains(neurons[position])) probe.positions.push_back(position);
+Probes::Probes(SampleStore& store, std::span<const SourceId> neurons) {
+  for (auto& [id, frames] : store.frames()) {
+    Probe probe{&frames, std::get_if<Multimeter>(&frames.recorder().model), {}};
+    for (std::uint32_t position = 0; probe.meter != nullptr && position < neurons.size(); ++position) {
+      if (!frames.recorder().neurons.contains(neurons[position])) continue;
+      probe.neurons.push_back({position, frames.place_of(neurons[position]).first});
     }
-    if (!probe.positions.empty()) probes_.push_back(std::move(probe));
+    if (!probe.neurons.empty()) probes_.push_back(std::move(probe));
   }
 }
 
-void Probes::sample(const Tile& tile, Step step, std::vector<Sample>& samples) const {
+void Probes::sample(const Tile& tile, Step step) const {
   for (const Probe& probe : probes_) {
-    if (!probe.recorder->samples_in(step)) continue;
-    const std::span<const Recordable* const> recordables = probe.meter->recordables;
-    const std::uint32_t id = probe.recorder->id;
-    samples.resize(samples.size() + probe.positions.size() * recordables.size());
-    Sample* next = samples.data() + samples.size() - probe.positions.size() * recordables.size();
-    for (const std::uint32_t position : probe.positions) {
-      for (std::uint32_t index = 0; index < recordables.size(); ++index)
-        *next++ = {step, id, neurons_[position], index, tile.read(position, *recordables[index])};
+    if (!probe.frames->recorder().samples_in(step)) continue;
+    double* values = probe.frames->at(step);
+    for (const Recordable* what : probe.meter->recordables) {
+      for (const auto [position, first] : probe.neurons) values[first] = tile.read(position, *what);
+      ++values;
     }
   }
 }

@@ -4,34 +4,39 @@
 #include <span>
 #include <vector>
 
+#include "simulator/dynamics/sample_store.hpp"
 #include "simulator/dynamics/tile.hpp"
-#include "spikemux/sample.hpp"
 
 namespace spikemux::sim {
 
 class Probes {
  public:
-  /// Keeps `model` and the tile's `neurons` by reference.
-  Probes(const Model& model, std::span<const SourceId> neurons);
+  Probes() = default;
+  /// Keeps `store` by reference, which was made for these neurons among others.
+  Probes(SampleStore& store, std::span<const SourceId> neurons);
 
   /// The first of `steps` in which one samples, or else the last.
   Step next_stop(Interval steps) const {
     std::uint64_t stop = steps.last;
-    for (const Probe& probe : probes_) stop = std::min(stop, probe.recorder->next_sample(steps.first));
+    for (const Probe& probe : probes_)
+      stop = std::min(stop, probe.frames->recorder().next_sample(steps.first));
     return static_cast<Step>(stop);
   }
   /// The tile has just made `step`.
-  void sample(const Tile& tile, Step step, std::vector<Sample>& samples) const;
+  void sample(const Tile& tile, Step step) const;
   bool empty() const { return probes_.empty(); }
 
  private:
+  struct Neuron {
+    std::uint32_t position;  ///< In the tile.
+    std::size_t first;       ///< In a frame.
+  };
   struct Probe {
-    const Recorder* recorder;
+    Frames* frames;
     const Multimeter* meter;
-    std::vector<std::uint32_t> positions;  ///< In the tile.
+    std::vector<Neuron> neurons;
   };
 
-  const SourceId* neurons_;
   std::vector<Probe> probes_;
 };
 

@@ -38,7 +38,7 @@ class Engine::Impl final : public Replayer {
                static_cast<double>(network_.synapses())),
         neurons_(network_, workers, input_),
         items_(network_, workers, neurons_, input_),
-        weight_samplers_(network_, workers),
+        weight_samplers_(network_, workers, neurons_.samples()),
         times_(workers.size()) {
     for (Worker worker = 0; worker < workers.size(); ++worker)
       deliverers_.emplace_back(network_, neurons_, input_, worker, options);
@@ -100,7 +100,7 @@ class Engine::Impl final : public Replayer {
   /// A weight is sampled once all spikes up to its step have passed, so that takes an exchange of its own.
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
     const Stopwatch stopwatch(advance_time_);
-    samples_.clear();
+    neurons_.samples().begin(interval);
     fired_in_interval_.clear();
     for (;;) {
       const std::optional<Step> sampled = weight_samplers_.first_sample(interval);
@@ -110,7 +110,7 @@ class Engine::Impl final : public Replayer {
       if (sampled) {
         deliver_last_exchange();
         const Stopwatch sampling(sample_time_);
-        weight_samplers_.sample(last, samples_);
+        weight_samplers_.sample(last);
       }
       if (last == interval.last) return tally;
       interval.first = last + 1;
@@ -118,9 +118,11 @@ class Engine::Impl final : public Replayer {
   }
 
   void take_samples(std::vector<Sample>& into) {
-    into.insert(into.end(), samples_.begin(), samples_.end());
-    samples_.clear();
+    if (!has_more_samples()) return;
+    const Stopwatch stopwatch(advance_time_), sampling(sample_time_);
+    neurons_.samples().take(into);
   }
+  bool has_more_samples() { return neurons_.samples().has_more(); }
 
   void close() {
     deliver_all();
@@ -206,7 +208,6 @@ class Engine::Impl final : public Replayer {
         overlaps ? exchange.end_exchange() : exchange.exchange(interval, fired_, ballot, draw_ahead_);
     if ((tally.any & overflow_vote) != 0) fail_on(overflow);
     undelivered_ = !overlaps;
-    if (!model_.recorders.empty()) gather_samples();
     return tally;
   }
 
@@ -259,12 +260,6 @@ class Engine::Impl final : public Replayer {
     return overflow;
   }
 
-  void gather_samples() {
-    const Stopwatch sampling(sample_time_);
-    for (Worker worker = 0; worker < workers_.size(); ++worker)
-      std::ranges::copy(neurons_.results(worker).samples, std::back_inserter(samples_));
-  }
-
   /// All processes name the first overflow of any, so that the message is the same on every layout.
   [[noreturn]] void fail_on(Spike own) {
     const std::uint64_t key = own.step == 0 ? ~std::uint64_t{0} : std::uint64_t{own.step} << 32 | own.source;
@@ -309,7 +304,6 @@ class Engine::Impl final : public Replayer {
   bool undelivered_ = false;
   alignas(64) std::vector<Spike> fired_;
   std::vector<Spike> fired_in_interval_;  // which may have several exchanges
-  std::vector<Sample> samples_;
   Step first_step_ = 0;
   bool changed_ = false;  // since step 0
   std::uint64_t deliveries_at_start_ = 0;
@@ -329,6 +323,7 @@ Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& rec
   return impl_->advance(interval, ballot, record);
 }
 void Engine::take_samples(std::vector<Sample>& into) { impl_->take_samples(into); }
+bool Engine::has_more_samples() const { return impl_->has_more_samples(); }
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }

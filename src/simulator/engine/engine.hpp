@@ -53,7 +53,7 @@ struct EngineStats {
   std::uint64_t neuron_bytes = 0;  ///< State, pending input and spike history.
   Duration update{};
   Duration deliver{};
-  Duration sample{};            ///< Sampling weights, and collecting the workers' samples.
+  Duration sample{};            ///< Sampling weights, and handing over all samples.
   Duration wait_for_workers{};  ///< Of the worker that computed longest, whose times the first two are.
   ExchangeStats exchange;
 };
@@ -70,6 +70,7 @@ class Engine final : public Simulation {
   void save(ItemWriter& items) override;
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
   void take_samples(std::vector<Sample>& into) override;
+  bool has_more_samples() const override;
   void close() override;
   Totals totals() const override;
   std::uint64_t state_bytes() const override;

@@ -5,11 +5,22 @@
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
+namespace {
+
+std::vector<SourceId> by_worker(const Share& share) {
+  std::vector<SourceId> neurons;
+  for (Worker worker = 0; worker < share.workers(); ++worker)
+    neurons.insert(neurons.end(), share.of_worker(worker).begin(), share.of_worker(worker).end());
+  return neurons;
+}
+
+}  // namespace
 
 Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
     : network_(network),
       geometry_(network.geometry()),
       input_(input),
+      samples_(network.model(), by_worker(network.share())),
       tiles_(geometry_.tiles),
       claims_(workers.size()),
       results_(workers.size()),
@@ -24,7 +35,7 @@ Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
     claims_[worker].tiles = (neurons + geometry_.tile_size() - 1) >> geometry_.tile_bits;
     for (std::uint32_t nth = 0; nth < claims_[worker].tiles; ++nth) {
       const std::uint32_t tile = geometry_.first_tile(worker) + nth;
-      tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile));
+      tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_);
     }
   });
 }
@@ -40,7 +51,6 @@ std::span<const SourceId> Neurons::neurons_of(std::uint32_t tile) const {
 void Neurons::update(Worker worker, Interval interval) {
   Results& results = results_[worker];
   results.fired.clear();
-  results.samples.clear();
   results.overflow = {};
   workers_[worker].next_interval = {interval.last + 1, interval.last + interval.steps()};
   workers_[worker].drawing_tile = 0;
@@ -67,8 +77,7 @@ void Neurons::update_tiles_of(Worker owner, Worker worker, Interval interval) {
     for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
       part = geometry_.part_of_window(part.last + 1, interval.last);
       const InputRows input = input_.take(worker, tile, part, neurons_of(tile));
-      results.overflow =
-          first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired, results.samples));
+      results.overflow = first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired));
       input_.end_taking(worker, tile, part);
     }
   }

@@ -20,7 +20,6 @@ class Neurons {
   struct alignas(64) Results {
     std::vector<Spike> fired;
     Spike overflow;  ///< Its step is 0 if there was none.
-    std::vector<Sample> samples;
   };
 
   Neurons(Network& network, Workers& workers, PendingInput& input);
@@ -38,6 +37,7 @@ class Neurons {
   NeuronGroup& tile_at(std::uint32_t position) { return *tiles_[position >> geometry_.tile_bits]; }
   /// Null if no synapse learns.
   SpikeHistory* history() const { return history_.get(); }
+  SampleStore& samples() { return samples_; }
   SourceTraces& traces() { return traces_; }
   SpikesInFlight& in_flight() { return in_flight_; }
   std::size_t bytes() const;
@@ -60,6 +60,7 @@ class Neurons {
   Network& network_;
   const InputGeometry& geometry_;
   PendingInput& input_;
+  SampleStore samples_;
   std::vector<std::unique_ptr<NeuronGroup>> tiles_;
   std::vector<Claims> claims_;
   std::vector<PerWorker> workers_;

@@ -21,9 +21,11 @@ constexpr double listed_neuron_bytes = 48;
 /// Measured: the record's buffers take so much for each spike of a second, until they are full.
 constexpr double recorded_spike_bytes = 16;
 constexpr double most_record_bytes = 14e6;
-/// Measured: a sample's copies on their way to the disk, with those of the few intervals that can queue
-/// there.
-constexpr double sample_bytes = 200;
+/// A sample as it is stored, what may wait for the disk before the simulation does, and a round of
+/// collecting.
+constexpr double packed_sample_bytes = 9;
+constexpr double sample_backlog_bytes = 32 << 20;
+constexpr double sample_round_bytes = 15e6;
 /// A row of an edge file, while the file is being read and afterwards.
 constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
@@ -171,20 +173,31 @@ double record_bytes(const Model& model, double rate_hz) {
   return std::min(most_record_bytes, recorded * rate_hz * recorded_spike_bytes);
 }
 
-/// In one interval, in all processes.
-double most_samples(const Model& model) {
-  double samples = 0;
+/// In a process that has one of so many `parts` of the neurons, if the disk falls behind.
+double sample_bytes(const Model& model, double parts) {
+  double fixed = 0, in_a_batch = 0, in_the_run = 0;
   for (const Recorder& recorder : model.recorders) {
+    const auto neurons = static_cast<double>(recorder.neurons.size()) / parts;
     const auto of_meter = [&](const Multimeter& meter) {
-      return static_cast<double>(recorder.neurons.size() * meter.recordables.size());
+      return neurons * static_cast<double>(meter.recordables.size());
     };
     const auto of_sampler = [&](const WeightSampler& sampler) {
-      return learning_synapses_onto(model, sampler.type, recorder.neurons);
+      const double synapses = learning_synapses_onto(model, sampler.type, recorder.neurons) / parts;
+      fixed += synapses * sizeof(Slot);
+      return synapses;
     };
-    samples += std::visit(Cases{of_meter, of_sampler}, recorder.model) *
-               std::ceil(static_cast<double>(model.interval_steps) / recorder.interval);
+    const double frame = std::visit(Cases{of_meter, of_sampler}, recorder.model);
+    fixed += frame * Frames::depth(recorder, model.interval_steps) * sizeof(double) +
+             neurons * 2 * sizeof(Frames::Place);
+    in_a_batch +=
+        frame * Frames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
+    const Step last = std::min(recorder.stop, model.last_step);
+    const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
+    in_the_run += frame * frames;
   }
-  return samples;
+  const double all_packed = in_the_run * packed_sample_bytes;
+  return fixed + std::min(all_packed, sample_backlog_bytes + 2 * in_a_batch * packed_sample_bytes) +
+         (parts > 1 ? std::min(all_packed * parts, sample_round_bytes) : 0);
 }
 
 }  // namespace
@@ -230,9 +243,9 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   result.burst_buffer_bytes =
       burst_exchange_bytes + input_bytes(census.synapses + queued) - input_bytes(queued);
 
-  const double while_running =
-      result.buffer_bytes + result.neuron_bytes + SourceTraces::predict_bytes(traces) +
-      most_samples(model) / parts * sample_bytes + workers * weight_list_bytes(census.learning / workers);
+  const double while_running = result.buffer_bytes + result.neuron_bytes +
+                               SourceTraces::predict_bytes(traces) + sample_bytes(model, parts) +
+                               workers * weight_list_bytes(census.learning / workers);
   const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
   result.peak_rss =
       process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +

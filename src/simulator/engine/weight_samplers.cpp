@@ -1,50 +1,88 @@
 #include "simulator/engine/weight_samplers.hpp"
 
 #include <algorithm>
+#include <atomic>
 
 namespace spikemux::sim {
+namespace {
 
-WeightSamplers::WeightSamplers(Network& network, Workers& workers) {
-  for (const Recorder& recorder : network.model().recorders) {
-    const auto add = [&](const WeightSampler& sampler) {
-      if (!learns(network.model().synapse_types[sampler.type])) return;
-      samplers_.push_back({&recorder, find_synapses(network, workers, sampler.type, recorder.neurons)});
-    };
-    std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
-  }
+using Place = Frames::Place;
+
+std::span<const Place> part_for(Worker worker, Worker workers, std::span<const Place> places) {
+  const std::size_t first = places.size() * worker / workers;
+  return places.subspan(first, places.size() * (worker + 1) / workers - first);
 }
 
-std::vector<WeightSamplers::Synapse> WeightSamplers::find_synapses(Network& network, Workers& workers,
-                                                                   SynapseType type,
-                                                                   const NeuronSet& targets) {
-  const std::span<const SourceId> neurons = network.share().neurons();
-  std::vector<std::uint8_t> is_sampled(neurons.size());  // by position
-  for (std::size_t position = 0; position < neurons.size(); ++position)
-    is_sampled[position] = targets.contains(neurons[position]) ? 1 : 0;
-  if (std::ranges::count(is_sampled, 1) == 0) return {};
+/// The slots of one type's synapses onto some neurons: each neuron's by source, and then as they were drawn.
+struct SampledSlots {
+  SampledSlots(Network& network, Workers& workers, SynapseType row_type, const NeuronSet& targets) {
+    const Share& share = network.share();
+    std::vector<std::uint32_t> place_at(share.neurons().size(), none);  // by position
+    std::size_t room = 0;                                               // for all that learn
+    for (Worker worker = 0; worker < share.workers(); ++worker) {
+      for (std::uint32_t position = share.first_position(worker);
+           const SourceId neuron : share.of_worker(worker)) {
+        if (targets.contains(neuron) && network.learning_onto(position) > 0) {
+          place_at[position] = places.size();
+          places.push_back({neuron, 0, room});
+          room += network.learning_onto(position);
+        }
+        ++position;
+      }
+    }
+    if (places.empty()) return;
+    slots = LargeArray<Slot>(room);
+    LargeArray<SourceId> sources(room);
+    workers.run([&](Worker worker) { find(network, worker, row_type, place_at, sources); });
+    workers.run([&](Worker worker) { sort(part_for(worker, workers.size(), places), sources); });
+  }
 
-  const SynapseType row_type = network.row_types().of(type);
-  const SynapseStore& store = network.stores()[row_type];
-  std::vector<std::vector<Synapse>> found(workers.size());
-  workers.run([&](Worker worker) {
+  void find(const Network& network, Worker worker, SynapseType row_type,
+            std::span<const std::uint32_t> place_at, LargeArray<SourceId>& sources) {
     DeliveryBatch batch;
     network.for_own_rows(worker, row_type, [&](const Row& row) {
       const RowSpike whole = {row};
       network.unpack(worker, row_type, {&whole, 1}, batch);
       for (std::uint32_t i = 0; i < row.count; ++i) {
-        if (is_sampled[batch.positions[i]] != 0)
-          found[worker].push_back({neurons[batch.positions[i]], row.source, store.learned(row.first + i)});
+        if (place_at[batch.positions[i]] == none) continue;
+        Place& place = places[place_at[batch.positions[i]]];
+        const std::size_t at =
+            place.first + std::atomic_ref(place.count).fetch_add(1, std::memory_order_relaxed);
+        slots[at] = row.first + i;
+        sources[at] = row.source;
       }
     });
-  });
+  }
 
-  std::vector<Synapse> all;
-  for (const std::vector<Synapse>& some : found) all.insert(all.end(), some.begin(), some.end());
-  std::ranges::sort(all, {},
-                    [](const Synapse& each) { return std::tie(each.target, each.index, each.weight); });
-  for (std::size_t i = 0; i < all.size(); ++i)
-    all[i].index = i > 0 && all[i - 1].target == all[i].target ? all[i - 1].index + 1 : 0;
-  return all;
+  void sort(std::span<const Place> own, const LargeArray<SourceId>& sources) {
+    std::vector<std::pair<SourceId, Slot>> list;
+    for (const Place& place : own) {
+      list.clear();
+      for (std::size_t at = place.first; at < place.first + place.count; ++at)
+        list.emplace_back(sources[at], slots[at]);
+      std::ranges::sort(list);
+      for (std::size_t i = 0; i < list.size(); ++i) slots[place.first + i] = list[i].second;
+    }
+  }
+
+  static constexpr std::uint32_t none = ~0U;
+  std::vector<Place> places;
+  LargeArray<Slot> slots;
+};
+
+}  // namespace
+
+WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& store) : workers_(workers) {
+  for (const Recorder& recorder : network.model().recorders) {
+    const auto add = [&](const WeightSampler& sampler) {
+      if (!learns(network.model().synapse_types[sampler.type])) return;
+      const SynapseType row_type = network.row_types().of(sampler.type);
+      SampledSlots found(network, workers, row_type, recorder.neurons);
+      Frames* frames = found.places.empty() ? nullptr : &store.add(recorder, std::move(found.places));
+      samplers_.push_back({&recorder, &network.stores()[row_type], frames, std::move(found.slots)});
+    };
+    std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
+  }
 }
 
 std::optional<Step> WeightSamplers::first_sample(Interval steps) const {
@@ -56,11 +94,16 @@ std::optional<Step> WeightSamplers::first_sample(Interval steps) const {
   return first;
 }
 
-void WeightSamplers::sample(Step step, std::vector<Sample>& samples) const {
-  for (const auto& [recorder, synapses] : samplers_) {
-    if (!recorder->samples_in(step)) continue;
-    for (const Synapse& each : synapses)
-      samples.push_back({step, recorder->id, each.target, each.index, *each.weight});
+void WeightSamplers::sample(Step step) {
+  for (const Sampler& sampler : samplers_) {
+    if (sampler.frames == nullptr || !sampler.recorder->samples_in(step)) continue;
+    double* values = sampler.frames->at(step);
+    workers_.run([&](Worker worker) {
+      for (const Place& place : part_for(worker, workers_.size(), sampler.frames->places())) {
+        for (std::size_t at = place.first; at < place.first + place.count; ++at)
+          values[at] = *sampler.synapses->learned(sampler.slots[at]);
+      }
+    });
   }
 }
 

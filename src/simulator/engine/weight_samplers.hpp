@@ -1,35 +1,30 @@
 // The model's weight_samplers in one process.
 #pragma once
 
+#include "simulator/dynamics/sample_store.hpp"
 #include "simulator/engine/network.hpp"
-#include "spikemux/sample.hpp"
 
 namespace spikemux::sim {
 
 class WeightSamplers {
  public:
-  /// Finds their synapses, in one pass over each sampled type's rows.
-  WeightSamplers(Network& network, Workers& workers);
+  /// Finds their synapses, in one pass over each sampled type's rows. Keeps all three references.
+  WeightSamplers(Network& network, Workers& workers, SampleStore& store);
 
   /// The first of `steps` in which one samples, in any process.
   std::optional<Step> first_sample(Interval steps) const;
-  /// All spikes up to `step` must have been delivered, and none of a later one.
-  void sample(Step step, std::vector<Sample>& samples) const;
+  /// Fills their frames. All spikes up to `step` must have been delivered, and none of a later one.
+  void sample(Step step);
 
  private:
-  struct Synapse {
-    SourceId target;
-    std::uint32_t index;  ///< Sample::index. Until they are sorted, the source.
-    const double* weight;
-  };
   struct Sampler {
     const Recorder* recorder;
-    std::vector<Synapse> synapses;
+    const SynapseStore* synapses;
+    Frames* frames;          ///< Null if this process has none of its synapses.
+    LargeArray<Slot> slots;  ///< Of the weight at each place of a frame.
   };
 
-  static std::vector<Synapse> find_synapses(Network& network, Workers& workers, SynapseType type,
-                                            const NeuronSet& targets);
-
+  Workers& workers_;
   std::vector<Sampler> samplers_;
 };
 

@@ -1,0 +1,75 @@
+#include "simulator/dynamics/sample_store.hpp"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace spikemux::sim {
+
+Frames::Frames(const Recorder& recorder, std::vector<Place> places, Step interval_steps)
+    : recorder_(recorder), places_(std::move(places)), depth_(depth(recorder, interval_steps)) {
+  std::ranges::sort(places_, {}, &Place::neuron);
+  for (const Place& place : places_) width_ = std::max(width_, place.first + place.count);
+  values_ = LargeArray<double>(depth_ * width_);
+}
+
+const Frames::Place& Frames::place_of(SourceId neuron) const {
+  return *std::ranges::lower_bound(places_, neuron, {}, &Place::neuron);
+}
+
+Step Frames::depth(const Recorder& recorder, Step interval_steps) {
+  const Step steps = std::min(interval_steps, recorder.stop - std::min(recorder.start, recorder.stop));
+  return (std::max<Step>(steps, 1) - 1) / recorder.interval + 1;
+}
+
+SampleStore::SampleStore(const Model& model, std::span<const SourceId> neurons)
+    : interval_steps_(model.interval_steps) {
+  for (const Recorder& recorder : model.recorders) {
+    const auto* meter = std::get_if<Multimeter>(&recorder.model);
+    if (meter == nullptr) continue;
+    const auto count = static_cast<std::uint32_t>(meter->recordables.size());
+    std::vector<Frames::Place> places;
+    for (const SourceId neuron : neurons) {
+      if (recorder.neurons.contains(neuron)) places.push_back({neuron, count, places.size() * count});
+    }
+    if (!places.empty()) add(recorder, std::move(places));
+  }
+}
+
+Frames& SampleStore::add(const Recorder& recorder, std::vector<Frames::Place> places) {
+  return frames_.emplace(recorder.id, Frames(recorder, std::move(places), interval_steps_)).first->second;
+}
+
+void SampleStore::begin(Interval interval) {
+  if (!frames_.empty() && interval.steps() > interval_steps_)
+    throw std::logic_error("the recorders have no room for an interval longer than the model's");
+  last_step_ = interval.last;
+  go_to(interval.first);
+}
+
+void SampleStore::go_to(std::uint64_t step) {
+  step_ = std::uint64_t{max_step} + 1;
+  for (const auto& [id, frames] : frames_) step_ = std::min(step_, frames.recorder().next_sample(step));
+  recorder_ = frames_.begin();
+  place_ = 0;
+}
+
+void SampleStore::take(std::vector<Sample>& samples) {
+  constexpr std::size_t portion = 4096;  // It stays in the cache until it is packed.
+  for (const std::size_t enough = samples.size() + portion; has_more() && samples.size() < enough;) {
+    auto& [id, frames] = *recorder_;
+    const auto step = static_cast<Step>(step_);
+    const std::span<const Frames::Place> places =
+        frames.recorder().samples_in(step) ? frames.places() : frames.places().first(0);
+    const double* values = frames.at(step);
+    for (; place_ < places.size() && samples.size() < enough; ++place_) {
+      const Frames::Place place = places[place_];
+      for (std::uint32_t index = 0; index < place.count; ++index)
+        samples.emplace_back() = {step, id, place.neuron, index, values[place.first + index]};
+    }
+    if (place_ < places.size()) return;
+    place_ = 0;
+    if (++recorder_ == frames_.end()) go_to(step_ + 1);
+  }
+}
+
+}  // namespace spikemux::sim
