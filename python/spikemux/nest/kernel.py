@@ -7,7 +7,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ..runs import Run
 from .catalog import Catalog
 from .connect import Connector
 from .description import Description
@@ -19,7 +18,7 @@ from .neurons import Neurons
 from .nodes import Nodes
 from .options import Options
 from .recorders import Recorders
-from .runner import Runner
+from .runner import Runner, Stage
 from .settings import Settings
 
 
@@ -39,9 +38,9 @@ class Kernel:
         self.is_prepared = False
         self.simulate_s = 0.0
         self._description = Description(self.nodes, self.connector, self.settings)
-        self._runner = Runner(options)
+        self._runner = Runner(options, self.settings)
         self._slice_steps = 1
-        self._gains: dict[Link, float] = {}  # In the last Simulate.
+        self._gains: dict[Link, float] = {}  # With which the learned weights were saved.
         self._state = cache(lambda population: self._runner.state(population, self.nodes.populations))
         self._learned = cache(self._read_learned)
 
@@ -67,9 +66,8 @@ class Kernel:
         settings.step = last_step
         if self._runner.run and last_step > before and self.options.host_index == 0:
             self.recorders.deal_spikes(self._runner.run, self.connector.links, before, self._slice_steps)
-            self.recorders.deal_samples(
-                self._runner.run, self._description.multimeters.sections, self._slice_steps
-            )
+            sections, until = self._description.multimeters.sections, self._passed_step(last_step)
+            self.recorders.deal_samples(self._runner.run, sections, until, self._slice_steps)
         self.simulate_s += time.monotonic() - began
 
     def delay_extremes(self) -> tuple[int, int]:
@@ -92,7 +90,13 @@ class Kernel:
     def learned_weights(self, link: Link) -> NDArray[Any]:
         """After a Simulate, for a gain of 1."""
         self.require_results()
+        if self._passed_step(self.settings.step) == 0:
+            return self.listing.listed(link).column("weight")
         return self._learned()[link]
+
+    def _passed_step(self, step: int) -> int:
+        """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
+        return max(step - 1, 0) // self._slice_steps * self._slice_steps
 
     def _advance(self, last_step: int) -> None:
         model = self._description.model_until(last_step)
@@ -100,15 +104,21 @@ class Kernel:
         if self.writer is not None:
             self.writer.advance(model, restarts)
         else:
-            self._runner.advance(model, restarts, self.options.progress or self.settings.values["print_time"])
+            self._runner.advance(
+                Stage(model.document, restarts, last_step), self._passed_step(self.settings.step)
+            )
         self.new_state = {}
-        self._gains = {link: link.gain for link in self.connector.links}
+        if self._passed_step(last_step) > self._passed_step(self.settings.step):
+            self._gains = {link: link.gain for link in self.connector.links}
         self._state.cache_clear()
         self._learned.cache_clear()
 
     def _read_learned(self) -> dict[Link, NDArray[Any]]:
-        wiring, saved = self._description.wiring, self._runner.run
-        assert wiring is not None and isinstance(saved, Run)
+        wiring, saved = (
+            self._description.wiring,
+            self._runner.run_until(self._passed_step(self.settings.step)),
+        )
+        assert wiring is not None
         weights: dict[Link, NDArray[Any]] = {}
         for name, parts in wiring.parts.items():
             if not parts[0].link.learns:

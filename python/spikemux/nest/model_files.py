@@ -10,7 +10,8 @@ from ..errors import InputError, UnsupportedError
 from ..model import EdgeArrays, Model, Table
 from ..toml_text import COMMENT
 
-NETWORK = ("synapse_type", "population", "projection")
+SYNAPSES = ("synapse_type", "projection")
+NETWORK = ("population", *SYNAPSES)
 DEVICES = ("stimulus", "recorder")
 
 
@@ -44,8 +45,8 @@ def content(sections: Iterable[Table]) -> str:
     return json.dumps(said, default=lambda array: array.tolist())
 
 
-def sections_of(model: Model, kinds: tuple[str, ...]) -> Iterator[Table]:
-    return (section for kind in kinds for section in model.document[kind])
+def sections_of(document: Table, kinds: tuple[str, ...]) -> Iterator[Table]:
+    return (section for kind in kinds for section in document[kind])
 
 
 @contextmanager

@@ -21,7 +21,7 @@ class ModelWriter:
         self._duration_ms = 0.0
 
     def advance(self, model: Model, restarts: list[str]) -> None:
-        network = content(sections_of(model, NETWORK))
+        network = content(sections_of(model.document, NETWORK))
         if network != self._network or restarts:
             first, number = self._first_file, len(self._stages) + 1
             self._stages.append(

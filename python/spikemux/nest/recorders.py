@@ -1,7 +1,6 @@
 """Deals a run's spikes and samples out to the script's recorders, in NEST's order.
 
-NEST works in slices of the shortest delay, and within a slice neuron by neuron. A multimeter gets a slice's
-samples only when the next slice begins.
+NEST works in slices of the shortest delay, and within a slice neuron by neuron.
 """
 
 from collections import defaultdict
@@ -50,9 +49,10 @@ class Recorders:
             rows = rows[(times > ends["start"]) & (times <= ends.get("stop", np.inf))]
             self._deal(node, {"senders": senders[rows], "steps": steps[rows]}, slice_steps)
 
-    def deal_samples(self, run: Run, sections: Iterable[tuple[Hashable, Table]], slice_steps: int) -> None:
+    def deal_samples(
+        self, run: Run, sections: Iterable[tuple[Hashable, Table]], until: int, slice_steps: int
+    ) -> None:
         settings = self._settings
-        until = (settings.step - 1) // slice_steps * slice_steps
         from_ms, to_ms = settings.file_ms(self._sampled_until + 1), settings.file_ms(until)
         parts = defaultdict(list)
         for key, section in sections:

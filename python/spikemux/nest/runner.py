@@ -1,4 +1,7 @@
-"""Carries out a script's Simulates: a run, then a resume while the model is the same, or else a branch."""
+"""Carries out a script's Simulates: a run, then a resume while the model is the same, or else a branch.
+
+A result does not depend on where a run stops, so a stage can be repeated when a script needs more of it.
+"""
 
 import shutil
 import tempfile
@@ -11,82 +14,137 @@ from numpy.typing import NDArray
 
 from ..model import Model, Table
 from ..runs import Run, branch, resume, run
-from .model_files import DEVICES, NETWORK, ModelFiles, content, refusals_at_script_lines, sections_of
+from .model_files import (
+    DEVICES,
+    NETWORK,
+    SYNAPSES,
+    ModelFiles,
+    content,
+    refusals_at_script_lines,
+    sections_of,
+)
 from .neurons import STATE, Neurons
 from .options import Options
+from .settings import Settings
 
 
-@dataclass(frozen=True)
+@dataclass
 class Stage:
-    """Some Simulates with one model."""
+    """The steps after those of the stage before, with one model."""
 
-    model: Model
-    content: str
-    origin: Run | None
+    document: Table
     restarts: list[str]  # The keys of the initial values that the script has set again.
+    last_step: int
+    run: Run | None = None
 
 
 class Runner:
-    def __init__(self, options: Options) -> None:
-        self.run: Run | None = None
+    def __init__(self, options: Options, settings: Settings) -> None:
         self._options = options
+        self._settings = settings
         self._files = ModelFiles()
-        self._stage: Stage | None = None
-        self._shows_progress = False
-        self._sampled: list[Neurons] = []  # Their state is recorded at the end of each Simulate.
+        self._stages: list[
+            Stage
+        ] = []  # The latest ones. The first is kept only as an origin, or begins at 0.
+        self._sampled: list[Neurons] = []  # Their state is recorded at the end of each stage.
 
-    def advance(self, model: Model, restarts: list[str], shows_progress: bool) -> None:
-        self._shows_progress = shows_progress
-        stage, said = self._stage, content(sections_of(model, NETWORK + DEVICES))
-        if stage and self.run and said == stage.content and not restarts and not self._sampled:
-            duration = model.document["simulation"]["duration_ms"]
-            resume(self.run, duration=duration, progress=shows_progress, **self._options.run_options)
-            self._stage = replace(stage, model=model)
+    @property
+    def run(self) -> Run | None:
+        return self._stages[-1].run if self._stages else None
+
+    def advance(self, stage: Stage, passed_step: int) -> None:
+        """In NEST the spikes after `passed_step` have yet to pass their synapses, so changes reach them."""
+
+        def differs(kinds: tuple[str, ...]) -> bool:
+            before, now = (content(sections_of(each.document, kinds)) for each in (self._stages[-1], stage))
+            return before != now
+
+        if self._stages and differs(SYNAPSES):
+            for position in range(self._split(passed_step), len(self._stages)):
+                old = self._stages[position]
+                synapses = {kind: stage.document[kind] for kind in SYNAPSES}
+                self._replace(position, replace(old, document=old.document | synapses))
+        if self.run is None or stage.restarts or self._sampled or differs(NETWORK + DEVICES):
+            self._stages.append(self._simulated(stage, self.run))
         else:
-            self._start(Stage(model, said, self.run, restarts))
-            self._discard(stage.origin if stage else None)
+            resume(self.run, **self._run_options(stage))
+            self._stages[-1].last_step = stage.last_step
+        while len(self._stages) > 2 and self._stages[1].last_step < passed_step:
+            self._discard(self._stages.pop(0))
+
+    def run_until(self, step: int) -> Run:
+        """One that ends at this step, which is above 0 and at least the last `passed_step`."""
+        position = self._split(step) - 1
+        saved = self._stages[position].run
+        assert saved is not None
+        return saved
 
     def state(self, population: Neurons, populations: list[Neurons]) -> NDArray[Any]:
         """The neurons' values at the end. The first call repeats the last stage, with recorders for them."""
-        assert self._stage and self.run
         if not self._sampled:
             self._sampled = [each for each in populations if each.values.keys() & STATE]
-            without_recorders = self.run
-            self._start(self._stage)
-            self._discard(without_recorders)
-        end_ms = self._stage.model.document["simulation"]["duration_ms"]
+            self._replace(len(self._stages) - 1, self._stages[-1])
+        assert self.run is not None
+        end_ms = self._settings.file_ms(self._stages[-1].last_step)
         return self.run.traces(f"state of {population.name}", from_ms=end_ms)
+
+    def _split(self, step: int) -> int:
+        """Makes a stage end at this step. Returns the position of the next one."""
+        if step == 0:
+            return 0
+        position = next(i for i, stage in enumerate(self._stages) if stage.last_step >= step)
+        whole = self._stages[position]
+        if whole.last_step > step:
+            first = self._simulated(replace(whole, last_step=step), self._origin_of(position))
+            self._stages[position : position + 1] = [first, replace(whole, restarts=[])]
+        return position + 1
+
+    def _replace(self, position: int, stage: Stage) -> None:
+        old, self._stages[position] = (
+            self._stages[position],
+            self._simulated(stage, self._origin_of(position)),
+        )
+        self._discard(old)
+
+    def _origin_of(self, position: int) -> Run | None:
+        return self._stages[position - 1].run if position > 0 else None
+
+    def _simulated(self, stage: Stage, origin: Run | None) -> Stage:
+        temporary = Path(self._temporary.name)
+        file = self._files.save(self._with_state_recorders(stage), temporary / "model.toml")
+        out = (self._options.out or temporary) / f"run-{next(self._options.run_numbers)}"
+        options = self._run_options(stage)
+        with refusals_at_script_lines(file):
+            if origin is None:
+                return replace(stage, run=run(file, out, **options))
+            options |= {"restart": stage.restarts or None, "allow_no_effect": True}
+            return replace(stage, run=branch(origin, out, model=file, **options))
+
+    def _run_options(self, stage: Stage) -> Table:
+        progress = bool(self._options.progress or self._settings.values["print_time"])
+        duration = self._settings.file_ms(stage.last_step)
+        return {"progress": progress, "duration": duration, **self._options.run_options}
+
+    def _with_state_recorders(self, stage: Stage) -> Model:
+        model, in_ms = Model(), self._settings.file_ms
+        model.document = stage.document | {"recorder": list(stage.document["recorder"])}
+        last_step = {
+            "interval": in_ms(1),
+            "start": in_ms(stage.last_step - 1),
+            "stop": in_ms(stage.last_step),
+        }
+        for each in self._sampled:
+            names = [key for key in STATE if key in each.values]
+            model.add_recorder(
+                f"state of {each.name}", "multimeter", each.name, record_from=names, **last_step
+            )
+        return model
 
     @cached_property
     def _temporary(self) -> tempfile.TemporaryDirectory[str]:
         """It is removed with the runner."""
         return tempfile.TemporaryDirectory(prefix="spikemux-")
 
-    def _start(self, stage: Stage) -> None:
-        temporary = Path(self._temporary.name)
-        file = self._files.save(self._with_state_recorders(stage.model), temporary / "model.toml")
-        out = (self._options.out or temporary) / f"run-{next(self._options.run_numbers)}"
-        options: Table = {"progress": self._shows_progress, **self._options.run_options}
-        with refusals_at_script_lines(file):
-            if stage.origin is None:
-                self.run = run(file, out, **options)
-            else:
-                options |= {"restart": stage.restarts or None, "allow_no_effect": True}
-                self.run = branch(stage.origin, out, model=file, **options)
-        self._stage = stage
-
-    def _with_state_recorders(self, model: Model) -> Model:
-        extended = Model()
-        extended.document = model.document | {"recorder": list(model.document["recorder"])}
-        end_ms, step_ms = (model.document["simulation"][key] for key in ("duration_ms", "step_ms"))
-        last_step = {"interval": step_ms, "start": round(end_ms - step_ms, 3), "stop": end_ms}
-        for each in self._sampled:
-            names = [key for key in STATE if key in each.values]
-            extended.add_recorder(
-                f"state of {each.name}", "multimeter", each.name, record_from=names, **last_step
-            )
-        return extended
-
-    def _discard(self, old: Run | None) -> None:
-        if old is not None and self._options.out is None:
-            shutil.rmtree(old.folder)
+    def _discard(self, stage: Stage) -> None:
+        if stage.run is not None and self._options.out is None:
+            shutil.rmtree(stage.run.folder)

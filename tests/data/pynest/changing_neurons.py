@@ -1,6 +1,6 @@
 """Parameters, potentials and weights that a script reads and changes between Simulates.
 
-No driver fires in the last millisecond of a Simulate, whose spikes NEST would not have passed on yet.
+Some neurons fire in the last millisecond of a Simulate, so NEST has not yet passed their spikes on.
 """
 
 import nest
