@@ -12,6 +12,7 @@
 #include "launch/status/run_status.hpp"
 #include "simulator/engine/connection_lists.hpp"
 #include "simulator/engine/weights.hpp"
+#include "simulator/model/lineage.hpp"
 #include "simulator/model/names.hpp"
 #include "simulator/output/trace_reader.hpp"
 #include "spikemux/record.hpp"
@@ -79,8 +80,7 @@ class SynapseFinder {
   SynapseFinder(Path folder, std::string recorder)
       : folder_(std::move(folder)), recorder_(std::move(recorder)) {}
 
-  std::vector<std::vector<sim::SampledSynapse>> operator()(SynapseType type,
-                                                           std::span<const SourceId> targets) {
+  sim::FoundSynapses operator()(SynapseType type, std::span<const SourceId> targets, Step step) {
     if (!stored_) stored_.emplace(folder_, launch::read_manifest(folder_).value());
     const sim::NeuronSet& sampled = sim::recorder_named(stored_->model(), recorder_).neurons;
     const auto is_wanted = [&](SourceId target) { return wants_all_ || sampled.contains(target); };
@@ -88,20 +88,27 @@ class SynapseFinder {
       wants_all_ = true;
       wiring_.reset();
     }
-    if (!wiring_)
-      wiring_.emplace(stored_->model(), is_wanted, [&](SynapseType each) { return each == type; });
+    if (!wiring_ || step > until()) {
+      wiring_.reset();
+      past_ = sim::with_gains_of(step, stored_->model());
+      wiring_.emplace(past_ ? *past_ : stored_->model(), is_wanted,
+                      [&](SynapseType each) { return each == type; });
+    }
     std::vector<std::vector<sim::SampledSynapse>> lists;
     for (const std::vector<sim::Connection>& connections : sim::connections_onto(*wiring_, targets)) {
       lists.emplace_back().reserve(connections.size());
       for (const sim::Connection& each : connections) lists.back().push_back({each.source, each.weight});
     }
-    return lists;
+    return {std::move(lists), until()};
   }
 
  private:
+  Step until() const { return past_ ? past_->last_step : max_step; }
+
   Path folder_;
   std::string recorder_;
   std::optional<launch::StoredModel> stored_;
+  std::optional<sim::Model> past_;  // with the gains of a step before this branch
   std::optional<sim::Wiring> wiring_;
   bool wants_all_ = false;
 };

@@ -123,13 +123,27 @@ def test_each_learned_weight_gets_its_own_projections_gain(lab):
     assert [weight for _, _, weight, _ in learned] == [delay for *_, delay in learned] != []
 
 
+def test_samples_of_static_weights_have_the_gain_of_their_time(lab):
+    text = STATIC.format(model="iaf_psc_exp", later="later") + PROJECTION.format(
+        source="sent", weight=8, delay=1
+    )
+    text += '[[recorder]]\nname = "w"\nmodel = "weight_sampler"\ntarget = "target"\nneurons = 1\n'
+    (lab.path / "m.toml").write_text(text + 'synapse_type = "static_synapse"\ninterval = 10\n')
+    lab.call("run", "m.toml", "--out", 0)
+    for origin, (duration, gain) in enumerate([(30, 0.5), (30, 7), (40, 0), (50, 0), (60, 2)]):
+        lab.call("branch", origin, "--out", origin + 1, "--duration", duration, *gains(1, gain))
+    for start, expected in ((0, [8, 8, 4, 0, 0, 16]), (25, [4, 0, 0, 16])):
+        rows = lab.call("traces", 5, "--recorder", "w", "--from", start).stdout.split()[1::3]
+        assert [float(row.split(",")[-1]) for row in rows] == expected
+
+
 def test_a_branch_scales_an_edge_files_learned_weights(lab):
     model = ROOT / "tests/data/nest-cases/net_stdp/model.toml"
     frozen = ("--set", "synapse_type.0.params.lambda=0")
     lab.call("run", model, "--out", "warm", "--duration", 100, "--processes", 2)
     name = "plastic"
     for folder, origin, duration, gain in (
-        ("half", "warm", 100.1, 0.5),
+        ("half", "warm", 100, 0.5),
         ("back", "half", 120, 1),
         ("gone", "back", 121, 0),
     ):

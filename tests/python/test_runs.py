@@ -46,6 +46,18 @@ def test_a_branch_with_a_later_stimulus_equals_a_run_from_the_start(network, tmp
         spikemux.branch(warm, tmp_path / "refused", seed=12345)
 
 
+def test_a_branch_changes_a_gain_and_resumes(network, tmp_path):
+    network.add_projection("E", "I", "all_to_all", weight=8, gain=0.5, name="EI")
+    warm = spikemux.run(network, tmp_path / "warm", duration=50)
+    for duration in (60, 70):
+        lesion = {"projection.EI.gain": 0}
+        branch = spikemux.branch(warm, tmp_path / "lesion", duration=duration, set=lesion, resume=True)
+    assert branch.report()["first_step"] == 600
+    for run, weight in ((warm, 4), (branch, 0)):
+        weights = run.weights("static_synapse")
+        assert set(weights["weight"][weights["source"] <= 80]) == {weight}
+
+
 def test_a_loaded_model_keeps_its_edge_files(tmp_path):
     saved = spikemux.Model.load(CASES / "net_exp" / "model.toml").save(tmp_path / "a" / "m.toml")
     spikes = spikemux.run(saved, tmp_path / "run").spikes()

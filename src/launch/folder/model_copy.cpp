@@ -93,6 +93,13 @@ sim::Model load_or_migrate(const Path& folder, const Manifest& manifest,
   return *std::move(model);
 }
 
+sim::Model with_origin(sim::Model model, const Path& folder, const Manifest& manifest) {
+  model.is_branch = manifest.origin.has_value();
+  if (manifest.origin)
+    model.origin = sim::load_origin_model(model_folder(folder), model, manifest.origin->step);
+  return model;
+}
+
 }  // namespace
 
 Path model_folder(const Path& folder) { return folder / "model"; }
@@ -109,11 +116,7 @@ std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) 
 
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
-  sim::Model model = load_or_migrate(folder, manifest, surveyed, model_folder(folder));
-  model.is_branch = manifest.origin.has_value();
-  if (manifest.origin)
-    model.origin = sim::load_origin_model(model_folder(folder), model, manifest.origin->step);
-  return model;
+  return with_origin(load_or_migrate(folder, manifest, surveyed, model_folder(folder)), folder, manifest);
 }
 
 bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model) {
@@ -125,7 +128,7 @@ bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model)
 StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
     : scratch_(std::filesystem::temp_directory_path() / ("spikemux-" + hex(random_id()))) {
   try {
-    model_ = load_or_migrate(folder, manifest, {}, scratch_);
+    model_ = with_origin(load_or_migrate(folder, manifest, {}, scratch_), folder, manifest);
   } catch (...) {
     remove_tree(scratch_);
     throw;

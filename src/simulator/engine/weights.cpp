@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "simulator/engine/branch_items.hpp"
 #include "simulator/engine/connection_lists.hpp"
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/stored_neuron.hpp"
@@ -32,6 +33,9 @@ class StoredWeights {
             model, [&](SourceId target) { return is_target[target]; },
             [&](SynapseType other) { return other != type && learns(model.synapse_types[other]); }) {
     if (spikes_ != nullptr) load_sources();
+    if (BranchItems::are_needed(model, step()))
+      origin_.emplace(
+          model, [&](SourceId target) { return is_target[target]; }, std::vector<Volley>());
   }
 
   Step step() const { return checkpoint_.step; }
@@ -73,6 +77,7 @@ class StoredWeights {
       const StoredNeuron stored(model_, targets[nth], item);
       weights.resize(before[nth] + lists[nth].size() + after[nth]);
       stored.copy_weights(weights);
+      if (origin_) origin_->scale(targets[nth], weights);
       for (std::size_t i = 0; i < lists[nth].size(); ++i) lists[nth][i].weight = weights[before[nth] + i];
       if (replayed) replayed->load(nth, stored.history);
     }
@@ -96,6 +101,7 @@ class StoredWeights {
   const SpikeTrains* spikes_;  // null if there is nothing to replay
   Wiring others_;
   std::optional<ReplaySources> sources_;
+  std::optional<OriginSynapses> origin_;  // if the checkpoint is that of a branch's origin
 };
 
 }  // namespace

@@ -45,12 +45,32 @@ toml::table list_saved_values(const Inheritance& inheritance) {
     restarts.push_back(toml::array(each.kind, static_cast<std::int64_t>(each.position), each.parameter));
   values.insert("gains", std::move(gains));
   values.insert("restarts", std::move(restarts));
+  toml::array past_gains;
   if (inheritance.saved_with) {
+    toml::table earlier = saved_values(load_document(*inheritance.saved_with, {}), inheritance.first_step);
+    past_gains = *earlier["past_gains"].as_array();
+    if (!are_equal(earlier.get("gains"), values.get("gains")))
+      past_gains.push_back(
+          toml::table{{"until", inheritance.first_step}, {"gains", *earlier["gains"].as_array()}});
     values.insert("earlier_step", inheritance.first_step);
-    values.insert("earlier",
-                  saved_values(load_document(*inheritance.saved_with, {}), inheritance.first_step));
+    values.insert("earlier", std::move(earlier));
   }
+  values.insert("past_gains", std::move(past_gains));
   return values;
+}
+
+std::vector<double> read_gains(const Table& table) {
+  std::vector<double> gains;
+  for (const Field& gain : table.get("gains").elements()) gains.push_back(gain.number());
+  return gains;
+}
+
+std::vector<Projection> with_gains(const Model& model, const std::vector<double>& gains) {
+  std::vector<Projection> projections;
+  projections.reserve(gains.size());
+  for (const Projection& each : model.projections)
+    projections.push_back(with_gain(model, each, gains.at(projections.size())));
+  return projections;
 }
 
 }  // namespace
@@ -95,15 +115,27 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.interval_steps = branch.interval_steps;
   read_synapse_types(document, draft);
   read_populations(document, draft);
-  const std::vector<Field> gains = document.get("gains").elements();
-  for (const Projection& projection : branch.projections)
-    model.projections.push_back(with_gain(model, projection, gains.at(model.projections.size()).number()));
+  std::map<Step, std::vector<double>> gains_until;
+  for (const Table& past : document.tables("past_gains"))
+    gains_until.emplace(past.get("until").whole_number(0, max_step), read_gains(past));
+  gains_until.emplace(step, read_gains(document));
+  model.projections = with_gains(branch, gains_until.at(step));
   std::set<Restart> restarts;
   for (const Field& restart : document.get("restarts").elements()) {
     const std::vector<Field> parts = restart.elements();
     restarts.insert({parts.at(0).text(), parts.at(1).whole_number(0, UINT32_MAX), parts.at(2).text()});
   }
-  return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts)});
+  return std::make_shared<OriginModel>(
+      OriginModel{step, std::move(model), std::move(restarts), std::move(gains_until)});
+}
+
+std::optional<Model> with_gains_of(Step step, const Model& model) {
+  if (!model.origin || step > model.origin->step) return {};
+  const auto& [until, gains] = *model.origin->gains_until.lower_bound(step);
+  Model past = model;
+  past.projections = with_gains(model, gains);
+  past.last_step = until;
+  return past;
 }
 
 }  // namespace spikemux::sim

@@ -16,6 +16,8 @@ struct OriginModel {
   Step step = 0;
   Model model;
   std::set<Restart> restarts;
+  /// Each projection's gain, in this run and all that it descends from, by the last step in which it held.
+  std::map<Step, std::vector<double>> gains_until;
 };
 
 /// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, or a
@@ -34,5 +36,9 @@ std::vector<std::string> copy_lineage(const std::filesystem::path& file, const M
 /// For a branch that began after `step`, and whose copy is in that folder. Null for a branch of release 0.3.
 std::shared_ptr<const OriginModel> load_origin_model(const std::filesystem::path& copy, const Model& branch,
                                                      Step step);
+
+/// The model with the gains that held in `step`, and with the last step in which they did. Empty for one of
+/// its own steps.
+std::optional<Model> with_gains_of(Step step, const Model& model);
 
 }  // namespace spikemux::sim

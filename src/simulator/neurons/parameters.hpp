@@ -37,7 +37,7 @@ struct NeuronParameter {
   /// Keys the parameter's random draws and its part of the model's digest, so it never changes.
   std::uint32_t key = key_of(name);
   double allowed_infinity = 0;  ///< Any other value must be finite.
-  bool is_initial = false;      ///< It sets the state at step 0, and has no effect later.
+  bool is_initial = false;      ///< It sets the state at step 0, or where a branch changes it.
 };
 
 struct CommonParameters {

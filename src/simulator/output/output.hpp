@@ -40,13 +40,18 @@ enum class TraceFormat {
 
 struct SampledSynapse {
   SourceId source = 0;
-  double weight = 0;  ///< At step 0.
+  double weight = 0;  ///< Before any learning.
 };
 
 /// For each of some ascending neurons, the synapses of a type onto it, in the order of a weight_sampler's
 /// indices.
-using FindSynapses =
-    std::function<std::vector<std::vector<SampledSynapse>>(SynapseType, std::span<const SourceId> targets)>;
+struct FoundSynapses {
+  std::vector<std::vector<SampledSynapse>> lists;
+  Step until = 0;  ///< After this step a branch may have changed their gain.
+};
+
+/// With the gains of that step, which never goes back.
+using FindSynapses = std::function<FoundSynapses(SynapseType, std::span<const SourceId> targets, Step step)>;
 
 /// A recorder's samples. Returns the last step that the folder's record holds.
 Step export_traces(const std::filesystem::path& run, const std::string& recorder, TraceFormat format,

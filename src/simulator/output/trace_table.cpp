@@ -19,6 +19,8 @@ TraceTable::TraceTable(const Selection& selection, const Recorder& recorder,
       steps_left_(selection.steps()) {
   if (const auto* sampler = std::get_if<WeightSampler>(&recorder.model))
     is_constant_ = !std::holds_alternative<StdpSynapse>(selection.model().synapse_types[sampler->type].model);
+  if (is_constant_)
+    weights_.first = std::min<std::uint64_t>(recorder.next_sample(steps_left_.first), max_step);
 }
 
 std::span<const Sample> TraceTable::next() {
@@ -56,6 +58,12 @@ std::span<const Sample> TraceTable::next_given_weights() {
   while (given_.empty()) {
     const std::uint64_t step = recorder_.next_sample(steps_left_.first);
     if (step > steps_left_.last) break;
+    if (step > weights_.last) {
+      weights_ = {static_cast<Step>(step), max_step};
+      synapses_.clear();
+      passing_.clear();
+      kept_bytes_ = 0;
+    }
     for (const SourceId target : load_targets_from(given_targets_)) {
       std::uint32_t index = 0;
       for (const SampledSynapse& synapse : synapses_.at(target))
@@ -83,7 +91,9 @@ void TraceTable::load(std::span<const SourceId> targets) {
   std::erase_if(passing_, [&](SourceId target) {
     return !std::ranges::binary_search(targets, target) && synapses_.erase(target) > 0;
   });
-  auto lists = find_synapses_(std::get<WeightSampler>(recorder_.model).type, lacking);
+  auto [lists, until] =
+      find_synapses_(std::get<WeightSampler>(recorder_.model).type, lacking, weights_.first);
+  weights_.last = until;
   for (std::size_t nth = 0; nth < lacking.size(); ++nth) {
     if (kept_bytes_ < most_kept_bytes) {
       kept_bytes_ += map_entry_bytes + lists[nth].capacity() * sizeof(SampledSynapse);

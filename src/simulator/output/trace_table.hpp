@@ -39,6 +39,7 @@ class TraceTable {
   std::vector<std::string_view> names_;
 
   std::map<SourceId, std::vector<SampledSynapse>> synapses_;
+  Interval weights_ = {max_step, max_step};  ///< The steps whose gains those have.
   std::size_t kept_bytes_ = 0;
   std::vector<SourceId> passing_;  ///< Those in `synapses_` that there is no room to keep.
 
