@@ -177,6 +177,20 @@ def test_on_several_machines_and_one_more(lab, stimulated, lost):
     lab.check("run-2", stimulated)
 
 
+def test_a_machine_without_the_origin_learns_its_values_from_the_others(lab):
+    changes = ["--duration", 150, "--set", "projection.0.gain=2", "--set", "population.E.params.tau_minus=5"]
+    changes += ["--set", "population.I.params.V_m=-70", "--resume"]
+    warm_up(lab)
+    lab.call("branch", "warm", "--out", "alone", *changes)
+    cluster = Cluster(lab, 2)
+    runs = [
+        lab.start("branch", origin, "--out", cluster.folders[each], *changes, *cluster.host_options(each))
+        for each, origin in enumerate(("warm", "nothing"))
+    ]
+    assert [run.end() for run in runs] == [0, 0]
+    assert lab.report()["delivery_digest"] == lab.report("alone")["delivery_digest"]
+
+
 def test_an_old_folder_as_of_an_evicted_machine_passes_no_option_on(lab):
     cluster = Cluster(lab, 3)
     assert [run.end() for run in [cluster.run(each, "--duration", 50) for each in cluster.all]] == [0] * 3

@@ -25,11 +25,13 @@ std::string describe_section(std::string_view kind, const toml::table& section, 
                      section["target"].value_or(""));
 }
 
-/// A stimulus that has moved is the same one if its stream is.
+/// With each stimulus's stream, since one that has moved is the same if that is, and each projection's gain.
 std::vector<toml::table*> comparable_sections(toml::table& document, std::string_view kind) {
   std::vector<toml::table*> sections = sections_of(document, kind);
-  for (std::size_t at = 0; kind == "stimulus" && at < sections.size(); ++at)
-    sections[at]->insert("stream", static_cast<std::int64_t>(at));
+  for (std::size_t at = 0; at < sections.size(); ++at) {
+    if (kind == "stimulus") sections[at]->insert("stream", static_cast<std::int64_t>(at));
+    if (kind == "projection") sections[at]->insert("gain", 1);
+  }
   return sections;
 }
 

@@ -4,8 +4,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
+#include <map>
 #include <set>
-#include <tuple>
+#include <sstream>
 
 #include "simulator/model/fields.hpp"
 
@@ -28,37 +30,81 @@ std::size_t count_differences(const toml::table& a, const toml::table& b) {
   return std::ranges::count_if(keys_of(a, b), [&](std::string_view key) { return !agree_in(key, a, b); });
 }
 
-/// Two sections that may be the same one. The lower the rank, the likelier.
-struct Candidate {
-  std::tuple<bool, std::size_t, std::size_t> rank;
-  std::size_t before = 0;
-  std::size_t now = 0;
-};
+std::string name_of(const toml::table& section) { return section["name"].value_or(""); }
 
-std::vector<Candidate> list_candidates(std::string_view kind, const std::vector<toml::table*>& before,
-                                       const std::vector<toml::table*>& now) {
-  const auto stays = [&](std::size_t at) {
-    return at < std::min(before.size(), now.size()) && are_equal(before[at], now[at]);
-  };
-  std::vector<Candidate> candidates;
-  std::vector<std::size_t> others;
-  for (std::size_t i = 0; i < before.size(); ++i) {
-    stays(i) ? candidates.push_back({{}, i, i}) : others.push_back(i);
-  }
-  for (std::size_t j = 0; j < now.size(); ++j) {
-    if (stays(j)) continue;
-    for (const std::size_t i : others) {
-      const toml::table& a = *before[i];
-      const toml::table& b = *now[j];
-      const bool has_its_name = a.contains("name") && agree_in("name", a, b);
-      if (has_its_name || (kind == "stimulus" && agree_in("model", a, b) && agree_in("target", a, b)))
-        candidates.push_back(
-            {{!has_its_name, count_differences(a, b), std::max(i, j) - std::min(i, j)}, i, j});
+std::string text_of(const toml::table& section) {
+  std::ostringstream text;
+  text << toml::json_formatter(section);
+  return text.str();
+}
+
+/// Each call pairs some of the sections that are still left.
+class Pairing {
+ public:
+  Pairing(const std::vector<toml::table*>& before, const std::vector<toml::table*>& now)
+      : before_(before), now_(now), partners_(now.size()), is_paired_(before.size()) {}
+
+  void by_position(bool only_equal) {
+    for (std::size_t at = 0; at < std::min(before_.size(), now_.size()); ++at) {
+      if (!only_equal || are_equal(before_[at], now_[at])) pair(at, at);
     }
   }
-  std::ranges::stable_sort(candidates, {}, &Candidate::rank);
-  return candidates;
-}
+
+  /// An empty key pairs nothing.
+  void by_key(std::string (*key_of)(const toml::table&)) {
+    std::multimap<std::string, std::size_t> left;
+    for (const std::size_t i : left_before()) left.emplace(key_of(*before_[i]), i);
+    left.erase("");
+    for (std::size_t j = 0; j < now_.size(); ++j) {
+      if (partners_[j]) continue;
+      const auto [first, end] = left.equal_range(key_of(*now_[j]));
+      if (first != end) pair(left.extract(first).mapped(), j);
+    }
+  }
+
+  /// Among those of one model and target: the fewest differences first, and then the nearest.
+  void by_similarity() {
+    const std::vector<std::size_t> left = left_before();
+    std::vector<std::array<std::size_t, 4>> candidates;
+    for (std::size_t j = 0; j < now_.size(); ++j) {
+      if (partners_[j]) continue;
+      for (const std::size_t i : left) {
+        if (agree_in("model", *before_[i], *now_[j]) && agree_in("target", *before_[i], *now_[j]))
+          candidates.push_back(
+              {count_differences(*before_[i], *now_[j]), std::max(i, j) - std::min(i, j), i, j});
+      }
+    }
+    std::ranges::sort(candidates);
+    for (const auto& [differences, distance, i, j] : candidates) pair(i, j);
+  }
+
+  std::vector<SectionPair> pairs() const {
+    std::vector<SectionPair> all(now_.size());
+    for (std::size_t j = 0; j < now_.size(); ++j) all[j] = {partners_[j], j};
+    for (const std::size_t i : left_before()) all.push_back({i, {}});
+    return all;
+  }
+
+ private:
+  void pair(std::size_t i, std::size_t j) {
+    if (is_paired_[i] || partners_[j]) return;
+    partners_[j] = i;
+    is_paired_[i] = true;
+  }
+
+  std::vector<std::size_t> left_before() const {
+    std::vector<std::size_t> left;
+    for (std::size_t i = 0; i < before_.size(); ++i) {
+      if (!is_paired_[i]) left.push_back(i);
+    }
+    return left;
+  }
+
+  const std::vector<toml::table*>& before_;
+  const std::vector<toml::table*>& now_;
+  std::vector<std::optional<std::size_t>> partners_;  // by position now
+  std::vector<bool> is_paired_;                       // by position before
+};
 
 }  // namespace
 
@@ -83,24 +129,18 @@ std::vector<toml::table*> sections_of(toml::table& document, std::string_view ki
 
 std::vector<SectionPair> pair_sections(std::string_view kind, const std::vector<toml::table*>& before,
                                        const std::vector<toml::table*>& now) {
-  std::vector<SectionPair> pairs(now.size());
-  for (std::size_t j = 0; j < now.size(); ++j) pairs[j].now = j;
-  std::vector<bool> is_paired(before.size());
-  const auto pair = [&](std::size_t i, std::size_t j) {
-    if (is_paired[i] || pairs[j].before) return;
-    pairs[j].before = i;
-    is_paired[i] = true;
-  };
-  if (kind == "stimulus" || kind == "recorder") {
-    for (const Candidate& candidate : list_candidates(kind, before, now))
-      pair(candidate.before, candidate.now);
+  Pairing pairing(before, now);
+  if (kind == "stimulus") {
+    pairing.by_key(name_of);
+    pairing.by_position(true);
+    pairing.by_key(text_of);  // so that thousands that have only moved are not all compared with each other
+    pairing.by_similarity();
+  } else if (kind == "recorder") {
+    pairing.by_key(name_of);
   } else if (before.size() == now.size()) {
-    for (std::size_t i = 0; i < now.size(); ++i) pair(i, i);
+    pairing.by_position(false);
   }
-  for (std::size_t i = 0; i < before.size(); ++i) {
-    if (!is_paired[i]) pairs.push_back({i, {}});
-  }
-  return pairs;
+  return pairing.pairs();
 }
 
 void visit_differences(const toml::table& before, const toml::table& now, const DifferenceVisitor& visit) {

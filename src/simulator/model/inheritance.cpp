@@ -44,17 +44,23 @@ void keep_overrides(toml::table& ran, const toml::table& given, toml::table& now
 void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml::table*>& given,
                   const std::vector<toml::table*>& now) {
   std::set<std::int64_t> taken;
+  for (const toml::table* stimulus : now) {
+    if (const auto stream = (*stimulus)["stream"].value<std::int64_t>()) taken.insert(*stream);
+  }
   std::vector<std::size_t> open;
   for (const auto& [before, at] : pairs) {
-    if (!at) continue;
-    toml::table& stimulus = *now[*at];
-    const bool keeps_position = before && !given[*before]->contains("stream");
-    if (keeps_position && before != at) stimulus.insert("stream", static_cast<std::int64_t>(*before));
-    if (keeps_position || stimulus.contains("stream")) {
-      taken.insert(stimulus["stream"].value_or(static_cast<std::int64_t>(*at)));
-    } else {
+    if (!at || now[*at]->contains("stream")) continue;
+    if (!before || given[*before]->contains("stream")) {
       open.push_back(*at);
+      continue;
     }
+    const auto stream = static_cast<std::int64_t>(*before);
+    if (!taken.insert(stream).second) {
+      throw InputError(fmt::format(
+          "{}: this stimulus keeps the stream {} that it had in the origin, so no other may have it",
+          origin_of(now[*at]->source()), stream));
+    }
+    if (before != at) now[*at]->insert("stream", stream);
   }
   std::erase_if(open, [&](std::size_t at) { return taken.insert(static_cast<std::int64_t>(at)).second; });
   auto unused = static_cast<std::int64_t>(given.size());
