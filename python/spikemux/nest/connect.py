@@ -47,6 +47,8 @@ class Connector:
             )
         synapse, values = self._read_synapse(syn_spec)
         self._settings.model_seed()
+        if _connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
+            return
         link = Link(("neuron", "neuron"), sources, targets, synapse, values, script_line(), rule)
         links = [link] if self._cut_into_projections(link) else list(self._listed(link))
         for each in links:
@@ -198,6 +200,13 @@ def _read_amount(key: str, value: Any) -> float:
     if is_count and not float(value).is_integer():
         raise NESTError(f"{key} in conn_spec must be a whole number, not {value}")
     return int(float(value)) if is_count else float(value)
+
+
+def _connects_nothing(rule: Table, sources: Ids, targets: Ids) -> bool:
+    only_pairs_itself = rule["rule"] == "one_to_one" or (rule["rule"] == "all_to_all" and len(sources) == 1)
+    if only_pairs_itself and not rule["allow_autapses"] and np.array_equal(sources, targets):
+        return True
+    return expected_count(rule, len(sources), len(targets)) == 0
 
 
 def _check_room(rule: Table, sources: Ids, targets: Ids) -> None:

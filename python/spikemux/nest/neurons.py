@@ -71,7 +71,7 @@ class Neurons:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""
         params = {}
         for key, value in neuron_params(self.model.original, self.values).items():
-            value = merged(value) if isinstance(value, np.ndarray) else value
+            value = merged(value.copy()) if isinstance(value, np.ndarray) else value
             if isinstance(value, Parameter) and value.law:
                 params[key] = value.law.table()
             elif isinstance(value, np.ndarray) or key in STATE or value != self.model.rules.carried[key]:

@@ -40,6 +40,6 @@ simulate(43.0)
 start = [-57.0, -63.0]
 for factor in (0.5, 0.0):
     learners.V_m = start
-    drivers.tau_minus = 10.0 + factor
+    drivers[0].set(tau_minus=10.0 + factor, I_e=500.0 + 900 * factor)
     plastic.weight = np.array(plastic.weight) * factor
     simulate(23.0)
