@@ -53,6 +53,14 @@ def test_the_ranks_own_neurons_keep_to_the_given_rate(lab, rate):
     assert report["rehearsal"]["own_rate_hz"] == pytest.approx(rate, rel=0.15)
 
 
+def test_rates_from_a_run_that_recorded_only_some_neurons(lab):
+    sparing = "--set", "population.E.record=500", "--set", "population.busy.record=false"
+    lab.call("run", BALANCED, "--out", "all", "--threads", 1)
+    lab.call("run", BALANCED, "--out", "some", "--threads", 1, *sparing)
+    whole, part = (rehearse(lab, BALANCED, *LAYOUT, "--rates-from", run) for run in ("all", "some"))
+    assert part["rehearsal"]["rates_hz"] == pytest.approx(whole["rehearsal"]["rates_hz"], rel=0.15)
+
+
 def test_a_lone_process_does_what_a_real_one_does(lab):
     lab.call("run", MODEL, "--out", "run", "--threads", 2)
     report = rehearse(lab, MODEL, "--processes", 1, "--threads", 2)

@@ -20,7 +20,11 @@ std::vector<HalfCounts> count_spikes(RecordReader& record, std::uint64_t neurons
   std::vector<HalfCounts> counts(neurons);
   const Step middle = record.last_step() / 2;
   for (auto spikes = record.next(); !spikes.empty(); spikes = record.next()) {
-    for (const Spike spike : spikes) ++counts.at(spike.source)[spike.step > middle];
+    for (const Spike spike : spikes) {
+      if (spike.source >= neurons)
+        throw InputError("--rates-from: the record has neurons that its model lacks");
+      ++counts[spike.source][spike.step > middle];
+    }
   }
   return counts;
 }
@@ -56,7 +60,7 @@ Activity at_mean_rate(const sim::Model& model, Activity activity, double rate_hz
   return activity;
 }
 
-Activity activity_in_run(const sim::Model& model, const Path& folder) {
+PartialActivity activity_in_run(const sim::Model& model, const Path& folder) {
   const auto refuse = [&](const std::string& why) {
     throw InputError(fmt::format("--rates-from: {} {}", folder.string(), why));
   };
@@ -67,13 +71,13 @@ Activity activity_in_run(const sim::Model& model, const Path& folder) {
   if (record.last_step() == 0) refuse("holds no saved step of the record");
   const std::vector<HalfCounts> counts = count_spikes(record, earlier.neurons());
 
-  Activity activity;
+  PartialActivity activity;
   for (const sim::Population& population : model.populations) {
     const auto namesake = std::ranges::find(earlier.populations, population.name, &sim::Population::name);
     if (namesake == earlier.populations.end()) refuse(fmt::format("has no population '{}'", population.name));
-    if (namesake->recorded == 0) refuse(fmt::format("did not record population '{}'", population.name));
-    activity.push_back(activity_of(std::span(counts).subspan(namesake->neurons.first, namesake->recorded),
-                                   record.last_step() * earlier.step_ms));
+    const auto recorded = std::span(counts).subspan(namesake->neurons.first, namesake->recorded);
+    activity.emplace_back();
+    if (!recorded.empty()) activity.back() = activity_of(recorded, record.last_step() * earlier.step_ms);
   }
   return activity;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -16,6 +17,7 @@ struct PopulationActivity {
 
 /// By population.
 using Activity = std::vector<PopulationActivity>;
+using PartialActivity = std::vector<std::optional<PopulationActivity>>;
 
 /// A neuron's spikes in the first and the second half of a span. The halves share the neuron's rate but not
 /// its luck, so their covariance shows the spread of rates however few the spikes are.
@@ -29,8 +31,8 @@ double mean_rate_hz(const sim::Model& model, const Activity& activity);
 /// With the same ratios between the populations, or with equal rates if all are silent.
 Activity at_mean_rate(const sim::Model& model, Activity activity, double rate_hz);
 
-/// That of the populations with the same names in an earlier run. Throws InputError if one is not in its
-/// record.
-Activity activity_in_run(const sim::Model& model, const std::filesystem::path& folder);
+/// That of the populations with the same names in an earlier run, as far as it recorded them. Throws
+/// InputError if it lacks one.
+PartialActivity activity_in_run(const sim::Model& model, const std::filesystem::path& folder);
 
 }  // namespace spikemux::launch

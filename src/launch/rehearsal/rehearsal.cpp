@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
 constexpr double longest_default_ms = 1000;
+constexpr double typical_rate_hz = 5;
 constexpr Duration binding_review_period = 100ms;
 
 class ItemCounter final : public ItemWriter {
@@ -157,10 +158,10 @@ Report rehearse(const RehearsalRequest& request) {
   const AssumedLayout& layout = request.layout;
   const std::span<const Rank> ranks = layout.machines.ranks_on(layout.machines.of(request.rank));
   const auto count = static_cast<Rank>(ranks.size());
-  Activity activity;  // empty until it is known
-  if (!request.rates_from.empty()) activity = activity_in_run(request.model, request.rates_from);
-  check_memory(request, settings, count,
-               activity.empty() ? request.rate_hz.value_or(5) : mean_rate_hz(request.model, activity));
+  check_memory(request, settings, count, request.rate_hz.value_or(typical_rate_hz));
+  const PartialActivity known = request.rates_from.empty()
+                                    ? PartialActivity(request.model.populations.size())
+                                    : activity_in_run(request.model, request.rates_from);
 
   // The ranks of a machine compete for its caches and memory, so all of them play.
   const sim::Model model = with_all_recorded(request.model);
@@ -168,19 +169,23 @@ Report rehearse(const RehearsalRequest& request) {
   const Cores cores({.count = count, .total = count}, layout.threads, layout.workers);
   const std::unique_ptr<Workers> side_by_side = make_thread_pool(count);
   std::vector<std::unique_ptr<Player>> players(count);
+  say(fmt::format("building {}", name_ranks(ranks)));
   side_by_side->run([&](Worker i) {
     players[i] = std::make_unique<Player>(model, settings, layout, ranks[i], cores.of(i));
   });
 
+  say("warming up");
+  Activity activity;
   const Worker chosen = request.rank - ranks.front();
   side_by_side->run([&](Worker i) {
-    if (i == chosen && activity.empty()) activity = players[i]->warm_up.settle();
+    if (i == chosen) activity = players[i]->warm_up.settle(known);
   });
   if (request.rate_hz) activity = at_mean_rate(model, activity, *request.rate_hz);
   side_by_side->run([&](Worker i) {
     players[i]->activity = players[i]->warm_up.balance(activity);
     players[i]->rank.restart();
   });
+  say(fmt::format("timing {:.10g} ms", last_step * model.step_ms));
   side_by_side->run(
       [&](Worker i) { players[i]->run = time_run(players[i]->rank, players[i]->activity, last_step); });
   return report_on(*players[chosen], request, count, bare_bytes);

@@ -72,12 +72,14 @@ WarmUp::WarmUp(LoneRank& rank)
   starts_.push_back(neurons_.size());
 }
 
-Activity WarmUp::settle() {
-  Activity activity(model_.populations.size(), first_guess);
+Activity WarmUp::settle(const PartialActivity& known) {
+  Activity activity(known.size());
   std::vector<Group> groups;
   for (std::size_t i = 0; i < activity.size(); ++i) {
-    if (size_of(i) > 0) groups.push_back({{i}, size_of(i)});  // The others stay at the first guess.
+    activity[i] = known[i].value_or(first_guess);
+    if (!known[i] && size_of(i) > 0) groups.push_back({{i}, size_of(i)});
   }
+  if (groups.empty()) return activity;
   follow(groups, activity);
   return follow(pool_alike(groups, follow(groups, activity)), activity);
 }

@@ -11,8 +11,9 @@ class WarmUp {
   /// The rank must be at step 0.
   explicit WarmUp(LoneRank& rank);
 
-  /// The activity at which the rank's neurons fire as the others do. It lets the others' rates follow theirs.
-  Activity settle();
+  /// The activity at which the rank's neurons fire as the others do. It lets the rates that are not
+  /// `known` follow theirs.
+  Activity settle(const PartialActivity& known);
 
   /// `activity` with the same mean, but with the share of inhibition at which the rank's neurons have that
   /// mean too. In a balanced network they would otherwise fall silent or race: an error of 1% between
