@@ -9,7 +9,7 @@ gives 4.8 to 5.4 Hz.
 would wait in the next run's handshake, knock at the busy ones' ports, and need a time-out longer than the study.
 In falling order, a machine simply leaves when it is no longer needed.
 
-**The model.** Computing and the rest of an interval are fitted apart, by non-negative least squares on relative
+**The model,** which [a rehearsal](rehearsal.md) has since replaced. Computing and the rest of an interval are fitted apart, by non-negative least squares on relative
 errors; absolute ones would let the slowest run decide everything. With a dozen runs and eight costs, the error
 on the fitted runs says little, so each run is predicted from the others. A prediction replaces the costs per
 round, message and byte, and keeps the rest. How well 48 cores share one memory cannot be learnt from one-core

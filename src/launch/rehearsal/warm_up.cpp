@@ -3,8 +3,7 @@
 #include <cmath>
 #include <utility>
 
-#include "simulator/numerics/distribution.hpp"
-#include "simulator/wiring/wiring.hpp"
+#include "launch/rehearsal/population_kinds.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -12,9 +11,8 @@ namespace {
 constexpr PopulationActivity first_guess{.rate_hz = 5, .spread = 0.5};
 /// The others follow the rank's neurons this slowly. Faster, a strongly inhibited network would oscillate.
 constexpr double following_ms = 40;
-/// Settling has three stages of this length: to get near, to see which populations are alike, and to measure.
-constexpr double stage_ms = 150;
-constexpr double most_pooled_difference = 0.1;
+constexpr double settling_ms = 150;
+constexpr double counting_ms = 300;
 
 /// Inhibition is corrected after each of so many trials, and the last ones' mean counts.
 constexpr int trials = 25;
@@ -45,21 +43,6 @@ class InhibitionSearch {
   double last_clear_excess_ = 0;
 };
 
-/// By population: whether most of the synapses that leave it have negative weights.
-std::vector<bool> find_inhibitory(const sim::Model& model) {
-  std::vector<double> votes(model.populations.size());
-  for (const sim::Projection& projection : model.projections) {
-    if (projection.rule == sim::Rule::from_file) continue;
-    const sim::ValueRange weights = sim::range_of(projection.weight);
-    const double synapses = sim::bounds_of(model, projection).expected_connections;
-    votes[sim::find_population(model.populations, projection.sources.first)] +=
-        weights.low + weights.high < 0 ? synapses : -synapses;
-  }
-  std::vector<bool> inhibitory(votes.size());
-  for (std::size_t i = 0; i < votes.size(); ++i) inhibitory[i] = votes[i] > 0;
-  return inhibitory;
-}
-
 }  // namespace
 
 WarmUp::WarmUp(LoneRank& rank)
@@ -73,74 +56,59 @@ WarmUp::WarmUp(LoneRank& rank)
 }
 
 Activity WarmUp::settle(const PartialActivity& known) {
-  Activity activity(known.size());
-  std::vector<Group> groups;
-  for (std::size_t i = 0; i < activity.size(); ++i) {
-    activity[i] = known[i].value_or(first_guess);
-    if (!known[i] && size_of(i) > 0) groups.push_back({{i}, size_of(i)});
-  }
+  Activity activity;
+  for (const auto& population : known) activity.push_back(population.value_or(first_guess));
+  const std::vector<Group> groups = group_alike(known);
   if (groups.empty()) return activity;
-  follow(groups, activity);
-  return follow(pool_alike(groups, follow(groups, activity)), activity);
+  follow(settling_ms, groups, activity);
+  return follow(counting_ms, groups, activity);
 }
 
-Activity WarmUp::follow(const std::vector<Group>& groups, Activity& activity) {
+std::vector<WarmUp::Group> WarmUp::group_alike(const PartialActivity& known) const {
+  const std::vector<Digest> classes = firing_classes(model_);
+  std::map<Digest, Group> by_class;
+  for (std::size_t i = 0; i < known.size(); ++i) {
+    if (known[i]) continue;
+    by_class[classes[i]].populations.push_back(i);
+    by_class[classes[i]].neurons += size_of(i);
+  }
+  std::vector<Group> groups;
+  for (auto& entry : by_class) {
+    if (entry.second.neurons > 0) groups.push_back(std::move(entry.second));
+  }
+  return groups;
+}
+
+Activity WarmUp::follow(double span_ms, const std::vector<Group>& groups, Activity& activity) {
   const double pull = -std::expm1(-interval_ms_ / following_ms);
   const Step first_step = step_;
   std::vector<HalfCounts> counts(neurons_.size());
   for (const std::size_t half : {0, 1}) {
-    play(stage_ms / 2, activity, [&](std::span<const Spike> spikes) {
-      Activity seen(activity.size());
+    play(span_ms / 2, activity, [&](std::span<const Spike> spikes) {
+      std::vector<double> fired(activity.size());
       for (const Spike spike : spikes) {
-        const std::size_t i = sim::find_population(model_.populations, spike.source);
-        seen[i].rate_hz += 1000 / interval_ms_ / size_of(i);
+        ++fired[sim::find_population(model_.populations, spike.source)];
         ++counts[std::ranges::lower_bound(neurons_, spike.source) - neurons_.begin()][half];
       }
       for (const Group& group : groups) {
-        const double rate_hz = std::lerp(rate_of(group, activity), rate_of(group, seen), pull);
-        for (const std::size_t i : group.populations) activity[i].rate_hz = rate_hz;
+        double rate_hz = 0;
+        for (const std::size_t i : group.populations)
+          rate_hz += fired[i] / group.neurons / interval_ms_ * 1000;
+        for (const std::size_t i : group.populations)
+          activity[i].rate_hz = std::lerp(activity[i].rate_hz, rate_hz, pull);
       }
     });
   }
 
   Activity mean = activity;
   for (const Group& group : groups) {
-    for (const std::size_t i : group.populations) {
-      mean[i] = activity_of(std::span(counts).subspan(starts_[i], starts_[i + 1] - starts_[i]),
-                            (step_ - first_step) * model_.step_ms);
-    }
-    const double rate_hz = rate_of(group, mean);
-    for (const std::size_t i : group.populations) mean[i].rate_hz = rate_hz;
+    std::vector<HalfCounts> sample;
+    for (const std::size_t i : group.populations)
+      sample.insert(sample.end(), counts.begin() + starts_[i], counts.begin() + starts_[i + 1]);
+    for (const std::size_t i : group.populations)
+      mean[i] = activity_of(sample, (step_ - first_step) * model_.step_ms);
   }
   return mean;
-}
-
-std::vector<WarmUp::Group> WarmUp::pool_alike(std::vector<Group> groups, const Activity& activity) const {
-  std::ranges::sort(groups, {}, [&](const Group& group) { return rate_of(group, activity); });
-  std::vector<Group> pools;
-  for (Group& group : groups) {
-    const double rate_hz = rate_of(group, activity);
-    if (!pools.empty()) {
-      Group& pool = pools.back();
-      // A neuron's count varies by chance, and its rate by about the mean.
-      const double variance =
-          (rate_hz * 1000 / stage_ms + rate_hz * rate_hz) * (1 / pool.neurons + 1 / group.neurons);
-      if (rate_hz - rate_of(pool, activity) <
-          std::min(3 * std::sqrt(variance), most_pooled_difference * rate_hz)) {
-        pool.populations.insert(pool.populations.end(), group.populations.begin(), group.populations.end());
-        pool.neurons += group.neurons;
-        continue;
-      }
-    }
-    pools.push_back(std::move(group));
-  }
-  return pools;
-}
-
-double WarmUp::rate_of(const Group& group, const Activity& activity) const {
-  double sum = 0;
-  for (const std::size_t i : group.populations) sum += activity[i].rate_hz * size_of(i);
-  return sum / group.neurons;
 }
 
 Activity WarmUp::balance(const Activity& activity) {

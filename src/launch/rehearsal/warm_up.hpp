@@ -29,12 +29,11 @@ class WarmUp {
 
   /// Runs on for `span_ms`. `see` gets each interval's spikes, and may change the others' `activity`.
   void play(double span_ms, const Activity& activity, const std::function<void(std::span<const Spike>)>& see);
-  /// Plays a stage in which each group's rate in `activity` follows its neurons here. Returns their mean.
-  Activity follow(const std::vector<Group>& groups, Activity& activity);
-  /// Joins the groups whose rates differ only by the error of the sample. Excitatory and inhibitory neurons
-  /// are often alike, and a chance difference of 2% between them would move all rates by 15%.
-  std::vector<Group> pool_alike(std::vector<Group> groups, const Activity& activity) const;
-  double rate_of(const Group& group, const Activity& activity) const;
+  /// Those that are not known, and have a neuron here. Excitatory and inhibitory ones are often alike, and a
+  /// chance difference of 2% between their samples would move all rates by 15%.
+  std::vector<Group> group_alike(const PartialActivity& known) const;
+  /// Runs on while each group's rate in `activity` follows its neurons here. Returns their mean.
+  Activity follow(double span_ms, const std::vector<Group>& groups, Activity& activity);
   /// The number of its neurons on this rank.
   double size_of(std::size_t population) const {
     return static_cast<double>(starts_[population + 1] - starts_[population]);

@@ -1,0 +1,74 @@
+# Rehearsing one rank
+
+Users could not tell from one node how fast their model would run on 256, and nobody had timed the real engine with 48 workers on
+rows of 43. The only forecast was a fit to one-core machines, with an error of 27%.
+
+**The baseline for the engine's speed is commit `df52cea`:** the first `rehearse`, on the engine of release 0.3.0. Give both sides of a
+comparison the same `--rate`, since the warm-up has changed since.
+
+## Who plays the other ranks
+
+| Option | Verdict |
+| --- | --- |
+| Real ranks without synapses, as threads | Not built. 255 of them would relay during the timing, on the cores and in the memory that are being measured. |
+| One other rank with all other neurons | Not built. One block in place of 255 is unpacked by one worker, and the plan is not the real one. |
+| A transport that echoes the rank's messages | Not built. A rank that pools its machine's frames receives before it sends. |
+| **A transport that brings frames made beforehand** | It takes the rank's real plan when that subscribes, so it follows any routing. Collectives have an empty plan. That takes three branches at set-up, and none in an interval. |
+
+Frames are made in batches of 2 MB while the clock stands. Making them before each interval would give the workers untimed
+moments to draw ahead, and making all at the start would add 40 MB for each second of `cortex_4m`.
+
+With `--machines`, all ranks of the rank's machine play side by side, since they share its caches and memory.
+
+## The rates
+
+The rank's neurons are a fair sample of every population, so the made-up rates can follow theirs. Mean rates in Hz:
+
+| The others follow | `cortex_4m` | `microcircuit` | `multi_area.py` | `hpc_56k` |
+| --- | --- | --- | --- | --- |
+| A real run | 6.0 | 3.3 | 17.1 | 7.7 |
+| Step by step | 9.7 on 1,024 | 6.4 on 64 | | 394 on 32 |
+| With a lag of 40 ms | 4.7–6.6 on 256 | 3.0 on 64 | | 9.6 on 32 |
+| The same, pooling populations within 10% and their sampling error (`df52cea`) | 5.9–6.4 on 256 | 2.9–3.3 on 32 | 15–35 on 16, 31–67 on 64 | |
+| **The same, pooling those with equal parameters and input** | 6.1–6.3 on 256 | 3.0–3.2 on 32 | 16.5–17.2 on 16, 16.8–17.7 on 64 | 8.3 on 16 |
+
+Ranges are over three or four ranks.
+
+- **Following step by step fails.** Each own spike stands for hundreds at once, and that noise drives the network. Lags of a few ms
+  were worse: up to 67 Hz for `cortex_4m`.
+- **A wrong guess.** The first 4.7 Hz looked like the rate of a network without its oscillation. Other ranks gave up to 6.6, so it was
+  the sample's error: 2% between the excitatory and the inhibitory sample moves all rates by 15%.
+- **Pooling by measured rates came too late** for areas with a few dozen neurons on the rank: they had run away by then.
+
+## The rank's own rate
+
+Learning costs more when its targets fire more, and under given rates a balanced network's neurons fall silent or race. So the warm-up
+shifts spikes between excitatory and inhibitory populations, at the same mean, until the rank has that mean too.
+
+| Search | Result |
+| --- | --- |
+| An integrator with a fixed gain | It must be slow enough for `hpc_4m`, and left a small network at 20 Hz for 17. |
+| Steps by the error's sign, which grow and shrink (`df52cea`) | It finds the median. `cortex_62k`, whose rate is skewed, ended at 9.1 Hz for 7.0. |
+| **Steps in proportion to the error, with a gain that grows and shrinks** | 6.9 for 7.0. The worst was `hpc_56k`, with 12.4 for 10. |
+
+## Against real runs
+
+500 ms on 4 × 2 at commit `d567178`, with `--machines 1 --rates-from`, three times each, as a multiple of the real run's figure. Other programs kept all 32
+cores of the machine busy, so the two ran at the same time, and `perf` counted the time that their simulating code had a core.
+
+| Model | Deliveries | Peak memory | Time on a core | `compute_s` |
+| --- | ---: | ---: | --- | --- |
+| `cortex_62k` | 1.01 | 0.98 | 0.98, 0.99, 1.09 | 0.81, 0.78, 0.97 |
+| `microcircuit` | 0.99 | 0.99 | 0.80, 0.95, 1.10 | 0.68, 0.80, 1.13 |
+| `multi_area.py` | 0.99 | 0.99 | 0.94, 0.92, 1.00 | 0.86, 0.77, 0.95 |
+| `cortex_62k_stdp` | 0.96 | 1.05 | 1.09, 1.16, 1.05 | 0.90, 0.91, 0.89 |
+
+The last row's time on a core includes part of the reset after the warm-up. `compute_s` is wall time, and a real run's is that of its
+slowest rank. Its ranks also give their cores away whenever they wait, which is the likely cause of the gap on a busy machine; in turns
+instead of at the same time, the ratio was 0.63 to 1.05, and as low as 0.33 on 8 × 1 with the engine of 0.3.0.
+
+## Phases
+
+`phase_s` held each phase's maximum over the processes, which cannot add up. It now has the phases of the process that computed
+longest. The first rehearsal on 24 workers then showed 38% of `wait`, without any peer: a worker that had contributed waited for the
+last one inside the exchange. That time now goes to `wait_for_workers`.
