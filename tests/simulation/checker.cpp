@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "checkpoint/names.hpp"
+#include "checkpoint/part.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::simulation {
@@ -86,6 +86,23 @@ void Checker::check_start(Step step, Step floor) {
   if (step >= floor) return;
   timeline_.fail(
       fmt::format("resume: the run goes on after step {}, but {} was reported as saved", step, floor));
+}
+
+void Checker::check_anchor(const std::shared_ptr<Volume>& volume, Step step) try {
+  using namespace checkpoint;
+  const auto disk = make_disk(volume, 0, nullptr);
+  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk->list(checkpoints_in(run_folder)));
+  sort_newest_first(ids);
+  const auto newest = std::ranges::find(ids, step, &CheckpointId::step);
+  if (newest == ids.end()) return;
+  const Path folder = checkpoints_in(run_folder) / newest->name();
+  for (const PartName& name : parse_all<PartName>(disk->list(folder))) {
+    const Step anchor = PartReader(*disk, folder / name.name()).anchor().value_or(0);
+    if (anchor == 0 || std::ranges::count(ids, anchor, &CheckpointId::step) > 0) continue;
+    return timeline_.fail(
+        fmt::format("resume: a recovery leaves a disk without the anchor of step {}", anchor));
+  }
+} catch (const checkpoint::Damage&) {  // by a fault since
 }
 
 void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {

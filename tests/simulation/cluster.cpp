@@ -66,9 +66,9 @@ Plan Cluster::draw_plan(Machines machines) {
       .fewest_early_deliveries = 0,
       .hubs = draw_hubs(around_.model.seed, machines.count())};
   const When when = chance_.one_in(10) ? chance_.pick({When::automatic, When::never}) : When::periodic;
-  // A run that copies what is learned leaves an anchor for the next.
   using Replayable = CheckpointPolicy::Replayable;
-  const Replayable replayable = chance_.one_in(4) ? Replayable::copied : Replayable::replayed;
+  const Replayable replayable =
+      chance_.pick({Replayable::automatic, Replayable::automatic, Replayable::copied, Replayable::replayed});
   const auto some_steps = [&](Step most) {
     return static_cast<Step>(chance_.spread(1, most)) * around_.model.interval_steps;
   };
@@ -333,6 +333,7 @@ void Cluster::on_start(const Process& process) {
       std::none_of(all_processes_.begin() + first_since_change_, all_processes_.end(), is_it))
     return;
   has_recovered_ = true;
+  if (!has_shared_disk_) around_.checker.check_anchor(process.volume, process.started_after);
   unmended_.clear();
   for (const Place& where : places_) where.volume->is_spoilt = false;
 }

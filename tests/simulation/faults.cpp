@@ -77,6 +77,8 @@ void Faults::on_stage(Process& process, Stage stage) {
   if (stage == Stage::folder_sync && chance_.one_in(50)) {
     backups_.insert_or_assign(process.computer, process.volume->clone());
   }
+  // A replay follows a fault closely, so few triggers would be armed for it in time.
+  if (stage == Stage::replay && countdown_ > 0 && chance_.one_in(20)) return strike(process);
   if (stage == trigger_ && countdown_ > 0 && --countdown_ == 0) strike(process);
 }
 

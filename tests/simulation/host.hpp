@@ -49,7 +49,8 @@ class Host final : public Simulation, Replayer {
     void run(const std::function<void(Worker)>& job) override { job(0); }
   };
 
-  std::uint64_t replayable_bytes() const override { return neurons_.size() * sizeof(Neuron::learned); }
+  /// So much that a run which may choose writes brief checkpoints, until it has timed a base.
+  std::uint64_t replayable_bytes() const override { return 1 << 30; }
   std::span<const Spike> fired() const override { return fired_; }
   void save_brief(ItemWriter& items) override;
   void replay(const Past& past) override;
