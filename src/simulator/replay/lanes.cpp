@@ -1,6 +1,3 @@
-#include "simulator/dynamics/interleave_chains.hpp"
-// The line above must come first.
-
 #include "simulator/replay/lanes.hpp"
 
 #include "simulator/dynamics/neuron_parameters.hpp"
@@ -22,8 +19,7 @@ constexpr hn::RebindToSigned<Doubles> di;
 using V = hn::Vec<Doubles>;
 using Numbers = hn::Vec<decltype(di)>;
 constexpr std::size_t width = hn::MaxLanes(d);
-/// A turn is one long chain of operations, so several vectors take it side by side.
-constexpr std::size_t chains = 4;
+constexpr std::size_t vectors = Lanes::size / width;
 
 struct Gaps {
   V end;
@@ -150,11 +146,14 @@ HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t
   return turn;
 }
 
-/// potentiated() and depressed(), with one exponential for both.
+// These two are potentiated() and depressed(), with one exponential for both.
+
+HWY_INLINE V whole_exponent(const Constants& rule, const Turn& turn, V weight) {
+  return hn::IfThenElse(turn.depresses, turn.exponent, log_power(d, weight, rule.mu) + turn.exponent);
+}
+
 HWY_INLINE V after_turn(const Constants& rule, const Turn& turn, V weight) {
-  const V exponent =
-      hn::IfThenElse(turn.depresses, turn.exponent, log_power(d, weight, rule.mu) + turn.exponent);
-  const V term = decayed(d, turn.factor, exponent);
+  const V term = decayed(d, turn.factor, turn.exponent);
   return hn::IfThenElse(turn.depresses, depressed(d, weight, rule.depression_rate, term), weight + term);
 }
 
@@ -162,25 +161,27 @@ void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, L
   const Constants rule{hn::Set(d, trace_exponent(step_ms, synapse.tau_plus)),
                        hn::Set(d, stdp_horizon(synapse, step_ms)), hn::Set(d, synapse.mu),
                        hn::Set(d, synapse.lambda * synapse.alpha)};
-  for (std::size_t first = 0; first < Lanes::size; first += chains * width) {
-    Side sources[chains];
-    Side targets[chains];
-    V weights[chains];
-    for (std::size_t i = 0; i < chains; ++i) {
-      const std::size_t at = first + i * width;
-      sources[i] = {&lanes.sources[at], hn::Zero(d)};
-      targets[i] = {&lanes.targets[at], hn::Load(d, &lanes.delays[at])};
-      weights[i] = hn::Load(d, &lanes.weights[at]);
+  Side sources[vectors];
+  Side targets[vectors];
+  for (std::size_t i = 0; i < vectors; ++i) {
+    sources[i] = {&lanes.sources[i * width], hn::Zero(d)};
+    targets[i] = {&lanes.targets[i * width], hn::Load(d, &lanes.delays[i * width])};
+  }
+  // A turn is one long chain of operations. The processor overlaps several only if each loop has a short
+  // piece of it.
+  for (Turn next[vectors]; turns > 0; --turns) {
+#pragma GCC unroll 1
+    for (std::size_t i = 0; i < vectors; ++i)
+      next[i] = next_turn(rule, lanes, i * width, sources[i], targets[i]);
+#pragma GCC unroll 1
+    for (std::size_t i = 0; i < vectors; ++i) {
+      next[i].exponent = whole_exponent(rule, next[i], hn::Load(d, &lanes.weights[i * width]));
     }
-    for (std::size_t turn = 0; turn < turns; ++turn) {
-      Turn next[chains];
-#pragma GCC unroll 8
-      for (std::size_t i = 0; i < chains; ++i)
-        next[i] = next_turn(rule, lanes, first + i * width, sources[i], targets[i]);
-#pragma GCC unroll 8
-      for (std::size_t i = 0; i < chains; ++i) weights[i] = after_turn(rule, next[i], weights[i]);
+#pragma GCC unroll 1
+    for (std::size_t i = 0; i < vectors; ++i) {
+      hn::Store(after_turn(rule, next[i], hn::Load(d, &lanes.weights[i * width])), d,
+                &lanes.weights[i * width]);
     }
-    for (std::size_t i = 0; i < chains; ++i) hn::Store(weights[i], d, &lanes.weights[first + i * width]);
   }
 }
 

@@ -24,7 +24,7 @@ struct alignas(16) Gap {
 
 /// Synapses of one type that need about equally many turns. Each turn passes one spike of either neuron.
 struct alignas(64) Lanes {
-  static constexpr std::size_t size = 32;
+  static constexpr std::size_t size = 64;
 
   std::array<double, size> weights;
   std::array<double, size> target_exponents;  ///< trace_exponent() of tau_minus.
