@@ -19,7 +19,6 @@ struct Shape {
   std::uint32_t row = 281;
   std::uint32_t rows = 20'000;
   double spikes = 7;
-  bool is_sorted = false;
 };
 
 constexpr Step steps = 10'000;
@@ -66,8 +65,6 @@ void time_replay(const Shape& shape) {
 
   std::vector<std::uint32_t> positions(std::size_t{shape.rows} * shape.row);
   for (std::uint32_t& position : positions) position = random() % shape.targets;
-  for (auto row = positions.begin(); shape.is_sorted && row != positions.end(); row += shape.row)
-    std::sort(row, row + shape.row);
   const std::vector<Step> delays(shape.row, 15);
   std::vector<double> weights(positions.size());
   std::vector<double> times_ns;
@@ -100,7 +97,6 @@ int main(int argc, char** argv) {
   app.add_option("--row", shape.row, "Synapses of one source");
   app.add_option("--rows", shape.rows);
   app.add_option("--spikes", shape.spikes, "Of each neuron, on average");
-  app.add_flag("--sorted", shape.is_sorted, "Each row by target");
   CLI11_PARSE(app, argc, argv);
   spikemux::sim::time_replay(shape);
 }

@@ -30,7 +30,6 @@ class ReplayTargets {
   /// Forgets the earlier spikes outside `needed`, and takes the next.
   void take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes);
 
-  std::size_t size() const { return neurons_.size(); }
   const Target& operator[](std::uint32_t position) const { return targets_[position]; }
 
  private:

@@ -10,79 +10,65 @@
 namespace spikemux::sim {
 namespace {
 
-/// A tile's gaps stay in the second-level cache.
-constexpr unsigned tile_bits = 11;
-/// So many wait for each target, so that a tile's gaps are used several times for one trip to memory.
-constexpr std::size_t synapses_a_target = 4;
-constexpr std::size_t least_batch = 1 << 14;
-/// So many synapses ahead, a target and a weight are fetched.
-constexpr std::size_t lead = 16;
+/// When so many are full, all waiting synapses must go, in vectors that are partly empty.
+constexpr std::size_t usual_source_gaps = 1 << 14;
+/// So many synapses ahead, a target is fetched.
+constexpr std::size_t lead = 24;
+/// Of each target's gaps. A fixed number takes no branch.
+constexpr std::ptrdiff_t fetched_lines = 6;
+constexpr std::ptrdiff_t gaps_a_line = 64 / sizeof(Gap);
 
 }  // namespace
 
-RowReplayer::RowReplayer(const Model& model, const ReplaySources& sources, const ReplayTargets& targets,
-                         const SpikeTrains& spikes)
-    : model_(model),
-      sources_(sources),
-      targets_(targets),
-      spikes_(spikes),
-      batch_size_(std::max(least_batch, synapses_a_target * targets.size())),
-      tiles_((targets.size() >> tile_bits) + 1) {}
-
 void RowReplayer::add(const LearningRow& row) {
+  for (const std::uint32_t target : row.targets.first(std::min(lead, row.targets.size())))
+    prefetch(&targets_[target]);
   spikes_.read(row.source, steps_);
   if (steps_.empty()) return;
-  if (row.type != type_ || std::max(waiting_, source_gaps_.size()) >= batch_size_) finish();
-  type_ = row.type;
-  const auto source = static_cast<std::uint32_t>(rows_.size());
-  const SourceTrace& trace = sources_.trace(row.type, row.source);
-  rows_.push_back(
-      {row.weights, source_gaps_.size() + 1, trace.last_step, static_cast<std::uint32_t>(steps_.size())});
-  add_source_gaps(trace);
-  for (std::uint32_t i = 0; i < row.targets.size(); ++i) {
-    tiles_[row.targets[i] >> tile_bits].push_back({source, i, row.targets[i], row.delays[i]});
+  const std::size_t gaps = steps_.size() + 2;
+  if (row.type != type_ || source_gaps_.size() + gaps > source_gaps_.capacity()) {
+    finish();
+    type_ = row.type;
+    rule_ = &std::get<StdpSynapse>(model_.synapse_types[type_].model);
+    source_gaps_.reserve(std::max(usual_source_gaps, gaps));
   }
-  waiting_ += row.targets.size();
-}
+  const SourceTrace& trace = sources_.trace(row.type, row.source);
+  const Step last_passed = trace.last_step;
+  const Gap* const source_gap = add_source_gaps(trace);
+  const auto source_spikes = static_cast<std::uint32_t>(steps_.size());
 
-void RowReplayer::deal_out(std::span<const Synapse> synapses) {
-  for (std::size_t i = 0; i < synapses.size(); ++i) {
-    const Synapse& coming = synapses[std::min(i + lead, synapses.size() - 1)];
-    prefetch(&targets_[coming.target]);
-    prefetch(rows_[coming.row].weights + coming.nth);
-    prefetch(&source_gaps_[rows_[coming.row].first_gap]);
-
-    const Synapse& synapse = synapses[i];
-    const Source& row = rows_[synapse.row];
-    const ReplayTargets::Target& target = targets_[synapse.target];
+  for (std::size_t i = 0; i < row.targets.size(); ++i) {
+    prefetch(&targets_[row.targets[std::min(i + lead, row.targets.size() - 1)]]);
+    const ReplayTargets::Target& target = targets_[row.targets[i]];
     // The target's later spikes have not yet potentiated. Its first gap starts at 0, so the search ends
     // there.
-    const Step seen = row.last_passed - std::min(row.last_passed, synapse.delay);
+    const Step seen = last_passed - std::min(last_passed, row.delays[i]);
     std::uint32_t earlier = 0;
     for (const Step step : target.before) earlier += step > seen ? 1 : 0;
     if (earlier == target.before.size()) {
       while ((target.present - earlier - 1)->end > seen) ++earlier;
     }
-    prefetch(target.present - earlier - 1);
-    prefetch(target.present + target.spikes / 2);
-    prefetch(target.present + target.spikes);
+    const Gap* const target_gap = target.present - earlier;
+    const Gap* const last_gap = target.present + target.spikes;
+    for (std::ptrdiff_t line = 0; line < fetched_lines; ++line) {
+      prefetch(target_gap + std::min(line * gaps_a_line - 1, last_gap - target_gap));
+    }
 
-    const std::uint32_t turns = row.spikes + earlier + target.spikes;
+    const std::uint32_t turns = source_spikes + earlier + target.spikes;
     Group& group = group_for(turns);
     const std::uint32_t lane = group.size++;
     group.turns = std::max(group.turns, turns);
-    group.weights[lane] = row.weights + synapse.nth;
-    group.lanes.weights[lane] = row.weights[synapse.nth];
+    group.weights[lane] = &row.weights[i];
+    group.lanes.weights[lane] = row.weights[i];
     group.lanes.target_exponents[lane] = target.exponent;
-    group.lanes.delays[lane] = synapse.delay;
-    group.lanes.sources[lane] = &source_gaps_[row.first_gap];
-    group.lanes.targets[lane] = target.present - earlier;
+    group.lanes.delays[lane] = row.delays[i];
+    group.lanes.sources[lane] = source_gap;
+    group.lanes.targets[lane] = target_gap;
     if (lane + 1 == Lanes::size) run(group);
   }
 }
 
-void RowReplayer::add_source_gaps(SourceTrace trace) {
-  rule_ = &std::get<StdpSynapse>(model_.synapse_types[type_].model);
+const Gap* RowReplayer::add_source_gaps(SourceTrace trace) {
   const StdpSynapse::TraceRule rule(*rule_, model_.step_ms);
   decays_.resize(steps_.size());
   double* exponents = decays_.data();
@@ -91,13 +77,14 @@ void RowReplayer::add_source_gaps(SourceTrace trace) {
     rule.list_exponents((step - std::exchange(previous, step)) * model_.step_ms, exponents);
   math::exp(decays_);
 
-  source_gaps_.push_back({static_cast<double>(trace.last_step)});
+  const Gap* const first = &source_gaps_.emplace_back(Gap{static_cast<double>(trace.last_step)}) + 1;
   const double* decays = decays_.data();
   for (const Step step : steps_) {
     source_gaps_.push_back({static_cast<double>(step), rule_->lambda * trace.first});
     rule.advance(std::exchange(trace.last_step, step), step, decays, trace);
   }
   source_gaps_.push_back({Gap::source_done, 0});
+  return first;
 }
 
 /// Up to 64 turns, each number has a group. Larger ones share it with those within a 32nd.
@@ -112,10 +99,6 @@ RowReplayer::Group& RowReplayer::group_for(std::uint32_t turns) {
 }
 
 void RowReplayer::finish() {
-  for (std::vector<Synapse>& tile : tiles_) {
-    deal_out(tile);
-    tile.clear();
-  }
   for (Group& group : groups_) {
     if (group.size == 0) continue;
     Lanes& lanes = group.lanes;
@@ -125,8 +108,6 @@ void RowReplayer::finish() {
     run(group);
   }
   source_gaps_.clear();
-  rows_.clear();
-  waiting_ = 0;
 }
 
 void RowReplayer::run(Group& group) const {

@@ -23,7 +23,8 @@ class RowReplayer {
  public:
   /// Keeps all four references.
   RowReplayer(const Model& model, const ReplaySources& sources, const ReplayTargets& targets,
-              const SpikeTrains& spikes);
+              const SpikeTrains& spikes)
+      : model_(model), sources_(sources), targets_(targets), spikes_(spikes) {}
 
   /// Changes the row's weights, by the next finish() at the latest.
   void add(const LearningRow& row);
@@ -38,23 +39,8 @@ class RowReplayer {
     std::uint32_t turns = 0;
   };
 
-  struct Source {
-    double* weights;
-    std::size_t first_gap;
-    Step last_passed;
-    std::uint32_t spikes;
-  };
-
-  struct Synapse {
-    std::uint32_t row;
-    std::uint32_t nth;
-    std::uint32_t target;
-    Step delay;
-  };
-
-  void deal_out(std::span<const Synapse> synapses);
-  /// For the spikes in steps_.
-  void add_source_gaps(SourceTrace trace);
+  /// Returns the first gap of the source's spikes in steps_.
+  const Gap* add_source_gaps(SourceTrace trace);
   Group& group_for(std::uint32_t turns);
   void run(Group& group) const;
 
@@ -63,14 +49,10 @@ class RowReplayer {
   const ReplayTargets& targets_;
   const SpikeTrains& spikes_;
 
-  const std::size_t batch_size_;
-  std::size_t waiting_ = 0;
-  std::vector<Source> rows_;
-  std::vector<std::vector<Synapse>> tiles_;  // of targets
-  SynapseType type_ = 0;                     // of all that wait
+  SynapseType type_ = 0;  // of all that wait
   const StdpSynapse* rule_ = nullptr;
   std::vector<Group> groups_;
-  std::vector<Gap> source_gaps_;
+  std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
   std::vector<Step> steps_;
   std::vector<double> decays_;
 };
