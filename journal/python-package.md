@@ -16,6 +16,15 @@ spikes silently: `cont_delay_synapse_hpc` looks like `static_synapse_hom_w`. Onl
 connection, which now tells them apart. A guard against generators on plastic synapses was dropped, because NEST
 refuses such connections itself.
 
-A stimulus reaches a whole population with one weight. Relaying a generator through a parrot would allow any weights,
-but needs two steps of delay and shortens the interval. So populations are split instead, down to single neurons
-if every weight differs.
+The first version listed the switches that it had to refuse, so it dropped what the list lacked, such as initial conductances: 0
+spikes for NEST's 57. Now each value needs a rule in `nest_rules`: carried over, harmless, or fixed at its default. The first run
+against NEST then named a parrot's `flush_event_send_interval`, which no list had. It also took the largest double for infinity everywhere,
+but a `V_reset` there decays back and one at `-inf` does not; and it dropped a `start` at infinity, which started the device at 0.
+
+**A generator with many weights.** Relaying it through a parrot would allow any weights, but needs two steps of delay and shortens the
+interval. A stimulus for each weight repeats the waveform. So a stimulus takes an array. For 10,000 values onto 500 neurons:
+
+| | Model file | `from_nest` | Run | Memory of a process |
+| --- | ---: | ---: | ---: | ---: |
+| A stimulus for each weight, as users reported it | 143 MB | 36 s | 22 s | 1,069 MB |
+| An array | under 0.5 MB | 0.2 s | 0.2 s | 12 MB |

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the package from a built wheel and from this repository's git URL (so: its last commit), each
-# outside the checkout, and runs a cortical model with it on several processes.
+# outside the checkout, and runs a cortical model on several processes and the tutorial's script with it.
 #
 #   tests/python/check_install.sh [PYTHON]
 #
@@ -46,6 +46,8 @@ assert len(run.spikes()) > 1000
 run.plot(f"{folder}/plot.svg")
 PYTHON
   "$environment/bin/spikemux" compare "$environment/run" "$environment/reference"
+  awk '/^```/ { inside = /python/; next } inside' "$repository/docs/tutorial.md" >network.py
+  "$environment/bin/python" -m spikemux.nest network.py 5000 | grep spikes/s
 }
 
 "$python" -m pip wheel "${offline[@]}" --no-deps --wheel-dir wheels ./checkout

@@ -1,9 +1,8 @@
-"""Reads the arguments of `Connect`, and keeps the links that it makes of them."""
+"""Makes links of each `Connect`: a rule where a model file can say it, and else a list."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import replace
 from itertools import count, product
-from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -11,17 +10,18 @@ import numpy as np
 from ..model import Table
 from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from .catalog import Catalog, NestModel
+from .conn_spec import check_sizes, connects_nothing, read_rule
 from .devices import Devices, recordables
 from .errors import NESTError, script_line, unsupported
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE
 from .nodes import Ids, Nodes
-from .pairs import RULES, draw_pairs, expected_count, shape_of
+from .pairs import draw_pairs, expected_count, shape_of
 from .parameters import Parameter
 from .pieces import cut_rule
 from .settings import Settings
 
-MOST_LISTED = 20_000_000  # Connections of one link. Each takes about 2 µs to write, and again to read.
+MOST_LISTED = 20_000_000  # Connections of one link. Each is a line of an edge file.
 MOST_DELAY_STEPS = 65535
 # A list is cheaper than many projections with few connections each.
 FEW_PIECES = 4
@@ -38,16 +38,11 @@ class Connector:
 
     def connect(self, sources: Ids, targets: Ids, conn_spec: Any, syn_spec: Any) -> None:
         """The ids ascend, but for one_to_one."""
-        rule = _read_rule(conn_spec)
-        if len(sources) == 0 or len(targets) == 0:
-            raise NESTError("Connect needs at least one source and one target")
-        if rule["rule"] == "one_to_one" and len(sources) != len(targets):
-            raise NESTError(
-                f"one_to_one needs as many sources as targets, not {len(sources)} and {len(targets)}"
-            )
+        rule = read_rule(conn_spec)
+        check_sizes(rule, len(sources), len(targets))
         synapse, values = self._read_synapse(syn_spec)
         self._settings.model_seed()
-        if _connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
+        if connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
             return
         link = Link(("neuron", "neuron"), sources, targets, synapse, values, script_line(), rule)
         links = [link] if self._cut_into_projections(link) else list(self._listed(link))
@@ -97,7 +92,6 @@ class Connector:
         connections = expected_count(link.rule, len(link.sources), len(link.targets))
         if spans is None or len(spans) > FEW_PIECES + connections / CONNECTIONS_PER_PIECE:
             return False
-        _check_room(link.rule, link.sources, link.targets)
         link.values |= laws
         link.pieces = [Piece(*each, self._settings.stream(next(self.stream_numbers))) for each in spans]
         return True
@@ -125,20 +119,13 @@ class Connector:
                         f"{key} has the shape {value.shape}, but this {rule['rule']} takes {wanted}"
                     )
                 values[key] = value.ravel()
+        listed = replace(link, sources=sources, targets=targets, values=values, rule=None)
         allowed = rule["allow_autapses"] or sources != targets
-        for (source_role, from_role), (target_role, onto_role) in product(
-            self._by_role(sources).items(), self._by_role(targets).items()
-        ):
-            kept = from_role & onto_role & allowed
-            kept = slice(None) if np.all(kept) else np.broadcast_to(kept, len(sources))
-            own = {
-                key: value[kept] if isinstance(value, np.ndarray) else value for key, value in values.items()
-            }
-            if len(sources[kept]) > 0:
-                roles = (source_role, target_role)
-                yield replace(
-                    link, roles=roles, sources=sources[kept], targets=targets[kept], values=own, rule=None
-                )
+        source_roles, target_roles = self._by_role(sources), self._by_role(targets)
+        for roles in product(source_roles, target_roles):
+            kept = source_roles[roles[0]] & target_roles[roles[1]] & allowed
+            if np.any(kept):
+                yield replace(listed if np.all(kept) else listed.only(kept), roles=roles)
 
     def _by_role(self, ids: Ids) -> dict[str, Any]:
         """A mask for each role among the nodes, or True if they have only one."""
@@ -169,50 +156,3 @@ class Connector:
 
 def _ascends(ids: Ids) -> bool:
     return bool((ids[1:] > ids[:-1]).all())
-
-
-def _read_rule(conn_spec: Any) -> Table:
-    if not (conn_spec is None or isinstance(conn_spec, str | Mapping)):
-        raise TypeError("conn_spec must be a string or a dict")
-    rule = dict(conn_spec) if isinstance(conn_spec, Mapping) else {"rule": conn_spec or "all_to_all"}
-    if "rule" not in rule:
-        raise NESTError("conn_spec must have a rule")
-    if rule["rule"] not in RULES:
-        raise unsupported(f"the connection rule {rule['rule']}")
-    if rule.pop("make_symmetric", False):
-        raise unsupported("make_symmetric")
-    amount = RULES[rule["rule"]]
-    for key in rule.keys() - {"rule", "allow_autapses", "allow_multapses", amount}:
-        raise unsupported(f"{key} in a conn_spec of {rule['rule']}")
-    if amount is not None:
-        rule[amount] = _read_amount(amount, rule.get(amount))
-    return rule | {key: bool(rule.get(key, True)) for key in ("allow_autapses", "allow_multapses")}
-
-
-def _read_amount(key: str, value: Any) -> float:
-    if isinstance(value, Parameter):
-        raise unsupported(f"a Parameter as {key}")
-    is_count = key in ("indegree", "outdegree", "N")
-    if not isinstance(value, Real) or not 0 <= float(value) <= (1 if key == "p" else 1 << 48):
-        raise NESTError(
-            f"{key} in conn_spec must be a number{' from 0 to 1' if key == 'p' else ''}, not {value!r}"
-        )
-    if is_count and not float(value).is_integer():
-        raise NESTError(f"{key} in conn_spec must be a whole number, not {value}")
-    return int(float(value)) if is_count else float(value)
-
-
-def _connects_nothing(rule: Table, sources: Ids, targets: Ids) -> bool:
-    only_pairs_itself = rule["rule"] == "one_to_one" or (rule["rule"] == "all_to_all" and len(sources) == 1)
-    if only_pairs_itself and not rule["allow_autapses"] and np.array_equal(sources, targets):
-        return True
-    return expected_count(rule, len(sources), len(targets)) == 0
-
-
-def _check_room(rule: Table, sources: Ids, targets: Ids) -> None:
-    if not rule["allow_multapses"] and expected_count(rule, len(sources), len(targets)) > len(sources) * len(
-        targets
-    ):
-        raise NESTError(
-            f"this {rule['rule']} needs multapses: it asks for more connections than there are pairs"
-        )

@@ -32,9 +32,7 @@ class Kernel:
         self.listing = Listing(self.nodes, self.settings)
         self.recorders = Recorders(self.nodes, self.settings)
         self.writer = ModelWriter(options.write_model) if options.write_model else None
-        self.new_state: dict[
-            tuple[Neurons, str], None
-        ] = {}  # What the script has set since the last Simulate.
+        self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
         self.is_prepared = False
         self.simulate_s = 0.0
         self._description = Description(self.nodes, self.connector, self.settings)
@@ -70,6 +68,9 @@ class Kernel:
             self.recorders.deal_samples(self._runner.run, sections, until, self._slice_steps)
         self.simulate_s += time.monotonic() - began
 
+    def close(self) -> None:
+        self._runner.close()
+
     def delay_extremes(self) -> tuple[int, int]:
         """NEST's min_delay and max_delay, in steps. Its first Simulate fixes them."""
         settings = self.settings
@@ -100,24 +101,21 @@ class Kernel:
 
     def _advance(self, last_step: int) -> None:
         model = self._description.model_until(last_step)
-        restarts = [f"population.{population.name}.params.{key}" for population, key in self.new_state]
+        restarts = sorted(f"population.{each.name}.params.{key}" for each, key in self.new_state)
+        passed_step = self._passed_step(self.settings.step)
         if self.writer is not None:
             self.writer.advance(model, restarts)
         else:
-            self._runner.advance(
-                Stage(model.document, restarts, last_step), self._passed_step(self.settings.step)
-            )
-        self.new_state = {}
-        if self._passed_step(last_step) > self._passed_step(self.settings.step):
+            self._runner.advance(Stage(model.document, restarts, last_step), passed_step)
+        self.new_state.clear()
+        if self._passed_step(last_step) > passed_step:
             self._gains = {link: link.gain for link in self.connector.links}
         self._state.cache_clear()
         self._learned.cache_clear()
 
     def _read_learned(self) -> dict[Link, NDArray[Any]]:
-        wiring, saved = (
-            self._description.wiring,
-            self._runner.run_until(self._passed_step(self.settings.step)),
-        )
+        saved = self._runner.run_until(self._passed_step(self.settings.step))
+        wiring = self._description.wiring
         assert wiring is not None
         weights: dict[Link, NDArray[Any]] = {}
         for name, parts in wiring.parts.items():
@@ -138,5 +136,7 @@ def current() -> Kernel:
 
 def start(options: Options) -> Kernel:
     global _current
+    if _current is not None:
+        _current.close()
     _current = Kernel(options)
     return _current

@@ -46,7 +46,10 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if link.joins_neurons and kernel.settings.step > 0:
         if key != "weight":
             raise unsupported(f"a new {key} for connections between neurons after Simulate")
-        link.gain = _gain_for(kernel, link, rows, value)
+        gain = _gain_for(kernel, link, rows, value)
+        if gain == 0 and link.learns and link.value("mu") == 0:  # They would grow again, under a gain of 0.
+            raise unsupported("weights of 0 after Simulate for learning with mu = 0")
+        link.gain = gain
         return
     if rows is None and isinstance(value, Parameter) and link.rule is not None:
         value = kernel.connector.as_law(key, value) or value.draw(

@@ -1,6 +1,6 @@
 """What one `Connect` asked for."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -58,6 +58,13 @@ class Link:
     def column(self, key: str) -> NDArray[Any]:
         """For a link without a rule."""
         return np.broadcast_to(self.value(key), len(self.sources))
+
+    def only(self, kept: NDArray[np.bool_]) -> "Link":
+        """Some of the connections of a link without a rule."""
+        values = {
+            key: each[kept] if isinstance(each, np.ndarray) else each for key, each in self.values.items()
+        }
+        return replace(self, sources=self.sources[kept], targets=self.targets[kept], values=values)
 
     def delay_extremes(self) -> tuple[float, float]:
         delay = self.values["delay"]

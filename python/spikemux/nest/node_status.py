@@ -113,7 +113,7 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
         if _is_in_run(kernel, population, key):
             if len(ids) < population.size:  # A branch sets the state of a whole population.
                 population.values[key] = kernel.state(population, key)
-            kernel.new_state[population, key] = None
+            kernel.new_state.add((population, key))
     population.set(ids - population.first_node, values, kernel.settings)
 
 

@@ -88,6 +88,10 @@ class Runner:
         end_ms = self._settings.file_ms(self._stages[-1].last_step)
         return self.run.traces(f"state of {population.name}", from_ms=end_ms)
 
+    def close(self) -> None:
+        if self._stages:
+            self._temporary.cleanup()
+
     def _split(self, step: int) -> int:
         """Makes a stage end at this step. Returns the position of the next one."""
         if step == 0:
@@ -142,7 +146,7 @@ class Runner:
 
     @cached_property
     def _temporary(self) -> tempfile.TemporaryDirectory[str]:
-        """It is removed with the runner."""
+        """It is removed by `close`, or when Python ends."""
         return tempfile.TemporaryDirectory(prefix="spikemux-")
 
     def _discard(self, stage: Stage) -> None:
