@@ -4,7 +4,7 @@ From the script to the program:
 
 - functions, collection, synapse_collection, random, math, logic: what a script calls.
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
-- settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what has been asked for.
+- settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
 - description (wiring, timeline): the same as a model.
 - runner or model_writer: simulates or saves that model.
 - recorders (recording), listing: bring spikes, samples and weights back.
