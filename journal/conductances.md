@@ -57,6 +57,9 @@ The largest error in mV after one step of 0.101 to 5 ms, against Runge-Kutta at 
 | 1,500, 1,000 | crossed twice | | | 3e-4 |
 | 10,000, 20,000 | crossed twice | | | 0.14 |
 
+Against NEST 3.10, 40 neurons ran for 1 s under random inputs of 5, 20 and 100 nS, at steps of 0.5, 1 and 2 ms. All nine records, of 15,526 spikes,
+are now NEST's. Before, each had 5 to 485 spikes that only one side had.
+
 The columns "before" are from the report of the fault, over two steps. CPU seconds for 10,000 driven neurons at 22 Hz over 2 s, on a loaded machine:
 
 | | Step of 0.1 ms | Of 1 ms |

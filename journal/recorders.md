@@ -30,16 +30,41 @@ when the network is built.
 
 ## What sampling costs
 
-The aim was under 2% for 1,000 neurons of `cortex_62k` every millisecond. **That is missed.** With 32 workers on 32 virtual cores of Zen 3, over 4 s of model
-time, in nine pairs of runs each:
+In release 0.3.0, 1,000 neurons of `cortex_62k` every millisecond cost 10% on 32 workers: about 100 ns a sample, in copies, page faults, a sort and
+the merging of small segments. Two samples of 10M weights took a run from 1.5 s to 26. A step's samples were one block, which one process sorted and
+merged whole, so its memory hardly fell with more processes, and the checkpoint then stored them again in its tail.
 
-| | Longer than without the recorder |
-| --- | ---: |
-| Samples sorted by comparing | 15% (3–22) |
-| Sorted by counting (chosen) | 10% (2–18) |
+| Part | Options | Chosen |
+| --- | --- | --- |
+| From the workers | Lists of 24-byte samples, gathered and sorted; or bare values at fixed places | Fixed places, by worker, so that no line is shared. Any worker may fill them, and they are read in the order of the ids. |
+| To the library | All in one vector; or portions | Portions of 4,096, packed while they are in the cache. A host that gives all at once works as before. |
+| Blocks | Whole steps at 11 or 12 bytes a sample; frames of bare values with a stored layout; or a tag before each value | Tags: 9 bytes, with one short loop each way, and a step may have many blocks. A stored layout would save one more byte. |
+| Between processes | Unmerged streams that every reader merges; a whole step in one merger; or slices that end at any sample | Slices, in rounds of 262,144 samples. Each process proposes ends by its share, and the earliest wins. |
+| A checkpoint's tail | All that the keepers lack; or at most 8 MB | It waits for the keepers above 8 MB. |
+| `traces` | Sort a step in memory; read it once for each range of sources; or merge sorted runs from a file | The file. Reading again would be quadratic. |
 
-The workers' own part is small. The rest is the background task that sorts, packs, merges and writes, about 100 ns a sample on that machine. With no core
-to spare it holds up one worker, and so all. In a profile about a third of it is page faults, since each batch passes through several fresh buffers. Frames of
-bare values, kept in reused buffers and stored as they are, would remove most of it, and need another block format.
+Only the first option of each row (the release) and the chosen one were built. `bench/features/samples.py`, on 8 threads of a machine with a load of 40 to 48
+on its 32 cores, three runs each:
 
-A weight sample is large: 4.4 million weights took 880 MB on their way to the disk, which `plan` counts.
+| 10M weights | Release | Now |
+| --- | ---: | ---: |
+| No sampler, s | 1.3–2.0 | 1.3–1.6 |
+| Two samples, s | 25–26 | 2.2–2.5 |
+| The run's peak, MB | 2,020–2,150 | 500–550 |
+| `traces`, s | 16–19 | 5.1–5.6 |
+| `traces`, MB | 1,280 | 60 |
+
+A record of version 2 still has its one block a step, and takes `traces` to 400 MB.
+
+| Peak of the largest process, MB: `plan` and measured | 1 process | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| 5M weights every 25 ms, release | 1,097, 1,133 | 559, 1,022 | 291, 930 | 156, 900 |
+| Now | 311, 262 | 196, 194 | 120, 120 | 76, 81 |
+| 50,000 potentials in every step, release | 597, 1,027 | 309, 511 | | |
+| Now | 251, 219 | 166, 167 | 116, 104 | 91, 89 |
+
+The release's figures in this table are from the report of the fault. `plan` assumes that the disk falls behind, which for a lone process it did not.
+
+On the loaded machine, whole runs of `cortex_62k` differed by more than a multimeter costs. The report's phases gave 23 ns a sample between two
+intervals, where the other workers wait: 12 to take the values and 12 to pack them. I had guessed that page faults would dominate again, but 8M samples
+added only 600. Half of the taking was waiting for lines in other cores' caches, and prefetching a portion's values brought it from 17 ns to 12.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "spikemux/prefetch.hpp"
+
 namespace spikemux::sim {
 
 Frames::Frames(const Recorder& recorder, std::vector<Place> places, Step interval_steps)
@@ -61,11 +63,18 @@ void SampleStore::take(std::vector<Sample>& samples) {
     const std::span<const Frames::Place> places =
         frames.recorder().samples_in(step) ? frames.places() : frames.places().first(0);
     const double* values = frames.at(step);
-    for (; place_ < places.size() && samples.size() < enough; ++place_) {
-      const Frames::Place place = places[place_];
+    // The values are in other cores' caches, and asking for them all at once hides most of the wait.
+    const std::size_t first = place_;
+    std::size_t end = first, count = 0;
+    for (; end < places.size() && samples.size() + count < enough; count += places[end++].count)
+      prefetch(values + places[end].first);
+    samples.resize(samples.size() + count);
+    Sample* next = samples.data() + samples.size() - count;
+    for (const Frames::Place place : places.subspan(first, end - first)) {
       for (std::uint32_t index = 0; index < place.count; ++index)
-        samples.emplace_back() = {step, id, place.neuron, index, values[place.first + index]};
+        *next++ = {step, id, place.neuron, index, values[place.first + index]};
     }
+    place_ = end;
     if (place_ < places.size()) return;
     place_ = 0;
     if (++recorder_ == frames_.end()) go_to(step_ + 1);
