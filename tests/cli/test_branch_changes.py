@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from lab import ROOT
+from lab import ROOT, SANITIZED
 
 DATA = ROOT / "tests/data/branches"
 MODEL = DATA / "model.toml"
@@ -47,7 +47,8 @@ def check_against_nest(lab, folder, case):
 def test_every_parameter_acts_as_in_nest(lab):
     for origin, layout in enumerate(LAYOUTS):
         lab.call("run", MODEL, "--out", origin, *layout)
-    for number, (case, changes) in enumerate(CHANGES.items()):
+    cases = list(CHANGES.items())[:: 6 if SANITIZED else 1]  # all take a minute under a sanitizer
+    for number, (case, changes) in enumerate(cases):
         assert case == "nothing" or EXPECTED[case] != EXPECTED["nothing"]
         options = ("--duration", 70, "--processes", 1, *as_options(changes))
         lab.call("branch", number % len(LAYOUTS), "--out", case, *options)
