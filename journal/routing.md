@@ -57,3 +57,45 @@ after the other. Storing all low bits first and all unary parts after them has R
 
 That looked like nothing, and was not: 30,000 entries on one thread took longer than delivering them on 48. So the
 router can also hand out the blocks, and the workers unpack them.
+
+## Two stages for up to 32 machines
+
+On 32 virtual machines of eight cores, a hop takes 1.2 ms in the median and 2.6 at the 90th percentile, and a message costs
+its sender under 0.1 ms. Equal runs differed by more than the routes did, so a throwaway build let them take turns every ten
+intervals within one run. The stand-in is `cortex_4m` with a quarter of the synapses and the same spike traffic, which the
+engine of 0.3.0 computes in 5 ms. Mean intervals in ms, with a standard error of 0.2 or less but in the second column:
+
+| Machines that swap in each stage | Messages | Stand-in | The same, with a disturbed machine (± 1.3) | `cortex_4m`, on tiles |
+| --- | ---: | ---: | ---: | ---: |
+| 2, 4, 4, as in 0.3.0 | 7 | 13.7 | 20.4 | 14.2 |
+| 8, 4 | 10 | 13.0 | 19.1 | |
+| **4, 8** | 10 | 12.4 | 17.5 | 13.3 |
+| 2, 16 | 16 | 12.5 | 17.2 | |
+| Direct | 31 | 13.5 | 18.3 | 14.5 |
+| Four hubs with equal shares | 1 or 10 | 14.4 | 21.4 | |
+
+The first column and the last one's direct route spun for 20 ms, as described below. With the engine of 0.3.0 and the full model, where the slowest core is all that counts, three
+stages and two both took 31 ms.
+
+The wide stage belongs last: the median machine then has 2.0 ms of work left after its last frame, and 2.7 the other way round.
+Larger runs keep stages of four, since they were not measured on machines of many cores and a one-core machine pays for each message.
+`bench_bare_exchange --most-in-two-stages 0` has the old plan.
+
+### What else was tried there
+
+All of the exchange's own work, with packing, checksums, authentication and the calls that send, takes a machine 0.95 ms an
+interval. Three more messages added 0.1 ms to that, and it fell to 0.64 when a core was free for the network's tunnel. The last
+machine's spikes need 3.4 ms to reach the median machine, and 6 to reach all. So the time is the network's, and packing and
+copying were left alone. Ways to wait, in turns as above, in ms:
+
+| Setting | Stand-in, two runs | `cortex_4m`, on tiles |
+| --- | --- | ---: |
+| **Spin for 2 ms, then sleep** | 12.1, 12.1 | 13.3 |
+| Idle workers spin for 30 µs | 13.2 | |
+| The worker that reads the sockets never spins | 12.1 | |
+| All spin for 20 ms | 11.5, 11.6 | 14.0 |
+| Workers at idle priority, so that the tunnel gets a core at once | 12.1, and 12.7 with the long spin | |
+| A yield after each stage's sends | 11.7, and 13.0 with the long spin | |
+
+The long spin won twice on the stand-in and lost on the real model, so nothing changed. Unbound workers, and seven in place of
+eight, were within the noise of two whole runs each.
