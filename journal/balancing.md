@@ -47,3 +47,32 @@ difference has lasted long enough to cost as much as the move. That rule needs n
 
 An interval's 36,000 look-ups take 94 µs instead of 72 when unpacking, and 200 instead of 143 the other way
 (`bench_placement`), against about 10 ms of computing. The placement was left as it was.
+
+## Each part alone
+
+A throwaway build could switch off each part. Figures are `cortex_4m`'s mean interval in ms, one for each run, in turns and with
+one record. The runs lasted 600 ms on 32 machines, 450 with the robbed one, which lost half its time to its host, and 300 on 256.
+
+| | 32 × 8 cores, the engine of 0.3.0 | The same, one machine robbed | 32 × 8, on tiles | 256 × 1, on tiles |
+| --- | --- | ---: | ---: | --- |
+| Everything | 23.4, 24.8 | 41.4 | 14.3 | 48.7, 51.4, 52.5 |
+| No weight for theft | 24.0, 25.1 | 41.1 | | 41.8, 48.0, 55.4 |
+| No hubs | | | | 54.8, 54.3, 58.8 |
+| No calibration, so equal shares, but hubs | | | | 55.5, 47.2, 56.7 |
+| Equal shares, and no hubs | 25.0, 29.1 | 61.1 | 14.8 | 60.4, 61.5, 62.8 |
+
+A third turn of the first column gave 24.1, 33.1 and 40.5. A machine began to be robbed after its first run, so it compares nothing.
+
+- **The calibration stays.** It gains 3 to 15%, and a third with a robbed machine.
+- **The weight for theft is gone.** It multiplied a machine's cost by 1 + 25 s², where s was the stolen part of its time. It took the
+  robbed machine from 0.44 of a share to 0.08 and gained nothing: that machine still had to relay, and its workers to meet.
+  [The tail](the-tail.md) credited it with 15% from one run each. Commit `2ad1f5b` has it.
+- **Hubs stay for one-core machines,** where they gain 9% with uneven shares and 14% with equal ones. So they need not give up
+  neurons to pay, and among equal machines they no longer do. On eight cores they [lose 16%](routing.md#two-stages-for-up-to-32-machines),
+  measured on 32 machines only. A barrier of 1 ms used to idle 16 of 256 machines however many cores they had.
+- **Moves stay.** None of the runs above made one, and a run of seconds cannot repay it. In a model that builds in 3 s, busy loops
+  took half of one machine's cores after the calibration, and another machine was robbed. With moves the real-time factor was 46 at
+  first and 22.8 over the whole 3.75 s. Without, it was 40 after 0.9 s, when the run was ended.
+
+On tiles, a machine with time to spare works ahead, and that counted as computing: 26 of 32 machines reported 9.4 to 10.6 ms of
+delivering. So `balanced_shares` understated the differences, and offered 0.86 to the machine that held all others up.

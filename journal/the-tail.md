@@ -43,6 +43,8 @@ A message costs the tunnel 0.1 to 0.25 ms at each end, so stages of four take 5 
 
 ## What was built
 
+The weight for theft has since been removed, and hubs are for one-core machines only; see [balancing](balancing.md#each-part-alone).
+
 - **Shares that fear theft.** A machine's cost is multiplied by 1 + 25 s², where s is the stolen part of its time since it
   started, and later of each period. The calibration is too short to meet a burst. The formula is a guess that leaves 3%
   alone and sends 40% to the smallest share.

@@ -4,7 +4,6 @@
 
 #include <numeric>
 
-#include "launch/system/stolen_time.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::launch {
@@ -37,24 +36,27 @@ TEST(Shares, NoiseAndUnevenRanksOfOneMachineChangeNothing) {
   EXPECT_THAT(balance(machines_of(2, 4), std::vector<Capacity>{{1, 2}, {3, 2}, {3, 2}, {1, 2}}), Each(1));
 }
 
-TEST(Shares, HubsAndMachinesThatLoseTheirCoresGetFew) {
-  const CoreTime robbed = CoreTime::parse("cpu  500 0 80 9000 70 5 15 400 0 0\ncpu0 1 2 3 4 5 6 7 8 0 0\n");
-  EXPECT_DOUBLE_EQ(robbed.stolen_since({}), 0.4);
-  EXPECT_DOUBLE_EQ(robbed.stolen_since({510, 390}), 0.1);
-  EXPECT_EQ(CoreTime::parse("cpu 1 2 3").stolen_since({}), 0);
-  std::vector<Capacity> ranks(16, {weight_of_theft(0.03), 2});
-  ranks[5].cost = weight_of_theft(robbed.stolen_since({}));
+TEST(Shares, HubsAndVerySlowMachinesGetFew) {
+  std::vector<Capacity> ranks(16, {1, 2});
+  ranks[5].cost = 5;
   const Shares shares = balance(machines_of(16, 16), ranks, std::vector<Machine>{0, 8});
   for (Rank rank = 0; rank < 16; ++rank)
     EXPECT_EQ(shares[rank] < 0.1, rank == 0 || rank == 5 || rank == 8) << rank;
 }
 
-TEST(Shares, HubsAreForManyMachinesOnASlowNetwork) {
+TEST(Shares, HubsAmongEqualMachinesKeepTheirNeurons) {
+  std::vector<Capacity> ranks(256, {1, 1.5});
+  for (Rank rank = 0; rank < 256; ++rank) ranks[rank].cost += 0.01 * (rank % 7);
+  EXPECT_THAT(balance(machines_of(256, 256), ranks, std::vector<Machine>{0, 128}), Each(1));
+}
+
+TEST(Shares, HubsAreForManyOneCoreMachinesOnASlowNetwork) {
   using namespace std::chrono_literals;
-  EXPECT_TRUE(hubs_pay(256, 12ms, 10ms));
-  EXPECT_FALSE(hubs_pay(256, 100us, 200us));
-  EXPECT_FALSE(hubs_pay(256, 12ms, 500ms));
-  EXPECT_FALSE(hubs_pay(8, 12ms, 1ms));
+  EXPECT_TRUE(hubs_pay(256, 1, 12ms, 10ms));
+  EXPECT_FALSE(hubs_pay(256, 1, 100us, 200us));
+  EXPECT_FALSE(hubs_pay(256, 1, 12ms, 500ms));
+  EXPECT_FALSE(hubs_pay(256, 48, 2ms, 300us));
+  EXPECT_FALSE(hubs_pay(8, 1, 12ms, 1ms));
 }
 
 /// Gives the judge periods of two machines, in which an equal share costs `seconds(period, machine)`.

@@ -114,13 +114,10 @@ BalancedEngine::NumberedShares BalancedEngine::calibrate() {
   if (span == Duration()) return {agreed_.number + 1, equal_shares(processes)};
   Calibration calibration(workers_, size.bytes_per_worker);
   communicator_.barrier(Channel::main);  // Machines may share memory or cores, so all work at once.
-  const double cost = expected_cost(calibration.time_delivery(span), workers_.size());
-  // Most bursts of theft miss so short a time, so the machine's whole past counts.
-  const Capacity own{cost * weight_of_theft(CoreTime::now().stolen_since({})), job_.largest_share};
+  const Capacity own{expected_cost(calibration.time_delivery(span), workers_.size()), job_.largest_share};
   const std::vector<Capacity> ranks = gather(communicator_, own);
   std::vector<Machine> hubs = pick_hubs(ranks, size.interval);
   Shares shares = balance(communicator_.machines(), ranks, hubs);
-  if (shares == equal_shares(processes)) hubs.clear();  // Hubs that compute like the others gain nothing.
   return {agreed_.number + 1, std::move(shares), std::move(hubs)};
 }
 
@@ -134,7 +131,9 @@ std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks, 
     time = Clock::now() - began;
   }
   std::ranges::sort(barriers);
-  const bool pays = hubs_pay(machines.count(), barriers[barriers.size() / 2], interval);
+  const std::size_t workers_here =
+      machines.ranks_on(machines.of(communicator_.rank())).size() * workers_.size();
+  const bool pays = hubs_pay(machines.count(), workers_here, barriers[barriers.size() / 2], interval);
   if (all_reduce(communicator_, Channel::main, {pays ? 1U : 0U}, Reduction::sum)[0] * 2 <= ranks.size())
     return {};
   std::vector<double> costs;
@@ -163,7 +162,7 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
   steps_ += interval.last - interval.first + 1;
   if (!judge_) return engine_->advance(interval, ballot, record);
   const TimePoint now = Clock::now();
-  if (!period_) period_ = {now, interval.first - 1, computed(), CoreTime::now()};
+  if (!period_) period_ = {now, interval.first - 1, computed()};
   const bool is_short =
       interval.last - period_->step < least_intervals_per_period * job_.model.interval_steps;
   if (is_short || now - period_->time < move_time_ / 2) ballot.any |= period_goes_on;
@@ -174,10 +173,8 @@ Ballot BalancedEngine::advance(Interval interval, Ballot ballot, std::vector<Spi
 
 void BalancedEngine::compare_times(Step step) {
   const PeriodStart start = *std::exchange(period_, {});
-  const CoreTime cores = CoreTime::now();
   const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
-                              job_.largest_share,
-                              std::max(cores.stolen_since(start.cores), cores.stolen_since({}))};
+                              job_.largest_share};
   const double periods_left = static_cast<double>(job_.model.last_step - step) / (step - start.step);
   if (auto better = judge_->note(gather(communicator_, own), periods_left)) {
     agreed_ = {agreed_.number + 1, std::move(*better), agreed_.hubs};

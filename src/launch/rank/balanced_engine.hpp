@@ -8,7 +8,6 @@
 #include "launch/rank/job.hpp"
 #include "launch/rank/monitor.hpp"
 #include "launch/rank/shares.hpp"
-#include "launch/system/stolen_time.hpp"
 
 namespace spikemux::launch {
 
@@ -51,7 +50,6 @@ class BalancedEngine final : public Simulation {
     TimePoint time;
     Step step = 0;
     Duration computed{};
-    CoreTime cores;
   };
 
   void agree_on_shares();

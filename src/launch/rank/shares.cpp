@@ -48,6 +48,19 @@ double slowest_time(const Shares& shares, std::span<const Capacity> ranks) {
   return time;
 }
 
+/// The shortest within which the ranks compute all neurons.
+double least_time(std::span<const Capacity> ranks) {
+  double too_short = 0;
+  double enough = slowest_time(equal_shares(ranks.size()), ranks);
+  for (int halving = 0; halving < 30; ++halving) {
+    const double time = (too_short + enough) / 2;
+    const Shares shares = shares_within(time, ranks);
+    const bool all_placed = std::reduce(shares.begin(), shares.end()) >= static_cast<double>(ranks.size());
+    (all_placed ? enough : too_short) = time;
+  }
+  return enough;
+}
+
 }  // namespace
 
 Shares equal_shares(Rank processes) {
@@ -57,33 +70,25 @@ Shares equal_shares(Rank processes) {
 
 double work_of(double share) { return fixed_work + (1 - fixed_work) * share; }
 
-bool hubs_pay(Machine machines, Duration barrier, Duration compute) {
+bool hubs_pay(Machine machines, std::size_t workers_here, Duration barrier, Duration compute) {
   constexpr Machine fewest_machines = 64;
   // A faster network spends no computing time to speak of on a message.
   constexpr std::chrono::milliseconds shortest_barrier(1);
+  // A machine of several workers sends its messages beside the computing, and as a hub would idle them all.
+  if (workers_here > 1) return false;
   // Hubs save about a quarter of an exchange, and the others take over their neurons.
   return machines >= fewest_machines && barrier >= shortest_barrier &&
          barrier / 4 > compute / std::sqrt(machines);
 }
 
-double weight_of_theft(double stolen) { return 1 + 25 * stolen * stolen; }
-
 Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::span<const Machine> hubs) {
   std::vector<Capacity> evened = evened_by_machine(machines, ranks);
+  Shares equal = equal_shares(machines.processes());
+  if (least_time(evened) >= (1 - noise) * slowest_time(equal, evened)) return equal;
   for (const Machine hub : hubs) {
     for (const Rank rank : machines.ranks_on(hub)) evened[rank].cost *= weight_of_hub;
   }
-  const Shares equal = equal_shares(machines.processes());
-  const double equal_time = slowest_time(equal, evened);
-  double too_short = 0;
-  double enough = equal_time;
-  for (int halving = 0; halving < 30; ++halving) {
-    const double time = (too_short + enough) / 2;
-    const Shares shares = shares_within(time, evened);
-    const bool all_placed = std::reduce(shares.begin(), shares.end()) >= static_cast<double>(ranks.size());
-    (all_placed ? enough : too_short) = time;
-  }
-  return enough < (1 - noise) * equal_time ? shares_within(enough, evened) : equal;
+  return shares_within(least_time(evened), evened);
 }
 
 std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double periods_left) {
@@ -98,9 +103,7 @@ std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double peri
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
   if (lost_s_ == 0) sums_.assign(ranks.size(), {0, 1});
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
-    const double stolen = ranks[rank].stolen;
-    sums_[rank] = {sums_[rank].cost + latest[rank].cost * (1 - stolen) * weight_of_theft(stolen),
-                   latest[rank].largest_share};
+    sums_[rank] = {sums_[rank].cost + latest[rank].cost, latest[rank].largest_share};
   }
   if (lost_s_ == 0) return {};
 

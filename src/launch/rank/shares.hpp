@@ -23,16 +23,12 @@ struct Capacity {
 /// The computing time for `share`, as a multiple of that for a share of 1.
 double work_of(double share);
 
-/// Whether to relay by way of hubs, given the time of a barrier and of an interval's computing. See
-/// journal/the-tail.md.
-bool hubs_pay(Machine machines, Duration barrier, Duration compute);
-
-/// How many times more a rank holds the others up if the part `stolen` of its time is taken from it. That
-/// happens in bursts, and each interval waits for whichever machine is in one.
-double weight_of_theft(double stolen);
+/// Whether to relay by way of hubs, given this machine's workers, and the time of a barrier and of an
+/// interval's computing. See journal/balancing.md.
+bool hubs_pay(Machine machines, std::size_t workers_here, Duration barrier, Duration compute);
 
 /// With these, all ranks compute equally long, as far as their memory allows. Ranks of one machine get the
-/// same. All are 1 unless that is clearly slower. `hubs` get time to relay.
+/// same. All are 1 unless the machines clearly differ. Only then do `hubs` get time to relay.
 Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::span<const Machine> hubs = {});
 
 /// Follows a run's computing times, period by period, and says when to move to other shares.
@@ -47,7 +43,6 @@ class MoveJudge {
     double compute_s = 0;
     double move_s = 0;  ///< What it would take this rank to save, build and load its present share.
     double largest_share = 1;
-    double stolen = 0;  ///< It bears on the new shares, but only measured time can repay a move.
   };
 
   MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {})
