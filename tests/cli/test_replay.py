@@ -74,13 +74,15 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
 @pytest.mark.parametrize("base_every", [30, 100, 1000])
 def test_a_branch_replays_with_the_parameters_of_its_origin(lab, base_every):
     for name, every in (("whole", "checkpoint"), ("brief", base_every)):
-        lab.call("run", MODEL, "--out", name, "--duration", 150, "--processes", 2, "--audit", *BRIEF, every)
+        options = ("--duration", 150, "--processes", 2, "--set", "projection.0.gain=1.3", *BRIEF, every)
+        lab.call("run", MODEL, "--out", name, "--audit", *options)
         origin = name
         for duration, rate, tau in ((250, 0.2, 9), (350, 0.01, 40)):
-            changes = (f"synapse_type.learning.params.lambda={rate}", f"population.E.params.tau_minus={tau}")
+            changes = [f"synapse_type.learning.params.lambda={rate}", f"population.E.params.tau_minus={tau}"]
+            changes.append(f"projection.0.gain={tau / 20}")
             branch = f"{name}{duration}"
-            options = ("--duration", duration, "--processes", 3, "--set", changes[0], "--set", changes[1])
-            lab.call("branch", origin, "--out", branch, *options)
+            options = [word for change in changes for word in ("--set", change)]
+            lab.call("branch", origin, "--out", branch, "--duration", duration, "--processes", 3, *options)
             origin = branch
         lab.call("resume", origin, "--duration", 400)
     assert saving(lab, "brief350")["replayed_steps"] > 0
