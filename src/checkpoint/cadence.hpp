@@ -38,6 +38,8 @@ class Cadence {
     return cost;
   }
 
+  void expect_cheap() { due_ = begun_.time + shortest; }
+
   /// Leaves a pause for something else out of the measurement.
   void skip(Duration pause) { begun_.time += pause; }
 

@@ -12,8 +12,12 @@ using Replayable = CheckpointPolicy::Replayable;
 
 /// Less than this for each process is copied in a moment, however the machine is loaded.
 constexpr std::uint64_t least_replayable_bytes = 16 << 20;
-/// Until it has been measured.
+/// Of a whole checkpoint, until they have been measured.
 constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
+constexpr Duration save_time_per_byte = std::chrono::nanoseconds(10);
+/// A base is of no use once a disk is lost, so a whole checkpoint takes its place if it is saved within this
+/// time. Later checkpoints and the end of the run wait for it.
+constexpr Duration longest_whole_save = std::chrono::seconds(10);
 /// Every brief checkpoint repeats the log. A whole one begins it anew once it has this part of what it stands
 /// for ...
 constexpr std::uint64_t replayable_per_log_byte = 16;
@@ -37,33 +41,53 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, c
       policy_(policy),
       replayable_bytes_(host.replayable_bytes()),
       whole_cost_(replayable_bytes_ * cost_per_byte),
+      whole_save_time_(replayable_bytes_ * save_time_per_byte),
       replay_time_(start.replay),
       whole_step_(start.step - start.replayed_steps),
       whole_time_(context.communicator.scheduler().now()),
       base_(start.checkpoint ? start.checkpoint->base : std::nullopt) {}
 
 FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_run, bool is_storing_base) {
-  enum Sum { log_bytes, replayable_bytes, find_whole_dear, store_base, await_base };
-  const bool is_dear = policy_.replayable == Replayable::replayed || whole_cost_ > Cadence::harmless_cost;
-  const std::vector<std::uint64_t> sums = all_reduce(context_.communicator, Channel::main,
-                                                     {log.bytes(), replayable_bytes_, is_dear ? 1U : 0U,
-                                                      is_storing_base ? 1U : 0U, is_base_due(step) ? 0U : 1U},
-                                                     Reduction::sum);
-  const bool is_log_long = sums[log_bytes] > std::max(sums[replayable_bytes] / replayable_per_log_byte,
-                                                      least_long_log_bytes * context_.communicator.size());
+  const Votes votes = vote(step, log, is_storing_base);
   // A branch's first checkpoint was saved under other parameters, which a branch of the branch would not
   // know.
   const bool has_own_anchor = !context_.origin || log.anchor() > context_.origin_step();
-  const bool is_whole = sums[find_whole_dear] == 0 || (is_log_long && !ends_run) || !has_own_anchor;
-  if (is_whole) base_.reset();
-  if (!is_whole && unfinished_base_ && sums[store_base] == 0) base_ = std::exchange(unfinished_base_, {});
-  if (!is_whole && (ends_run || unfinished_base_ || sums[await_base] > 0)) return Form::brief;
+  Form form = Form::brief;
+  if (!votes.is_whole_dear || !has_own_anchor || (votes.is_log_long && !ends_run)) {
+    form = Form::whole;
+  } else if (votes.is_base_due && !votes.is_storing_base && !ends_run) {
+    form = votes.is_copy_slow || context_.sites.count() == 1 ? Form::brief_and_base : Form::whole;
+  }
 
+  if (form == Form::whole) {
+    base_.reset();
+  } else if (unfinished_base_ && !votes.is_storing_base) {
+    base_ = std::exchange(unfinished_base_, {});
+  }
+  if (form == Form::brief) return form;
+  if (form == Form::brief_and_base) unfinished_base_ = context_.id_at(step);
   whole_step_ = step;
   whole_time_ = context_.communicator.scheduler().now();
   replay_time_ = {};
-  if (!is_whole) unfinished_base_ = context_.id_at(step);
-  return is_whole ? Form::whole : Form::brief_and_base;
+  return form;
+}
+
+FormChoice::Votes FormChoice::vote(Step step, const SpikeLog& log, bool is_storing_base) const {
+  const bool must_replay = policy_.replayable == Replayable::replayed;
+  const auto count = [](bool holds) -> std::uint64_t { return holds ? 1 : 0; };
+  const std::vector<std::uint64_t> sums =
+      all_reduce(context_.communicator, Channel::main,
+                 {log.bytes(), replayable_bytes_, count(must_replay || whole_cost_ > Cadence::harmless_cost),
+                  count(must_replay || whole_save_time_ > longest_whole_save), count(!is_base_due(step)),
+                  count(is_storing_base)},
+                 Reduction::sum);
+  const std::uint64_t long_log =
+      std::max(sums[1] / replayable_per_log_byte, least_long_log_bytes * context_.communicator.size());
+  return {.is_log_long = sums[0] > long_log,
+          .is_whole_dear = sums[2] > 0,
+          .is_copy_slow = sums[3] > 0,
+          .is_base_due = sums[4] == 0,
+          .is_storing_base = sums[5] > 0};
 }
 
 /// A run that is always resumed before a base is due would otherwise replay more and more.

@@ -21,16 +21,31 @@ class FormChoice {
   /// The newest that all processes have stored, as far as the last choose() knew.
   const std::optional<CheckpointId>& base() const { return base_; }
 
-  /// What the simulation lost to the last whole checkpoint or base.
-  void on_cost(Duration cost) { whole_cost_ = cost; }
+  /// `cost` is the time that the simulation lost.
+  void on_base(Duration cost) { whole_cost_ = cost; }
+  void on_whole(Duration cost, Duration save_time) {
+    whole_cost_ = cost;
+    whole_save_time_ = save_time;
+  }
 
  private:
+  /// Of all processes.
+  struct Votes {
+    bool is_log_long;
+    bool is_whole_dear;
+    bool is_copy_slow;
+    bool is_base_due;
+    bool is_storing_base;
+  };
+
+  Votes vote(Step step, const SpikeLog& log, bool is_storing_base) const;
   bool is_base_due(Step step) const;
 
   const Context& context_;
   const CheckpointPolicy& policy_;
   std::uint64_t replayable_bytes_;
   Duration whole_cost_;
+  Duration whole_save_time_;
   Duration replay_time_;  // at the epoch's start, if no whole items were written since
   Step whole_step_;       // of the latest whole items
   TimePoint whole_time_;

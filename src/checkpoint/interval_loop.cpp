@@ -147,7 +147,7 @@ void IntervalLoop::write_base() {
   simulation_.save(*part);
   saver_.submit_base(step_, std::move(part));
   const Duration held = scheduler_.now() - began;
-  forms_->on_cost(held);
+  forms_->on_base(held);
   cadence_.skip(held);
   ++so_far_.result.bases;
 }
@@ -219,7 +219,10 @@ void IntervalLoop::report_saved() {
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);
   so_far_.unsaved_since = checkpoint_time_;
   const Duration cost = cadence_.on_saved({scheduler_.now(), step_});
-  if (forms_ && form_ == Form::whole) forms_->on_cost(cost);
+  if (forms_ && form_ == Form::whole) {
+    forms_->on_whole(cost, scheduler_.now() - checkpoint_time_);
+    cadence_.expect_cheap();  // If this one was dear, the next is brief.
+  }
   observer_.on_saved(saved);
 }
 

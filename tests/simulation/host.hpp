@@ -49,8 +49,9 @@ class Host final : public Simulation, Replayer {
     void run(const std::function<void(Worker)>& job) override { job(0); }
   };
 
-  /// So much that a run which may choose writes brief checkpoints, until it has timed a base.
-  std::uint64_t replayable_bytes() const override { return 1 << 30; }
+  /// So much that a run which may choose writes brief checkpoints, until it has timed a base, or with the
+  /// lesser size a whole one in its place.
+  std::uint64_t replayable_bytes() const override { return std::uint64_t{1} << (29 + model_.seed % 2); }
   std::span<const Spike> fired() const override { return fired_; }
   void save_brief(ItemWriter& items) override;
   void replay(const Past& past) override;
