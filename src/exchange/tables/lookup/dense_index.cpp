@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
+#include <limits>
 #include <utility>
 
 #include "spikemux/prefetch.hpp"
@@ -10,45 +10,46 @@
 namespace spikemux::tables {
 
 DenseIndex::DenseIndex(const RowTable& table) {
-  std::size_t blocks = 0;
-  for (const Section& section : table.sections()) {
-    if (section.dense_blocks > 0)
-      blocks = std::max<std::size_t>(blocks, table.dense_block_numbers(section).back() + 1);
-  }
-  if (blocks == 0) return;
-
-  blocks_.resize(blocks + 2);  // the last block stays empty, for all sources beyond
-  for (const Section& section : table.sections()) {
-    for (const std::uint32_t block : table.dense_block_numbers(section)) ++blocks_[block];
-  }
-  std::inclusive_scan(blocks_.begin(), blocks_.end(), blocks_.begin());
-  dense_blocks_.resize(blocks_.back());
-  for (std::size_t index = table.sections().size(); index-- > 0;) {
+  std::vector<std::pair<std::uint32_t, Link>> blocks;  // with their numbers
+  for (std::uint32_t index = 0; index < table.sections().size(); ++index) {
     const Section& section = table.sections()[index];
     std::uint32_t row = section.first_row;
     for (const std::uint32_t block : table.dense_block_numbers(section)) {
-      dense_blocks_[--blocks_[block]] = {row, static_cast<std::uint32_t>(index)};
+      blocks.push_back({block, {row - block * dense_block_rows, index}});
       row += dense_block_rows;
     }
   }
+  if (blocks.empty()) return;
+  std::ranges::stable_sort(blocks, {}, [](const auto& block) { return block.first; });
+
+  ranges_.push_back({0, 0});
+  std::vector<Link> links;
+  auto next = blocks.begin();
+  for (std::uint32_t block = 0; block <= blocks.back().first + 1; ++block) {
+    for (links.clear(); next != blocks.end() && next->first == block; ++next) links.push_back(next->second);
+    if (std::ranges::equal(links, std::span(links_).subspan(ranges_.back().first_link))) continue;
+    ranges_.push_back({block * dense_block_rows, static_cast<std::uint32_t>(links_.size())});
+    links_.insert(links_.end(), links.begin(), links.end());
+  }
+  ranges_.push_back({std::numeric_limits<SourceId>::max(), static_cast<std::uint32_t>(links_.size())});
 }
 
-// Each level is fetched for all spikes before any of them goes on to the next.
-void DenseIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
-  if (dense_blocks_.empty()) return;
-  const auto block_of = [blocks = blocks_.data(), last = blocks_.size() - 2](Spike spike) {
-    return blocks + std::min<std::size_t>(spike.source / dense_block_rows, last);
-  };
-  const DenseBlock* dense_blocks = dense_blocks_.data();
-  for (const Spike spike : spikes) prefetch(dense_blocks + *block_of(spike));
+const DenseIndex::Range* DenseIndex::range_of(SourceId source) const {
+  const Range* range = ranges_.data();
+  for (std::size_t length = ranges_.size() - 1; length > 1; length -= length / 2)
+    range += range[length / 2].first_source <= source ? length / 2 : 0;
+  return range;
+}
 
+void DenseIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
+  if (links_.empty()) return;
   std::array<Hit, 512> hits;
   std::size_t found = 0;
+  const Link* links = links_.data();
   for (const Spike spike : spikes) {
-    const std::uint32_t* block = block_of(spike);
-    for (const DenseBlock dense_block : std::span(dense_blocks + block[0], dense_blocks + block[1])) {
-      hits[found++] = {dense_block.first_row + spike.source % dense_block_rows, dense_block.section,
-                       spike.step, spike.source};
+    const Range* range = range_of(spike.source);
+    for (const Link link : std::span(links + range[0].first_link, links + range[1].first_link)) {
+      hits[found++] = {link.row_minus_source + spike.source, link.section, spike.step, spike.source};
       if (found == hits.size()) add({hits.data(), std::exchange(found, 0)}, table, batcher);
     }
   }

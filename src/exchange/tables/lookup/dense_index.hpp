@@ -16,14 +16,19 @@ class DenseIndex {
 
   /// Adds the rows that a few hundred spikes reach, in the spikes' order.
   void find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const;
-  std::size_t bytes() const {
-    return blocks_.size() * sizeof(std::uint32_t) + dense_blocks_.size() * sizeof(DenseBlock);
-  }
+  std::size_t bytes() const { return ranges_.size() * sizeof(Range) + links_.size() * sizeof(Link); }
 
  private:
-  struct DenseBlock {
-    std::uint32_t first_row;
+  /// Consecutive sources with dense blocks of the same types. It ends where the next begins.
+  struct Range {
+    SourceId first_source;
+    std::uint32_t first_link;
+  };
+  /// One of a range's types.
+  struct Link {
+    std::uint32_t row_minus_source;
     std::uint32_t section;
+    friend bool operator==(const Link&, const Link&) = default;
   };
 
   /// A spike has reached a row, which may still turn out to be empty.
@@ -34,11 +39,12 @@ class DenseIndex {
     SourceId source;
   };
 
+  const Range* range_of(SourceId source) const;
   static void add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher);
 
-  // The blocks numbered b are dense_blocks_[blocks_[b]] up to dense_blocks_[blocks_[b + 1]], by type.
-  std::vector<std::uint32_t> blocks_;
-  std::vector<DenseBlock> dense_blocks_;
+  // Types follow populations, so there are usually few ranges, and they stay in the cache.
+  std::vector<Range> ranges_;  // from source 0 on, and one past the end
+  std::vector<Link> links_;    // by range, then type
 };
 
 }  // namespace spikemux::tables
