@@ -109,7 +109,6 @@ class Dispatcher {
   std::vector<TypeInfo> types_;
   std::vector<Passes> passes_;  // by worker
   std::atomic<Slot> unplaced_{0};
-  Barrier sorted_;
 };
 
 /// For a host that keeps its connections in an order of its own. It names each with a handle, such as an

@@ -62,7 +62,8 @@ struct ExchangeOptions {
   std::uint64_t expected_connections = 0;
   /// Spikes are delivered ahead of the rest only once they bring each worker about so many deliveries.
   std::uint32_t fewest_early_deliveries = 4096;
-  /// Scales the time that Sharing::automatic assumes for a hand-over. 4 suits Dispatcher::deliver.
+  /// Scales the time that Sharing::automatic assumes for a hand-over. 4 suits Dispatcher::deliver. 0 is for
+  /// read_rows(), and predict() then counts no lanes.
   double handover_cost = 1;
   Storage storage = Storage::by_slot;
   /// One for each pool, or none: see hubs.hpp. Direct routing ignores them.
@@ -111,9 +112,24 @@ class RowReader {
 };
 
 namespace detail {
-struct RowBatch {
-  SynapseType type = 0;
-  std::span<const RowSpike> rows;
+template <class Visitor, class Out>
+class VisitingReader final : public RowReader {
+ public:
+  VisitingReader(Visitor& visitor, Out& out) : visitor_(visitor), out_(out) {}
+
+  void read(SynapseType type, std::span<const RowSpike> rows) override { visitor_.read(type, rows, out_); }
+  bool catch_up() override {
+    if constexpr (requires { visitor_.catch_up(out_); }) return visitor_.catch_up(out_);
+    return false;
+  }
+  bool work_ahead() override {
+    if constexpr (requires { visitor_.work_ahead(out_); }) return visitor_.work_ahead(out_);
+    return false;
+  }
+
+ private:
+  Visitor& visitor_;
+  Out& out_;
 };
 }  // namespace detail
 
@@ -219,6 +235,7 @@ class Exchange {
   ExchangeStats stats() const;
 
  private:
+  friend class Dispatcher;
   friend class SortedDispatcher;
   /// Whether this is the delivery without spikes that follows an early one.
   bool repeats_interval() const;
@@ -229,10 +246,10 @@ class Exchange {
   /// Null if this worker owns the targets of all that it reads, or if it will neither read nor `send_anyway`.
   detail::Handover* begin_delivery(Worker worker, bool send_anyway);
   void begin_reading(Worker worker);
-  /// Without rows if there are none at present.
-  detail::RowBatch next_batch(Worker worker);
-  bool has_read_all(Worker worker) const;
-  void await_spikes(Worker worker);
+  /// `handover` may be null.
+  void read_all(Worker worker, RowReader& reader, detail::Handover* handover);
+  /// After a delivery with a hand-over: waits for all workers.
+  void meet(Worker worker);
   Duration end_delivery(Worker worker);
 
   class Impl;
@@ -242,26 +259,11 @@ class Exchange {
 template <class Visitor>
 Duration Exchange::deliver(Worker worker, Visitor& visitor) {
   constexpr bool catches_up = requires(detail::LaneOut<Visitor> & out) { visitor.catch_up(out); };
-  constexpr bool works_ahead = requires(detail::LaneOut<Visitor> & out) { visitor.work_ahead(out); };
-  const auto read_all = [&](auto& out) {
-    if constexpr (catches_up) {
-      while (visitor.catch_up(out)) progress(worker);
-    }
-    for (;;) {
-      for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker)) {
-        visitor.read(batch.type, batch.rows, out);
-      }
-      if (has_read_all(worker)) return;
-      if constexpr (works_ahead) {
-        if (visitor.work_ahead(out)) continue;
-      }
-      await_spikes(worker);
-    }
-  };
   detail::Handover* const handover = begin_delivery(worker, catches_up);
   if (handover == nullptr) {
     detail::DirectOut<Visitor> out(visitor);
-    read_all(out);
+    detail::VisitingReader reader(visitor, out);
+    read_all(worker, reader, nullptr);
     out.flush();
     return end_delivery(worker);
   }
@@ -269,7 +271,8 @@ Duration Exchange::deliver(Worker worker, Visitor& visitor) {
   detail::LaneOut<Visitor> out(*handover, worker, visitor);
   std::exception_ptr error;
   try {
-    read_all(out);
+    detail::VisitingReader reader(visitor, out);
+    read_all(worker, reader, handover);
   } catch (...) {
     error = std::current_exception();
   }

@@ -60,8 +60,7 @@ Dispatcher::Dispatcher(Exchange& exchange, Order order)
       order_(order),
       shared_rows_(exchange.sharing() == Sharing::by_source && exchange.workers().size() > 1),
       types_(exchange.options().synapse_types),
-      passes_(exchange.workers().size()),
-      sorted_(exchange.workers().size()) {
+      passes_(exchange.workers().size()) {
   if (exchange.options().storage == Storage::sorted)
     throw UsageError("Storage::sorted needs a SortedDispatcher");
   for (SynapseType type = 0; type < types_.size(); ++type) {
@@ -98,16 +97,9 @@ void Dispatcher::check_all_placed() const {
 void Dispatcher::collect(Worker worker) {
   tables::check_id("worker", worker, passes_.size());
   Collector collector(exchange_, passes_[worker].list);
-  try {
-    exchange_.deliver(worker, collector);
-  } catch (const UsageError&) {
-    throw;  // no delivery began, so nobody waits
-  } catch (...) {
-    if (shared_rows_) sorted_.arrive();
-    throw;
-  }
+  exchange_.deliver(worker, collector);
   collector.sort();
-  if (shared_rows_) sorted_.arrive_and_wait();
+  if (shared_rows_) exchange_.meet(worker);
 }
 
 std::size_t Dispatcher::bytes() const {

@@ -1,9 +1,7 @@
 #include "exchange/driver.hpp"
 
 #include <algorithm>
-#include <thread>
 
-#include "base/spin.hpp"
 #include "exchange/group/member.hpp"
 #include "spikemux/prefetch.hpp"
 
@@ -114,17 +112,22 @@ void Driver::throw_if_failed() const {
   std::rethrow_exception(failure_);
 }
 
-void Driver::look_for_failure(Duration waited) try {
-  if (const std::exception_ptr error = host_workers_.failure()) std::rethrow_exception(error);
-  if (waited == Duration::zero()) return;
+std::exception_ptr Driver::find_failure(Duration slept) const try {
+  throw_if_failed();
+  if (std::exception_ptr error = host_workers_.failure()) return error;
+  if (slept == Duration::zero()) return nullptr;
   const group::Member& member = communicator_.impl().member;
   if (member.liveness().failed) member.check();
-  if (waited <= member.options().progress_timeout) return;
+  if (slept <= member.options().progress_timeout) return nullptr;
   throw UsageError(
       "a worker has not come to the exchange within the progress timeout: each must contribute() and "
       "deliver(), or call cancel_exchange()");
 } catch (...) {
-  fail(std::current_exception());
+  return std::current_exception();
+}
+
+void Driver::look_for_failure(Duration slept) {
+  if (std::exception_ptr failure = find_failure(slept)) fail(std::move(failure));
 }
 
 template <class Job>
@@ -178,29 +181,10 @@ void Driver::await_begin(Worker worker, std::uint64_t exchange) {
   if (begun() < exchange) throw_if_failed();
 }
 
-void Driver::await_spikes(Worker worker, std::uint64_t exchange, detail::Handover* handover) {
+void Driver::await_spikes(Worker worker, std::uint64_t exchange) {
   const Waiting waiting(*this, worker, exchange);
-  const auto has_news = [&] {
-    return is_over(exchange) || (begun() >= exchange && inbox_.has_unread(worker));
-  };
-  if (handover != nullptr) {
-    // Others may need room in their lanes to this worker, until they too have sent all that they can.
-    const std::uint64_t state = exchange * (max_processes + 1) + inbox_.parts();
-    if (has_news()) return;
-    handover->serve(worker);
-    workers_[worker].has_sent_all_in = state;
-    Worker idle = 0;
-    const auto may_block = [&] {
-      while (idle < workers_.size() && workers_[idle].has_sent_all_in == state) ++idle;
-      handover->serve(worker);
-      poll(worker, exchange, true);
-      return idle == workers_.size() || has_news();
-    };
-    if (!spin_until(2ms, may_block)) {
-      while (!may_block()) std::this_thread::sleep_for(50us);
-    }
-  }
-  block_until(worker, exchange, true, has_news);
+  block_until(worker, exchange, true,
+              [&] { return is_over(exchange) || (begun() >= exchange && inbox_.has_unread(worker)); });
 }
 
 void Driver::await_end(Worker worker, std::uint64_t exchange) {

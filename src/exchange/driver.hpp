@@ -32,9 +32,9 @@ class Driver {
   /// Ends this exchange and all later ones. Only the first failure is kept.
   void fail(std::exception_ptr failure);
   void throw_if_failed() const;
-  /// For a worker that has slept for `waited` since another should have come: fails the exchange if that one
-  /// has thrown, the run has failed, or the progress timeout has passed.
-  void look_for_failure(Duration waited);
+  /// Why a worker that has slept so long for another should give up, if it should: that one has thrown, the
+  /// exchange or the run has failed, or the progress timeout has passed.
+  std::exception_ptr find_failure(Duration slept) const;
 
   std::uint64_t begun() const { return begun_.load(std::memory_order_acquire); }
   /// Whether all its spikes are in the inbox, or it has failed.
@@ -45,8 +45,8 @@ class Driver {
   void poll(Worker worker, std::uint64_t exchange, bool admit);
   /// Throws if it never will.
   void await_begin(Worker worker, std::uint64_t exchange);
-  /// Returns when the exchange is over, or the inbox has more for the worker. `handover` may be null.
-  void await_spikes(Worker worker, std::uint64_t exchange, detail::Handover* handover);
+  /// Returns when the exchange is over, or the inbox has more for the worker.
+  void await_spikes(Worker worker, std::uint64_t exchange);
   void await_end(Worker worker, std::uint64_t exchange);
   /// The same while no other worker is in the exchange, so that the time counts for all of them.
   void await_end_alone();
@@ -67,7 +67,6 @@ class Driver {
     Duration relaying{};
     Duration waiting{};
     Duration waiting_for_begin{};
-    std::atomic<std::uint64_t> has_sent_all_in = 0;  ///< Names an exchange and a number of its parts.
   };
   class Waiting;
 
@@ -76,6 +75,7 @@ class Driver {
   bool try_to_drive(Worker worker, std::uint64_t exchange, Job job);
   template <class Done>
   void block_until(Worker worker, std::uint64_t exchange, bool admit, Done done);
+  void look_for_failure(Duration slept);
   void complete(std::uint64_t exchange);
 
   SpikeRouter& router_;

@@ -85,7 +85,7 @@ struct alignas(64) Reader {
       : batcher(static_cast<SynapseType>(tables.slot_counts.size())) {}
 
   /// The first rows of `batch`, up to the next poll.
-  detail::RowBatch take_until_poll() {
+  tables::RowBatch take_until_poll() {
     std::size_t rows = 0;
     while (rows < batch.rows.size() && unpolled_deliveries < deliveries_between_polls) {
       unpolled_deliveries += batch.rows[rows++].count;
@@ -94,7 +94,7 @@ struct alignas(64) Reader {
   }
 
   tables::Batcher batcher;
-  detail::RowBatch batch;  ///< What is left of the batcher's last.
+  tables::RowBatch batch;  ///< What is left of the batcher's last.
   std::uint64_t unpolled_deliveries = 0;
   bool has_read_all = false;
   Duration time_before{};         ///< The driver's for this worker, when its delivery began.
@@ -178,7 +178,6 @@ class Exchange::Impl {
     require(driver->is_over(driver->begun()), "an exchange must end before the next begins");
     interval = its_interval;
     is_known_empty = false;
-    if (handover) handover->prepare();
     driver->begin(interval, fired, ballot);
   }
 
@@ -196,6 +195,9 @@ class Exchange::Impl {
     group::shrink_after_burst(all_fired);
     begin(readers[0].interval, all_fired, ballot);
   }
+
+  /// Without rows if there are none at present.
+  tables::RowBatch next_batch(Worker worker);
 
   Communicator& communicator;
   Workers& workers;
@@ -285,7 +287,6 @@ void Exchange::finish() {
                    ? make_addressed_inbox(self.tables, self.router, self.options.placement, self.communicator)
                    : make_compressed_inbox(self.tables, self.router, self.options, self.workers);
   const Worker workers = self.tables.workers;
-  if (self.tables.hands_over()) self.handover.emplace(workers, self.tables.slots());
   self.readers.reserve(workers);
   for (Worker worker = 0; worker < workers; ++worker) self.readers.emplace_back(self.tables);
   self.driver.emplace(self.router, *self.inbox, self.workers, self.communicator);
@@ -307,6 +308,10 @@ void Exchange::connect() {
   compare_options(self.options, self.communicator);
   self.inbox->connect();
   self.driver->reset();
+  if (self.tables.hands_over()) {  // anew, since a failure may have left its workers in different rounds
+    self.handover.emplace(self.tables.workers, self.tables.slots(),
+                          [&self](Duration slept) { return self.driver->find_failure(slept); });
+  }
   self.contributors = 0;
   self.joins = self.communicator.impl().joins;
   for (Reader& reader : self.readers) reader.contributed = reader.delivered = self.driver->begun();
@@ -397,12 +402,24 @@ Interval Exchange::interval(Worker worker) const {
 
 Duration Exchange::read_rows(Worker worker, RowReader& reader) {
   begin_reading(worker);
+  read_all(worker, reader, nullptr);
+  return end_delivery(worker);
+}
+
+void Exchange::read_all(Worker worker, RowReader& reader, detail::Handover* handover) {
+  Impl& self = *impl_;
   while (reader.catch_up()) progress(worker);
   for (;;) {
-    for (detail::RowBatch batch = next_batch(worker); !batch.rows.empty(); batch = next_batch(worker))
+    for (tables::RowBatch batch = self.next_batch(worker); !batch.rows.empty();
+         batch = self.next_batch(worker))
       reader.read(batch.type, batch.rows);
-    if (has_read_all(worker)) return end_delivery(worker);
-    if (!reader.work_ahead()) impl_->driver->await_spikes(worker, impl_->readers[worker].delivered, nullptr);
+    if (self.readers[worker].has_read_all) return;
+    if (reader.work_ahead()) continue;
+    if (handover != nullptr) {
+      const auto parts = static_cast<std::uint32_t>(self.inbox->parts());
+      if (self.inbox->has_unread(worker) || !handover->pause(worker, parts)) continue;
+    }
+    self.driver->await_spikes(worker, self.readers[worker].delivered);
   }
 }
 
@@ -430,41 +447,33 @@ detail::Handover* Exchange::begin_delivery(Worker worker, bool send_anyway) {
   return send_anyway || !self.is_known_empty ? &*self.handover : nullptr;
 }
 
-detail::RowBatch Exchange::next_batch(Worker worker) {
-  Impl& self = *impl_;
-  Driver& driver = *self.driver;
-  Reader& reader = self.readers[worker];
+tables::RowBatch Exchange::Impl::next_batch(Worker worker) {
+  Reader& reader = readers[worker];
   const std::uint64_t exchange = reader.delivered;
   for (bool has_asked = false; reader.batch.rows.empty();) {
-    const bool was_over = driver.is_over(exchange);
-    if (was_over) driver.throw_if_failed();
-    if (driver.begun() < exchange) return {};
+    const bool was_over = driver->is_over(exchange);
+    if (was_over) driver->throw_if_failed();
+    if (driver->begun() < exchange) return {};
     reader.batch = reader.batcher.next();
     if (!reader.batch.rows.empty()) break;
-    if (self.inbox->gather(worker, reader.batcher)) {
+    if (inbox->gather(worker, reader.batcher)) {
       reader.batcher.sort_by_type();
     } else if (was_over || std::exchange(has_asked, true)) {
       reader.has_read_all = was_over;
       return {};
     } else {
-      driver.poll(worker, exchange, true);
+      driver->poll(worker, exchange, true);
     }
   }
-  if (driver.is_over(exchange)) return std::exchange(reader.batch, {});
+  if (driver->is_over(exchange)) return std::exchange(reader.batch, {});
   if (reader.unpolled_deliveries >= deliveries_between_polls) {
     reader.unpolled_deliveries = 0;
-    driver.poll(worker, exchange, false);
+    driver->poll(worker, exchange, false);
   }
   return reader.take_until_poll();
 }
 
-bool Exchange::has_read_all(Worker worker) const { return impl_->readers[worker].has_read_all; }
-
-void Exchange::await_spikes(Worker worker) {
-  Impl& self = *impl_;
-  self.driver->await_spikes(worker, self.readers[worker].delivered,
-                            self.handover ? &*self.handover : nullptr);
-}
+void Exchange::meet(Worker worker) { impl_->handover->meet(worker); }
 
 Duration Exchange::end_delivery(Worker worker) {
   // Worker 0 usually begins the next exchange. Its check of these then holds nobody up.

@@ -35,7 +35,7 @@ TEST(LongTables, SlotsPass2To32) {
     index.dense.find({&spike, 1}, table, batcher);
     index.sparse.find({&spike, 1}, batcher);
     batcher.sort_by_type();
-    detail::RowBatch batch = batcher.next();
+    RowBatch batch = batcher.next();
     if (batch.type != type) batch = batcher.next();
     const Row row = batch.rows[0];
     return std::tuple(row.first, row.count, row.id);

@@ -170,12 +170,15 @@ TEST_P(Overlap, AWorkerThatCannotContributeReleasesTheOthers) {
 TEST_P(Overlap, AnExceptionOnOneWorkerEndsTheJobOnAll) {
   with_communicators(1, [&](Communicator& communicator) {
     Host host(communicator, GetParam());
-    for (const Worker failing : {0U, 2U}) {
+    for (const std::pair<Worker, bool>& failure : {std::pair(0U, false), {2U, false}, {2U, true}}) {
+      const Worker failing = failure.first;
+      const bool contributes_first = failure.second;
       const auto job = [&](Worker worker) {
         Host::Visitor visitor{host, worker};
         for (Step step = 1;; ++step) {
-          if (step == 3 && worker == failing) throw std::range_error("the host failed");
-          host.contribute(worker, step);
+          const bool fails = step == 3 && worker == failing;
+          if (!fails || contributes_first) host.contribute(worker, step);
+          if (fails) throw std::range_error("the host failed");
           while (worker == 1 && !host.exchange.progress(worker)) std::this_thread::yield();
           host.exchange.deliver(worker, visitor);
         }

@@ -1,14 +1,15 @@
 // How a delivery gets from the worker that read its synapse to the one that owns its target.
 //
-// Each pair of workers has a lane in each direction: a ring with one writer and one reader. Whenever a worker
-// has filled a part of some lane, it posts how far it got in all of them, and applies what others have posted
-// to it. So it waits only for room in a full lane, and at the end. A burst takes more laps, and no more
-// memory.
+// Each worker has a lane to each other. In a round, all fill their lanes, post how far they got, and apply
+// what the others post to them. Lanes then swap their direction: a worker writes where it has just read, so
+// it waits for no reader, and the lines are in its cache. Most intervals take one round. A full lane ends a
+// round early, so a burst takes more rounds, and no more memory.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <exception>
+#include <functional>
 #include <new>
 #include <span>
 #include <type_traits>
@@ -38,35 +39,42 @@ class Handover {
     std::size_t item_bytes;
   };
 
-  Handover(Worker workers, std::uint64_t synapses);
+  /// Why a worker that has slept so long for another should give up, if it should. All calls then throw that.
+  using FindFailure = std::function<std::exception_ptr(Duration slept)>;
+
+  Handover(Worker workers, std::uint64_t synapses, FindFailure find_failure);
   ~Handover();
 
-  /// Before the workers start on an interval.
-  void prepare();
-  /// Returns the worker's room by owner, each enough for an item.
+  /// Once all workers have finished the last interval. Returns the worker's room by owner, each enough for an
+  /// item.
   Room* begin(Worker worker, const Consumer& consumer);
   /// The worker has filled its room for `owner`. Returns once there is more.
   void make_room(Worker worker, Worker owner);
-  /// For a worker with nothing to read at present: posts all that it has sent, and applies what has come.
-  void serve(Worker worker);
+  /// Ends the round for a worker that has read all of the first `parts` of the spikes. Returns whether all
+  /// did, so that none will wait for it until more come.
+  bool pause(Worker worker, std::uint32_t parts);
   /// Applies items until all workers have called this. After an `error`, of the caller or of its consumer, it
   /// applies nothing more, but still keeps the others going and only then throws.
   void finish(Worker worker, std::exception_ptr error);
+  /// After finish(): waits until all workers have called this.
+  void meet(Worker worker);
   [[noreturn]] void refuse_owner(Worker owner) const;
 
   Worker workers() const { return workers_; }
   std::size_t bytes() const;
-  /// What bytes() comes to with 8-byte items, if no interval has more than so many deliveries.
-  static double bytes_for(Worker workers, double synapses, double deliveries);
+  /// What bytes() comes to with 8-byte items.
+  static double bytes_for(Worker workers, double synapses);
 
  private:
   class Station;
 
   Worker workers_;
+  std::uint64_t synapses_;
+  FindFailure find_failure_;
+  FirstFailure failure_;
   std::vector<Station> stations_;  // by worker
-  double deliveries_;              // that the lanes should take in one lap
   LargeArray<std::byte> lanes_;
-  Barrier resizing_;
+  alignas(64) std::atomic<std::uint64_t> full_round_ = 0;  // the last in which some lane got full
 };
 
 template <class Visitor>
@@ -145,8 +153,6 @@ class LaneOut {
     Handover::Room& room = rooms_[owner];
     Item* const next = new (room.next) Item(item) + 1;
     room.next = next;
-    // The lane's lines may still be in another core's cache.
-    prefetch_to_write(reinterpret_cast<const std::byte*>(next) + 128);
     if (next == room.end) [[unlikely]] {
       handover_.make_room(worker_, owner);
     }

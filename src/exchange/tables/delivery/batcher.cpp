@@ -61,7 +61,7 @@ void Batcher::sort_by_type() {
   rows_.swap(sorted_);
 }
 
-detail::RowBatch Batcher::next() {
+RowBatch Batcher::next() {
   if (next_type_ == types_.size()) return {};
   const SynapseType type = types_[next_type_];
   const std::span rows(&rows_[next_row_], std::min(ends_[type] - next_row_, longest_batch));

@@ -8,6 +8,11 @@
 
 namespace spikemux::tables {
 
+struct RowBatch {
+  SynapseType type = 0;
+  std::span<const RowSpike> rows;
+};
+
 class Batcher {
  public:
   explicit Batcher(SynapseType types);
@@ -56,7 +61,7 @@ class Batcher {
   /// Ends the adding. The rows of one type keep their order.
   void sort_by_type();
   /// Without rows once all are used. Valid until the next restart().
-  detail::RowBatch next();
+  RowBatch next();
 
   std::uint64_t deliveries() const { return deliveries_; }
   std::size_t bytes() const;

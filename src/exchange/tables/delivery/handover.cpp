@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <thread>
 #include <utility>
 
@@ -12,23 +11,24 @@
 namespace spikemux::detail {
 namespace {
 
+using namespace std::chrono_literals;
+
 constexpr std::size_t line_bytes = 64;
-/// What a worker writes should still be in its cache when it is read.
-constexpr std::size_t most_bytes_per_sender = 512 << 10;
-/// The first guess at the share of all synapses that an interval reaches. A full burst then takes at most so
-/// many laps, unless the lanes are at their longest.
-constexpr double most_laps = 256;
-constexpr std::size_t posts_per_lap = 4;
-constexpr std::size_t items_per_piece = 128;
-/// How far a worker fetches ahead in its lanes, whose lines come from other cores.
-constexpr std::size_t pieces_ahead = 3;
+/// What a worker writes in a round should still be in a cache when it is read.
+constexpr std::size_t most_bytes_per_sender = 1 << 20;
+/// Lanes hold this share of all synapses: twice what 5 Hz and 1.5 ms reach.
+constexpr double share_per_round = 1.0 / 64;
+/// Lanes are prefetched, filled and applied in pieces of so many items.
+constexpr std::size_t items_per_piece = 64;
+/// How far a worker fetches ahead in the lanes that it applies, whose lines come from other cores.
+constexpr std::size_t pieces_ahead = 6;
 
 /// An odd number of cache lines, so that the lanes' heads fall into different cache sets.
-std::size_t lane_bytes_for(Worker workers, double deliveries, std::size_t item_bytes) {
-  const double mean = deliveries / workers / workers;
-  const auto wanted = static_cast<std::size_t>(mean + 2 * std::sqrt(mean)) * item_bytes;
-  const std::size_t bytes = std::max(item_bytes, std::min(wanted, most_bytes_per_sender / workers));
-  return ((bytes + line_bytes - 1) / line_bytes | 1) * line_bytes;
+std::size_t lane_bytes_for(Worker workers, double synapses, std::size_t item_bytes) {
+  const auto items = static_cast<std::size_t>(share_per_round * synapses / workers / workers);
+  const std::size_t bytes =
+      std::min(std::max<std::size_t>(items, 16) * item_bytes, most_bytes_per_sender / workers);
+  return ((std::max(item_bytes, bytes) + line_bytes - 1) / line_bytes | 1) * line_bytes;
 }
 
 /// Empty if there is no memory, since the other workers wait to hear of it.
@@ -38,24 +38,14 @@ LargeArray<std::byte> try_to_allocate(std::size_t bytes) try {
   return {};
 }
 
-/// What one worker tells another. Both counts are bytes since the interval began.
-struct Post {
-  static constexpr std::uint64_t last = std::uint64_t{1} << 63;  ///< In `sent`: nothing more will come.
-  std::atomic<std::uint64_t> sent{0};
-  std::atomic<std::uint64_t> taken{0};
-};
+/// Why a worker ends a round. One that has paused adds the number of parts that it has read.
+enum Reason : std::uint32_t { has_more, has_finished, has_paused };
 
-/// What a worker knows of its two lanes with another.
-struct Link {
-  std::byte* out = nullptr;
-  const std::byte* in = nullptr;
-  Post* own_post = nullptr;
-  const Post* their_post = nullptr;
-  const std::byte* uncounted = nullptr;  ///< The first item in `out` that `sent` leaves out.
-  std::uint64_t sent = 0;
-  std::uint64_t limit = 0;  ///< Up to which it may send before it must post.
-  std::uint64_t taken = 0;
-  bool ended = false;  ///< Whether all that will come in has been taken.
+/// What one worker tells another at the end of a round.
+struct alignas(8) Post {
+  std::uint32_t bytes;
+  std::uint32_t reason : 24;
+  std::uint32_t round : 8;
 };
 
 struct Piece {
@@ -63,169 +53,157 @@ struct Piece {
   const std::byte* end;
 };
 
+void prefetch_lines(const std::byte* first, const std::byte* end) {
+  for (; first < end; first += line_bytes) prefetch_to_write(first);
+}
+
 }  // namespace
 
 /// One worker's end of all its lanes.
 class alignas(64) Handover::Station {
  public:
-  Station(Worker self, Worker workers) : posts_(2 * workers), self_(self), rooms_(workers), links_(workers) {}
-
-  std::size_t lane_bytes() const { return lane_bytes_; }
-  std::uint64_t items_sent() const { return items_sent_; }
-  std::size_t bytes() const {
-    return links_.size() * (2 * sizeof(Post) + sizeof(Room) + sizeof(Link)) +
-           pieces_.capacity() * sizeof(Piece);
+  Station(Handover& handover, Worker self)
+      : posts_(2 * std::size_t{handover.workers_}), all_(handover), self_(self), rooms_(handover.workers_) {
+    awaited_.reserve(handover.workers_);
   }
 
-  Room* begin(const Consumer& consumer, std::byte* lanes, std::size_t lane_bytes, std::span<Station> all) {
+  std::size_t bytes() const { return rooms_.size() * bytes_per_lane + pieces_.capacity() * sizeof(Piece); }
+  static constexpr std::size_t bytes_per_lane = 2 * sizeof(Post) + sizeof(Room) + sizeof(Worker);
+
+  Room* begin(const Consumer& consumer) {
+    if (const std::exception_ptr failure = all_.failure_.get()) std::rethrow_exception(failure);
     consumer_ = consumer;
-    lane_bytes_ = lane_bytes;
-    const std::size_t items = lane_bytes / consumer.item_bytes;
-    lap_bytes_ = items * consumer.item_bytes;
-    room_bytes_ = std::max(items / posts_per_lap, std::min(items, items_per_piece)) * consumer.item_bytes;
-    odd_ = !odd_;
-    const std::size_t workers = all.size();
-    for (Worker other = 0; other < workers; ++other) {
-      std::byte* out = lanes + (self_ * workers + other) * lane_bytes;
-      const std::byte* in = lanes + (other * workers + self_) * lane_bytes;
-      links_[other] = {out, in, &post_to(other, odd_), &all[other].post_to(self_, odd_), out, 0, room_bytes_};
-      open_room(other);
-      prefetch_to_write(out);
-      prefetch_to_write(out + line_bytes);
-      // Those of the last interval have been read, and those of this one may be read already.
-      post_to(other, !odd_).sent.store(0, std::memory_order_relaxed);
-      post_to(other, !odd_).taken.store(0, std::memory_order_relaxed);
+    const std::size_t lane_bytes =
+        lane_bytes_for(all_.workers_, static_cast<double>(all_.synapses_), consumer.item_bytes);
+    if (lane_bytes > lane_bytes_) {
+      if (self_ == 0) all_.lanes_ = try_to_allocate(lane_bytes * all_.workers_ * all_.workers_);
+      end_round(has_more);
+      lane_bytes_ = all_.lanes_.bytes() > 0 ? lane_bytes : 0;
+      if (lane_bytes_ == 0) give_up(std::make_exception_ptr(std::bad_alloc()));
     }
+    usable_bytes_ = lane_bytes_ / consumer.item_bytes * consumer.item_bytes;
+    open_lanes();
     return rooms_.data();
   }
 
   void make_room(Worker owner) {
-    const Link& full = count_sent(owner);
-    if (full.sent < full.limit) return open_room(owner);  // it only came to the end of a lap
-
-    for (Worker other = 0; other < links_.size(); ++other) {
-      // The line that is being written stays in this core's cache, unless the lane is full without it.
-      const Link& link = count_sent(other);
-      const std::uint64_t bytes = link.sent - (other == owner ? 0 : link.sent % (8 * consumer_.item_bytes));
-      std::atomic<std::uint64_t>& posted = link.own_post->sent;
-      posted.store(std::max(bytes, posted.load(std::memory_order_relaxed)), std::memory_order_release);
-    }
-    take_until([&] { return furthest(full) > full.sent; });
-    for (Worker other = 0; other < links_.size(); ++other) {
-      links_[other].limit = std::min(links_[other].sent + room_bytes_, furthest(links_[other]));
-      open_room(other);
-    }
-    if (error_) std::rethrow_exception(error_);
+    const auto* next = static_cast<const std::byte*>(rooms_[owner].next);
+    if (next == lane(self_, owner) + usable_bytes_) all_.full_round_.store(round_, std::memory_order_relaxed);
+    if (all_.full_round_.load(std::memory_order_relaxed) != round_) return extend_room(owner);
+    next_round(has_more);
   }
 
-  void serve() {
-    for (Worker other = 0; other < links_.size(); ++other) {
-      const Link& link = count_sent(other);
-      std::atomic<std::uint64_t>& posted = link.own_post->sent;
-      if (posted.load(std::memory_order_relaxed) != link.sent)
-        posted.store(link.sent, std::memory_order_release);
-    }
-    take();
+  bool next_round(std::uint32_t reason) {
+    const bool is_shared = end_round(reason);
+    open_lanes();
+    if (error_) std::rethrow_exception(error_);
+    return is_shared;
   }
 
   void finish(std::exception_ptr error) {
     if (!error_) error_ = std::move(error);
-    std::uint64_t bytes = 0;
-    for (Worker other = 0; other < links_.size(); ++other) {
-      const Link& link = count_sent(other);
-      link.own_post->sent.store(link.sent | Post::last, std::memory_order_release);
-      bytes += link.sent;
-    }
-    items_sent_ = bytes / consumer_.item_bytes;
-    take_until([&] { return std::ranges::all_of(links_, &Link::ended); });
+    while (!end_round(has_finished)) continue;
     if (error_) std::rethrow_exception(std::exchange(error_, nullptr));
   }
 
- private:
-  Post& post_to(Worker other, bool odd) { return posts_[(odd ? posts_.size() / 2 : 0) + other]; }
-
-  const Link& count_sent(Worker other) {
-    Link& link = links_[other];
-    const auto* next = static_cast<const std::byte*>(rooms_[other].next);
-    link.sent += next - std::exchange(link.uncounted, next);
-    return link;
-  }
-
-  /// How much can have been sent when the lane is full.
-  std::uint64_t furthest(const Link& link) const {
-    return link.their_post->taken.load(std::memory_order_acquire) + lap_bytes_;
-  }
-
-  void open_room(Worker other) {
-    Link& link = links_[other];
-    const std::size_t at = link.sent % lap_bytes_;
-    link.uncounted = link.out + at;
-    rooms_[other] = {link.out + at, link.out + at + std::min(link.limit - link.sent, lap_bytes_ - at)};
-  }
-
-  /// Whoever waits goes on taking, so two full lanes cannot block each other.
-  template <class Done>
-  void take_until(Done&& done) {
-    const auto progress = [&] {
-      if (take() || done()) return true;
-      // Looking at every lane is work, which would slow down another thread of this core.
-      for (int i = 0; i < 4; ++i) relax_cpu();
-      return false;
-    };
-    do {
-      if (spin_until(std::chrono::milliseconds(2), progress)) continue;
-      // Any of the others may end the wait, so there is no one word to sleep on.
-      while (!progress()) std::this_thread::sleep_for(std::chrono::microseconds(50));
-    } while (!done());
-  }
-
-  /// Applies all that has been posted to this worker, and frees its room. Returns whether there was any.
-  bool take() {
-    for (const Link& link : links_) {
-      if (!link.ended) prefetch(link.their_post);
-    }
-    pieces_.clear();
-    // Each owner starts with its own lane, so that they do not all read from one cache at once.
-    for (Link& link : std::span(links_).subspan(self_)) list_pieces(link);
-    for (Link& link : std::span(links_).first(self_)) list_pieces(link);
-    if (pieces_.empty()) return false;
-    try {
-      if (!error_) apply_pieces();
-    } catch (...) {
-      error_ = std::current_exception();
-    }
-    for (Link& link : links_) {
-      if (!link.ended) link.own_post->taken.store(link.taken, std::memory_order_release);
-    }
-    return true;
-  }
-
-  void list_pieces(Link& link) {
-    if (link.ended) return;
-    const std::uint64_t posted = link.their_post->sent.load(std::memory_order_acquire);
-    link.ended = (posted & Post::last) != 0;
-    const std::uint64_t sent = posted & ~Post::last;
-    if (link.taken == sent) return;
-    for (std::size_t at = link.taken % lap_bytes_; link.taken < sent;) {
+  /// Returns whether all workers gave the same reason.
+  bool end_round(std::uint32_t reason) {
+    if (const std::exception_ptr failure = all_.failure_.get()) std::rethrow_exception(failure);
+    for (Worker owner = 0; owner < all_.workers_; ++owner) {
       const std::size_t bytes =
-          std::min({sent - link.taken, lap_bytes_ - at, items_per_piece * consumer_.item_bytes});
-      pieces_.push_back({link.in + at, link.in + at + bytes});
-      link.taken += bytes;
-      at = at + bytes == lap_bytes_ ? 0 : at + bytes;
+          is_open_ ? static_cast<std::byte*>(rooms_[owner].next) - lane(self_, owner) : 0;
+      post(self_, owner)
+          .store({static_cast<std::uint32_t>(bytes), reason, static_cast<std::uint8_t>(round_)},
+                 std::memory_order_release);
+      // Each owner starts with its own lane, so that they do not all read from one cache at once.
+      awaited_.push_back((self_ + owner) % all_.workers_);
     }
+    is_open_ = false;
+    bool is_shared = true;
+    const auto take = [&] { return take_posts(reason, is_shared); };
+    while (!awaited_.empty()) {
+      if (!spin_until(2ms, take)) sleep_until(take);
+      apply_pieces();
+    }
+    ++round_;
+    return is_shared;
+  }
+
+ private:
+  std::byte* lane(std::size_t sender, std::size_t owner) const {
+    if (round_ % 2 == 1) std::swap(sender, owner);
+    return all_.lanes_.data() + (sender * all_.workers_ + owner) * lane_bytes_;
+  }
+
+  /// No worker gets two rounds ahead of another, so posts need two places.
+  std::atomic<Post>& post(Worker sender, Worker owner) const {
+    return all_.stations_[sender].posts_[round_ % 2 * all_.workers_ + owner];
+  }
+
+  void open_lanes() {
+    is_open_ = true;
+    for (Worker owner = 0; owner < all_.workers_; ++owner) {
+      std::byte* first = lane(self_, owner);
+      rooms_[owner].next = first;
+      prefetch_lines(first, first + std::min(usable_bytes_, items_per_piece * consumer_.item_bytes));
+      extend_room(owner);
+    }
+  }
+
+  /// By a piece, and asks for the lines of the piece after.
+  void extend_room(Worker owner) {
+    const std::size_t piece_bytes = items_per_piece * consumer_.item_bytes;
+    std::byte* const lane_end = lane(self_, owner) + usable_bytes_;
+    auto* end = static_cast<std::byte*>(rooms_[owner].next);
+    end += std::min<std::size_t>(piece_bytes, lane_end - end);
+    rooms_[owner].end = end;
+    prefetch_lines(end, end + std::min<std::size_t>(piece_bytes, lane_end - end));
+  }
+
+  /// Any of the others may end the wait, so there is no one word to sleep on.
+  template <class Done>
+  void sleep_until(Done done) {
+    constexpr Duration nap = 100us;
+    for (Duration slept = nap;; slept += nap) {
+      std::exception_ptr failure = all_.failure_.get();
+      if (!failure && slept % 10ms == 0ms) failure = all_.find_failure_(slept);
+      if (done()) return;  // The worker that failed may have posted first.
+      if (failure) give_up(failure);
+      std::this_thread::sleep_for(nap);
+    }
+  }
+
+  [[noreturn]] void give_up(const std::exception_ptr& failure) {
+    all_.failure_.note(failure);
+    std::rethrow_exception(failure);
+  }
+
+  /// Lists the pieces that have been posted since the last call. Returns whether any worker has posted.
+  bool take_posts(std::uint32_t reason, bool& is_shared) {
+    for (const Worker sender : awaited_) prefetch(&post(sender, self_));
+    const std::size_t piece_bytes = items_per_piece * consumer_.item_bytes;
+    pieces_.clear();
+    return std::erase_if(awaited_, [&](Worker sender) {
+             const Post posted = post(sender, self_).load(std::memory_order_acquire);
+             if (posted.round != static_cast<std::uint8_t>(round_)) return false;
+             is_shared = is_shared && posted.reason == reason;
+             for (std::size_t at = 0; at < posted.bytes; at += piece_bytes) {
+               const std::byte* first = lane(sender, self_);
+               pieces_.push_back({first + at, first + std::min<std::size_t>(at + piece_bytes, posted.bytes)});
+             }
+             return true;
+           }) > 0;
   }
 
   /// In three stages: a piece's lines come, then what its items lead to, and then it is applied.
-  void apply_pieces() const {
+  void apply_pieces() try {
     const auto call = [&](Consumer::Call function, std::size_t index) {
       if (index < pieces_.size()) function(consumer_.visitor, pieces_[index].first, pieces_[index].end);
     };
     const auto fetch = [&](std::size_t index) {
-      if (index >= pieces_.size()) return;
-      const Piece piece = pieces_[index];
-      for (const std::byte* at = piece.first; at < piece.end; at += line_bytes) prefetch_to_write(at);
-      prefetch_to_write(piece.end - 1);
+      if (index < pieces_.size()) prefetch_lines(pieces_[index].first, pieces_[index].end);
     };
+    if (error_) return;
     for (std::size_t index = 0; index < pieces_ahead; ++index) fetch(index);
     call(consumer_.prefetch, 0);
     for (std::size_t index = 0; index < pieces_.size(); ++index) {
@@ -233,54 +211,45 @@ class alignas(64) Handover::Station {
       call(consumer_.prefetch, index + 1);
       call(consumer_.apply, index);
     }
+  } catch (...) {
+    error_ = std::current_exception();
   }
 
-  std::vector<Post> posts_;  // of even intervals, then of odd ones; by worker
-  alignas(64) Worker self_;
-  LargeArray<Room> rooms_;  // by worker
-  LargeArray<Link> links_;  // by worker
+  std::vector<std::atomic<Post>> posts_;  // of even rounds, then of odd ones; by owner
+  alignas(64) Handover& all_;
+  Worker self_;
+  LargeArray<Room> rooms_;       // by owner
+  std::vector<Worker> awaited_;  // whose posts of this round it has not yet taken
   std::vector<Piece> pieces_;
   Consumer consumer_{};
   std::size_t lane_bytes_ = 0;
-  std::size_t lap_bytes_ = 0;  // the whole items among them
-  std::size_t room_bytes_ = 0;
-  bool odd_ = false;
+  std::size_t usable_bytes_ = 0;  // the whole items among them
+  std::uint64_t round_ = 1;
+  bool is_open_ = false;  // whether the rooms are in this round's lanes
   std::exception_ptr error_;
-  alignas(64) std::uint64_t items_sent_ = 0;
 };
 
-Handover::Handover(Worker workers, std::uint64_t synapses)
-    : workers_(workers), deliveries_(static_cast<double>(synapses) / most_laps), resizing_(workers) {
+Handover::Handover(Worker workers, std::uint64_t synapses, FindFailure find_failure)
+    : workers_(workers), synapses_(synapses), find_failure_(std::move(find_failure)) {
   stations_.reserve(workers);
-  for (Worker worker = 0; worker < workers; ++worker) stations_.emplace_back(worker, workers);
+  for (Worker worker = 0; worker < workers; ++worker) stations_.emplace_back(*this, worker);
 }
 
 Handover::~Handover() = default;
 
-void Handover::prepare() {
-  std::uint64_t items = 0;
-  for (const Station& station : stations_) items += station.items_sent();
-  // With a margin, so that the lanes are rarely replaced.
-  if (static_cast<double>(items) > deliveries_) deliveries_ = 1.25 * static_cast<double>(items);
-}
-
 Handover::Room* Handover::begin(Worker worker, const Consumer& consumer) {
-  Station& station = stations_[worker];
-  const std::size_t lane_bytes =
-      std::max(station.lane_bytes(), lane_bytes_for(workers_, deliveries_, consumer.item_bytes));
-  if (lane_bytes != station.lane_bytes()) {
-    if (worker == 0) lanes_ = try_to_allocate(lane_bytes * workers_ * workers_);
-    resizing_.arrive_and_wait();
-    if (lanes_.bytes() == 0) throw std::bad_alloc();
-  }
-  return station.begin(consumer, lanes_.data(), lane_bytes, stations_);
+  return stations_[worker].begin(consumer);
 }
 
 void Handover::make_room(Worker worker, Worker owner) { stations_[worker].make_room(owner); }
 
-void Handover::serve(Worker worker) { stations_[worker].serve(); }
+bool Handover::pause(Worker worker, std::uint32_t parts) {
+  return stations_[worker].next_round(has_paused + parts);
+}
 
 void Handover::finish(Worker worker, std::exception_ptr error) { stations_[worker].finish(std::move(error)); }
+
+void Handover::meet(Worker worker) { stations_[worker].end_round(has_finished); }
 
 void Handover::refuse_owner(Worker owner) const {
   throw UsageError(fmt::format("there is no worker {} to send to: the exchange has {}", owner, workers_));
@@ -292,9 +261,9 @@ std::size_t Handover::bytes() const {
   return total;
 }
 
-double Handover::bytes_for(Worker workers, double synapses, double deliveries) {
-  const std::size_t lane = lane_bytes_for(workers, std::max(synapses / most_laps, 1.25 * deliveries), 8);
-  return static_cast<double>((lane + 2 * sizeof(Post) + sizeof(Room) + sizeof(Link)) * workers * workers);
+double Handover::bytes_for(Worker workers, double synapses) {
+  return static_cast<double>((lane_bytes_for(workers, synapses, 8) + Station::bytes_per_lane) * workers *
+                             workers);
 }
 
 }  // namespace spikemux::detail

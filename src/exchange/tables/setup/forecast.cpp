@@ -134,9 +134,9 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
   if (off) {
     forecast.buffer_bytes += own_spikes * sizeof(Spike) + forecast.entries * addressed_entry_bytes(options);
   } else if (by_source && workers > 1) {
-    forecast.buffer_bytes +=
-        shared_out_bytes(options, workers, forecast.entries, own_spikes) +
-        detail::Handover::bytes_for(workers, shape.connections, firing_share * shape.connections);
+    forecast.buffer_bytes += shared_out_bytes(options, workers, forecast.entries, own_spikes);
+    if (options.handover_cost > 0)
+      forecast.buffer_bytes += detail::Handover::bytes_for(workers, shape.connections);
   } else {
     // Unpacked, and once more sorted by step.
     forecast.buffer_bytes +=
