@@ -6,6 +6,7 @@
 
 #include "base/spin.hpp"
 #include "exchange/tables/inbox/part.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 namespace {
@@ -47,7 +48,8 @@ class PartByTarget final : public Part {
     if (lists_.size() == 1) make_lists(admitter);
   }
 
-  /// Goes through all lists side by side, which roughly keeps their order.
+  /// A slice has the same stretch of every list, so that the slices roughly keep the lists' order. Each part
+  /// of the tables then comes into the cache once, and not once for each list.
   bool next_slice(PartReader& reader) override {
     const std::size_t lists = lists_.size();
     const auto is_ready = [&] { return ready_lists_.load() == lists; };
@@ -56,12 +58,26 @@ class PartByTarget final : public Part {
       while (!spin_until(std::chrono::milliseconds(2), is_ready)) continue;
     }
     if (reader.part == 0 && reader.slice == 0) note_first_lines(reader);
-    const std::size_t slices = lists == 1 ? 1 : blocks_.spikes / lists / spikes_per_slice;
-    if (reader.slice == slices * lists) return false;
-    const std::vector<Spike>& list = lists_[reader.slice % lists];
-    const std::size_t slice = reader.slice++ / lists;
-    reader.unread = {list.data() + list.size() * slice / slices,
-                     list.data() + list.size() * (slice + 1) / slices};
+    const std::size_t slices = lists == 1 ? 1 : blocks_.spikes / spikes_per_slice;
+    if (reader.slice == slices) return false;
+    const std::size_t slice = reader.slice++;
+    reader.unread = lists_[0];
+    if (lists == 1) return true;
+
+    const auto stretch = [&](const std::vector<Spike>& list) {
+      return std::span(list.data() + list.size() * slice / slices,
+                       list.data() + list.size() * (slice + 1) / slices);
+    };
+    for (const std::vector<Spike>& list : lists_) {  // most lie in other cores' caches
+      const ByteView bytes = std::as_bytes(stretch(list));
+      for (std::size_t at = 0; at < bytes.size(); at += 64) prefetch(&bytes[at]);
+    }
+    reader.scratch.clear();
+    for (const std::vector<Spike>& list : lists_) {
+      const std::span<const Spike> spikes = stretch(list);
+      reader.scratch.insert(reader.scratch.end(), spikes.begin(), spikes.end());
+    }
+    reader.unread = reader.scratch;
     return true;
   }
 
