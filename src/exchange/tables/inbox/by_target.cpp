@@ -1,4 +1,7 @@
-// Sharing::by_target. The workers unpack the blocks into a few lists together, and then each reads them all.
+// Sharing::by_target. The workers unpack and sort the spikes together, and then each reads them all.
+//
+// Several lists are first unpacked, each from some of the blocks. Each band then takes a range of the order
+// from all lists. In that order, each part of a worker's tables comes into its cache only once.
 #include <algorithm>
 #include <atomic>
 #include <bit>
@@ -11,136 +14,170 @@
 namespace spikemux::tables {
 namespace {
 
-/// Lists and their slices have about so many. Unpacking fewer takes no longer than handing the job over.
-constexpr std::size_t spikes_per_slice = 1024;
+/// Unpacking fewer takes no longer than handing the job to another worker.
+constexpr std::size_t fewest_spikes_per_list = 1024;
 /// In synapses for each source and worker. Below the first, no order repays the sorting.
 constexpr double shortest_sorted_row = 2;
 constexpr double long_row = 128;
+constexpr std::size_t most_buckets = 16384;
 
-/// Stable, so a source's steps still ascend.
-template <class BucketOf>
-void sort(std::vector<Spike>& list, PartReader& reader, std::size_t buckets, BucketOf bucket_of) {
-  std::vector<std::size_t>& starts = reader.bucket_starts;
-  starts.assign(buckets, 0);
-  for (const Spike spike : list) ++starts[bucket_of(spike)];
-  std::exclusive_scan(starts.begin(), starts.end(), starts.begin(), std::size_t{0});
-  std::vector<Spike>& sorted = reader.scratch;
-  sorted.reserve(list.size());
-  sorted.resize(list.size());
-  for (const Spike spike : list) sorted[starts[bucket_of(spike)]++] = spike;
-  list.swap(sorted);
+/// Long rows go by step, so that the host's input for a few steps stays in the cache. Others go by source,
+/// which makes finding their pages cheap, and lets spikes share the lines of sorted tables.
+enum class SpikeOrder { any, by_step, by_source };
+
+SpikeOrder order_for(const Tables& tables) {
+  const double row_length = tables.synapses_per_source() / tables.workers;
+  if (row_length >= long_row) return SpikeOrder::by_step;
+  return row_length >= shortest_sorted_row || tables.sorted ? SpikeOrder::by_source : SpikeOrder::any;
 }
+
+/// Consecutive steps or sources, in buckets of 2^shift.
+struct Buckets {
+  Buckets() = default;
+  /// At most about `wanted` of them.
+  Buckets(std::uint32_t Spike::*its_key, std::uint64_t its_first, std::uint64_t keys, std::size_t wanted)
+      : key(its_key),
+        first(its_first),
+        shift(std::bit_width((keys - 1) / std::clamp<std::size_t>(wanted, 1, most_buckets))),
+        count(((keys - 1) >> shift) + 1) {}
+
+  /// Stable, so a source's steps still ascend. `ends` tells where each bucket does.
+  void sort(std::vector<Spike>& spikes, std::vector<Spike>& scratch, std::vector<std::size_t>& ends) const {
+    const auto bucket_of = [*this](const Spike& spike) { return (spike.*key - first) >> shift; };
+    ends.assign(count, 0);
+    for (const Spike& spike : spikes) ++ends[bucket_of(spike)];
+    std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), std::size_t{0});
+    scratch.reserve(spikes.size());
+    scratch.resize(spikes.size());
+    for (const Spike& spike : spikes) scratch[ends[bucket_of(spike)]++] = spike;
+    spikes.swap(scratch);
+  }
+
+  std::uint32_t Spike::*key = nullptr;
+  std::uint64_t first = 0;
+  unsigned shift = 0;
+  std::size_t count = 0;
+};
 
 class PartByTarget final : public Part {
  public:
   PartByTarget(const Tables& tables, const SpikeRouter& router, std::uint64_t sources)
-      : tables_(tables),
-        router_(router),
-        sources_(sources),
-        row_length_(tables.synapses_per_source() / tables.workers) {}
+      : router_(router), workers_(tables.workers), sources_(sources), order_(order_for(tables)) {}
 
   void divide(const Blocks& blocks, PartReader& admitter) override {
     blocks_ = blocks;
-    lists_.resize(std::clamp<std::size_t>(blocks.spikes / spikes_per_slice, 1,
-                                          std::min<std::size_t>(tables_.workers, blocks.counts.size())));
-    next_list_.store(0, std::memory_order_relaxed);
-    ready_lists_.store(0, std::memory_order_relaxed);
-    if (lists_.size() == 1) make_lists(admitter);
+    lists_ = std::clamp<std::size_t>(blocks.spikes / fewest_spikes_per_list, 1,
+                                     std::min(workers_, blocks.counts.size()));
+    bands_ = lists_ > 1 && order_ != SpikeOrder::any ? all_in(2 * lists_) : Buckets();
+    pieces_.resize(lists_ + bands_.count);
+    next_piece_.store(0, std::memory_order_relaxed);
+    ready_pieces_.store(0, std::memory_order_relaxed);
+    if (lists_ == 1) make_pieces(admitter);
   }
 
-  /// A slice has the same stretch of every list, so that the slices roughly keep the lists' order. Each part
-  /// of the tables then comes into the cache once, and not once for each list.
   bool next_slice(PartReader& reader) override {
-    const std::size_t lists = lists_.size();
-    const auto is_ready = [&] { return ready_lists_.load() == lists; };
-    if (!is_ready()) {
-      make_lists(reader);
-      while (!spin_until(std::chrono::milliseconds(2), is_ready)) continue;
+    if (ready_pieces_.load() < pieces_.size()) {
+      make_pieces(reader);
+      await_pieces(pieces_.size());
     }
-    if (reader.part == 0 && reader.slice == 0) note_first_lines(reader);
-    const std::size_t slices = lists == 1 ? 1 : blocks_.spikes / spikes_per_slice;
-    if (reader.slice == slices) return false;
-    const std::size_t slice = reader.slice++;
-    reader.unread = lists_[0];
-    if (lists == 1) return true;
-
-    const auto stretch = [&](const std::vector<Spike>& list) {
-      return std::span(list.data() + list.size() * slice / slices,
-                       list.data() + list.size() * (slice + 1) / slices);
-    };
-    for (const std::vector<Spike>& list : lists_) {  // most lie in other cores' caches
-      const ByteView bytes = std::as_bytes(stretch(list));
-      for (std::size_t at = 0; at < bytes.size(); at += 64) prefetch(&bytes[at]);
-    }
-    reader.scratch.clear();
-    for (const std::vector<Spike>& list : lists_) {
-      const std::span<const Spike> spikes = stretch(list);
-      reader.scratch.insert(reader.scratch.end(), spikes.begin(), spikes.end());
-    }
-    reader.unread = reader.scratch;
+    const std::size_t index = (bands_.count > 0 ? lists_ : 0) + reader.slice++;
+    if (index == pieces_.size()) return false;
+    if (reader.part == 0 && index == 0) note_first_lines(reader);
+    reader.unread = pieces_[index].spikes;
     return true;
   }
 
   std::size_t bytes() const override {
-    std::size_t spikes = 0;
-    for (const std::vector<Spike>& list : lists_) spikes += list.capacity();
-    return spikes * sizeof(Spike);
+    std::size_t bytes = 0;
+    for (const Piece& piece : pieces_)
+      bytes += piece.spikes.capacity() * sizeof(Spike) + piece.band_ends.capacity() * sizeof(std::size_t);
+    return bytes;
   }
 
  private:
-  void make_lists(PartReader& reader) {
-    const std::size_t lists = lists_.size();
-    const auto start_of = [&](std::size_t list) {
-      return blocks_.first + blocks_.counts.size() * list / lists;
-    };
+  /// A list or a band.
+  struct alignas(64) Piece {
+    std::vector<Spike> spikes;
+    std::vector<std::size_t> band_ends;  ///< Of a list. Empty if it could not be made.
+  };
+
+  Buckets all_in(std::size_t buckets) const {
+    if (order_ == SpikeOrder::by_source) return {&Spike::source, 0, sources_, buckets};
+    return {&Spike::step, blocks_.interval.first, blocks_.interval.steps(), buckets};
+  }
+
+  void await_pieces(std::size_t count) const {
+    while (!spin_until(std::chrono::milliseconds(2), [&] { return ready_pieces_.load() >= count; })) continue;
+  }
+
+  void make_pieces(PartReader& reader) {
     std::exception_ptr error;
-    for (std::size_t list = next_list_++; list < lists; list = next_list_++) {
+    for (std::size_t index = next_piece_++; index < pieces_.size(); index = next_piece_++) {
       try {
-        reader.unpack(router_, start_of(list), start_of(list + 1), lists_[list]);
-        order(lists_[list], reader);
+        index < lists_ ? make_list(index, reader) : make_band(index - lists_, reader);
       } catch (...) {
         error = std::current_exception();
-        lists_[list].clear();
+        pieces_[index] = {};
       }
-      ++ready_lists_;  // even after an error, since the other workers wait for it
+      ++ready_pieces_;  // even after an error, since the other workers wait for it
     }
     if (error) std::rethrow_exception(error);
   }
 
-  /// Long rows go by step, so that the host's input for a few steps stays in the cache. Others go roughly by
-  /// source, which makes finding their pages cheap, and lets spikes share the lines of sorted tables.
-  void order(std::vector<Spike>& list, PartReader& reader) const {
-    if (row_length_ >= long_row) {
-      const Interval interval = blocks_.interval;
-      if (list.size() < 4 * std::size_t{interval.steps()}) return;
-      sort(list, reader, interval.steps(),
-           [first = interval.first](Spike spike) { return spike.step - first; });
-    } else if ((row_length_ >= shortest_sorted_row || tables_.sorted) &&
-               !std::ranges::is_sorted(list, {}, &Spike::source)) {
-      constexpr std::size_t most_buckets = 16384;
-      const unsigned shift =
-          std::bit_width(sources_ / std::clamp<std::size_t>(list.size() / 2, 1, most_buckets));
-      sort(list, reader, (sources_ >> shift) + 1,
-           [shift](Spike spike) { return std::uint64_t{spike.source} >> shift; });
+  void make_list(std::size_t index, PartReader& reader) {
+    const auto start_of = [&](std::size_t list) {
+      return blocks_.first + blocks_.counts.size() * list / lists_;
+    };
+    std::vector<Spike>& spikes = pieces_[index].spikes;
+    reader.unpack(router_, start_of(index), start_of(index + 1), spikes);
+    if (bands_.count > 0) return bands_.sort(spikes, reader.scratch, pieces_[index].band_ends);
+    const bool order_pays =
+        order_ == SpikeOrder::by_step
+            ? spikes.size() >= 4 * std::size_t{blocks_.interval.steps()}
+            : order_ == SpikeOrder::by_source && !std::ranges::is_sorted(spikes, {}, &Spike::source);
+    if (order_pays) all_in(spikes.size() / 2).sort(spikes, reader.scratch, reader.bucket_ends);
+  }
+
+  void make_band(std::size_t band, PartReader& reader) {
+    await_pieces(lists_);
+    const std::span lists(pieces_.data(), lists_);
+    const auto share_of = [band](const Piece& list) -> std::span<const Spike> {
+      if (list.band_ends.empty()) return {};
+      return {list.spikes.data() + (band > 0 ? list.band_ends[band - 1] : 0),
+              list.spikes.data() + list.band_ends[band]};
+    };
+    for (const Piece& list : lists) prefetch(share_of(list).data());  // from other cores' caches
+    std::vector<Spike>& spikes = pieces_[lists_ + band].spikes;
+    spikes.clear();
+    for (const Piece& list : lists) {
+      const std::span<const Spike> share = share_of(list);
+      spikes.insert(spikes.end(), share.begin(), share.end());
     }
+    group::shrink_after_burst(spikes);
+    const std::uint64_t keys = std::uint64_t{1} << bands_.shift;
+    if (keys == 1) return;
+    Buckets(bands_.key, bands_.first + band * keys, keys, spikes.size() / 2)
+        .sort(spikes, reader.scratch, reader.bucket_ends);
   }
 
   void note_first_lines(PartReader& reader) const {
-    const std::vector<Spike>& list = lists_.front();
+    const std::vector<Spike>& list = pieces_.front().spikes;
     const auto line = [&](std::size_t nth) {
       return list.data() + std::min(list.size(), nth * 64 / sizeof(Spike));
     };
-    reader.first_lines = {&blocks_, &ready_lists_, &list, line(0), line(1), line(2), line(3)};
+    reader.first_lines = {&lists_, &ready_pieces_, &list, line(0), line(1), line(2), line(3)};
   }
 
-  const Tables& tables_;
   const SpikeRouter& router_;
+  std::size_t workers_;
   std::uint64_t sources_;
-  double row_length_;
+  SpikeOrder order_;
   alignas(64) Blocks blocks_;
-  std::vector<std::vector<Spike>> lists_;               // each of whole blocks
-  alignas(64) std::atomic<std::size_t> next_list_ = 0;  // to be unpacked
-  std::atomic<std::size_t> ready_lists_ = 0;
+  alignas(64) std::size_t lists_ = 0;
+  Buckets bands_;              // none if there is one list, or no order
+  std::vector<Piece> pieces_;  // the lists, then the bands
+  alignas(64) std::atomic<std::size_t> next_piece_ = 0;
+  std::atomic<std::size_t> ready_pieces_ = 0;
 };
 
 }  // namespace

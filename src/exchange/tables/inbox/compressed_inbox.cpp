@@ -120,8 +120,7 @@ class CompressedInbox final : public Inbox {
 
   std::size_t buffer_bytes() const override {
     const auto bytes_of = [](const PartReader& reader) {
-      return reader.scratch.capacity() * sizeof(Spike) +
-             reader.bucket_starts.capacity() * sizeof(std::size_t);
+      return reader.scratch.capacity() * sizeof(Spike) + reader.bucket_ends.capacity() * sizeof(std::size_t);
     };
     std::size_t bytes = bytes_of(admitter_);
     for (const PartReader& reader : readers_) bytes += bytes_of(reader);

@@ -25,7 +25,7 @@ struct alignas(64) PartReader {
   std::size_t slice = 0;  ///< How many it has taken of that part.
   std::span<const Spike> unread;
   std::vector<Spike> scratch;
-  std::vector<std::size_t> bucket_starts;
+  std::vector<std::size_t> bucket_ends;
   std::uint64_t entries = 0;  ///< That it unpacked itself.
   /// The cache lines that led to the last interval's first spikes, and some with those.
   std::array<const void*, 7> first_lines{};

@@ -138,9 +138,10 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
     if (options.handover_cost > 0)
       forecast.buffer_bytes += detail::Handover::bytes_for(workers, shape.connections);
   } else {
-    // Unpacked, and once more sorted by step.
+    // Unpacked, and once more sorted. Several workers that sort together take a third copy.
+    const double copies = workers > 1 && options.placement.processes() > 1 ? 3 : 2;
     forecast.buffer_bytes +=
-        frame_bytes(options, forecast.entries, own_spikes) + forecast.entries * 2 * sizeof(Spike);
+        frame_bytes(options, forecast.entries, own_spikes) + forecast.entries * copies * sizeof(Spike);
   }
   return forecast;
 }
