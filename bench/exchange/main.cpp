@@ -94,10 +94,7 @@ int main(int argc, char** argv) {
   Workload workload;
   Setting setting{.with_floor = true};
   app.add_option("--workers", setting.workers, "Operating-system threads")->check(CLI::Range(1, 256));
-  CLI::Option* bind =
-      app.add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
-  app.add_flag("--awake", setting.awake, "Keep the workers on their cores while the made-up processes run")
-      ->needs(bind);
+  app.add_flag("--bind", setting.bound, "Give each worker a core. Only for an otherwise idle machine");
 
   CLI::App* process = app.add_subcommand("process", "One process of a large run; by default, of 4M neurons");
   process->add_option("--sources", workload.sources);

@@ -5,7 +5,6 @@
 #include <fstream>
 #include <string>
 
-#include "base/spin.hpp"
 #include "process.hpp"
 #include "support/local_network.hpp"
 
@@ -112,7 +111,6 @@ class Trial {
 
   void meet_and_exchange(Exchange& exchange, Rank rank, std::uint32_t index) {
     if (rank == 0) {
-      if (setting_.awake) exchange.workers().run_and_idle([](Worker) {}, spinning_);
       spikes_ = workload_.spikes(index);
       for (std::vector<Spike>& list : fired_) list.clear();
       for (const Spike spike : spikes_) fired_[spike.source % workload_.processes].push_back(spike);
@@ -121,8 +119,7 @@ class Trial {
     exchange.exchange(Workload::interval(index), fired_[rank]);
     meeting_.wait();
     // In a real run the workers are still spinning here; after the wait for made-up ranks they sleep.
-    if (rank == 0 && workload_.processes > 1 && !setting_.awake)
-      std::this_thread::sleep_for(std::chrono::milliseconds(3));
+    if (rank == 0 && workload_.processes > 1) std::this_thread::sleep_for(std::chrono::milliseconds(3));
     if (rank == 0) exchange.workers().run([](Worker) {});
   }
 
@@ -177,12 +174,6 @@ class Trial {
   std::uint32_t floor_intervals_;
   double cores_;
   Meeting meeting_;
-  const Workers::Waits spinning_{.idle =
-                                     [](Worker) {
-                                       relax_cpu();
-                                       return true;
-                                     },
-                                 .on_done = [](Worker) {}};
   std::vector<Spike> spikes_;
   std::vector<std::vector<Spike>> fired_;  // by rank
   Measurement result_;
@@ -195,7 +186,6 @@ Measurement measure(const Workload& workload, const Setting& setting) {
   Trial trial(workload, setting);
   Measurement result;
   test::run_ranks(test::make_machines(workload.processes, workload.processes), [&](Transport& transport) {
-    if (setting.awake) avoid_cores_of(setting.workers);
     Communicator communicator(transport, *scheduler, {});
     communicator.join();
     if (communicator.rank() > 0) {

@@ -28,8 +28,6 @@ struct Setting {
   Host host = Host::visitor;
   bool with_floor = false;
   bool bound = false;
-  /// Between intervals the bound workers keep their cores, and so their caches, as they do in a real run.
-  bool awake = false;
   std::function<void(const Measurement&)> after_interval{};  ///< Gets that interval's times.
 };
 

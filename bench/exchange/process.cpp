@@ -1,7 +1,6 @@
 #include "process.hpp"
 
 #include <sched.h>
-#include <unistd.h>
 
 #include <numeric>
 #include <utility>
@@ -46,10 +45,6 @@ struct RowReader {
   volatile std::int64_t sink = 0;
 };
 
-int core_of(Worker worker, Worker workers, const std::vector<int>& cores) {
-  return cores[worker * cores.size() / workers];
-}
-
 /// One core each, if there are enough, as the simulator's launcher does.
 std::unique_ptr<Workers> make_bound_workers(Worker workers) {
   const std::vector<int> cores = allowed_cores();
@@ -57,7 +52,7 @@ std::unique_ptr<Workers> make_bound_workers(Worker workers) {
     if (workers > cores.size()) return;
     cpu_set_t own;
     CPU_ZERO(&own);
-    CPU_SET(core_of(worker, workers, cores), &own);
+    CPU_SET(cores[worker * cores.size() / workers], &own);
     sched_setaffinity(0, sizeof own, &own);
   });
 }
@@ -66,22 +61,12 @@ std::unique_ptr<Workers> make_bound_workers(Worker workers) {
 
 std::vector<int> allowed_cores() {
   cpu_set_t allowed;
-  sched_getaffinity(getpid(), sizeof allowed, &allowed);
+  sched_getaffinity(0, sizeof allowed, &allowed);
   std::vector<int> cores;
   for (int core = 0; core < CPU_SETSIZE; ++core) {
     if (CPU_ISSET(core, &allowed)) cores.push_back(core);
   }
   return cores;
-}
-
-void avoid_cores_of(Worker workers) {
-  const std::vector<int> cores = allowed_cores();
-  if (workers >= cores.size()) return;
-  cpu_set_t free;
-  CPU_ZERO(&free);
-  for (const int core : cores) CPU_SET(core, &free);
-  for (Worker worker = 0; worker < workers; ++worker) CPU_CLR(core_of(worker, workers, cores), &free);
-  sched_setaffinity(0, sizeof free, &free);
 }
 
 ExchangeOptions options_for(const Workload& workload, const Setting& setting) {

@@ -11,8 +11,6 @@
 namespace spikemux::bench {
 
 std::vector<int> allowed_cores();
-/// Moves this thread to the cores that bound workers leave free, if there are any.
-void avoid_cores_of(Worker workers);
 ExchangeOptions options_for(const Workload& workload, const Setting& setting);
 
 class Process {
