@@ -98,6 +98,14 @@ TEST(Scenario, WorkersUnpackManySendersAndShareOutASingleOne) {
   expect_exact(network, {12, 3, 3, Compression::automatic, Sharing::by_source});
 }
 
+TEST(Scenario, WorkersSortManySendersSpikesTogether) {
+  // Short rows go by source, and long ones by step.
+  for (Network network : {random_network(700, 2, 20'000), random_network(3, 1, 1800)}) {
+    for (Step step = 1; network.spikes.size() < 2100; ++step) fire_all(network, step % 15 + 1);
+    expect_exact(network, {network.neurons == 3 ? 2U : 3U, 2, 2, Compression::automatic, Sharing::by_target});
+  }
+}
+
 TEST(Scenario, SimultaneousInputsArriveInOneOrderOnEveryLayout) {
   Network network = random_network(300, 3, 9000);
   network.connections.insert(network.connections.end(), 3, {7, 9, 1});

@@ -2,8 +2,8 @@
 //
 // Each worker has a lane to each other. In a round, all fill their lanes, post how far they got, and apply
 // what the others post to them. Lanes then swap their direction: a worker writes where it has just read, so
-// it waits for no reader, and the lines are in its cache. Most intervals take one round. A full lane ends a
-// round early, so a burst takes more rounds, and no more memory.
+// it waits for no reader, and the lines are in its cache. An interval takes one or a few rounds. A full lane
+// ends a round early, so a burst takes more rounds, and no more memory.
 #pragma once
 
 #include <array>

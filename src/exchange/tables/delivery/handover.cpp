@@ -14,8 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t line_bytes = 64;
-/// What a worker writes in a round should still be in a cache when it is read.
-constexpr std::size_t most_bytes_per_sender = 1 << 20;
+/// What a worker writes in a round should still be in its cache when it is read.
+constexpr std::size_t most_bytes_per_sender = 400 << 10;
 /// Lanes hold this share of all synapses: twice what 5 Hz and 1.5 ms reach.
 constexpr double share_per_round = 1.0 / 64;
 /// Lanes are prefetched, filled and applied in pieces of so many items.
