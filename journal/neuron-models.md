@@ -22,7 +22,7 @@ The equations have the operations of release 0.2.1 in their order, so all record
 - The 13 released parameters keep their numbers as keys. A later one's key is a hash of its name, so that its model's file is all that
   knows of it. It enters the digest only where it is not at its default.
 - A current from stimuli is added to the term that `I_e` gives, and only where it is not 0. So a stimulus that has not begun changes
-  no bit, and it does not matter whether a neuron shares its tile with a stimulated one.
+  no bit, and it does not matter whether a neuron shares its subgroup with a stimulated one.
 
 ## What is checked
 

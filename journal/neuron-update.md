@@ -8,10 +8,10 @@ width.
 
 ## Design
 
-- **Tiles** of at most 256 neurons. Within one, two vectors of neurons (one with AVX2's 16 registers) go through up to 32
+- **Subgroups** of at most 256 neurons. Within one, two vectors of neurons (one with AVX2's 16 registers) go through up to 32
   steps with their state in registers. Constant coefficients stay there too. Populations with fewer than 32 neurons in a
-  group share a tile, and then have arrays for the coefficients in which they differ.
-- **The background is bytes.** Where a tile's only excitatory stimulus is a `poisson_generator`, its counts go to the kernel as
+  group share a subgroup, and then have arrays for the coefficients in which they differ.
+- **The background is bytes.** Where a subgroup's only excitatory stimulus is a `poisson_generator`, its counts go to the kernel as
   a byte for each neuron and step, and a whole interval of them can be drawn while a worker waits.
 - **The last refractory step** is stored in place of a counter, so it is written only at a spike.
 - **Stimuli are functions of the step of arrival.** A delay only shifts the window, so nothing is pending and nothing is
@@ -78,7 +78,7 @@ in `perf`, as a multiple of Philox's in the same run, on 4 to 6 workers of a bus
 
 - Large means first had a scalar binary search: 44 ns at a mean of 5,000. Gathers made it ten times faster.
 - With the input in a ring of 46 rows, which leaves the second-level cache, 15,625 neurons took 2.2 ns on a quiet
-  machine and 5.9 on a busy one, in spite of prefetching. The engine hands over a tile's input in a small block.
+  machine and 5.9 on a busy one, in spite of prefetching. The engine hands over a subgroup's input in a small block.
 - The reference shares the equations, and was expected to be bound by them. It was bound by cache misses in its ring
   of input: prefetching took 100 ms of `cortex_62k` from 38 s to 9 s, though on a less busy machine.
 - The gain from registers was expected to be twofold. The old loop was already within a factor of two of the arithmetic, and

@@ -6,8 +6,8 @@ Samples must have the same bits on every layout and after every fault, and must 
 
 ## Multimeters
 
-The kernel keeps a neuron's state in registers for a whole interval. A tile with a sampled neuron ends its run of steps at each
-sample instead, and is read between two runs. Other tiles, and the kernel, know nothing of it.
+The kernel keeps a neuron's state in registers for a whole interval. A subgroup with a sampled neuron ends its run of steps at each
+sample instead, and is read between two runs. Other subgroups, and the kernel, know nothing of it.
 
 ## When a weight is sampled
 

@@ -12,7 +12,7 @@ of them currents.
 | Each model has a vector kernel and a scalar one | Not built. Six models would repeat the same handling of delays, windows and weights. |
 | Each model says what it sends: listed spikes, Poisson spikes at stretches of rates, or a current | **Chosen.** A model is 20 lines. The engine and the reference visit the forms, so a fourth does not compile without them. |
 
-A current gets one row for a tile, which holds until its next change, and not a row for each step as spikes do. So a
+A current gets one row for a subgroup, which holds until its next change, and not a row for each step as spikes do. So a
 constant one costs a load from the first-level cache. Noise is keyed by the neuron and the step of its draw, so nothing of
 any stimulus is saved. `neurons` is a weight of 0 for the others, so chosen neurons draw what they would among all.
 

@@ -70,7 +70,7 @@ class Bench {
   std::vector<double> empty_;
 };
 
-/// Every model and every kind of parameter and stimulus, in populations that fill, split and share tiles.
+/// Every model and every kind of parameter and stimulus, in populations that fill, split and share subgroups.
 Model varied_model() {
   const std::string drawn = fmt::format("tau_m = {}, t_ref = {}, V_th = {}, C_m = {}", uniform(5, 15),
                                         uniform(0, 3), uniform(-60, -55), uniform(200, 300));

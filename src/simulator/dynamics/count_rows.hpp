@@ -1,5 +1,5 @@
-// Spike counts that are drawn ahead for a tile: a byte for each neuron and step, for consecutive blocks of
-// steps.
+// Spike counts that are drawn ahead for a subgroup: a byte for each neuron and step, for consecutive blocks
+// of steps.
 #pragma once
 
 #include <cstring>

@@ -1,10 +1,10 @@
 #include "simulator/dynamics/currents.hpp"
 
-#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/dynamics/subgroup_values.hpp"
 
 namespace spikemux::sim {
 
-static_assert(max_tile_size <= column_capacity);
+static_assert(max_subgroup_size <= column_capacity);
 
 void Currents::add(const Stimulus& stimulus, std::span<const SourceId> targets, std::size_t first,
                    StimulusSynapses synapses) {

@@ -1,4 +1,4 @@
-// The stimuli's currents into a tile of neurons. They change rarely, so one row serves many steps.
+// The stimuli's currents into a subgroup of neurons. They change rarely, so one row serves many steps.
 #pragma once
 
 #include "simulator/dynamics/stimulus_draws.hpp"
@@ -15,7 +15,7 @@ class Currents {
 
   Currents(const Model& model, std::size_t neurons) : model_(&model), neurons_(neurons) {}
 
-  /// `targets` begin at the tile's neuron `first`. Currents are summed in the order of these calls.
+  /// `targets` begin at the subgroup's neuron `first`. Currents are summed in the order of these calls.
   void add(const Stimulus& stimulus, std::span<const SourceId> targets, std::size_t first,
            StimulusSynapses synapses);
 

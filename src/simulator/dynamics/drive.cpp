@@ -17,7 +17,7 @@ namespace spikemux::sim::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
 /// sums += counts * weights, for `size` neurons in each row of a block. Later sums get + 0.
-void add_weighted(const std::uint32_t* counts, std::size_t count_stride, TileValues::View weights,
+void add_weighted(const std::uint32_t* counts, std::size_t count_stride, SubgroupValues::View weights,
                   std::size_t size, double* HWY_RESTRICT sums, std::size_t sum_stride) {
   const hn::CappedTag<double, max_doubles> d;
   const hn::Rebind<std::int32_t, decltype(d)> ints;
@@ -45,10 +45,10 @@ HWY_EXPORT(add_weighted);
 constexpr std::int64_t never = std::int64_t{max_step} + 1;
 
 /// Empty if no weight has the sign.
-TileValues with_sign(std::vector<double> weights, double sign) {
+SubgroupValues with_sign(std::vector<double> weights, double sign) {
   for (double& weight : weights) weight = weight * sign > 0 ? weight : 0;
   const bool any = std::any_of(weights.begin(), weights.end(), [](double weight) { return weight != 0; });
-  return any ? TileValues(weights) : TileValues();
+  return any ? SubgroupValues(weights) : SubgroupValues();
 }
 
 std::span<const Step> between(std::span<const Step> steps, std::int64_t first, std::int64_t last) {
@@ -60,7 +60,7 @@ std::span<const Step> between(std::span<const Step> steps, std::int64_t first, s
 
 /// How many spikes of one feed arrive, with a row for each step of a block.
 struct Drive::Counts {
-  static constexpr std::size_t stride = max_tile_size;
+  static constexpr std::size_t stride = max_subgroup_size;
   alignas(64) std::array<std::uint32_t, block_steps * stride> cells;
 
   std::uint32_t& at(std::size_t row, std::size_t neuron) { return cells[row * stride + neuron]; }
@@ -303,7 +303,7 @@ double Drive::predict_bytes(const Model& model, double share) {
   std::map<std::pair<SourceId, bool>, double> sums;  // bytes, by targets and sign
   for (const Stimulus& stimulus : model.stimuli) {
     const double targets = share * stimulus.targets.range.size;
-    bytes += (targets / max_tile_size + std::min(1.0, targets)) *
+    bytes += (targets / max_subgroup_size + std::min(1.0, targets)) *
              (sizeof(Feed) + sizeof wake_ + max_doubles * sizeof(double));
     if (std::holds_alternative<Current>(stimulus.signal)) {
       bytes += targets * Currents::target_bytes;

@@ -1,4 +1,4 @@
-// The stimuli's input to a tile of neurons. It is a function of the step alone, so it needs no saving.
+// The stimuli's input to a subgroup of neurons. It is a function of the step alone, so it needs no saving.
 #pragma once
 
 #include <optional>
@@ -8,14 +8,14 @@
 #include "simulator/dynamics/count_rows.hpp"
 #include "simulator/dynamics/currents.hpp"
 #include "simulator/dynamics/poisson_train.hpp"
-#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/dynamics/subgroup_values.hpp"
 #include "simulator/model/model.hpp"
 
 namespace spikemux::sim {
 
 /// Sums count * weight over the stimuli in the model's order, by sign, for one block of steps at a time.
 ///
-/// Most tiles have one excitatory stimulus, of Poisson spikes. That *background* needs no sum, so its
+/// Most subgroups have one excitatory stimulus, of Poisson spikes. That *background* needs no sum, so its
 /// counts are handed over as they are, and can be drawn for a whole interval ahead.
 class Drive {
  public:
@@ -27,7 +27,7 @@ class Drive {
     Step steps = 0;
     std::size_t stride = 0;
     const std::uint8_t* counts = nullptr;  ///< The background's. With them, `excitatory` is null.
-    TileValues::View weights = {};         ///< The background's.
+    SubgroupValues::View weights = {};     ///< The background's.
     const double* excitatory = nullptr;
     const double* inhibitory = nullptr;
     const double* current = nullptr;  ///< In pA. This one row acts throughout all the steps.
@@ -41,7 +41,7 @@ class Drive {
   bool draw_ahead(Step step);
 
   std::size_t bytes() const;
-  /// bytes() of all tiles that have this share (0 ... 1) of every population.
+  /// bytes() of all subgroups that have this share (0 ... 1) of every population.
   static double predict_bytes(const Model& model, double share);
 
  private:
@@ -60,9 +60,9 @@ class Drive {
     std::span<const Step> spikes = {};  ///< Unless they are Poisson.
     Step min_delay = 0;
     Step max_delay = 0;
-    std::vector<Step> delays = {};           ///< Empty if all are equal.
-    std::array<TileValues, 2> weights = {};  ///< By sign, with 0 for the other. Empty if there is none.
-    std::vector<Target> by_delay = {};       ///< If not empty, it stands for `delays` and `weights`.
+    std::vector<Step> delays = {};               ///< Empty if all are equal.
+    std::array<SubgroupValues, 2> weights = {};  ///< By sign, with 0 for the other. Empty if there is none.
+    std::vector<Target> by_delay = {};           ///< If not empty, it stands for `delays` and `weights`.
   };
 
   struct Counts;

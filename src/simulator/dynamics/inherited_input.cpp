@@ -3,7 +3,7 @@
 #include <cmath>
 #include <utility>
 
-#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/dynamics/subgroup_values.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 
 namespace spikemux::sim {

@@ -7,12 +7,12 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/probes.hpp"
 #include "simulator/dynamics/saved_neuron.hpp"
-#include "simulator/dynamics/tile.hpp"
+#include "simulator/dynamics/subgroup.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-/// Populations with fewer neurons in a group share tiles, since a tile costs about so many neurons' time.
+/// Populations with fewer neurons in a group share subgroups, since each costs about so many neurons' time.
 constexpr std::size_t small_population = 32;
 
 /// The number of neurons at the front that are in one population.
@@ -22,12 +22,12 @@ std::size_t run_size(const Population& population, std::span<const SourceId> neu
          neurons.begin();
 }
 
-/// The neurons of the tile that starts at `first`. It ends at a multiple of max_tile_size at the latest, so
-/// that the next one's input is aligned.
-std::vector<NeuronSetup> set_up_tile(const Model& model, std::span<const SourceId> neurons,
-                                     std::size_t first) {
+/// The neurons of the subgroup that starts at `first`. It ends at a multiple of max_subgroup_size at the
+/// latest, so that the next one's input is aligned.
+std::vector<NeuronSetup> set_up_subgroup(const Model& model, std::span<const SourceId> neurons,
+                                         std::size_t first) {
   const NeuronModel* neuron_model = population_of(model, neurons[first]).model;
-  const std::size_t room = max_tile_size - first % max_tile_size;
+  const std::size_t room = max_subgroup_size - first % max_subgroup_size;
   std::vector<NeuronSetup> setups;
   while (setups.size() < room && first + setups.size() < neurons.size()) {
     const std::span<const SourceId> rest = neurons.subspan(first + setups.size());
@@ -58,11 +58,11 @@ class NeuronGroup::Impl {
   void reset() {
     parts_.clear();
     inherited_ = InheritedInput(neurons_.size());
-    for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().tile.size) {
+    for (std::size_t first = 0; first < neurons_.size(); first += parts_.back().subgroup.size) {
       const NeuronModel& model = *population_of(model_, neurons_[first]).model;
-      const std::vector<NeuronSetup> setups = set_up_tile(model_, neurons_, first);
+      const std::vector<NeuronSetup> setups = set_up_subgroup(model_, neurons_, first);
       const std::span<const SourceId> neurons(&neurons_[first], setups.size());
-      parts_.push_back({first, Tile(model, setups), Drive(model_, poisson_tables_, neurons),
+      parts_.push_back({first, Subgroup(model, setups), Drive(model_, poisson_tables_, neurons),
                         samples_ != nullptr ? Probes(*samples_, neurons) : Probes()});
     }
     parts_.shrink_to_fit();
@@ -91,36 +91,37 @@ class NeuronGroup::Impl {
 
   void save(std::uint32_t index, ByteWriter& out) const {
     const Part& part = parts_[part_of(index)];
-    const NeuronModel& model = *part.tile.model;
+    const NeuronModel& model = *part.subgroup.model;
     SavedNeuron saved{.inherited = inherited_.of(index)};
     for (std::size_t i = 0; i < model.variables; ++i)
-      saved.variables[i] = part.tile.at(index - part.first, i);
+      saved.variables[i] = part.subgroup.at(index - part.first, i);
     if (model.variables > 0)
-      saved.resting = part.tile.coefficient_of(index - part.first, coefficient::resting);
+      saved.resting = part.subgroup.coefficient_of(index - part.first, coefficient::resting);
     saved.write(model, out);
   }
 
   void load(std::uint32_t index, ByteReader& in) {
     Part& part = parts_[part_of(index)];
-    const NeuronModel& model = *part.tile.model;
+    const NeuronModel& model = *part.subgroup.model;
     SavedNeuron saved = SavedNeuron::read(model, in);
-    if (saved.resting) saved.set_resting(part.tile.coefficient_of(index - part.first, coefficient::resting));
+    if (saved.resting)
+      saved.set_resting(part.subgroup.coefficient_of(index - part.first, coefficient::resting));
     for (std::size_t i = 0; i < model.variables; ++i)
-      part.tile.at(index - part.first, i) = saved.variables[i];
+      part.subgroup.at(index - part.first, i) = saved.variables[i];
     inherited_.set(index, std::move(saved.inherited));
   }
 
   std::size_t bytes() const {
     std::size_t bytes = neurons_.size() * sizeof(SourceId);
     for (const auto& entry : poisson_tables_) bytes += sizeof entry + entry.second.bytes();
-    for (const Part& part : parts_) bytes += sizeof part + part.tile.bytes() + part.drive.bytes();
+    for (const Part& part : parts_) bytes += sizeof part + part.subgroup.bytes() + part.drive.bytes();
     return bytes;
   }
 
  private:
   struct Part {
     std::size_t first;
-    Tile tile;
+    Subgroup subgroup;
     Drive drive;
     Probes probes;
   };
@@ -131,16 +132,16 @@ class NeuronGroup::Impl {
            parts_.begin() - 1;
   }
 
-  void update(Part& part, Interval interval, const InputRows& input, const TileOutput& output) {
-    part.tile.prefetch_start();
+  void update(Part& part, Interval interval, const InputRows& input, const SubgroupOutput& output) {
+    part.subgroup.prefetch_start();
     for (std::span<const StepRow> rest = rows_; !rest.empty();) {
       const Step first = interval.last + 1 - rest.size();
       const Step before_decay_stop = first + (decay_stop_steps - 1 - first % decay_stop_steps);
       const Drive::Rows drive = part.drive.rows(
           {first, part.probes.next_stop({first, std::min(interval.last, before_decay_stop)})});
-      kernel_for(part.tile, drive)(part.tile, {rest.first(drive.steps), input.from(part.first), drive},
-                                   output);
-      if (!part.probes.empty()) part.probes.sample(part.tile, first + drive.steps - 1);
+      kernel_for(part.subgroup, drive)(part.subgroup,
+                                       {rest.first(drive.steps), input.from(part.first), drive}, output);
+      if (!part.probes.empty()) part.probes.sample(part.subgroup, first + drive.steps - 1);
       rest = rest.subspan(drive.steps);
     }
   }
@@ -170,9 +171,9 @@ void NeuronGroup::reset() { impl_->reset(); }
 std::size_t NeuronGroup::bytes() const { return impl_->bytes(); }
 
 double NeuronGroup::predict_bytes(const Model& model, double share) {
-  constexpr double per_tile = sizeof(Tile) + sizeof(Drive) + 512;
-  const auto tiles = [&](NeuronRange range) {
-    return share * range.size / max_tile_size + std::min(1.0, share * range.size);
+  constexpr double per_subgroup = sizeof(Subgroup) + sizeof(Drive) + 512;
+  const auto subgroups = [&](NeuronRange range) {
+    return share * range.size / max_subgroup_size + std::min(1.0, share * range.size);
   };
   double bytes = 0;
   for (const Population& population : model.populations) {
@@ -183,8 +184,8 @@ double NeuronGroup::predict_bytes(const Model& model, double share) {
       if (varies(population.parameters.at(parameter.key)))
         doubles += parameter.form == NeuronParameter::Form::positive ? 4 : 1;
     }
-    bytes +=
-        share * population.neurons.size * doubles * sizeof(double) + tiles(population.neurons) * per_tile;
+    bytes += share * population.neurons.size * doubles * sizeof(double) +
+             subgroups(population.neurons) * per_subgroup;
   }
   return bytes + Drive::predict_bytes(model, share);
 }

@@ -43,7 +43,7 @@ class PoissonTrain {
   std::map<double, PoissonCounts> tables_;
 };
 
-/// By the stimulus's position. The tiles of a group share them.
+/// By the stimulus's position. The subgroups of a group share them.
 using PoissonTables = std::map<std::uint32_t, PoissonTrain>;
 
 }  // namespace spikemux::sim

@@ -13,12 +13,12 @@ Probes::Probes(SampleStore& store, std::span<const SourceId> neurons) {
   }
 }
 
-void Probes::sample(const Tile& tile, Step step) const {
+void Probes::sample(const Subgroup& subgroup, Step step) const {
   for (const Probe& probe : probes_) {
     if (!probe.frames->recorder().samples_in(step)) continue;
     double* values = probe.frames->at(step);
     for (const Recordable* what : probe.meter->recordables) {
-      for (const auto [position, first] : probe.neurons) values[first] = tile.read(position, *what);
+      for (const auto [position, first] : probe.neurons) values[first] = subgroup.read(position, *what);
       ++values;
     }
   }

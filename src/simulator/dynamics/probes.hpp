@@ -1,11 +1,11 @@
-// The multimeters on one tile of neurons.
+// The multimeters on one subgroup of neurons.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "simulator/dynamics/sample_store.hpp"
-#include "simulator/dynamics/tile.hpp"
+#include "simulator/dynamics/subgroup.hpp"
 
 namespace spikemux::sim {
 
@@ -22,13 +22,13 @@ class Probes {
       stop = std::min(stop, probe.frames->recorder().next_sample(steps.first));
     return static_cast<Step>(stop);
   }
-  /// The tile has just made `step`.
-  void sample(const Tile& tile, Step step) const;
+  /// The subgroup has just made `step`.
+  void sample(const Subgroup& subgroup, Step step) const;
   bool empty() const { return probes_.empty(); }
 
  private:
   struct Neuron {
-    std::uint32_t position;  ///< In the tile.
+    std::uint32_t position;  ///< In the subgroup.
     std::size_t first;       ///< In a frame.
   };
   struct Probe {

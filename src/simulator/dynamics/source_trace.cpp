@@ -3,8 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "simulator/dynamics/subgroup_values.hpp"
 #include "simulator/dynamics/synapses.hpp"
-#include "simulator/dynamics/tile_values.hpp"
 #include "simulator/numerics/math.hpp"
 
 namespace spikemux::sim {

@@ -9,7 +9,7 @@
 #include "simulator/dynamics/packing-inl.hpp"
 #include "simulator/dynamics/stdp_equations-inl.hpp"
 #include "simulator/dynamics/stdp_work.hpp"
-#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/dynamics/subgroup_values.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE::stdp {

@@ -1,9 +1,9 @@
-#include "simulator/dynamics/tile.hpp"
+#include "simulator/dynamics/subgroup.hpp"
 
 #include "simulator/dynamics/input_grid.hpp"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "simulator/dynamics/tile.cpp"
+#define HWY_TARGET_INCLUDE "simulator/dynamics/subgroup.cpp"
 #include <hwy/cache_control.h>
 #include <hwy/foreach_target.h>
 
@@ -28,30 +28,30 @@ constexpr std::size_t prefetch_bytes = 256;
 /// Coefficients that stay in registers, but for the bias.
 template <class Model>
 struct SharedCoefficients {
-  HWY_INLINE explicit SharedCoefficients(const Tile& tile) : bias(tile.bias.view()) {
+  HWY_INLINE explicit SharedCoefficients(const Subgroup& subgroup) : bias(subgroup.bias.view()) {
 #pragma GCC unroll 32
     for (std::size_t index = 0; index < values.size(); ++index)
-      values[index] = hn::Set(d, tile.shared[index]);
+      values[index] = hn::Set(d, subgroup.shared[index]);
   }
   HWY_INLINE V at(std::size_t neuron, std::size_t index) const {
     return index == coefficient::bias ? hn::Load(d, bias.at(neuron)) : values[index];
   }
 
   std::array<V, Model::coefficients> values;
-  TileValues::View bias;
+  SubgroupValues::View bias;
 };
 
 template <class Model>
 struct VaryingCoefficients {
-  HWY_INLINE explicit VaryingCoefficients(const Tile& tile) {
+  HWY_INLINE explicit VaryingCoefficients(const Subgroup& subgroup) {
 #pragma GCC unroll 32
-    for (std::size_t index = 0; index < views.size(); ++index) views[index] = tile.varying[index].view();
+    for (std::size_t index = 0; index < views.size(); ++index) views[index] = subgroup.varying[index].view();
   }
   HWY_INLINE V at(std::size_t neuron, std::size_t index) const {
     return hn::Load(d, views[index].at(neuron));
   }
 
-  std::array<TileValues::View, Model::coefficients> views;
+  std::array<SubgroupValues::View, Model::coefficients> views;
 };
 
 /// Those of one vector of neurons, as the equations index them.
@@ -63,7 +63,7 @@ struct VectorCoefficients {
   std::size_t neuron;
 };
 
-/// Reads and zeroes the first `used` cells of a vector. The others belong to the next tile.
+/// Reads and zeroes the first `used` cells of a vector. The others belong to the next subgroup.
 template <class T>
 HWY_INLINE auto take_cells(T* cells, std::size_t used, bool prefetches) {
   const hn::Rebind<T, D> cell_d;
@@ -120,9 +120,9 @@ HWY_INLINE void add_drive(const Drive::Rows& drive, std::size_t row, std::size_t
     inhibitory = inhibitory + hn::Load(d, drive.inhibitory + row * drive.stride + first);
 }
 
-/// Bit i stands for the tile's neuron first + i.
+/// Bit i stands for the subgroup's neuron first + i.
 HWY_NOINLINE void note_overflow(std::uint32_t bits, std::size_t first, double step,
-                                const TileOutput& output) {
+                                const SubgroupOutput& output) {
   if (bits == 0) return;
   const Spike where = {static_cast<Step>(step), output.neurons[first + std::countr_zero(bits)]};
   if (output.overflow.step == 0 || where < output.overflow) output.overflow = where;
@@ -137,7 +137,7 @@ class Events {
                       static_cast<std::uint8_t>(fires), static_cast<std::uint8_t>(overflows)};
   }
 
-  HWY_INLINE void report(std::span<const StepRow> rows, const TileOutput& output) const {
+  HWY_INLINE void report(std::span<const StepRow> rows, const SubgroupOutput& output) const {
     for (const Event event : std::span(list_).first(size_)) {
       const double step = rows[event.row].step;
       if (event.overflows != 0) note_overflow(event.overflows, event.first, step, output);
@@ -148,24 +148,24 @@ class Events {
   }
 
  private:
-  static_assert(max_tile_size <= 256 && max_doubles <= 8);
+  static_assert(max_subgroup_size <= 256 && max_doubles <= 8);
   struct Event {
     std::uint8_t first, row, fires, overflows;
   };
 
   // No std::array: GCC 12 folds its operator[] across vector targets, and then warns of another's size.
-  Event list_[max_tile_size / lanes * Drive::most_steps];
+  Event list_[max_subgroup_size / lanes * Drive::most_steps];
   std::size_t size_ = 0;
 };
 
 /// Takes some vectors of neurons through all steps, with their state in registers. Each has `used` neurons.
 template <class Model, Input kind, std::size_t vectors, class C>
-HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const TileInput& input,
+HWY_INLINE void advance_vectors(const C& coefficients, double* subgroup_state, const SubgroupInput& input,
                                 std::size_t first_neuron, std::size_t used, Events& events) {
   constexpr bool any_drive = kind == Input::any;
-  double* state = tile_state + Tile::state_index(Model::variables, first_neuron, 0);
+  double* state = subgroup_state + Subgroup::state_index(Model::variables, first_neuron, 0);
   const auto state_of = [state](std::size_t vector, std::size_t index) {
-    return state + Tile::state_index(Model::variables, vector * lanes, index);
+    return state + Subgroup::state_index(Model::variables, vector * lanes, index);
   };
   std::array<Variables<Model, D>, vectors> x;
 #pragma GCC unroll 2
@@ -177,7 +177,7 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const
 
   // Between two updates, delivery usually drives the state out of the core's caches.
   if (first_neuron % max_doubles == 0) {
-    const double* later = state + Tile::state_index(Model::variables, Tile::prefetched_neurons, 0);
+    const double* later = state + Subgroup::state_index(Model::variables, Subgroup::prefetched_neurons, 0);
     constexpr std::size_t size = padded(vectors * lanes) * Model::variables;
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < size; i += max_doubles) prefetch(later + i);
@@ -221,26 +221,26 @@ HWY_INLINE void advance_vectors(const C& coefficients, double* tile_state, const
   }
 }
 
-HWY_NOINLINE void stop_decays(Tile& tile) {
-  for (std::size_t first = 0; first < tile.size; first += lanes) {
-    for (std::size_t index = variable::potential; index < tile.model->variables; ++index) {
-      hn::Store(stop_decay(d, index, hn::Load(d, &tile.at(first, index))), d, &tile.at(first, index));
+HWY_NOINLINE void stop_decays(Subgroup& subgroup) {
+  for (std::size_t first = 0; first < subgroup.size; first += lanes) {
+    for (std::size_t index = variable::potential; index < subgroup.model->variables; ++index) {
+      hn::Store(stop_decay(d, index, hn::Load(d, &subgroup.at(first, index))), d, &subgroup.at(first, index));
     }
   }
 }
 
 template <class Model, template <class> class C, Input kind>
-void advance_neurons(Tile& tile, const TileInput& shared_input, const TileOutput& output) {
-  if (static_cast<Step>(shared_input.rows[0].step) % decay_stop_steps == 0) stop_decays(tile);
+void advance_neurons(Subgroup& subgroup, const SubgroupInput& shared_input, const SubgroupOutput& output) {
+  if (static_cast<Step>(shared_input.rows[0].step) % decay_stop_steps == 0) stop_decays(subgroup);
   // Copies cannot alias the stores, so they stay in registers.
-  const TileInput input = shared_input;
-  const std::size_t size = tile.size;
-  double* state = tile.state.data();
-  const C<Model> c(tile);
+  const SubgroupInput input = shared_input;
+  const std::size_t size = subgroup.size;
+  double* state = subgroup.state.data();
+  const C<Model> c(subgroup);
   Events events;
   std::size_t first = 0;
   if (input.rows.size() == 1) {  // Knowing that, the compiler drops the loop over steps.
-    TileInput one_step = input;
+    SubgroupInput one_step = input;
     const StepRow row = input.rows[0];
     one_step.rows = {&row, 1};
     for (; first + lanes <= size; first += lanes)
@@ -253,9 +253,9 @@ void advance_neurons(Tile& tile, const TileInput& shared_input, const TileOutput
   events.report(input.rows, output);
 }
 
-void advance_parrots(Tile& tile, const TileInput& shared_input, const TileOutput& output) {
-  const TileInput input = shared_input;
-  const std::size_t size = tile.size;
+void advance_parrots(Subgroup& subgroup, const SubgroupInput& shared_input, const SubgroupOutput& output) {
+  const SubgroupInput input = shared_input;
+  const std::size_t size = subgroup.size;
   for (std::size_t row = 0; row < input.rows.size(); ++row) {
     const auto [offset, step] = input.rows[row];
     for (std::size_t first = 0; first < size; first += lanes) {
@@ -279,16 +279,16 @@ void advance_parrots(Tile& tile, const TileInput& shared_input, const TileOutput
 }
 
 template <class Model>
-void advance_usual_neurons(Tile& tile, const TileInput& input, const TileOutput& output) {
+void advance_usual_neurons(Subgroup& subgroup, const SubgroupInput& input, const SubgroupOutput& output) {
   if (has_units<Input::any>(input.network))
-    return advance_neurons<Model, SharedCoefficients, Input::counts_and_units>(tile, input, output);
-  advance_neurons<Model, SharedCoefficients, Input::counts_and_doubles>(tile, input, output);
+    return advance_neurons<Model, SharedCoefficients, Input::counts_and_units>(subgroup, input, output);
+  advance_neurons<Model, SharedCoefficients, Input::counts_and_doubles>(subgroup, input, output);
 }
 
 struct Kernels {
-  TileKernel only_counts;  ///< For shared coefficients and a drive that has nothing else: the usual case.
-  TileKernel shared;
-  TileKernel varying;
+  SubgroupKernel only_counts;  ///< For shared coefficients and a drive that has nothing else: the usual case.
+  SubgroupKernel shared;
+  SubgroupKernel varying;
 };
 
 template <class Model>
@@ -308,20 +308,20 @@ struct Undivided : Model {
 };
 
 template <class Model>
-const Kernels& kernels_for(const Tile& tile) {
+const Kernels& kernels_for(const Subgroup& subgroup) {
   if constexpr (requires { Model::substeps; }) {
-    if (tile.shared[Model::substeps] == 1) return kernels_of<Undivided<Model>>;
+    if (subgroup.shared[Model::substeps] == 1) return kernels_of<Undivided<Model>>;
   }
   return kernels_of<Model>;
 }
 
 }  // namespace
 
-TileKernel choose_kernel(const Tile& tile, const Drive::Rows& drive) {
+SubgroupKernel choose_kernel(const Subgroup& subgroup, const Drive::Rows& drive) {
   static constexpr auto by_model =
       for_each_neuron_model([](auto model) { return kernels_for<decltype(model)>; });
-  const Kernels& kernels = by_model[tile.model->number](tile);
-  if (!tile.varying.empty()) return kernels.varying;
+  const Kernels& kernels = by_model[subgroup.model->number](subgroup);
+  if (!subgroup.varying.empty()) return kernels.varying;
   const bool has_sums =
       drive.excitatory != nullptr || drive.inhibitory != nullptr || drive.current != nullptr;
   return drive.counts != nullptr && !has_sums ? kernels.only_counts : kernels.shared;
@@ -336,15 +336,15 @@ namespace {
 
 HWY_EXPORT(choose_kernel);
 
-TileValues values_of(std::span<const NeuronSetup> neurons, std::size_t index) {
-  std::array<double, max_tile_size> values;
+SubgroupValues values_of(std::span<const NeuronSetup> neurons, std::size_t index) {
+  std::array<double, max_subgroup_size> values;
   for (std::size_t i = 0; i < neurons.size(); ++i) values[i] = neurons[i].coefficients[index];
-  return TileValues({values.data(), neurons.size()});
+  return SubgroupValues({values.data(), neurons.size()});
 }
 
 }  // namespace
 
-Tile::Tile(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons)
+Subgroup::Subgroup(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons)
     : model(&neuron_model),
       size(neurons.size()),
       state(padded(size) * model->variables),
@@ -368,19 +368,19 @@ Tile::Tile(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons
     varying.push_back(values_of(neurons, index));
 }
 
-double Tile::coefficient_of(std::size_t neuron, std::size_t index) const {
+double Subgroup::coefficient_of(std::size_t neuron, std::size_t index) const {
   if (!varying.empty()) return *varying[index].view().at(neuron);
   return index == coefficient::bias ? *bias.view().at(neuron) : shared[index];
 }
 
-std::size_t Tile::bytes() const {
+std::size_t Subgroup::bytes() const {
   std::size_t bytes = state.bytes() + bias.bytes();
-  for (const TileValues& values : varying) bytes += sizeof values + values.bytes();
+  for (const SubgroupValues& values : varying) bytes += sizeof values + values.bytes();
   return bytes;
 }
 
-TileKernel kernel_for(const Tile& tile, const Drive::Rows& drive) {
-  return HWY_DYNAMIC_DISPATCH(choose_kernel)(tile, drive);
+SubgroupKernel kernel_for(const Subgroup& subgroup, const Drive::Rows& drive) {
+  return HWY_DYNAMIC_DISPATCH(choose_kernel)(subgroup, drive);
 }
 
 }  // namespace spikemux::sim

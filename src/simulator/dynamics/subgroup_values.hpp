@@ -1,4 +1,4 @@
-// One number for each neuron of a tile, for vector code.
+// One number for each neuron of a subgroup, for vector code.
 #pragma once
 
 #include <algorithm>
@@ -10,7 +10,7 @@
 namespace spikemux::sim {
 
 /// The most neurons that are taken through an interval together. Their state fits the first-level cache.
-inline constexpr std::size_t max_tile_size = 256;
+inline constexpr std::size_t max_subgroup_size = 256;
 /// The most doubles in a vector. Arrays are padded to a multiple of it.
 inline constexpr std::size_t max_doubles = 8;
 
@@ -19,7 +19,7 @@ constexpr std::size_t padded(std::size_t size) {
 }
 
 /// If all numbers are equal, it stores one vector of them, and readers need no branch for that.
-class TileValues {
+class SubgroupValues {
  public:
   struct View {
     const double* values;
@@ -28,8 +28,8 @@ class TileValues {
     const double* at(std::size_t index) const { return values + (index & mask); }
   };
 
-  TileValues() = default;
-  explicit TileValues(std::span<const double> values)
+  SubgroupValues() = default;
+  explicit SubgroupValues(std::span<const double> values)
       : varies_(std::adjacent_find(values.begin(), values.end(), std::not_equal_to()) != values.end()),
         values_(varies_ ? padded(values.size()) : max_doubles) {
     std::fill(values_.begin(), values_.end(), values.front());

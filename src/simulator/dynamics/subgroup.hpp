@@ -1,16 +1,16 @@
-// Neighbouring neurons of one model, and the vector code that takes them through some steps.
+// Neighbouring neurons of one model within a NeuronGroup, and the vector code that takes them through steps.
 #pragma once
 
 #include "simulator/dynamics/drive.hpp"
 #include "simulator/dynamics/input_rows.hpp"
-#include "simulator/dynamics/tile_values.hpp"
+#include "simulator/dynamics/subgroup_values.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 
-struct Tile {
-  Tile(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons);
+struct Subgroup {
+  Subgroup(const NeuronModel& neuron_model, std::span<const NeuronSetup> neurons);
 
   /// The state is stored in blocks of max_doubles neurons, variable by variable, so it is read as one stream.
   static constexpr std::size_t state_index(std::size_t variables, std::size_t neuron, std::size_t variable) {
@@ -40,9 +40,10 @@ struct Tile {
   const NeuronModel* model;
   std::size_t size;
   LargeArray<double> state;
-  TileValues bias;
-  Coefficients shared;              ///< The first neuron's.
-  std::vector<TileValues> varying;  ///< All coefficients; empty if the neurons differ in the bias at most.
+  SubgroupValues bias;
+  Coefficients shared;  ///< The first neuron's.
+  std::vector<SubgroupValues>
+      varying;  ///< All coefficients; empty if the neurons differ in the bias at most.
 };
 
 /// Where a step's input from other neurons is, and the step's number.
@@ -51,23 +52,23 @@ struct StepRow {
   double step;
 };
 
-/// What arrives at a tile in some steps, from its first neuron on. Only the first of them may be a multiple
-/// of decay_stop_steps.
-struct TileInput {
+/// What arrives at a subgroup in some steps, from its first neuron on. Only the first of them may be a
+/// multiple of decay_stop_steps.
+struct SubgroupInput {
   std::span<const StepRow> rows;
   InputRows network;  ///< It is zeroed.
   Drive::Rows drive;
 };
 
-struct TileOutput {
-  const SourceId* neurons;  ///< The tile's.
+struct SubgroupOutput {
+  const SourceId* neurons;  ///< The subgroup's.
   std::vector<Spike>& fired;
   Spike& overflow;  ///< Lowered to any step and neuron whose input reaches the limit. Step 0 means none.
 };
 
-using TileKernel = void (*)(Tile& tile, const TileInput& input, const TileOutput& output);
+using SubgroupKernel = void (*)(Subgroup& subgroup, const SubgroupInput& input, const SubgroupOutput& output);
 
 /// For the vector instructions now in use.
-TileKernel kernel_for(const Tile& tile, const Drive::Rows& drive);
+SubgroupKernel kernel_for(const Subgroup& subgroup, const Drive::Rows& drive);
 
 }  // namespace spikemux::sim
