@@ -32,7 +32,7 @@ print(*recorder.events["times"][-50:].round(1), recorder.n_events)
 def python(*arguments, folder):
     path = os.pathsep.join([str(Path(spikemux.__file__).parents[1]), os.environ.get("PYTHONPATH", "")])
     environment = os.environ | {"PYTHONPATH": path, "PYNEST_QUIET": "1"}
-    command = [sys.executable, *arguments]
+    command = [sys.executable, "-W", "error::ResourceWarning", *arguments]
     return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
 
 

@@ -1,5 +1,6 @@
 """All that a script has set up since `ResetKernel`. PyNEST's functions take no kernel, so one is current."""
 
+import os
 import time
 from functools import cache
 from typing import Any
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from .catalog import Catalog
 from .connect import Connector
 from .description import Description
-from .errors import NESTError, ResultsNeeded
+from .errors import NESTError, ResultsNeeded, unsupported
 from .links import Link
 from .listing import Listing
 from .model_writer import ModelWriter
@@ -37,6 +38,7 @@ class Kernel:
         self.simulate_s = 0.0
         self._description = Description(self.nodes, self.connector, self.settings)
         self._runner = Runner(options, self.settings)
+        self._simulating_process: int | None = None
         self._slice_steps = 1
         self._gains: dict[Link, float] = {}  # With which the learned weights were saved.
         self._state = cache(lambda population: self._runner.state(population, self.nodes.populations))
@@ -69,7 +71,8 @@ class Kernel:
         self.simulate_s += time.monotonic() - began
 
     def close(self) -> None:
-        self._runner.close()
+        if self._simulating_process == os.getpid():  # A forked child leaves its parent's runs alone.
+            self._runner.close()
 
     def delay_extremes(self) -> tuple[int, int]:
         """NEST's min_delay and max_delay, in steps. Its first Simulate fixes them."""
@@ -100,6 +103,9 @@ class Kernel:
         return max(step - 1, 0) // self._slice_steps * self._slice_steps
 
     def _advance(self, last_step: int) -> None:
+        if self._simulating_process not in (None, os.getpid()):
+            raise unsupported("going on with a simulation in a forked process")
+        self._simulating_process = os.getpid()
         model = self._description.model_until(last_step)
         restarts = sorted(f"population.{each.name}.params.{key}" for each, key in self.new_state)
         passed_step = self._passed_step(self.settings.step)

@@ -5,6 +5,7 @@ A result does not depend on where a run stops, so a stage can be repeated when a
 
 import shutil
 import tempfile
+import weakref
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
@@ -90,7 +91,7 @@ class Runner:
 
     def close(self) -> None:
         if self._stages:
-            self._temporary.cleanup()
+            self._remove_temporary()
 
     def _split(self, step: int) -> int:
         """Makes a stage end at this step. Returns the position of the next one."""
@@ -114,9 +115,8 @@ class Runner:
         return self._stages[position - 1].run if position > 0 else None
 
     def _simulated(self, stage: Stage, origin: Run | None) -> Stage:
-        temporary = Path(self._temporary.name)
-        file = self._files.save(self._with_state_recorders(stage), temporary / "model.toml")
-        out = (self._options.out or temporary) / f"run-{next(self._options.run_numbers)}"
+        file = self._files.save(self._with_state_recorders(stage), self._temporary / "model.toml")
+        out = (self._options.out or self._temporary) / f"run-{next(self._options.run_numbers)}"
         options = self._run_options(stage)
         with refusals_at_script_lines(file):
             if origin is None:
@@ -145,9 +145,11 @@ class Runner:
         return model
 
     @cached_property
-    def _temporary(self) -> tempfile.TemporaryDirectory[str]:
+    def _temporary(self) -> Path:
         """It is removed by `close`, or when Python ends."""
-        return tempfile.TemporaryDirectory(prefix="spikemux-")
+        folder = tempfile.mkdtemp(prefix="spikemux-")
+        self._remove_temporary = weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
+        return Path(folder)
 
     def _discard(self, stage: Stage) -> None:
         if stage.run is not None and self._options.out is None:
