@@ -1,0 +1,57 @@
+# Running PyNEST scripts
+
+**Problem.** The users' model is a PyNEST script. `from_nest` needs NEST to build it, and copies each edge at 15 µs: over an hour for the
+microcircuit, and never for 44 billion synapses.
+
+**Choice.** A stand-in for the `nest` module notes each call, and describes the whole as a model file at `Simulate`. The program keeps
+all checks of values, and a comment in each section leads its messages back to the script's line. `hpc_benchmark.py` with 4M neurons
+gives 2.3 kB in 0.6 to 0.8 s and 95 MB. Ids are arrays of 32 bits: ranges would need no memory, but every slice and sum would have two forms.
+
+## Slices and sums
+
+| Option | Against |
+| --- | --- |
+| Split populations at every slice's ends | `fixed_indegree` from a sum cannot be split without changing its distribution. Names would depend on sizes, which breaks `--rates-from`. |
+| List the edges | No use at size. |
+| Let a projection take any consecutive ids (chosen) | One more form in the model file. The engine needed no change, since edge files already gave it such ranges. |
+
+Only the last two were built. Lists remain for what no rule says. A wrong guess was that a rule is always better than a list: the Sudoku example's
+scattered targets became thousands of projections of a few connections each. Its 10 s took 262 s. With lists for such cases, and JSON in place of our TOML
+writer to compare two models, they take 41 s. Both were changed at once, and the machine's load differed.
+
+## A further Simulate
+
+Each one is a run, a resume or a branch, so it builds the network again. That is 1.3 s of `hpc_benchmark.py`'s 5.9 s on four threads. Waiting until a
+result is read would merge calls, but a script reads its `ascii` files without telling us, and would print false times. Keeping the program alive
+between calls was not built.
+
+Three things differ between a branch and NEST's `set`. Random scripts without random draws, run under both and compared line by line, checked all three.
+
+- **Generators.** A branch treats a stimulus as if it had always been there. So a changed device's section stops, and a new one starts.
+- **The last `min_delay`.** NEST passes those spikes through their synapses only in the next `Simulate`. The first version branched at the end
+  all the same (commit "Let a script set potentials and scale weights between two Simulates"), and meant to document it. But two choices of durations in a
+  row hit the case in a network of five neurons, and spikes moved by up to 0.5 ms. Now the last stage is repeated up to that boundary. That
+  doubles its cost, but only for a script that changes synapses or reads learned weights. Reading `V_m` uses the same repetition.
+- **Changes without effect.** `branch` refuses them, but a script may make them. Avoiding them in Python meant a second copy of those rules, which
+  already missed a waveform that has ended. Hence `--allow-no-effect`. It is off by default since a person who types such a change has made a mistake.
+  `--restart` came with it: setting the same potentials again needed `--set`, and an argument holds only 128 kB.
+
+The comparison found two faults of ours: a repeated stage saw an array that the script had changed since, and a `Connect` that makes nothing
+shortened `min_delay`. After that, 240 new scripts agreed in every line. Those leave out the `noise_generator`: when one of several that share a stimulus changes,
+its next draw comes early, which the manual states.
+
+## Rates beside NEST 3.10
+
+Spikes/s over seeds, as median and range; for the Brunel networks with 2,500 recorded neurons, the mean and range.
+
+| Script | Seeds | NEST | spikemux |
+| --- | --- | --- | --- |
+| `brunel_alpha_nest.py`, excitatory | 8 | 28.66 (28.59–28.73) | 28.63 (28.53–28.72) |
+| `brunel_delta_nest.py`, excitatory | 8 | 31.98 (31.83–32.20) | 31.98 (31.91–32.05) |
+| `hpc_benchmark.py` | 15, 36 | 13.4 (11.5–53.5) | 13.7 (10.3–76.0) |
+| Microcircuit at 0.2, L2/3E | 6 | 0.62 (0.55–0.64) | 0.61 (0.57–0.64) |
+| The same, L5E | 6 | 7.01 (6.71–7.29) | 6.97 (6.70–7.53) |
+| `coba.py`: seeds that die out, and the others' mean | 32 | 7, 13.95 | 6, 13.98 |
+
+Three scares came from too few seeds. With five or six, `hpc_benchmark.py` gave 15.3 against NEST's 12.9, but both run away now and then. The
+inhibitory rates of 50 Brunel neurons were 0.1 too high, and those of 2,500 agree within 0.02. `coba.py` died out in 3 of NEST's first 8 seeds and in none of ours.
