@@ -11,8 +11,7 @@
 #include <utility>
 
 #include "host_delivery.hpp"
-#include "simulator/engine/pending_input.hpp"
-#include "simulator/engine/transmitter.hpp"
+#include "simulator/engine/input_writer.hpp"
 #include "simulator/model/model_file.hpp"
 #include "support/local_network.hpp"
 
@@ -43,10 +42,14 @@ Digest term(double sum, Step step, bool inhibitory, std::size_t neuron) {
 Digest consume(const InputRows& rows, Interval steps, std::size_t first, std::size_t neurons) {
   Digest sum = 0;
   for (Step step = steps.first; step <= steps.last; ++step) {
-    const InputRows row = rows.from(step % rows.rows * rows.stride);
+    const InputRows row = rows.from(rows.offset_of(step));
     for (std::size_t i = 0; i < neurons; ++i) {
-      sum += term(std::exchange(row.excitatory[i], 0), step, false, first + i) +
-             term(std::exchange(row.inhibitory[i], 0), step, true, first + i);
+      const bool counts = rows.unit > 0;
+      const double excitatory = counts ? rows.unit * std::exchange(row.excitatory_units[i], 0)
+                                       : std::exchange(row.excitatory[i], 0);
+      const double inhibitory = counts ? 0.0 - rows.unit * std::exchange(row.inhibitory_units[i], 0)
+                                       : std::exchange(row.inhibitory[i], 0);
+      sum += term(excitatory, step, false, first + i) + term(inhibitory, step, true, first + i);
     }
   }
   return sum;
@@ -87,12 +90,12 @@ Digest measure(Network& network, Host* host, double rate_hz, Step steps) {
   const InputGeometry& geometry = network.geometry();
   std::vector<std::vector<Row>> rows(model.synapse_types.size());
   for (SynapseType type = 0; type < rows.size(); ++type) {
-    if (has_trace(model.synapse_types[type])) throw InputError("this benchmark is for static synapses");
+    if (has_trace(model.synapse_types[type]) || network.grid().has_doubles())
+      throw InputError("this benchmark is for static synapses");
     network.exchange().for_each_row(0, type, [&](const Row& row) { rows[type].push_back(row); });
   }
-  PendingInput input(geometry, network.grid(), 1, static_cast<double>(network.synapses()));
-  Transmitter transmitter(network, 0, nullptr, false);
-  const auto add = [&](DeliveryBatch& batch) { input.add(0, batch); };
+  PendingInput input(geometry, network.grid(), network.exchange().workers(),
+                     static_cast<double>(network.synapses()), false);
   std::mt19937 random(1);
   std::geometric_distribution<std::size_t> gap(rate_hz * model.step_ms / 1000 * model.interval_steps);
   std::vector<RowSpike> spikes;
@@ -120,7 +123,7 @@ Digest measure(Network& network, Host* host, double rate_hz, Step steps) {
         constexpr std::size_t rows_per_batch = 256;  // as the exchange gives them
         for (std::size_t at = 0; at < spikes.size(); at += rows_per_batch) {
           const auto batch = std::span(spikes).subspan(at, std::min(rows_per_batch, spikes.size() - at));
-          host != nullptr ? host->read(type, batch) : transmitter.transmit(type, batch, add);
+          host != nullptr ? host->read(type, batch) : add_rows(input, 0, network.stores()[type], batch);
         }
       });
     }

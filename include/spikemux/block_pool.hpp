@@ -15,13 +15,15 @@ class BlockPool {
   /// `block_bytes` is a multiple of a cache line.
   explicit BlockPool(std::size_t block_bytes) : block_bytes_(block_bytes) {}
 
-  /// A new block is zero. One that was given back is as it was then.
-  std::byte* take();
+  /// Appends so many to `blocks`. One that was never given back is zero.
+  void take(std::size_t count, std::vector<std::byte*>& blocks);
   void give(std::span<std::byte* const> blocks);
   /// Of all blocks that were ever taken.
   std::size_t bytes() const;
 
  private:
+  std::byte* take_new();
+
   std::size_t block_bytes_;
   mutable std::mutex mutex_;
   std::vector<LargeArray<std::byte>> slabs_;

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 #include <utility>
 #include <vector>
@@ -44,6 +45,8 @@ class QueueChunks {
   /// Call it on each worker once an interval, before that drains: it lets others have the chunks that this
   /// one did not need.
   void share_spare_chunks(Worker worker);
+  /// Has the memory for so many bytes of the worker's items mapped now, so that no interval waits for that.
+  void reserve(Worker worker, std::size_t bytes);
   /// Empties all queues, while no worker uses them.
   void clear();
 
@@ -53,9 +56,9 @@ class QueueChunks {
   static double predict_lane_bytes(const QueueShape& shape, std::size_t item_bytes, double bytes);
 
  protected:
-  /// Appending asks for the line so far ahead, which a chunk must therefore have to spare.
+  /// Appending asks for lines up to so far ahead, which a chunk must therefore have to spare.
   static constexpr std::size_t write_lead = 192;
-  static constexpr std::size_t read_lead = 1536;
+  static constexpr std::size_t read_lead = 3072;
 
   /// A full chunk's items are followed by the address of the next.
   struct alignas(32) Lane {
@@ -86,10 +89,14 @@ class QueueChunks {
   struct alignas(64) PerWorker {
     LargeArray<Lane> lanes;  // by queue
     std::vector<std::byte*> spare;
+    std::size_t used = 0;  // chunks, in this interval and the one before
+    std::size_t used_before = 0;
     std::vector<std::uint32_t> long_queues;
     std::vector<Walk> walks;
     std::vector<Items> collected;
   };
+
+  void share_surplus(PerWorker& own, std::size_t kept);
 
   std::size_t capacity_;  // of a chunk, in bytes
   std::uint32_t long_lane_chunks_;
@@ -115,17 +122,51 @@ class SharedQueues : public detail::QueueChunks {
     /// Appends the first `item_bytes` of `item`. Six bytes in eight take one store in place of two.
     template <Plain Item>
     void append(std::uint32_t queue, const Item& item) const {
-      static_assert(sizeof item >= item_bytes && sizeof item < item_bytes + 8);
+      write(take_place(queue), item);
+    }
+    /// The same for many, each to its element of `queues`.
+    template <Plain Item>
+    void append(const std::uint32_t* queues, std::span<const Item> items) const {
+      // Loads wait for earlier stores whose addresses are not yet known, so some addresses come first.
+      std::array<std::byte*, 8> places{};
+      std::size_t first = 0;
+      for (; first + places.size() <= items.size(); first += places.size()) {
+#pragma GCC unroll 8
+        for (std::size_t i = 0; i < places.size(); ++i) places[i] = take_place(queues[first + i]);
+#pragma GCC unroll 8
+        for (std::size_t i = 0; i < places.size(); ++i) write(places[i], items[first + i]);
+      }
+      for (; first < items.size(); ++first) append(queues[first], items[first]);
+    }
+
+    /// Room for so many items in a row, and for a cache line of any bytes after them. Null if the lane's
+    /// chunk has too little: then append() them.
+    std::byte* make_room(std::uint32_t queue, std::size_t items) const {
+      Lane& lane = lanes_[queue];
+      std::byte* at = lane.next;
+      if (static_cast<std::size_t>(lane.end - at) < items * item_bytes) [[unlikely]]
+        return nullptr;
+      lane.next = at + items * item_bytes;
+      prefetch_to_write(at + write_lead);
+      return at;
+    }
+
+   private:
+    std::byte* take_place(std::uint32_t queue) const {
       Lane& lane = lanes_[queue];
       std::byte* at = lane.next;
       if (at == lane.end) [[unlikely]]
         at = queues_.extend(worker_, queue);
       lane.next = at + item_bytes;
+      return at;
+    }
+    template <class Item>
+    static void write(std::byte* at, const Item& item) {
+      static_assert(sizeof item >= item_bytes && sizeof item < item_bytes + 8);
       std::memcpy(at, &item, sizeof item);
-      prefetch_to_write(at + write_lead);
+      prefetch_to_write(at + 64);
     }
 
-   private:
     SharedQueues& queues_;
     Lane* lanes_;
     Worker worker_;

@@ -4,13 +4,14 @@
 
 namespace spikemux {
 
-std::byte* BlockPool::take() {
+void BlockPool::take(std::size_t count, std::vector<std::byte*>& blocks) {
   const std::lock_guard lock(mutex_);
-  if (!given_.empty()) {
-    std::byte* block = given_.back();
-    given_.pop_back();
-    return block;
-  }
+  for (; count > given_.size(); --count) blocks.push_back(take_new());
+  blocks.insert(blocks.end(), given_.end() - static_cast<std::ptrdiff_t>(count), given_.end());
+  given_.resize(given_.size() - count);
+}
+
+std::byte* BlockPool::take_new() {
   if (unused_.size() < block_bytes_) {
     constexpr std::size_t largest_slab = 8 << 20;
     const std::size_t wanted = std::max(block_bytes_, std::min(bytes_, largest_slab));

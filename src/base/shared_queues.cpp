@@ -6,6 +6,8 @@ namespace spikemux::detail {
 namespace {
 
 constexpr std::size_t line_bytes = 64;
+/// From the pool, whose lock all workers share.
+constexpr std::size_t chunks_at_once = 8;
 constexpr double smallest_chunk = 1 << 10;
 constexpr double largest_chunk = 16 << 10;
 /// Small chunks leave little memory unused, and are refilled while their lines are in the cache.
@@ -59,7 +61,8 @@ double QueueChunks::predict_lane_bytes(const QueueShape& shape, std::size_t item
 
 std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
   PerWorker& own = workers_[worker];
-  if (own.spare.empty()) own.spare.push_back(pool_.take());
+  if (own.spare.empty()) pool_.take(chunks_at_once, own.spare);
+  ++own.used;
   std::byte* chunk = own.spare.back();
   own.spare.pop_back();
   for (std::size_t at = 0; !own.spare.empty() && at < write_lead; at += line_bytes)
@@ -93,7 +96,7 @@ std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uin
                                                          std::size_t most_bytes) {
   PerWorker& own = workers_[reader];
   // In a burst, one worker may drain far more than it appends.
-  if (take == Take::full_chunks) share_spare_chunks(reader);
+  if (take == Take::full_chunks) share_surplus(own, own.used_before);
   own.collected.clear();
   own.walks.clear();
   const auto add = [&](std::byte* chunk, const std::byte* end) {
@@ -131,13 +134,23 @@ std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uin
 }
 
 void QueueChunks::share_spare_chunks(Worker worker) {
-  // Half of them, and the coldest: traffic varies from one interval to the next.
-  constexpr std::size_t always_kept = 32;
+  PerWorker& own = workers_[worker];
+  own.used_before = std::exchange(own.used, 0);
+  share_surplus(own, own.used_before / 4);
+}
+
+void QueueChunks::share_surplus(PerWorker& own, std::size_t kept) {
+  kept += 2 * chunks_at_once;
+  if (own.spare.size() <= 2 * kept) return;
+  const std::span coldest(own.spare.data(), own.spare.size() - kept);
+  pool_.give(coldest);
+  own.spare.erase(own.spare.begin(), own.spare.begin() + std::ssize(coldest));
+}
+
+void QueueChunks::reserve(Worker worker, std::size_t bytes) {
   std::vector<std::byte*>& spare = workers_[worker].spare;
-  if (spare.size() <= always_kept) return;
-  const std::span shared(spare.data(), spare.size() / 2);
-  pool_.give(shared);
-  spare.erase(spare.begin(), spare.begin() + std::ssize(shared));
+  pool_.take(bytes / capacity_, spare);
+  for (std::byte* chunk : spare) std::fill_n(chunk, capacity_, std::byte{});
 }
 
 void QueueChunks::clear() {

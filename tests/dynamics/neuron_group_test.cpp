@@ -32,8 +32,8 @@ class Bench {
   }
 
   void put(Step step, std::size_t index, reference::Input input) {
-    cells_[step % rows * stride_ + index] = input.excitatory;
-    cells_[(rows + step % rows) * stride_ + index] = input.inhibitory;
+    cells_[(step - 1) % rows * stride_ + index] = input.excitatory;
+    cells_[(rows + (step - 1) % rows) * stride_ + index] = input.inhibitory;
   }
 
   Spike update(Interval interval) {

@@ -57,6 +57,7 @@ Layout layout_with(Sharing sharing, DeliveryLimits limits) {
 }
 
 const std::vector<Layout> ways = {
+    layout_with(Sharing::by_source, {.shortest_stretch = 0}),
     layout_with(Sharing::by_target, {}),                                          // direct
     layout_with(Sharing::by_target, {.synapses_to_split = 0}),                    // the same with late rows
     layout_with(Sharing::by_target, {.ring_bytes = 0}),                           // queues of a worker's own

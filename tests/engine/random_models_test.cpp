@@ -33,6 +33,7 @@ class Generator {
             one_of({Sharing::automatic, Sharing::by_target, Sharing::by_source}),
             {.ring_bytes = one_of<std::size_t>({0, 16 << 10, 16 << 20}),
              .block_bytes = one_of<std::size_t>({0, 16 << 10, 512 << 10}),
+             .shortest_stretch = one_of({0.0, 2.0}),
              .synapses_to_split = one_of({0.0, 0.0, 1e7}),
              .late_rows = one_of<std::size_t>({8, 1 << 16})},
             static_cast<Step>(between(0, 600)),

@@ -25,8 +25,8 @@ InputRows InheritedInput::add_to(const InputRows& sums, Interval interval) {
     return std::abs(sum) < sums.limit ? sum : std::copysign(infinity, sum);
   };
   for (Step step = interval.first; step <= interval.last; ++step) {
-    const std::size_t from = step % sums.rows * sums.stride;
-    const std::size_t to = step % rows.rows * rows.stride;
+    const std::size_t from = sums.offset_of(step);
+    const std::size_t to = rows.offset_of(step);
     for (std::size_t i = 0; i < neurons_; ++i) {
       rows.excitatory[to + i] = take(sums.excitatory[from + i]);
       rows.inhibitory[to + i] = take(sums.inhibitory[from + i]);
@@ -35,7 +35,7 @@ InputRows InheritedInput::add_to(const InputRows& sums, Interval interval) {
   for (std::size_t i = 0; i < neurons_; ++i) {
     for (auto& inputs = inputs_[i]; !inputs.empty() && inputs.back().step <= interval.last;
          inputs.pop_back(), --left_) {
-      const std::size_t cell = inputs.back().step % rows.rows * rows.stride + i;
+      const std::size_t cell = rows.offset_of(inputs.back().step) + i;
       rows.excitatory[cell] += inputs.back().excitatory;
       rows.inhibitory[cell] += inputs.back().inhibitory;
     }

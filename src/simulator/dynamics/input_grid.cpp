@@ -138,6 +138,27 @@ int quantum_of_doubles(const Model& model) {
   return std::max(quantum, SumGrid::finest_quantum);
 }
 
+/// See InputGrid::unit().
+double unit_for(const Model& model, double quantum) {
+  const bool has_parrots = std::ranges::any_of(
+      model.populations, [](const Population& each) { return each.model->counts_spikes; });
+  double smallest = has_parrots ? 1 : infinity;
+  double largest = has_parrots ? 1 : 0;
+  for (const Projection& projection : model.projections) {
+    const ProjectionBounds bounds = bounds_of(model, projection);
+    if (has_trace(model.synapse_types[projection.type])) return 0;
+    if (bounds.expected_connections == 0 || bounds.largest_weight == 0) continue;
+    smallest = std::min(smallest, projection.rule == Rule::from_file
+                                      ? bounds.small_weight
+                                      : std::max({0.0, bounds.weights.low, -bounds.weights.high}));
+    largest = std::max(largest, bounds.largest_weight);
+  }
+  const double unit =
+      std::max(quantum, smallest > 0 ? std::ldexp(1.0, exponent_above(smallest) - float_digits) : 0);
+  const bool counts_parrots = !has_parrots || unit <= 1;
+  return largest < unit * 0x1p29 && unit <= 0x1p90 && counts_parrots ? unit : 0;
+}
+
 }  // namespace
 
 InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
@@ -150,6 +171,7 @@ InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size
   sums_ = SumGrid(demand.sum, demand.deliveries, demand.quantum);
   float_quantum_ = sums_.quanta().back();
   provide_for_doubles(model);
+  if (planes() == 1 && !adds_up_all()) unit_ = unit_for(model, float_quantum_);
 }
 
 void InputGrid::provide_for_doubles(const Model& model) {

@@ -27,6 +27,9 @@ class InputGrid {
   std::size_t planes() const { return sums_.planes(); }
   double limit() const { return sums_.limit(); }
   double quantum() const { return float_quantum_; }
+  /// A power of two of which all that is delivered is a multiple below 2^29, or 0 if there is none. Sums can
+  /// then be counted in 32 bits, with few carries.
+  double unit() const { return unit_; }
 
   /// Rounds to float32, then to the nearest multiple of the quantum, but never to zero. NaN becomes
   /// infinity, which is past the limit.
@@ -83,6 +86,7 @@ class InputGrid {
 
   SumGrid sums_;
   double float_quantum_ = 1;
+  double unit_ = 0;
   bool has_any_doubles_ = false;
   std::vector<bool> has_doubles_;           // by type
   std::vector<ExactTarget> exact_targets_;  // ascending

@@ -15,13 +15,14 @@ struct InputRows {
   double* excitatory = nullptr;
   double* inhibitory = nullptr;
   std::size_t stride = 0;  ///< From row to row.
-  Step rows = 0;           ///< Step s has row s % rows.
-  double limit = 0;        ///< A sum of weights is exact only while its magnitude is below this.
+  Step rows = 0;
+  double limit = 0;  ///< A sum of weights is exact only while its magnitude is below this.
   /// If set, these take the place of the two rows above: the sums' magnitudes in `unit`s, a power of two.
   std::uint32_t* excitatory_units = nullptr;
   std::uint32_t* inhibitory_units = nullptr;
   double unit = 0;
 
+  std::size_t offset_of(Step step) const { return (step - 1) % rows * stride; }
   /// The same rows from a later neuron on.
   InputRows from(std::size_t neuron) const {
     InputRows later = *this;

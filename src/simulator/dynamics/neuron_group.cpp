@@ -71,7 +71,7 @@ class NeuronGroup::Impl {
   Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired) {
     const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval);
     rows_.resize(interval.steps());
-    for (Step i = 0, row = interval.first % input.rows; i < rows_.size(); ++i) {
+    for (Step i = 0, row = (interval.first - 1) % input.rows; i < rows_.size(); ++i) {
       rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
       row = row + 1 == input.rows ? 0 : row + 1;
     }

@@ -68,9 +68,9 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   impl_->past.resize(neurons.size());
   impl_->is_branch = model.is_branch;
   if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons);
-  impl_->recent.reserve(neurons.size());
-  for (const double exponent : trace_exponents(model, neurons))
-    impl_->recent.push_back({.trace_exponent = exponent});
+  impl_->recent = LargeArray<RecentSpikes>(neurons.size());
+  std::ranges::transform(trace_exponents(model, neurons), impl_->recent.begin(),
+                         [](double exponent) { return RecentSpikes{.trace_exponent = exponent}; });
 }
 
 SpikeHistory::~SpikeHistory() = default;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "simulator/dynamics/synapses.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::sim {
 
@@ -50,7 +51,7 @@ class SpikeHistory::Impl {
   static constexpr std::size_t most_neurons =
       (std::size_t{1} << 31) * sizeof(std::int32_t) / sizeof(RecentSpikes);
 
-  std::vector<RecentSpikes> recent;
+  LargeArray<RecentSpikes> recent;  ///< On huge pages, since every delivery reads another line.
   std::vector<PastSpikes> past;
   bool is_branch = false;
   std::vector<double> origin_exponents;  ///< In a branch: each trace_exponent before it began.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "simulator/engine/input_writer.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -26,6 +28,7 @@ Deliverer::Deliverer(Network& network, Neurons& neurons, PendingInput& input, Wo
       neurons_(neurons),
       input_(input),
       worker_(worker),
+      audit_(options.audit),
       waits_(network.waits()),
       transmitter_(network, worker, neurons.history(), options.audit),
       late_rows_(options.delivery.late_rows) {}
@@ -36,12 +39,14 @@ void Deliverer::read(SynapseType type, std::span<const RowSpike> rows) {
 }
 
 void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
-  transmitter_.transmit(type, rows, [this](DeliveryBatch& batch) { input_.add(worker_, batch); });
+  if (!audit_ && network_.has_plain_weights(type))
+    return add_rows(input_, worker_, network_.stores()[type], rows);
+  transmitter_.transmit(type, rows, [this](DeliveryBatch& batch) { add_batch(input_, worker_, batch); });
 }
 
 bool Deliverer::catch_up() {
   if (due_.rows.empty()) due_ = late_rows_.take_due(max_step);
-  if (due_.rows.empty()) return false;
+  if (due_.rows.empty()) return input_.adds_ahead_for_free() && input_.add_ahead(worker_);
   std::size_t rows = 0;
   for (std::size_t synapses = 0; rows < due_.rows.size() && synapses < deliveries_between_relays;)
     synapses += due_.rows[rows++].count;
@@ -66,7 +71,7 @@ void Deliverer::pass_again(std::span<const Volley> volleys) {
     const auto pass_rows = [&] {
       transmitter_.transmit(type, rows, [&](DeliveryBatch& batch) {
         drop_arrived(batch, input_.now());
-        input_.add(worker_, batch);
+        add_batch(input_, worker_, batch);
       });
       rows.clear();
     };

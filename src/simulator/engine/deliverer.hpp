@@ -34,6 +34,7 @@ class alignas(64) Deliverer final : public RowReader {
   Neurons& neurons_;
   PendingInput& input_;
   Worker worker_;
+  bool audit_;
   bool waits_;
   Transmitter transmitter_;
   LaterRows late_rows_;

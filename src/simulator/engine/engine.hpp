@@ -16,6 +16,8 @@ struct DeliveryLimits {
   std::size_t ring_bytes = 3 << 20;
   /// The sums of one tile and window.
   std::size_t block_bytes = 512 << 10;
+  /// Where a row's deliveries to one queue would be more than so many, they are copied there together.
+  double shortest_stretch = 2;
   /// Reading late synapses apart costs a second visit to each row. That pays with so many for each worker.
   double synapses_to_split = 1e7;
   /// A worker keeps so many late rows for the next exchange. In a burst it reads the others at once.

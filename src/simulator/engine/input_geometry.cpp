@@ -9,9 +9,7 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr std::uint32_t cells_per_line = 8;
-/// A queued delivery names its cell in 16 bits.
-constexpr std::size_t most_queued_cells = 1 << 16;
+constexpr std::uint32_t cells_per_line = 16;
 
 unsigned bits_for(std::uint32_t values) { return std::bit_width(std::max(values, 1U) - 1); }
 
@@ -33,10 +31,11 @@ Step window_for(Step interval_steps) {
   return divide_up(interval_steps, divide_up(interval_steps, 2 * best));
 }
 
-unsigned tile_bits_for(Step window_steps, std::size_t block_bytes) {
-  const std::size_t row_cells = std::min(most_queued_cells, block_bytes / sizeof(double)) / 2 / window_steps;
-  unsigned bits = bits_for(cells_per_line);
-  while (padded_row(2U << bits) <= row_cells) ++bits;
+unsigned tile_bits_for(Step window_steps, const InputGrid& grid, std::size_t block_bytes) {
+  const std::size_t cells =
+      std::min(block_bytes, InputGeometry::largest_block_bytes) / InputGeometry::cell_bytes(grid);
+  unsigned bits = 3;
+  while (std::size_t{2} * window_steps * padded_row(2U << bits) <= cells) ++bits;
   return bits;
 }
 
@@ -44,7 +43,7 @@ unsigned tile_bits_for(Step window_steps, std::size_t block_bytes) {
 
 bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const {
   const std::size_t used_planes = grid.has_doubles() ? grid.planes() : 1;
-  return used_planes * 2 * sizeof(double) * padded_row(neurons_per_worker) *
+  return used_planes * 2 * cell_bytes(grid) * padded_row(neurons_per_worker) *
              std::max(longest_delay, interval_steps) <=
          limits.ring_bytes;
 }
@@ -61,11 +60,11 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
       max_delay(std::max(process.longest_delay, min_delay)),
       window_steps(is_direct ? max_delay : window_for(min_delay)),
       // The present step may lie anywhere in its window.
-      windows(is_direct ? 1 : divide_up(max_delay + window_steps - 1, window_steps)),
+      window_bits(is_direct ? 0 : bits_for(divide_up(max_delay + window_steps - 1, window_steps))),
       index_bits(bits_for(process.neurons_per_worker)),
       target_bits(index_bits + (shares_work ? bits_for(process.workers) : 0)),
       tile_bits(is_direct ? index_bits
-                          : std::min(index_bits, tile_bits_for(window_steps, limits.block_bytes))),
+                          : std::min(index_bits, tile_bits_for(window_steps, grid, limits.block_bytes))),
       tiles(first_tile(process.workers)),
       sign_cells(padded_row(std::min(process.neurons_per_worker, tile_size()))) {
   if (target_bits + delay_bits(process) >= 32) {

@@ -4,8 +4,8 @@
 // a core's second-level cache, and what is on its way to a block waits in that block's queue.
 //
 //   position = | worker | index among that worker's neurons |  =  | tile | neuron in tile |
-//   block    = [step % window_steps][excitatory, inhibitory][neuron in tile]
-//   queue    = window % windows * tiles + tile
+//   block    = [step in window][excitatory, inhibitory][neuron in tile]
+//   queue    = | tile | window % windows |
 //
 // On the direct way a worker has one tile, and one window spans the longest delay. That block is a ring, to
 // which the worker adds at once.
@@ -23,6 +23,12 @@ namespace spikemux::sim {
 using Cell = std::uint32_t;
 
 struct InputGeometry {
+  /// A queued delivery names a cell of eight bytes in 16 bits, and one of four in 17.
+  static constexpr std::size_t largest_block_bytes = 512 << 10;
+  static std::size_t cell_bytes(const InputGrid& grid) {
+    return grid.unit() > 0 ? sizeof(std::uint32_t) : sizeof(double);
+  }
+
   /// What the geometry follows from.
   struct Process {
     std::uint32_t neurons_per_worker;  ///< The most that one has.
@@ -44,7 +50,7 @@ struct InputGeometry {
   Step min_delay;
   Step max_delay;
   Step window_steps;
-  std::uint32_t windows;
+  unsigned window_bits;
   unsigned index_bits;
   unsigned target_bits;  ///< Of a synapse's address: a position if work is shared, else an index.
   unsigned tile_bits;
@@ -53,7 +59,8 @@ struct InputGeometry {
 
   std::uint32_t tile_size() const { return 1U << tile_bits; }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }
-  std::uint32_t queues() const { return windows * tiles; }
+  std::uint32_t windows() const { return 1U << window_bits; }
+  std::uint32_t queues() const { return tiles << window_bits; }
   std::uint32_t first_tile(Worker worker) const { return worker << (index_bits - tile_bits); }
   /// What a reader adds to the targets in its rows to get positions.
   std::uint32_t first_target(Worker reader) const { return shares_work ? 0 : reader << index_bits; }
@@ -63,11 +70,11 @@ struct InputGeometry {
     return {first, is_direct ? last : std::min(last, ((first - 1) / window_steps + 1) * window_steps)};
   }
   std::uint32_t queue_of(Step arrival, std::uint32_t tile) const {
-    return (arrival - 1) / window_steps % windows * tiles + tile;
+    return tile << window_bits | (arrival - 1) / window_steps % windows();
   }
   /// That of the tile's first neuron.
   Cell row_of(Step arrival, bool inhibitory) const {
-    return (arrival % window_steps * 2 + (inhibitory ? 1 : 0)) * sign_cells;
+    return ((arrival - 1) % window_steps * 2 + (inhibitory ? 1 : 0)) * sign_cells;
   }
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "simulator/engine/row_filer.hpp"
+#include "simulator/engine/row_sorter.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -90,6 +91,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   });
   digest_ = digest;
   exchange_.finish();
+  if (!options.audit && !geometry_->is_direct) sort_long_rows(workers, options.delivery);
 }
 
 void Network::connect(Communicator& communicator) {
@@ -160,6 +162,25 @@ Digest Network::place_connections(Thread thread) {
     digest += digest_of(batch, neurons);
   });
   return digest;
+}
+
+bool Network::has_plain_weights(SynapseType type) const {
+  return !has_trace(stores_[type].type()) && stores_[type].doubles().empty() &&
+         !bounds_[type].reaches_parrots;
+}
+
+void Network::sort_long_rows(Workers& workers, const DeliveryLimits& limits) {
+  for (SynapseType type = 0; type < stores_.size(); ++type) {
+    const double row_length =
+        static_cast<double>(exchange_.slot_count(type)) / std::max(1U, exchange_.row_count(type));
+    const double stretch = RowSorter::stretch_length(stores_[type].format(), *geometry_, row_length);
+    if (!has_plain_weights(type) || stretch <= limits.shortest_stretch) continue;
+    workers.run([&](Worker worker) {
+      RowSorter sorter(stores_[type], *geometry_);
+      for_own_rows(worker, type, [&](const Row& row) { sorter.sort(row); });
+    });
+    stores_[type].set_sorted();
+  }
 }
 
 void Network::for_own_rows(Worker worker, SynapseType type,

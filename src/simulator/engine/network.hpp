@@ -39,6 +39,8 @@ class Network {
   std::span<const TypeBounds> bounds() const { return bounds_; }
   std::span<SynapseStore> stores() { return stores_; }
 
+  /// Whether a row type's records hold just what their targets are to add.
+  bool has_plain_weights(SynapseType type) const;
   /// For rows that the exchange gave to `reader`.
   void unpack(Worker reader, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) const {
     batch.unpack(stores_[type], rows, geometry_->first_target(reader));
@@ -59,6 +61,7 @@ class Network {
   Step count_connections(Workers& workers);
   /// Returns the thread's term of the digest.
   Digest place_connections(Thread thread);
+  void sort_long_rows(Workers& workers, const DeliveryLimits& limits);
 
   const Model& model_;
   Placement placement_;

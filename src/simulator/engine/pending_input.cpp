@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "simulator/engine/double_weights.hpp"
-
 namespace spikemux::sim {
 namespace {
 
@@ -14,8 +12,6 @@ constexpr std::size_t queue_allowance = 6;
 constexpr double usual_activity = 6e-4;
 constexpr std::size_t bytes_ahead_at_once = 128 << 10;
 
-std::size_t plane_bytes(const InputGeometry& geometry) { return geometry.block_cells() * sizeof(double); }
-
 QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
   const Worker writers = geometry.shares_work ? workers : 1;
   const double per_step = usual_activity * synapses;
@@ -23,14 +19,22 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
           .queues = geometry.is_direct ? 0 : geometry.queues(),
           .items_per_lane = per_step * geometry.window_steps / geometry.tiles / writers,
           .items_per_worker = per_step * geometry.min_delay / workers,
-          .long_lane_bytes = queue_allowance * plane_bytes(geometry) / writers};
+          .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
 }
 
 /// `read(use)` is to call use(item) for queued deliveries.
 template <class Read>
 void add_queued(SumBlock& block, Read read) {
-  block.add_all([&](auto add) {
-    read([add](const std::byte* item) { add(QueuedDelivery::cell(item), QueuedDelivery::weight(item)); });
+  block.add_all([&]<class Sum>(const Sum*, auto add) {
+    constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
+    read([add](const std::byte* item) {
+      std::uint32_t front = 0;
+      std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
+      std::memcpy(&front, item, sizeof front);
+      std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
+      add(back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back)),
+          front & ~0U >> (32 - amount_bits));
+    });
   });
 }
 
@@ -38,8 +42,8 @@ void add_queued(SumBlock& block, Read read) {
 
 double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
                                    double synapses, double queued) {
-  const auto block = static_cast<double>(SumBlock::used_planes(grid) * plane_bytes(geometry));
-  if (geometry.is_direct) return workers * static_cast<double>(large_array_footprint(block));
+  const auto block = static_cast<double>(SumBlock::bytes_for(geometry, grid));
+  if (geometry.is_direct) return workers * block;
   const QueueShape shape = shape_for(geometry, workers, synapses);
   const double lanes = static_cast<double>(geometry.queues()) * (geometry.shares_work ? workers : 1);
   const double wanted = queued * QueuedDelivery::bytes / lanes;
@@ -51,14 +55,25 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
 }
 
-PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
-                           double synapses)
+PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers,
+                           double synapses, bool adds_ahead)
     : geometry_(geometry),
       grid_(grid),
-      queues_(shape_for(geometry, workers, synapses)),
+      queues_(shape_for(geometry, workers.size(), synapses)),
       tiles_(geometry.tiles),
-      workers_(workers) {
-  for (Tile& tile : tiles_) tile.blocks.resize(geometry.windows);
+      workers_(workers.size()),
+      block_memory_(SumBlock::bytes_for(geometry, grid)) {
+  for (Tile& tile : tiles_) tile.blocks.resize(geometry.windows());
+  // A fresh page can take milliseconds in a virtual machine, for which all processes would wait.
+  const double queued_steps = std::min((geometry.max_delay + 2.0 * geometry.min_delay) / 2, 64.0);
+  const double queued = usual_activity * synapses / workers.size() * queued_steps;
+  workers.run([&](Worker worker) {
+    if (geometry.is_direct) return void(ring_of(worker));
+    queues_.reserve(worker, static_cast<std::size_t>(queued) * QueuedDelivery::bytes);
+    std::vector<std::unique_ptr<SumBlock>> blocks(adds_ahead ? geometry.first_tile(1) : 1);
+    for (std::unique_ptr<SumBlock>& block : blocks) block = new_block();
+    for (std::unique_ptr<SumBlock>& block : blocks) keep_spare(worker, std::move(block));
+  });
 }
 
 void PendingInput::restart_at(Step step) {
@@ -66,18 +81,24 @@ void PendingInput::restart_at(Step step) {
   queues_.clear();
   for (Tile& tile : tiles_) {
     for (std::unique_ptr<SumBlock>& block : tile.blocks) {
-      if (block) block_bytes_ -= std::exchange(block, nullptr)->bytes();
+      if (block) block->clear();
+      if (block && !geometry_.is_direct) spare_blocks_.push_back(std::move(block));
     }
   }
+}
+
+std::unique_ptr<SumBlock> PendingInput::new_block() {
+  std::vector<std::byte*> memory;
+  block_memory_.take(1, memory);
+  return std::make_unique<SumBlock>(geometry_, grid_, memory.front());
 }
 
 std::unique_ptr<SumBlock> PendingInput::zero_block(Worker worker) {
   if (workers_[worker].spare) return std::move(workers_[worker].spare);
   std::unique_lock lock(spare_mutex_);
   if (spare_blocks_.empty()) {
-    block_bytes_ += SumBlock::used_planes(grid_) * plane_bytes(geometry_);
     lock.unlock();
-    return std::make_unique<SumBlock>(geometry_, grid_);
+    return new_block();
   }
   std::unique_ptr<SumBlock> block = std::move(spare_blocks_.back());
   spare_blocks_.pop_back();
@@ -97,39 +118,8 @@ SumBlock& PendingInput::block_of(Worker worker, std::uint32_t queue) {
   return *block;
 }
 
-void PendingInput::add(Worker worker, DeliveryBatch& batch) {
-  batch.locate(geometry_, now_);
-  if (geometry_.is_direct) return add_directly(worker, batch);
-  deliver_as_floats(batch, [&] {
-    batch.pack_items();
-    enqueue(worker, batch);
-  });
-}
-
-void PendingInput::add_directly(Worker worker, DeliveryBatch& batch) {
-  SumBlock& ring = block_of(worker, worker);
-  const Cell* cells = batch.cells.data();
-  if (!batch.doubles.empty()) return ring.add_doubles(batch.doubles, cells);
-  ring.add_all([=, sums = ring.sum(0), size = batch.size, weights = batch.weights.data()](auto add) {
-#pragma GCC unroll 8
-    for (std::size_t i = 0; i < size; ++i) {
-      prefetch_to_write(sums + cells[i + DeliveryBatch::slack / 2]);
-      add(cells[i], weights[i]);
-    }
-  });
-}
-
-void PendingInput::enqueue(Worker worker, const DeliveryBatch& batch) {
-  const Queues::Writer writer(queues_, worker);
-  const std::uint32_t* queues = batch.queues.data();
-  const QueuedDelivery* items = batch.items.data();
-#pragma GCC unroll 4
-  for (std::size_t i = 0, size = batch.size; i < size; ++i) writer.append(queues[i], items[i]);
-  for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_full_chunks(worker, queue, SIZE_MAX);
-}
-
 void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue, std::size_t most_bytes) {
-  const std::lock_guard lock(tiles_[queue % geometry_.tiles].mutex);
+  const std::lock_guard lock(tiles_[queue >> geometry_.window_bits].mutex);
   add_queued(block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, most_bytes, use); });
 }
 
@@ -138,8 +128,10 @@ bool PendingInput::add_ahead(Worker worker) {
   PerWorker& own = workers_[worker];
   for (; own.tile_ahead < geometry_.first_tile(1); ++own.tile_ahead, own.is_adding_ahead = false) {
     const std::uint32_t queue = geometry_.queue_of(now_ + 1, geometry_.first_tile(worker) + own.tile_ahead);
-    // The block will have left the cache by the update, so it must save that more than its own bytes.
-    if (queues_.full_bytes(queue) <= (own.is_adding_ahead ? 0 : plane_bytes(geometry_))) continue;
+    // A block that leaves the cache must save the update more than its own bytes.
+    if (queues_.full_bytes(queue) <=
+        (own.is_adding_ahead || adds_ahead_for_free() ? 0 : SumBlock::bytes_for(geometry_, grid_)))
+      continue;
     own.is_adding_ahead = true;
     add_full_chunks(worker, queue, bytes_ahead_at_once);
     return true;
@@ -167,9 +159,9 @@ void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps)
 }
 
 void PendingInput::peek(Worker worker, std::uint32_t tile, Step step,
-                        const std::function<void(const SumBlock&)>& visit) {
+                        const std::function<void(SumBlock&)>& visit) {
   const std::uint32_t queue = geometry_.queue_of(step, tile);
-  const SumBlock* block = slot_of(queue).get();
+  SumBlock* block = slot_of(queue).get();
   if (geometry_.is_direct || queues_.is_empty(queue)) return block != nullptr ? visit(*block) : void();
   std::unique_ptr<SumBlock> copy = zero_block(worker);
   if (block != nullptr) copy->copy_from(*block);
@@ -183,14 +175,18 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
                            std::size_t plane, double sum) {
   const std::uint32_t queue = geometry_.queue_of(arrival, position >> geometry_.tile_bits);
   const Cell cell = geometry_.row_of(arrival, inhibitory) + position % geometry_.tile_size();
-  // As up to three deliveries where that is exact, so that long delays need no blocks.
-  while (!geometry_.is_direct && plane == 0 && std::isnormal(leading_part(sum))) {
-    Queues::Writer(queues_, worker).append(queue, QueuedDelivery{leading_part(sum), cell});
+  // As a few deliveries where that is exact, so that long delays need no blocks.
+  const double units = grid_.unit() > 0 ? std::abs(sum) / grid_.unit() : 0;
+  const std::uint64_t in_cell = std::uint64_t{cell} << QueuedDelivery::amount_bits(grid_.unit() > 0);
+  if (!geometry_.is_direct && units > 0 && units < 0x1p31 && units == std::trunc(units))
+    return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
+  while (!geometry_.is_direct && grid_.unit() == 0 && plane == 0 && std::isnormal(leading_part(sum))) {
+    writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
     sum -= leading_part(sum);
   }
   if (sum != 0) block_of(worker, queue).add_sum(cell, plane, sum);
 }
 
-std::size_t PendingInput::bytes() const { return queues_.bytes() + block_bytes_; }
+std::size_t PendingInput::bytes() const { return queues_.bytes() + block_memory_.bytes(); }
 
 }  // namespace spikemux::sim

@@ -39,12 +39,10 @@ std::vector<TypeBounds> bounds_by_type(const Model& model, const RowTypes& row_t
     type.synapses += bounds.expected_connections;
     type.min_delay = std::min(type.min_delay, bounds.min_delay);
     type.max_delay = std::max(type.max_delay, bounds.max_delay);
-    const bool is_listed = projection.rule == Rule::from_file;
-    const ValueRange weights =
-        is_listed ? ValueRange{-bounds.largest_weight, bounds.largest_weight} : range_of(projection.weight);
-    type.weights = {std::min(type.weights.low, weights.low), std::max(type.weights.high, weights.high)};
+    type.weights = {std::min(type.weights.low, bounds.weights.low),
+                    std::max(type.weights.high, bounds.weights.high)};
     type.reaches_parrots = type.reaches_parrots || reaches_parrots(model, projection.targets);
-    if (!is_listed && projection.weight.kind == Distribution::Kind::constant) {
+    if (projection.rule != Rule::from_file && projection.weight.kind == Distribution::Kind::constant) {
       type.given_weights.push_back(static_cast<float>(projection.weight.mean));
     } else {
       type.weights_are_given = false;
@@ -81,11 +79,8 @@ RecordFormat::RecordFormat(const SynapseTypeSpec& type, const TypeBounds& bounds
   } else if (effective) {
     const auto [low, high] = bounds.weights;
     smallest_whole = static_cast<float>(grid.quantum() * 0x1p23);
-    // A draw may be rounded past its bound.
-    constexpr double margin = 1e-6;
-    magnitude_offset =
-        stored_bits(grid.effective(std::max({0.0, low, -high}) * (1 - margin)), smallest_whole);
-    const float largest = grid.effective(std::max(-low, high) * (1 + margin));
+    magnitude_offset = stored_bits(grid.effective(std::max({0.0, low, -high})), smallest_whole);
+    const float largest = grid.effective(std::max(-low, high));
     sign_mask = low < 0 && high > 0 ? sign_bit : 0;
     common_sign = sign_mask == 0 && low < 0 ? sign_bit : 0;
     weight_bits = std::bit_width((stored_bits(largest, smallest_whole) - magnitude_offset) | 1) +

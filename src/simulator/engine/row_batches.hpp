@@ -11,52 +11,68 @@ namespace spikemux::sim {
 
 class RowBatches {
  public:
-  RowBatches(const SynapseStore& store, std::span<const RowSpike> rows) : store_(store), rows_(rows) {}
+  /// A batch ends with the row that reaches so many synapses.
+  static constexpr std::ptrdiff_t synapses = 192;
+
+  RowBatches(const SynapseStore& store, std::span<const RowSpike> rows)
+      : records_(store.record(0)),
+        record_bytes_(store.record_bytes()),
+        read_(rows.data()),
+        fetched_(rows.data()),
+        paged_(rows.data()),
+        end_(rows.data() + rows.size()) {}
 
   /// Empty after the last.
   std::span<const RowSpike> next() {
-    const std::size_t first = read_;
-    std::size_t synapses = 0;
-    while (read_ < rows_.size() && synapses < batch_synapses) synapses += rows_[read_++].count;
-    while (pages_ < std::min(rows_.size(), read_ + rows_of_pages)) find_pages();
-    for (ahead_ -= static_cast<std::ptrdiff_t>(synapses); fetched_ < rows_.size() && ahead_ < lead_synapses;)
-      fetch(rows_[fetched_++]);
-    return rows_.subspan(first, read_ - first);
+    const RowSpike* first = read_;
+    std::ptrdiff_t taken = 0;
+    while (read_ != end_ && taken < synapses) taken += read_++->count;
+    for (ahead_ -= taken; ahead_ < lead_synapses && fetched_ != end_; ++fetched_) {
+      if (paged_ - fetched_ < rows_of_pages / 2) find_pages();
+      fetch(*fetched_);
+    }
+    return {first, read_};
   }
 
  private:
-  /// Few enough for a DeliveryBatch to stay in the first-level cache.
-  static constexpr std::size_t batch_synapses = 128;
-  static constexpr std::ptrdiff_t lead_synapses = 384;
-  /// Each row lies on a page of its own. The processor looks up several at once only if the prefetches come
+  static constexpr std::ptrdiff_t lead_synapses = 256;
+  /// Each row lies on pages of its own. The processor looks up several at once only if the prefetches come
   /// back to back.
-  static constexpr std::size_t rows_of_pages = 16;
+  static constexpr std::ptrdiff_t rows_of_pages = 16;
   /// The processor follows a longer row by itself.
   static constexpr std::size_t most_row_bytes = 4096;
 
+  /// Records are opened up to sixteen at a time, with loads that are wider than that.
+  std::size_t bytes_read(const Row& row) const {
+    return std::min(most_row_bytes, (std::max<std::size_t>(row.count, 16) - 8) * record_bytes_ + 64);
+  }
+
   void find_pages() {
-    for (const std::size_t end = std::min(rows_.size(), pages_ + rows_of_pages); pages_ < end; ++pages_)
-      prefetch(store_.record(rows_[pages_].first));
+    for (const RowSpike* last = paged_ + std::min(end_ - paged_, rows_of_pages); paged_ != last; ++paged_) {
+      const std::byte* first = records_ + paged_->first * record_bytes_;
+      prefetch(first);
+      prefetch(first + bytes_read(*paged_) - 1);
+    }
   }
 
   void fetch(const RowSpike& row) {
     ahead_ += row.count;
-    const std::byte* at = store_.record(row.first);
-    std::size_t bytes = std::min(most_row_bytes, row.count * store_.record_bytes());
-    for (; bytes > 320; bytes -= 256, at += 256) {
-      for (std::size_t line = 0; line < 4; ++line) prefetch_once(at + 64 * line);
-    }
-    // Some of these hit the same line, which costs less than a branch that nothing can predict.
-    for (std::size_t line = 0; line < 6; ++line) prefetch_once(at + std::min(64 * line, bytes - 1));
+    const std::byte* at = records_ + row.first * record_bytes_;
+    const std::byte* last = at + bytes_read(row) - 1;
+    // Four at a time, though some hit the same line: that costs less than a branch that nothing can predict.
+    do {
+      for (std::size_t line = 1; line <= 4; ++line) prefetch(std::min(at + 64 * line, last));
+      at += 256;
+    } while (at + 64 < last);
   }
 
-  const SynapseStore& store_;
-  std::span<const RowSpike> rows_;
-  // Rows so far.
-  std::size_t read_ = 0;
-  std::size_t fetched_ = 0;
-  std::size_t pages_ = 0;
-  std::ptrdiff_t ahead_ = 0;  // synapses that are fetched and not yet read
+  const std::byte* records_;
+  std::size_t record_bytes_;
+  const RowSpike* read_;
+  const RowSpike* fetched_;
+  const RowSpike* paged_;
+  const RowSpike* end_;
+  std::ptrdiff_t ahead_ = 0;  // synapses that are fetched beyond the last batch
 };
 
 }  // namespace spikemux::sim

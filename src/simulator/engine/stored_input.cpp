@@ -64,14 +64,13 @@ void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neuro
   Bytes key_scratch;
   for (Interval steps{0, now}; steps.last - now < geometry_.max_delay;) {
     steps = geometry_.part_of_window(steps.last + 1, now + geometry_.max_delay);
-    input_.peek(worker, tile, steps.first, [&](const SumBlock& block) {
+    input_.peek(worker, tile, steps.first, [&](SumBlock& block) {
       rows.clear();
       for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
         for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
           const std::uint64_t key = std::uint64_t{arrival - now} << ahead_shift_ | sign;
           for (std::size_t plane = 0; plane < planes_; ++plane)
-            rows.emplace_back(key | plane << 1, block.sum(geometry_.row_of(arrival, sign != 0), plane),
-                              key_scratch);
+            rows.emplace_back(key | plane << 1, block.sums_of(arrival, sign != 0, plane), key_scratch);
         }
       }
       save_rows(rows, neurons);

@@ -38,7 +38,12 @@ class SynapseStore {
 
   const RecordFormat& format() const { return format_; }
   std::size_t record_bytes() const { return format_.bytes; }
+  std::byte* record(Slot slot) { return records_.data() + slot * format_.bytes; }
   const std::byte* record(Slot slot) const { return records_.data() + slot * format_.bytes; }
+
+  /// Whether each row is sorted by tile and then by delay.
+  bool is_sorted() const { return is_sorted_; }
+  void set_sorted() { is_sorted_ = true; }
 
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
@@ -60,6 +65,7 @@ class SynapseStore {
 
   const SynapseTypeSpec& type_;
   RecordFormat format_;
+  bool is_sorted_ = false;
   LargeArray<std::byte> records_;
   LargeArray<double> learned_;
   LargeArray<double> doubles_;

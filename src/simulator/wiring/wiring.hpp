@@ -6,6 +6,7 @@
 #include <span>
 
 #include "simulator/model/model.hpp"
+#include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
 
@@ -35,6 +36,7 @@ struct ProjectionBounds {
   /// By magnitude: the smallest of a constant or a file but for zeros; for a distribution, a value that
   /// 99.9% of the draws exceed. 0 if all weights are.
   double small_weight = 0;
+  ValueRange weights = {};  ///< No draw lies outside.
 };
 
 ProjectionBounds bounds_of(const Model& model, const Projection& projection);
