@@ -11,7 +11,7 @@
 #include <utility>
 
 #include "host_delivery.hpp"
-#include "simulator/engine/input_writer.hpp"
+#include "simulator/engine/input/input_writer.hpp"
 #include "simulator/model/model_file.hpp"
 #include "support/local_network.hpp"
 

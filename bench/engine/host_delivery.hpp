@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "base/wide_vectors.hpp"
-#include "simulator/engine/delivery_batch.hpp"
-#include "simulator/engine/network.hpp"
+#include "simulator/engine/rows/delivery_batch.hpp"
+#include "simulator/engine/rows/network.hpp"
 #include "spikemux/input_sums.hpp"
 #include "spikemux/row_prefetch.hpp"
 

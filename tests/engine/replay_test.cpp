@@ -5,7 +5,7 @@
 #include "checkpoint/scratch.hpp"
 #include "engine/harness.hpp"
 #include "simulator/dynamics/synapses.hpp"
-#include "simulator/engine/weights.hpp"
+#include "simulator/engine/state/weights.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "simulator/reference/reference.hpp"
 #include "support/local_network.hpp"

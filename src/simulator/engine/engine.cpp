@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <deque>
 
-#include "simulator/engine/deliverer.hpp"
-#include "simulator/engine/history_trim.hpp"
-#include "simulator/engine/learned_weights.hpp"
-#include "simulator/engine/neuron_items.hpp"
+#include "simulator/engine/delivery/deliverer.hpp"
+#include "simulator/engine/neurons/history_trim.hpp"
+#include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/engine/state/neuron_items.hpp"
+#include "simulator/engine/state/weight_replay.hpp"
+#include "simulator/engine/state/weight_samplers.hpp"
 #include "simulator/engine/stopwatch.hpp"
-#include "simulator/engine/weight_replay.hpp"
-#include "simulator/engine/weight_samplers.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "simulator/engine/connection_lists.hpp"
-#include "simulator/engine/stored_input.hpp"
+#include "simulator/engine/state/connection_lists.hpp"
+#include "simulator/engine/state/stored_input.hpp"
 #include "simulator/model/lineage.hpp"
 
 namespace spikemux::sim {

@@ -5,7 +5,7 @@
 
 #include "simulator/dynamics/inherited_input.hpp"
 #include "simulator/dynamics/input_grid.hpp"
-#include "simulator/engine/spikes_in_flight.hpp"
+#include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {

@@ -5,10 +5,10 @@
 #include <tuple>
 
 #include "simulator/dynamics/neuron_group.hpp"
-#include "simulator/engine/learned_weights.hpp"
-#include "simulator/engine/pending_input.hpp"
-#include "simulator/engine/source_traces.hpp"
-#include "simulator/engine/spikes_in_flight.hpp"
+#include "simulator/engine/input/pending_input.hpp"
+#include "simulator/engine/neurons/source_traces.hpp"
+#include "simulator/engine/neurons/spikes_in_flight.hpp"
+#include "simulator/engine/state/learned_weights.hpp"
 
 namespace spikemux::sim {
 namespace {

@@ -1,0 +1,305 @@
+#include "simulator/engine/input/input_writer.hpp"
+
+#include <array>
+
+#include "simulator/engine/input/double_weights.hpp"
+#include "simulator/engine/rows/row_batches.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "simulator/engine/input/input_writer.cpp"
+#include <hwy/foreach_target.h>
+
+#include "simulator/engine/rows/records-inl.hpp"
+
+HWY_BEFORE_NAMESPACE();
+namespace spikemux::sim::HWY_NAMESPACE {
+namespace {
+
+/// A longer row is read in pieces, so that its deliveries stay in the first-level cache.
+constexpr std::uint32_t longest_piece = 384;
+constexpr std::size_t most_staged = RowBatches::synapses + longest_piece;
+
+/// A larger ring has left a core's second-level cache by the time a cell is needed again.
+constexpr std::size_t cached_ring_bytes = 1 << 20;
+
+HWY_INLINE WordVector all(std::uint32_t value) { return hn::Set(words, value); }
+
+/// The part of a cell that the target and the weight's sign give.
+class TargetCells {
+ public:
+  HWY_INLINE explicit TargetCells(const InputGeometry& geometry)
+      : in_tile_(all(geometry.tile_size() - 1)), sign_cells_(all(geometry.sign_cells)) {}
+
+  HWY_INLINE WordVector operator()(WordVector position, hn::Vec<Floats> weight) const {
+    const WordVector negative = hn::BitCast(words, hn::BroadcastSignBit(hn::BitCast(ints, weight)));
+    return hn::And(position, in_tile_) + hn::And(negative, sign_cells_);
+  }
+
+ private:
+  WordVector in_tile_;
+  WordVector sign_cells_;
+};
+
+/// See Amount.
+HWY_INLINE WordVector amounts_of(hn::Vec<Floats> weight, float per_unit) {
+  if (per_unit == 0) return hn::BitCast(words, weight);
+  return hn::BitCast(words, hn::ConvertTo(ints, hn::Abs(weight) * hn::Set(floats, per_unit)));
+}
+
+float per_unit_of(const InputGrid& grid) { return grid.unit() > 0 ? static_cast<float>(1 / grid.unit()) : 0; }
+
+/// The two ways have the same calls. stager() gives a function that takes vectors of deliveries to the place
+/// `at` in the first-level cache, and flush() takes them from there one by one.
+class Direct {
+ public:
+  Direct(PendingInput& input, Worker worker, double* doubles)
+      : input_(input),
+        ring_(input.ring_of(worker)),
+        doubles_(doubles),
+        prefetches_(SumBlock::bytes_for(input.geometry(), input.grid()) > cached_ring_bytes) {}
+
+  HWY_INLINE auto stager() {
+    const InputGeometry& geometry = input_.geometry();
+    return [this, target_cells = TargetCells(geometry), per_unit = per_unit_of(input_.grid()),
+            rows = all(geometry.window_steps),
+            to_row = all(input_.now() % geometry.window_steps - (input_.now() + 1)),
+            row_cells = all(2 * geometry.sign_cells)](std::size_t at, WordVector position, WordVector arrival,
+                                                      hn::Vec<Floats> weight) SPIKEMUX_INLINE_LAMBDA {
+      const WordVector ahead = arrival + to_row;
+      const WordVector row = hn::Min(ahead, ahead - rows);  // the smaller has not wrapped around 0
+      hn::StoreU(row * row_cells + target_cells(position, weight), words, &cells_[at]);
+      hn::StoreU(amounts_of(weight, per_unit), words, &amounts_[at]);
+    };
+  }
+
+  HWY_NOINLINE void flush(std::size_t size) {
+    if (doubles_ != nullptr)
+      return ring_.add_doubles({std::exchange(doubles_, doubles_ + size), size}, cells_.data());
+    ring_.add_all([&](const auto* sums, auto add) {
+      if (prefetches_) {
+#pragma GCC unroll 8
+        for (std::size_t i = 0; i < size; ++i) prefetch_to_write(sums + cells_[i]);
+      }
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < size; ++i) add(cells_[i], amounts_[i]);
+    });
+  }
+
+ private:
+  const PendingInput& input_;
+  SumBlock& ring_;
+  double* doubles_;  // if not null, those that are to be added next in place of the weights
+  bool prefetches_;
+  alignas(64) std::array<Cell, most_staged + most_lanes> cells_;
+  alignas(64) std::array<Amount, most_staged + most_lanes> amounts_;
+};
+
+/// Copies deliveries without their unused bytes, and writes up to 16 bytes more.
+class ItemPacker {
+ public:
+  template <std::size_t count>
+  HWY_INLINE void copy(const QueuedDelivery* items, std::byte* out) const {
+#if HWY_TARGET == HWY_SCALAR
+    for (std::size_t i = 0; i < count; ++i)
+      std::memcpy(out + i * QueuedDelivery::bytes, items + i, sizeof *items);
+#else
+    for (std::size_t i = 0; i < count; i += hn::Lanes(words) / 2) {
+      const auto wide = hn::LoadU(bytes, reinterpret_cast<const std::uint8_t*>(items + i));
+      const auto packed =
+          hn::TableLookupLanes(hn::BitCast(words, hn::TableLookupBytes(wide, in_pairs_)), of_pairs_);
+      hn::StoreU(hn::BitCast(bytes, packed), bytes,
+                 reinterpret_cast<std::uint8_t*>(out + i * QueuedDelivery::bytes));
+    }
+#endif
+  }
+
+#if HWY_TARGET != HWY_SCALAR
+  HWY_INLINE ItemPacker()
+      : in_pairs_(hn::LoadDup128(bytes, byte_order)), of_pairs_(hn::SetTableIndices(words, word_order)) {}
+
+ private:
+  static constexpr hn::Repartition<std::uint8_t, Words> bytes{};
+  // Bytes can be shuffled only within 16, so first each pair is packed, and then the pairs' words.
+  alignas(16) static constexpr std::uint8_t byte_order[16] = {0, 1, 2, 3, 4, 5, 8, 9, 10, 11, 12, 13};
+  static constexpr std::uint32_t word_order[most_lanes] = {
+      0,  1,  2, 4 % hn::MaxLanes(words), 5, 6, 8 % hn::MaxLanes(words), 9 % hn::MaxLanes(words), 10,
+      12, 13, 14};
+  hn::Vec<decltype(bytes)> in_pairs_;
+  decltype(hn::SetTableIndices(words, word_order)) of_pairs_;
+#endif
+};
+
+class Queued {
+ public:
+  /// `in_stretches` says that neighbours mostly go to one queue.
+  Queued(PendingInput& input, Worker worker, bool in_stretches)
+      : input_(input), worker_(worker), in_stretches_(in_stretches) {}
+
+  /// InputGeometry::queue_of and row_of, for vectors.
+  HWY_INLINE auto stager() {
+    const InputGeometry& geometry = input_.geometry();
+    const Step windows_past = input_.now() / geometry.window_steps;
+    const float per_step = 1 / static_cast<float>(geometry.window_steps);
+    // Adding it leaves a number's nearest integer in the lowest bits, and there counts the windows past too.
+    const float rounder = 0x1.8p23F + static_cast<float>(windows_past % geometry.windows());
+    return [this, target_cells = TargetCells(geometry), per_unit = per_unit_of(input_.grid()), per_step,
+            rounder, first_step = all(windows_past * geometry.window_steps + 1),
+            window_mask = all(geometry.windows() - 1), tile_bits = static_cast<int>(geometry.tile_bits),
+            window_bits = static_cast<int>(geometry.window_bits), row_cells = all(2 * geometry.sign_cells),
+            block_cells = all(geometry.block_cells()),
+            rounder_cells = all(std::bit_cast<std::uint32_t>(rounder) * geometry.block_cells())](
+               std::size_t at, WordVector position, WordVector arrival,
+               hn::Vec<Floats> weight) SPIKEMUX_INLINE_LAMBDA {
+      const WordVector step = arrival - first_step;
+      // Steps are below 2^17, so the quotient's rounding error is far below the half step of margin.
+      const auto quotient = hn::MulAdd(hn::ConvertTo(floats, hn::BitCast(ints, step)),
+                                       hn::Set(floats, per_step), hn::Set(floats, (per_step - 1) / 2));
+      const WordVector window = hn::BitCast(words, quotient + hn::Set(floats, rounder));
+      const WordVector tile = hn::ShiftLeftSame(hn::ShiftRightSame(position, tile_bits), window_bits);
+      hn::StoreU(hn::OrAnd(tile, window, window_mask), words, &queues_[at]);
+      const WordVector cell =
+          step * row_cells + rounder_cells + target_cells(position, weight) - window * block_cells;
+      const WordVector amount = amounts_of(weight, per_unit);
+      hn::StoreInterleaved2(per_unit == 0 ? amount : hn::Or(amount, hn::ShiftLeft<31>(cell)),
+                            per_unit == 0 ? cell : hn::ShiftRight<1>(cell), words,
+                            reinterpret_cast<std::uint32_t*>(&items_[at]));
+    };
+  }
+
+  HWY_NOINLINE void flush(std::size_t size) {
+    in_stretches_ ? append_stretches(size) : append_each(0, size);
+    input_.bound_queues(worker_);
+  }
+
+ private:
+  /// A stretch is copied in so many items at a time, whose excess the next one overwrites.
+  static constexpr std::size_t copied = 8;
+
+  HWY_NOINLINE void append_each(std::size_t first, std::size_t end) {
+    input_.writer(worker_).append(&queues_[first],
+                                  std::span<const QueuedDelivery>(&items_[first], end - first));
+  }
+
+  HWY_INLINE void append_stretches(std::size_t size) {
+    const auto writer = input_.writer(worker_);
+    const ItemPacker pack{};
+    queues_[size] = ~0U;
+    for (std::size_t first = 0, word = 0; word < size; word += 64) {
+      std::uint64_t lasts = 0;
+      for (std::size_t i = 0; i < 64; i += hn::Lanes(words)) {
+        const auto differs =
+            hn::Ne(hn::LoadU(words, &queues_[word + i]), hn::LoadU(words, &queues_[word + i + 1]));
+        lasts |= std::uint64_t{bits_of(words, differs, hn::Lanes(words))} << i;
+      }
+      for (lasts &= ~std::uint64_t{0} >> (64 - std::min<std::size_t>(64, size - word)); lasts != 0;
+           lasts &= lasts - 1) {
+        const std::size_t end = word + std::countr_zero(lasts) + 1;
+        if (std::byte* out = writer.make_room(queues_[first], end - first)) [[likely]] {
+          do {
+            pack.template copy<copied>(&items_[first], out);
+            out += copied * QueuedDelivery::bytes;
+          } while (HWY_UNLIKELY((first += copied) < end));
+        } else {
+          append_each(first, end);
+        }
+        first = end;
+      }
+    }
+  }
+
+  PendingInput& input_;
+  Worker worker_;
+  bool in_stretches_;
+  alignas(64) std::array<std::uint32_t, most_staged + 65> queues_;
+  alignas(64) std::array<QueuedDelivery, most_staged + most_lanes> items_;
+};
+
+/// Returns the number of synapses. A function of its own keeps the constants in registers.
+template <class Way>
+HWY_NOINLINE std::size_t stage_rows(Way& way, const SynapseStore& store, std::span<const RowSpike> rows,
+                                    std::uint32_t first_target) {
+  std::size_t size = 0;
+  for_each_vector(store, rows, first_target,
+                  [&size, stage = way.stager()](std::size_t used, WordVector position, WordVector delay,
+                                                WordVector sent, hn::Vec<Floats> weight)
+                      SPIKEMUX_INLINE_LAMBDA {
+                        stage(size, position, sent + delay, weight);
+                        size += used;
+                      });
+  return size;
+}
+
+template <class Way>
+void write_rows_through(Way&& way, const SynapseStore& store, std::span<const RowSpike> rows,
+                        std::uint32_t first_target) {
+  const auto write = [&](std::span<const RowSpike> pieces) {
+    RowBatches batches(store, pieces);
+    for (std::span<const RowSpike> some = batches.next(); !some.empty(); some = batches.next())
+      way.flush(stage_rows(way, store, some, first_target));
+  };
+  if (std::ranges::all_of(rows, [](const RowSpike& row) { return row.count <= longest_piece; }))
+    return write(rows);
+  std::vector<RowSpike> pieces;
+  pieces.reserve(2 * rows.size());
+  for (RowSpike rest : rows) {
+    for (std::uint32_t parts = (rest.count - 1) / longest_piece + 1; parts > 0; --parts) {
+      const std::uint32_t count = pieces.emplace_back(rest).count = rest.count / parts;
+      rest.first += count;
+      rest.count -= count;
+    }
+  }
+  write(pieces);
+}
+
+template <class Way>
+void write_batch_through(Way&& way, const DeliveryBatch& batch) {
+  for (std::size_t first = 0; first < batch.size; first += most_staged) {
+    const std::size_t size = std::min(most_staged, batch.size - first);
+    const std::uint32_t* positions = &batch.positions[first];
+    const Step* delays = &batch.delays[first];
+    const Step* sent = &batch.sent[first];
+    const float* weights = &batch.weights[first];
+    const auto stage = way.stager();
+    for (std::size_t i = 0; i < size; i += hn::Lanes(words)) {
+      stage(i, hn::LoadU(words, positions + i), hn::LoadU(words, sent + i) + hn::LoadU(words, delays + i),
+            hn::LoadU(floats, weights + i));
+    }
+    way.flush(size);
+  }
+}
+
+}  // namespace
+
+void write_rows(PendingInput& input, Worker worker, const SynapseStore& store,
+                std::span<const RowSpike> rows) {
+  const std::uint32_t first_target = input.geometry().first_target(worker);
+  if (!input.geometry().is_direct)
+    return write_rows_through(Queued(input, worker, store.is_sorted()), store, rows, first_target);
+  write_rows_through(Direct(input, worker, nullptr), store, rows, first_target);
+}
+
+void write_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
+  if (!input.geometry().is_direct) return write_batch_through(Queued(input, worker, false), batch);
+  write_batch_through(Direct(input, worker, batch.doubles.empty() ? nullptr : batch.doubles.data()), batch);
+}
+
+}  // namespace spikemux::sim::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace spikemux::sim {
+
+HWY_EXPORT(write_rows);
+HWY_EXPORT(write_batch);
+
+void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std::span<const RowSpike> rows) {
+  HWY_DYNAMIC_DISPATCH(write_rows)(input, worker, store, rows);
+}
+
+void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
+  const auto write = [&] { HWY_DYNAMIC_DISPATCH(write_batch)(input, worker, batch); };
+  input.geometry().is_direct ? write() : deliver_as_floats(batch, write);
+}
+
+}  // namespace spikemux::sim
+#endif

@@ -1,0 +1,192 @@
+#include "simulator/engine/input/pending_input.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace spikemux::sim {
+namespace {
+
+/// A queue may take this many times the memory of its block. Beyond that, its writers add it up.
+constexpr std::size_t queue_allowance = 6;
+/// The share of all synapses that pass a spike in a step: 6 Hz at 0.1 ms. It only sizes the chunks.
+constexpr double usual_activity = 6e-4;
+constexpr std::size_t bytes_ahead_at_once = 128 << 10;
+
+QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
+  const Worker writers = geometry.shares_work ? workers : 1;
+  const double per_step = usual_activity * synapses;
+  return {.workers = workers,
+          .queues = geometry.is_direct ? 0 : geometry.queues(),
+          .items_per_lane = per_step * geometry.window_steps / geometry.tiles / writers,
+          .items_per_worker = per_step * geometry.min_delay / workers,
+          .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
+}
+
+/// `read(use)` is to call use(item) for queued deliveries.
+template <class Read>
+void add_queued(SumBlock& block, Read read) {
+  block.add_all([&]<class Sum>(const Sum*, auto add) {
+    constexpr unsigned amount_bits = QueuedDelivery::amount_bits(std::is_integral_v<Sum>);
+    read([add](const std::byte* item) {
+      std::uint32_t front = 0;
+      std::conditional_t<amount_bits == 32, std::uint16_t, std::uint32_t> back = 0;
+      std::memcpy(&front, item, sizeof front);
+      std::memcpy(&back, item + QueuedDelivery::bytes - sizeof back, sizeof back);
+      add(back >> (amount_bits - 8 * (QueuedDelivery::bytes - sizeof back)),
+          front & ~0U >> (32 - amount_bits));
+    });
+  });
+}
+
+}  // namespace
+
+double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
+                                   double synapses, double queued) {
+  const auto block = static_cast<double>(SumBlock::bytes_for(geometry, grid));
+  if (geometry.is_direct) return workers * block;
+  const QueueShape shape = shape_for(geometry, workers, synapses);
+  const double lanes = static_cast<double>(geometry.queues()) * (geometry.shares_work ? workers : 1);
+  const double wanted = queued * QueuedDelivery::bytes / lanes;
+  const auto allowed = static_cast<double>(shape.long_lane_bytes);
+  const double blocks = wanted > allowed                                  ? geometry.queues()
+                        : geometry.min_delay % geometry.window_steps != 0 ? geometry.tiles
+                                                                          : workers;
+  return blocks * block +
+         lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
+}
+
+PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers,
+                           double synapses, bool adds_ahead)
+    : geometry_(geometry),
+      grid_(grid),
+      queues_(shape_for(geometry, workers.size(), synapses)),
+      tiles_(geometry.tiles),
+      workers_(workers.size()),
+      block_memory_(SumBlock::bytes_for(geometry, grid)) {
+  for (Tile& tile : tiles_) tile.blocks.resize(geometry.windows());
+  // A fresh page can take milliseconds in a virtual machine, for which all processes would wait.
+  const double queued_steps = std::min((geometry.max_delay + 2.0 * geometry.min_delay) / 2, 64.0);
+  const double queued = usual_activity * synapses / workers.size() * queued_steps;
+  workers.run([&](Worker worker) {
+    if (geometry.is_direct) return void(ring_of(worker));
+    queues_.reserve(worker, static_cast<std::size_t>(queued) * QueuedDelivery::bytes);
+    std::vector<std::unique_ptr<SumBlock>> blocks(adds_ahead ? geometry.first_tile(1) : 1);
+    for (std::unique_ptr<SumBlock>& block : blocks) block = new_block();
+    for (std::unique_ptr<SumBlock>& block : blocks) keep_spare(worker, std::move(block));
+  });
+}
+
+void PendingInput::restart_at(Step step) {
+  now_ = step;
+  queues_.clear();
+  for (Tile& tile : tiles_) {
+    for (std::unique_ptr<SumBlock>& block : tile.blocks) {
+      if (block) block->clear();
+      if (block && !geometry_.is_direct) spare_blocks_.push_back(std::move(block));
+    }
+  }
+}
+
+std::unique_ptr<SumBlock> PendingInput::new_block() {
+  std::vector<std::byte*> memory;
+  block_memory_.take(1, memory);
+  return std::make_unique<SumBlock>(geometry_, grid_, memory.front());
+}
+
+std::unique_ptr<SumBlock> PendingInput::zero_block(Worker worker) {
+  if (workers_[worker].spare) return std::move(workers_[worker].spare);
+  std::unique_lock lock(spare_mutex_);
+  if (spare_blocks_.empty()) {
+    lock.unlock();
+    return new_block();
+  }
+  std::unique_ptr<SumBlock> block = std::move(spare_blocks_.back());
+  spare_blocks_.pop_back();
+  return block;
+}
+
+void PendingInput::keep_spare(Worker worker, std::unique_ptr<SumBlock> block) {
+  std::swap(block, workers_[worker].spare);
+  if (!block) return;
+  const std::lock_guard lock(spare_mutex_);
+  spare_blocks_.push_back(std::move(block));
+}
+
+SumBlock& PendingInput::block_of(Worker worker, std::uint32_t queue) {
+  std::unique_ptr<SumBlock>& block = slot_of(queue);
+  if (!block) block = zero_block(worker);
+  return *block;
+}
+
+void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue, std::size_t most_bytes) {
+  const std::lock_guard lock(tiles_[queue >> geometry_.window_bits].mutex);
+  add_queued(block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, most_bytes, use); });
+}
+
+bool PendingInput::add_ahead(Worker worker) {
+  if (geometry_.is_direct) return false;
+  PerWorker& own = workers_[worker];
+  for (; own.tile_ahead < geometry_.first_tile(1); ++own.tile_ahead, own.is_adding_ahead = false) {
+    const std::uint32_t queue = geometry_.queue_of(now_ + 1, geometry_.first_tile(worker) + own.tile_ahead);
+    // A block that leaves the cache must save the update more than its own bytes.
+    if (queues_.full_bytes(queue) <=
+        (own.is_adding_ahead || adds_ahead_for_free() ? 0 : SumBlock::bytes_for(geometry_, grid_)))
+      continue;
+    own.is_adding_ahead = true;
+    add_full_chunks(worker, queue, bytes_ahead_at_once);
+    return true;
+  }
+  return false;
+}
+
+void PendingInput::begin_taking(Worker worker) {
+  workers_[worker].tile_ahead = 0;
+  workers_[worker].is_adding_ahead = false;
+  queues_.share_spare_chunks(worker);
+}
+
+InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
+                             std::span<const SourceId> neurons) {
+  const std::uint32_t queue = geometry_.queue_of(steps.first, tile);
+  SumBlock& block = block_of(worker, queue);
+  if (!geometry_.is_direct) add_queued(block, [&](auto use) { queues_.drain(worker, queue, use); });
+  return block.take(steps, neurons);
+}
+
+void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps) {
+  if (geometry_.is_direct || steps.last % geometry_.window_steps != 0) return;
+  keep_spare(worker, std::move(slot_of(geometry_.queue_of(steps.last, tile))));
+}
+
+void PendingInput::peek(Worker worker, std::uint32_t tile, Step step,
+                        const std::function<void(SumBlock&)>& visit) {
+  const std::uint32_t queue = geometry_.queue_of(step, tile);
+  SumBlock* block = slot_of(queue).get();
+  if (geometry_.is_direct || queues_.is_empty(queue)) return block != nullptr ? visit(*block) : void();
+  std::unique_ptr<SumBlock> copy = zero_block(worker);
+  if (block != nullptr) copy->copy_from(*block);
+  add_queued(*copy, [&](auto use) { queues_.peek(worker, queue, use); });
+  visit(*copy);
+  copy->clear();
+  keep_spare(worker, std::move(copy));
+}
+
+void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, bool inhibitory,
+                           std::size_t plane, double sum) {
+  const std::uint32_t queue = geometry_.queue_of(arrival, position >> geometry_.tile_bits);
+  const Cell cell = geometry_.row_of(arrival, inhibitory) + position % geometry_.tile_size();
+  // As a few deliveries where that is exact, so that long delays need no blocks.
+  const double units = grid_.unit() > 0 ? std::abs(sum) / grid_.unit() : 0;
+  const std::uint64_t in_cell = std::uint64_t{cell} << QueuedDelivery::amount_bits(grid_.unit() > 0);
+  if (!geometry_.is_direct && units > 0 && units < 0x1p31 && units == std::trunc(units))
+    return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
+  while (!geometry_.is_direct && grid_.unit() == 0 && plane == 0 && std::isnormal(leading_part(sum))) {
+    writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
+    sum -= leading_part(sum);
+  }
+  if (sum != 0) block_of(worker, queue).add_sum(cell, plane, sum);
+}
+
+std::size_t PendingInput::bytes() const { return queues_.bytes() + block_memory_.bytes(); }
+
+}  // namespace spikemux::sim

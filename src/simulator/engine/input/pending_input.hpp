@@ -1,0 +1,108 @@
+// A process's input that has been delivered but has not yet arrived.
+//
+// A delivery waits in its block's queue, and is added just before the tile's update, into sums that never
+// leave that worker's cache. A block takes memory of its own only if it is needed earlier: to bound a
+// burst, or to fill a wait. On the direct way there are no queues.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "simulator/engine/input/sum_block.hpp"
+#include "spikemux/shared_queues.hpp"
+
+namespace spikemux::sim {
+
+/// The amount is in the low bits and the cell above them, in the six bytes that go into a queue.
+struct QueuedDelivery {
+  static constexpr std::size_t bytes = 6;
+  /// Counts leave their top bit to the cell.
+  static constexpr unsigned amount_bits(bool counts) { return counts ? 31 : 32; }
+
+  std::uint64_t bits;
+};
+
+/// Calls with a Worker may come from all workers at once, but not those that add beside those that take.
+class PendingInput {
+ public:
+  using Queues = SharedQueues<QueuedDelivery::bytes>;
+
+  /// The most memory that it takes while `queued` deliveries are pending.
+  static double predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
+                              double synapses, double queued);
+
+  /// `synapses` are the process's. `adds_ahead` says that add_ahead() will be called.
+  PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers, double synapses,
+               bool adds_ahead);
+
+  /// The last step whose input has been taken. All that is added arrives later.
+  Step now() const { return now_; }
+  void advance_to(Step step) { now_ = step; }
+  /// Drops all input, and goes to `step`.
+  void restart_at(Step step);
+
+  const InputGeometry& geometry() const { return geometry_; }
+  const InputGrid& grid() const { return grid_; }
+  /// On the direct way.
+  SumBlock& ring_of(Worker worker) { return block_of(worker, worker); }
+  /// Off the direct way. Call bound_queues() after every few hundred deliveries.
+  Queues::Writer writer(Worker worker) { return {queues_, worker}; }
+  void bound_queues(Worker worker) {
+    for (const std::uint32_t queue : queues_.take_long_queues(worker))
+      add_full_chunks(worker, queue, SIZE_MAX);
+  }
+  /// Adds up some 50 microseconds' worth of what the worker's tiles need next. False if that would not pay.
+  bool add_ahead(Worker worker);
+  /// With one tile for each worker, its block stays in the cache until the update.
+  bool adds_ahead_for_free() const { return geometry_.shares_work && geometry_.first_tile(1) == 1; }
+
+  /// Once an interval, before the worker's first take().
+  void begin_taking(Worker worker);
+  /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows ...
+  InputRows take(Worker worker, std::uint32_t tile, Interval steps, std::span<const SourceId> neurons);
+  /// ... and then calls this.
+  void end_taking(Worker worker, std::uint32_t tile, Interval steps);
+
+  /// Shows a tile's sums for the window of `step`, unless it has none, and changes nothing.
+  void peek(Worker worker, std::uint32_t tile, Step step, const std::function<void(SumBlock&)>& visit);
+  /// Adds one of those sums again. Called by the tile's worker.
+  void add_sum(Worker worker, std::uint32_t position, Step arrival, bool inhibitory, std::size_t plane,
+               double sum);
+
+  std::size_t bytes() const;
+
+ private:
+  struct alignas(64) Tile {
+    std::mutex mutex;                               // for adding before the update
+    std::vector<std::unique_ptr<SumBlock>> blocks;  // by window; most are null
+  };
+  struct alignas(64) PerWorker {
+    std::unique_ptr<SumBlock> spare;  // zero, and in its cache
+    std::uint32_t tile_ahead = 0;     // among its own, for add_ahead()
+    bool is_adding_ahead = false;     // to that tile
+  };
+
+  std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
+    return tiles_[queue >> geometry_.window_bits].blocks[queue % geometry_.windows()];
+  }
+  SumBlock& block_of(Worker worker, std::uint32_t queue);
+  std::unique_ptr<SumBlock> new_block();
+  std::unique_ptr<SumBlock> zero_block(Worker worker);
+  void keep_spare(Worker worker, std::unique_ptr<SumBlock> block);
+  void add_full_chunks(Worker worker, std::uint32_t queue, std::size_t most_bytes);
+
+  const InputGeometry& geometry_;
+  const InputGrid& grid_;
+  Queues queues_;
+  std::vector<Tile> tiles_;
+  std::vector<PerWorker> workers_;
+  alignas(64) Step now_ = 0;
+
+  alignas(64) std::mutex spare_mutex_;
+  std::vector<std::unique_ptr<SumBlock>> spare_blocks_;
+  BlockPool block_memory_;
+};
+
+}  // namespace spikemux::sim

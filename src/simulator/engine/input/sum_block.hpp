@@ -1,0 +1,83 @@
+// The exact sums of the input that reaches one tile in one window. InputGeometry has their layout.
+//
+// If the model's weights have a unit, the sums are 32-bit counts of it, which take half the cache. Only the
+// rare rows in which one of those has carried are doubles then. Otherwise all are, in the grid's planes.
+#pragma once
+
+#include <bit>
+#include <cmath>
+#include <vector>
+
+#include "simulator/dynamics/input_rows.hpp"
+#include "simulator/engine/layout/input_geometry.hpp"
+
+namespace spikemux::sim {
+
+/// What a delivery adds: its size in the grid's units if there are any, else the bits of its float32.
+using Amount = std::uint32_t;
+
+class SumBlock {
+ public:
+  static std::size_t bytes_for(const InputGeometry& geometry, const InputGrid& grid) {
+    return grid.planes() * geometry.block_cells() * InputGeometry::cell_bytes(grid);
+  }
+
+  /// `memory` has that many bytes.
+  SumBlock(const InputGeometry& geometry, const InputGrid& grid, std::byte* memory);
+
+  /// Calls `for_each(sums, add)`, which is to call add(cell, amount). `sums` is for prefetching, and its
+  /// type tells counts from doubles.
+  template <class ForEach>
+  void add_all(ForEach for_each) {
+    if (std::uint32_t* counts = counts_.data()) {
+      return for_each(counts, [this, counts](Cell cell, Amount amount) {
+        if (__builtin_add_overflow(counts[cell], amount, &counts[cell])) [[unlikely]]
+          carry(cell);
+      });
+    }
+    double* sums = doubles_.data();
+    if (grid_.planes() == 1)
+      return for_each(sums, [sums](Cell cell, Amount amount) { sums[cell] += std::bit_cast<float>(amount); });
+    for_each(sums, [this, sums, coarse = grid_.smallest_coarse_weight()](Cell cell, Amount amount) {
+      if (const auto weight = std::bit_cast<float>(amount); std::abs(weight) >= coarse) [[likely]] {
+        sums[cell] += weight;
+      } else {
+        add_fine(cell, weight);
+      }
+    });
+  }
+  /// For InputGrid::has_doubles(). It overwrites the weights.
+  void add_doubles(std::span<double> weights, const Cell* cells) {
+    grid_.add(weights, cells, doubles_.data(), plane_cells_);
+  }
+  /// Adds one of those that sums_of() gave.
+  void add_sum(Cell cell, std::size_t plane, double sum);
+
+  /// What the tile's neurons get in `steps`. The caller zeroes those rows.
+  InputRows take(Interval steps, std::span<const SourceId> neurons);
+  const double* sums_of(Step step, bool inhibitory, std::size_t plane);
+  void copy_from(const SumBlock& other);
+  void clear();
+
+ private:
+  [[gnu::cold]] void carry(Cell cell);
+  /// Before a row of doubles is changed or read, if there are counts.
+  void use_doubles(std::uint32_t row);
+  void move_counts(Step step);
+  void add_fine(Cell cell, float weight);
+  /// Before a further plane is changed.
+  void list_if_new(Cell cell);
+  std::uint32_t row_at(Cell cell) const { return cell / (2 * geometry_.sign_cells); }
+  bool is_among(Interval steps, std::uint32_t row) const;
+
+  const InputGeometry& geometry_;
+  const InputGrid& grid_;
+  std::size_t plane_cells_;
+  std::span<std::uint32_t> counts_;
+  std::span<double> doubles_;                // plane by plane
+  std::vector<double> carried_;              // holds those if there are counts, once it is needed
+  std::vector<std::uint32_t> carried_rows_;  // that may not be zero there
+  std::vector<Cell> fine_cells_;             // with digits in a further plane, unless the grid adds up all
+};
+
+}  // namespace spikemux::sim

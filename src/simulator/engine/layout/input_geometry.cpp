@@ -1,0 +1,78 @@
+#include "simulator/engine/layout/input_geometry.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "spikemux/errors.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+constexpr std::uint32_t cells_per_line = 16;
+
+unsigned bits_for(std::uint32_t values) { return std::bit_width(std::max(values, 1U) - 1); }
+
+std::uint32_t divide_up(std::uint32_t a, std::uint32_t b) { return (a + b - 1) / b; }
+
+/// The extra line may be read past the end, and keeps a block's rows out of each other's cache sets.
+std::uint32_t padded_row(std::uint32_t neurons) {
+  return (divide_up(neurons, cells_per_line) + 1) * cells_per_line;
+}
+
+unsigned delay_bits(const InputGeometry::Process& process) {
+  return bits_for(std::max(process.longest_delay, process.interval_steps) - process.interval_steps + 1);
+}
+
+/// Short windows would make many short queues of long delays, and long ones many small tiles.
+Step window_for(Step interval_steps) {
+  constexpr Step best = 15;
+  if (interval_steps <= best) return best / interval_steps * interval_steps;
+  return divide_up(interval_steps, divide_up(interval_steps, 2 * best));
+}
+
+unsigned tile_bits_for(Step window_steps, const InputGrid& grid, std::size_t block_bytes) {
+  const std::size_t cells =
+      std::min(block_bytes, InputGeometry::largest_block_bytes) / InputGeometry::cell_bytes(grid);
+  unsigned bits = 3;
+  while (std::size_t{2} * window_steps * padded_row(2U << bits) <= cells) ++bits;
+  return bits;
+}
+
+}  // namespace
+
+bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const {
+  const std::size_t used_planes = grid.has_doubles() ? grid.planes() : 1;
+  return used_planes * 2 * cell_bytes(grid) * padded_row(neurons_per_worker) *
+             std::max(longest_delay, interval_steps) <=
+         limits.ring_bytes;
+}
+
+bool InputGeometry::Process::may_share_rows() const {
+  return bits_for(workers) + bits_for(neurons_per_worker) + delay_bits(*this) < 32;
+}
+
+InputGeometry::InputGeometry(const Process& process, Sharing sharing, const InputGrid& grid,
+                             const DeliveryLimits& limits)
+    : shares_work(sharing == Sharing::by_source && process.workers > 1),
+      is_direct(!shares_work && process.ring_fits(grid, limits)),
+      min_delay(process.interval_steps),
+      max_delay(std::max(process.longest_delay, min_delay)),
+      window_steps(is_direct ? max_delay : window_for(min_delay)),
+      // The present step may lie anywhere in its window.
+      window_bits(is_direct ? 0 : bits_for(divide_up(max_delay + window_steps - 1, window_steps))),
+      index_bits(bits_for(process.neurons_per_worker)),
+      target_bits(index_bits + (shares_work ? bits_for(process.workers) : 0)),
+      tile_bits(is_direct ? index_bits
+                          : std::min(index_bits, tile_bits_for(window_steps, grid, limits.block_bytes))),
+      tiles(first_tile(process.workers)),
+      sign_cells(padded_row(std::min(process.neurons_per_worker, tile_size()))) {
+  if (target_bits + delay_bits(process) >= 32) {
+    throw InputError(
+        fmt::format("{} neurons for each worker with delays of up to {} steps are too many: "
+                    "use more processes",
+                    process.neurons_per_worker, max_delay));
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,85 @@
+#include "simulator/engine/layout/row_types.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/layout/record_format.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// For each type that does not learn, the first with its model, parameters and kind of weights. Else itself.
+std::vector<SynapseType> first_equals(const Model& model) {
+  const InputGrid grid(model);
+  std::map<std::vector<double>, SynapseType> by_parameters;
+  std::vector<SynapseType> firsts;
+  for (const SynapseTypeSpec& spec : model.synapse_types) {
+    const auto type = static_cast<SynapseType>(firsts.size());
+    std::vector<double> parameters = {static_cast<double>(spec.model.index()),
+                                      grid.has_doubles(type) ? 1.0 : 0.0};
+    for_each_parameter(
+        spec.model, [&](std::string_view, double value, SynapseCondition) { parameters.push_back(value); });
+    // In a branch, types that are equal now may have been unequal, and so have unequal traces.
+    const bool stays_apart = learns(spec) || (model.is_branch && has_trace(spec));
+    firsts.push_back(stays_apart ? type : by_parameters.try_emplace(parameters, type).first->second);
+  }
+  return firsts;
+}
+
+/// By the first of some equal types: whether two of them have a source in common.
+std::vector<bool> share_a_source(const Model& model, const std::vector<SynapseType>& firsts) {
+  std::vector<const Projection*> projections;
+  projections.reserve(model.projections.size());
+  for (const Projection& projection : model.projections) projections.push_back(&projection);
+  std::ranges::sort(projections, {}, [](const Projection* each) { return each->sources.first; });
+
+  struct SourcesSoFar {
+    SourceId end = 0;  // of the sources so far, the last of which have `type`
+    SynapseType type = 0;
+  };
+  std::vector<SourcesSoFar> sources_so_far(firsts.size());
+  std::vector<bool> shared(firsts.size());
+  for (const Projection* projection : projections) {
+    const NeuronRange sources = projection->sources;
+    SourcesSoFar& so_far = sources_so_far[firsts[projection->type]];
+    if (sources.first < so_far.end && projection->type != so_far.type)
+      shared[firsts[projection->type]] = true;
+    so_far = {std::max(so_far.end, sources.first + sources.size), projection->type};
+  }
+  return shared;
+}
+
+}  // namespace
+
+RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits, Rank processes,
+                   Worker workers)
+    : row_types_(first_equals(model)) {
+  const bool compresses = options.compression != Compression::off;
+  const std::vector<bool> mixed =
+      compresses ? share_a_source(model, row_types_) : std::vector<bool>(row_types_.size());
+  for (SynapseType type = 0; type < row_types_.size(); ++type) {
+    if (!mixed[row_types_[type]]) row_types_[type] = type;
+    kinds_.push_back({.model_type = type, .is_mixed = mixed[type]});
+  }
+  if (compresses && waits) set_late_synapses_apart(model, processes, workers, options.delivery);
+}
+
+// All processes need the same number of types, however many workers they have. So a late part may stay
+// unused.
+void RowTypes::set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
+                                       const DeliveryLimits& limits) {
+  const std::vector<TypeBounds> bounds = bounds_by_type(model, *this);
+  for (SynapseType type = 0; type < bounds.size(); ++type) {
+    const TypeBounds& own = bounds[type];
+    if (has_trace(model.synapse_types[type]) || own.max_delay < late_delay(model)) continue;
+    kinds_[type].is_late = own.min_delay >= late_delay(model);
+    if (kinds_[type].is_late || size() == max_synapse_types) continue;
+    Kind late = kinds_[type];
+    late.is_late = true;
+    kinds_.push_back(late);
+    if (own.synapses / processes / workers >= limits.synapses_to_split) kinds_[type].late_part = size() - 1;
+  }
+}
+
+}  // namespace spikemux::sim

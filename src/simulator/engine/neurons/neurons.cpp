@@ -1,0 +1,115 @@
+#include "simulator/engine/neurons/neurons.hpp"
+
+#include <algorithm>
+
+#include "spikemux/prefetch.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+std::vector<SourceId> by_worker(const Share& share) {
+  std::vector<SourceId> neurons;
+  for (Worker worker = 0; worker < share.workers(); ++worker)
+    neurons.insert(neurons.end(), share.of_worker(worker).begin(), share.of_worker(worker).end());
+  return neurons;
+}
+
+}  // namespace
+
+Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
+    : network_(network),
+      geometry_(network.geometry()),
+      input_(input),
+      samples_(network.model(), by_worker(network.share())),
+      tiles_(geometry_.tiles),
+      claims_(workers.size()),
+      results_(workers.size()),
+      traces_(network),
+      in_flight_(network.model(), workers.size()) {
+  const Model& model = network.model();
+  if (std::ranges::any_of(model.synapse_types, learns))
+    history_ = std::make_unique<SpikeHistory>(model, network.share().neurons());
+  workers_.resize(workers.size(), {TraceBatch(model.step_ms)});
+  workers.run([&](Worker worker) {
+    const std::size_t neurons = network.share().of_worker(worker).size();
+    claims_[worker].tiles = (neurons + geometry_.tile_size() - 1) >> geometry_.tile_bits;
+    for (std::uint32_t nth = 0; nth < claims_[worker].tiles; ++nth) {
+      const std::uint32_t tile = geometry_.first_tile(worker) + nth;
+      tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_);
+    }
+  });
+}
+
+std::span<const SourceId> Neurons::neurons_of(std::uint32_t tile) const {
+  const Share& share = network_.share();
+  const std::uint32_t first = tile << geometry_.tile_bits;
+  const Worker owner = share.worker_at(first);
+  const std::span<const SourceId> rest = share.of_worker(owner).subspan(first - share.first_position(owner));
+  return rest.first(std::min<std::size_t>(rest.size(), geometry_.tile_size()));
+}
+
+void Neurons::update(Worker worker, Interval interval) {
+  Results& results = results_[worker];
+  results.fired.clear();
+  results.overflow = {};
+  workers_[worker].next_interval = {interval.last + 1, interval.last + interval.steps()};
+  workers_[worker].drawing_tile = 0;
+  input_.begin_taking(worker);
+
+  update_tiles_of(worker, worker, interval);
+  // With one tile each, all have been begun.
+  if (geometry_.shares_work && claims_[0].tiles > 1) {
+    for (const Claims& claims : claims_) prefetch(&claims);
+    for (Worker other = 1; other < claims_.size(); ++other)
+      update_tiles_of((worker + other) % claims_.size(), worker, interval);
+  }
+  in_flight_.add(worker, results.fired, interval.last);
+  if (traces_.any()) remember_spikes(worker);
+}
+
+void Neurons::update_tiles_of(Worker owner, Worker worker, Interval interval) {
+  Claims& claims = claims_[owner];
+  Results& results = results_[worker];
+  while (claims.next.load(std::memory_order_relaxed) < claims.tiles) {
+    const std::uint32_t nth = claims.next.fetch_add(1, std::memory_order_relaxed);
+    if (nth >= claims.tiles) return;
+    const std::uint32_t tile = geometry_.first_tile(owner) + nth;
+    for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
+      part = geometry_.part_of_window(part.last + 1, interval.last);
+      const InputRows input = input_.take(worker, tile, part, neurons_of(tile));
+      results.overflow = first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired));
+      input_.end_taking(worker, tile, part);
+    }
+  }
+}
+
+void Neurons::remember_spikes(Worker worker) {
+  for (const Spike spike : results_[worker].fired) {
+    const std::uint32_t position = network_.share().position_of(spike.source);
+    traces_.add(position, spike.step, workers_[worker].trace_batch);
+    if (network_.learning_onto(position) > 0) history_->add(position, spike.step);
+  }
+}
+
+bool Neurons::draw_ahead(Worker worker) {
+  PerWorker& own = workers_[worker];
+  if (own.drawing_tile == claims_[worker].tiles) return false;
+  if (!tiles_[geometry_.first_tile(worker) + own.drawing_tile]->draw_ahead(own.next_interval))
+    ++own.drawing_tile;
+  return true;
+}
+
+void Neurons::reset(Worker worker) {
+  for (std::uint32_t nth = 0; nth < claims_[worker].tiles; ++nth)
+    tiles_[geometry_.first_tile(worker) + nth]->reset();
+  for (std::uint32_t index = 0; history_ && index < network_.share().of_worker(worker).size(); ++index)
+    history_->clear(network_.share().first_position(worker) + index);
+}
+
+std::size_t Neurons::bytes() const {
+  std::size_t sum = history_ ? history_->bytes() : 0;
+  for (const std::unique_ptr<NeuronGroup>& tile : tiles_) sum += tile ? tile->bytes() : 0;
+  return sum;
+}
+
+}  // namespace spikemux::sim

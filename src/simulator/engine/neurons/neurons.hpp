@@ -1,0 +1,73 @@
+// A process's neurons, in tiles that its workers take through the intervals.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/engine/input/pending_input.hpp"
+#include "simulator/engine/neurons/source_traces.hpp"
+#include "simulator/engine/neurons/spikes_in_flight.hpp"
+
+namespace spikemux::sim {
+
+/// The earlier of two overflows, where step 0 means none.
+inline Spike first_overflow(Spike a, Spike b) { return a.step == 0 || (b.step != 0 && b < a) ? b : a; }
+
+class Neurons {
+ public:
+  /// Of one worker's last update.
+  struct alignas(64) Results {
+    std::vector<Spike> fired;
+    Spike overflow;  ///< Its step is 0 if there was none.
+  };
+
+  Neurons(Network& network, Workers& workers, PendingInput& input);
+
+  /// Before each update, while no worker is in one.
+  void offer_tiles(Worker worker) { claims_[worker].next.store(0, std::memory_order_relaxed); }
+  /// Called by all workers. Each takes its own tiles, and then, where work is shared, those that are left.
+  void update(Worker worker, Interval interval);
+  /// For the worker's own tiles, and the interval after the last update. See NeuronGroup::draw_ahead.
+  bool draw_ahead(Worker worker);
+  const Results& results(Worker worker) const { return results_[worker]; }
+  /// The worker's own go back to step 0.
+  void reset(Worker worker);
+
+  NeuronGroup& tile_at(std::uint32_t position) { return *tiles_[position >> geometry_.tile_bits]; }
+  /// Null if no synapse learns.
+  SpikeHistory* history() const { return history_.get(); }
+  SampleStore& samples() { return samples_; }
+  SourceTraces& traces() { return traces_; }
+  SpikesInFlight& in_flight() { return in_flight_; }
+  std::size_t bytes() const;
+
+ private:
+  struct alignas(64) Claims {
+    std::atomic<std::uint32_t> next = 0;  // among a worker's own tiles
+    std::uint32_t tiles = 0;
+  };
+  struct alignas(64) PerWorker {
+    TraceBatch trace_batch;
+    Interval next_interval = {};
+    std::uint32_t drawing_tile = 0;
+  };
+
+  std::span<const SourceId> neurons_of(std::uint32_t tile) const;
+  void update_tiles_of(Worker owner, Worker worker, Interval interval);
+  void remember_spikes(Worker worker);
+
+  Network& network_;
+  const InputGeometry& geometry_;
+  PendingInput& input_;
+  SampleStore samples_;
+  std::vector<std::unique_ptr<NeuronGroup>> tiles_;
+  std::vector<Claims> claims_;
+  std::vector<PerWorker> workers_;
+  std::vector<Results> results_;
+  std::unique_ptr<SpikeHistory> history_;
+  SourceTraces traces_;
+  SpikesInFlight in_flight_;
+};
+
+}  // namespace spikemux::sim

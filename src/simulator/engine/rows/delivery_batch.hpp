@@ -1,0 +1,26 @@
+// The synapses of some rows as parallel arrays, so that vector instructions can work on them.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "simulator/engine/rows/synapse_store.hpp"
+
+namespace spikemux::sim {
+
+struct DeliveryBatch {
+  /// The arrays go on for so many elements past `size`, with any values.
+  static constexpr std::size_t slack = 64;
+
+  /// Fills `positions`, `delays`, `sent` and, unless they learn, `weights`. See InputGeometry::first_target.
+  void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
+
+  std::size_t size = 0;
+  std::vector<std::uint32_t> positions;
+  std::vector<Step> delays;
+  std::vector<Step> sent;  ///< The step of each synapse's spike.
+  std::vector<float> weights;
+  std::vector<double> doubles;  ///< If not empty, these are the weights, and `weights` only their signs.
+};
+
+}  // namespace spikemux::sim

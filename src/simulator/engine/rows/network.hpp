@@ -1,0 +1,82 @@
+// The synapses that end in one process, built from the model's wiring into the exchange's slots.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "simulator/engine/layout/share.hpp"
+#include "simulator/engine/rows/delivery_batch.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+
+/// No connection has a longer delay.
+Step delay_bound(const Model& model);
+ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
+                                 const RowTypes& row_types, const EngineOptions& options);
+
+class Network {
+ public:
+  Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
+
+  /// Collective, in every epoch.
+  void connect(Communicator& communicator);
+
+  const Model& model() const { return model_; }
+  const Placement& placement() const { return placement_; }
+  const Share& share() const { return share_; }
+  const InputGrid& grid() const { return grid_; }
+  const Wiring& wiring() const { return wiring_; }
+  Exchange& exchange() { return exchange_; }
+  const Exchange& exchange() const { return exchange_; }
+  const InputGeometry& geometry() const { return *geometry_; }
+  /// Whether exchanges cross a network, and so take long enough to be filled with work.
+  bool waits() const { return waits_; }
+  /// In any process, from connect() on.
+  Step longest_delay() const { return longest_delay_; }
+  const RowTypes& row_types() const { return row_types_; }
+  /// Both by row type.
+  std::span<const TypeBounds> bounds() const { return bounds_; }
+  std::span<SynapseStore> stores() { return stores_; }
+
+  /// Whether a row type's records hold just what their targets are to add.
+  bool has_plain_weights(SynapseType type) const;
+  /// For rows that the exchange gave to `reader`.
+  void unpack(Worker reader, SynapseType type, std::span<const RowSpike> rows, DeliveryBatch& batch) const {
+    batch.unpack(stores_[type], rows, geometry_->first_target(reader));
+  }
+  /// The number of learning synapses onto the neuron at a position.
+  std::uint32_t learning_onto(std::uint32_t position) const { return learning_onto_[position]; }
+  /// The rows of a type that `worker` is to look after, by ascending source. All workers together see each
+  /// row once.
+  void for_own_rows(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
+
+  /// This process's term of the wiring's digest.
+  Digest digest() const { return digest_; }
+  std::uint64_t synapses() const;
+  std::uint64_t bytes() const;
+
+ private:
+  /// Returns the longest delay.
+  Step count_connections(Workers& workers);
+  /// Returns the thread's term of the digest.
+  Digest place_connections(Thread thread);
+  void sort_long_rows(Workers& workers, const DeliveryLimits& limits);
+
+  const Model& model_;
+  Placement placement_;
+  Share share_;
+  InputGrid grid_;
+  Wiring wiring_;
+  bool waits_;
+  RowTypes row_types_;
+  std::vector<TypeBounds> bounds_;
+  Exchange exchange_;
+  Step longest_delay_ = 0;
+  std::optional<InputGeometry> geometry_;
+  std::vector<SynapseStore> stores_;
+  std::vector<std::uint32_t> learning_onto_;
+  Digest digest_ = 0;
+};
+
+}  // namespace spikemux::sim

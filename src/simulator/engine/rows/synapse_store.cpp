@@ -1,0 +1,61 @@
+#include "simulator/engine/rows/synapse_store.hpp"
+
+#include <cstring>
+
+#include "spikemux/prefetch.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// Nearly every write misses the cache, so ask for its line this many writes ahead.
+constexpr std::size_t write_ahead = 32;
+
+template <class Address, class Write>
+void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
+  for (std::size_t i = 0; i < slots.size(); ++i) {
+    if (i + write_ahead < slots.size()) prefetch_to_write(address_of(slots[i + write_ahead]));
+    write(address_of(slots[i]), i);
+  }
+}
+
+}  // namespace
+
+void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
+                       std::span<const float> weights, SynapseType model_type,
+                       std::vector<std::uint32_t>& scratch) {
+  scratch.resize(std::max(scratch.size(), slots.size()));
+  format_.encode(weights, scratch.data());
+  const std::size_t bytes = format_.bytes;
+  const auto record_of = [records = records_.data(), bytes](Slot slot) { return records + slot * bytes; };
+  // Two overlapping halves cover a record of up to twice their size without a branch.
+  const auto write_in = [&](auto half) {
+    scatter(slots, record_of, [addresses, codes = scratch.data(), bytes](std::byte* at, std::size_t i) {
+      const std::uint64_t record = addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * bytes);
+      const std::uint64_t end = record >> 8 * (bytes - sizeof half);
+      std::memcpy(at, &record, sizeof half);
+      std::memcpy(at + bytes - sizeof half, &end, sizeof half);
+    });
+  };
+  if (bytes >= sizeof(std::uint32_t)) {
+    write_in(std::uint32_t());
+  } else {
+    write_in(std::uint16_t());
+  }
+  if (learns(type_)) {
+    scatter(
+        slots, [all = learned_.data()](Slot slot) { return all + slot; },
+        [weights](double* weight, std::size_t i) { *weight = weights[i]; });
+  }
+  static_assert(max_synapse_types <= UINT16_MAX);
+  if (model_types_.size() == 0) return;
+  for (const Slot slot : slots) model_types_[slot] = static_cast<std::uint16_t>(model_type);
+}
+
+void SynapseStore::put_doubles(std::span<const Slot> slots, std::span<const double> doubles) {
+  for (std::size_t i = 0; i < doubles.size() && doubles_.size() > 0; ++i) {
+    doubles_[slots[i]] = doubles[i];
+    if (learns(type_) && doubles[i] != 0) learned_[slots[i]] = doubles[i];
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,76 @@
+// The synapses of one row type, in the exchange's slot order.
+#pragma once
+
+#include <array>
+
+#include "simulator/dynamics/synapses.hpp"
+#include "simulator/engine/layout/record_format.hpp"
+#include "spikemux/exchange.hpp"
+#include "spikemux/large_array.hpp"
+
+namespace spikemux::sim {
+
+/// A synapse is a packed record; see RecordFormat. A weight that learns is a double in an array of its own.
+class SynapseStore {
+ public:
+  /// `lists_types` is for an audit of rows that mix the model's types.
+  SynapseStore(const SynapseTypeSpec& type, RecordFormat format, Slot slots, std::uint32_t rows,
+               bool lists_types, bool has_doubles)
+      : type_(type),
+        format_(std::move(format)),
+        records_(slots * format_.bytes + slack_bytes),
+        learned_(learns(type) ? slots : 0),
+        doubles_(has_doubles ? slots : 0),
+        traces_(has_trace(type) ? rows : 0),
+        model_types_(lists_types ? slots : 0) {}
+
+  /// Of each array.
+  static std::array<double, 4> predict_bytes(const SynapseTypeSpec& type, const RecordFormat& format,
+                                             double slots, double rows, bool has_doubles) {
+    return {has_doubles ? slots * sizeof(double) : 0, slots * format.bytes,
+            learns(type) ? slots * sizeof(double) : 0, has_trace(type) ? rows * sizeof(SourceTrace) : 0};
+  }
+
+  const SynapseTypeSpec& type() const { return type_; }
+  std::size_t bytes() const {
+    return records_.bytes() + learned_.bytes() + doubles_.bytes() + traces_.bytes() + model_types_.bytes();
+  }
+
+  const RecordFormat& format() const { return format_; }
+  std::size_t record_bytes() const { return format_.bytes; }
+  std::byte* record(Slot slot) { return records_.data() + slot * format_.bytes; }
+  const std::byte* record(Slot slot) const { return records_.data() + slot * format_.bytes; }
+
+  /// Whether each row is sorted by tile and then by delay.
+  bool is_sorted() const { return is_sorted_; }
+  void set_sorted() { is_sorted_ = true; }
+
+  double* learned(Slot slot) { return learned_.data() + slot; }
+  const double* learned(Slot slot) const { return learned_.data() + slot; }
+  /// By slot: the given weight if it stays a double, else 0. Empty unless InputGrid::has_doubles().
+  std::span<const double> doubles() const { return doubles_; }
+  std::span<SourceTrace> traces() { return traces_; }
+  /// By slot. Empty unless they are listed.
+  std::span<std::uint16_t> model_types() { return model_types_; }
+
+  /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
+  void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
+           std::span<const float> weights, SynapseType model_type, std::vector<std::uint32_t>& scratch);
+  /// After put(), with ConnectionBatch::doubles.
+  void put_doubles(std::span<const Slot> slots, std::span<const double> doubles);
+
+ private:
+  /// Vector loads may reach this far past a row.
+  static constexpr std::size_t slack_bytes = 256;
+
+  const SynapseTypeSpec& type_;
+  RecordFormat format_;
+  bool is_sorted_ = false;
+  LargeArray<std::byte> records_;
+  LargeArray<double> learned_;
+  LargeArray<double> doubles_;
+  LargeArray<SourceTrace> traces_;  // by row
+  LargeArray<std::uint16_t> model_types_;
+};
+
+}  // namespace spikemux::sim

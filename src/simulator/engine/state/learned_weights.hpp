@@ -1,0 +1,28 @@
+// Learning weights, which lie by source in memory, as each target neuron's list, in connections_onto's order.
+#pragma once
+
+#include <functional>
+
+#include "simulator/engine/rows/network.hpp"
+
+namespace spikemux::sim {
+
+/// Reads the list that a checkpoint's item begins with, which must be as long as `weights`.
+void read_weight_list(ByteReader& in, std::span<double> weights);
+
+/// Called on a neuron's worker, with the neuron's index there and its list.
+using WeightList = std::function<void(Worker worker, std::uint32_t index, std::span<double> weights)>;
+
+/// Both go through each worker's neurons in order, holding only a fraction of the lists at a time.
+void read_learned_weights(Network& network, Workers& workers, const WeightList& take);
+void write_learned_weights(Network& network, Workers& workers, const WeightList& fill);
+/// The same with empty lists, for brief items.
+void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit);
+
+/// Of all lists together.
+std::uint64_t learned_weight_bytes(const Network& network);
+
+/// The most memory that those take for each worker with so many learning synapses.
+double weight_list_bytes(double synapses);
+
+}  // namespace spikemux::sim

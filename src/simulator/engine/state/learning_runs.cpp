@@ -1,0 +1,73 @@
+#include "simulator/engine/state/learning_runs.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace spikemux::sim {
+namespace {
+
+/// Few enough for their targets to stay in the first-level cache.
+constexpr Slot slots_at_once = 2048;
+/// A reader of shared rows takes 4 bytes for each neuron, so there is one for so many of a neuron's synapses.
+constexpr std::uint64_t synapses_per_reader = 8;
+/// Runs are kept if they have at least so many synapses on average.
+constexpr std::uint64_t synapses_per_kept_run = 512;
+
+Worker count_readers(const Network& network, std::uint64_t synapses) {
+  const std::uint64_t indegree = synapses / std::max<std::size_t>(1, network.share().size());
+  const Worker workers = network.share().workers();
+  return network.geometry().shares_work ? std::min<std::uint64_t>(workers, 1 + indegree / synapses_per_reader)
+                                        : workers;
+}
+
+}  // namespace
+
+LearningRuns::LearningRuns(Network& network, std::uint64_t synapses)
+    : network_(network), synapses_(synapses), kept_(count_readers(network, synapses)) {}
+
+void LearningRuns::read(Worker reader, const Visit& visit) {
+  DeliveryBatch batch;
+  const auto read_run = [&](const Run& run) {
+    SynapseStore& store = network_.stores()[run.type];
+    for (Slot first = run.first; first < run.end; first += slots_at_once) {
+      const RowSpike part{
+          {.first = first, .count = static_cast<std::uint32_t>(std::min(slots_at_once, run.end - first))}};
+      network_.unpack(reader, run.type, {&part, 1}, batch);
+      visit({batch.positions.data(), batch.size}, store.learned(first));
+    }
+  };
+  if (std::optional<std::vector<Run>>& kept = kept_[reader]; kept) {
+    std::ranges::for_each(*kept, read_run);
+  } else {
+    kept.emplace();
+    find_runs(reader, [&, most = synapses_ / readers() / synapses_per_kept_run](const Run& run) {
+      read_run(run);
+      if (kept && kept->size() == most) kept.reset();
+      if (kept) kept->push_back(run);
+    });
+  }
+}
+
+void LearningRuns::find_runs(Worker reader, const std::function<void(const Run&)>& take) const {
+  const bool shared = network_.geometry().shares_work;
+  const std::uint64_t first = shared ? synapses_ * reader / readers() : 0;
+  const std::uint64_t end = shared ? synapses_ * (reader + 1) / readers() : synapses_;
+  std::uint64_t next_type = 0;
+  for (SynapseType type = 0; type < network_.stores().size(); ++type) {
+    if (!learns(network_.stores()[type].type())) continue;
+    std::uint64_t at = std::exchange(next_type, next_type + network_.exchange().slot_count(type));
+    if (next_type <= first || at >= end) continue;
+    Run run{type, 0, 0};
+    network_.exchange().for_each_row(reader, type, [&](const Row& row) {
+      if (std::exchange(at, at + row.count) - first >= end - first) return;
+      if (row.first != run.end) {
+        if (run.end > run.first) take(run);
+        run.first = row.first;
+      }
+      run.end = row.first + row.count;
+    });
+    if (run.end > run.first) take(run);
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,91 @@
+#include "simulator/engine/state/neuron_items.hpp"
+
+#include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/engine/state/weight_replay.hpp"
+
+namespace spikemux::sim {
+
+NeuronItems::NeuronItems(Network& network, Workers& workers, Neurons& neurons, PendingInput& input)
+    : network_(network),
+      share_(network.share()),
+      workers_(workers),
+      neurons_(neurons),
+      input_(input),
+      stored_input_(network.geometry(), network.grid(), input),
+      keeps_spikes_(spikes_give_input(network.model())),
+      scratch_(workers.size()) {}
+
+void NeuronItems::save(ItemWriter& items, bool is_brief) {
+  const Step now = input_.now();
+  saved_volleys_.reset();
+  if (keeps_spikes_ && now - std::min(now, network_.longest_delay()) >= sums_loaded_at_)
+    saved_volleys_ = neurons_.in_flight().list(now);
+  (is_brief ? skip_learned_weights : read_learned_weights)(
+      network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+        save_neuron(worker, index, weights, items);
+      });
+  saved_volleys_.reset();
+  for (Scratch& scratch : scratch_) scratch.tile_input.clear();
+}
+
+void NeuronItems::save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights,
+                              ItemWriter& items) {
+  const InputGeometry& geometry = network_.geometry();
+  const std::uint32_t position = share_.first_position(worker) + index;
+  const std::uint32_t in_tile = index % geometry.tile_size();
+  const SourceId neuron = share_.neurons()[position];
+  auto& [item, tile_input] = scratch_[worker];
+  item.clear();
+  ByteWriter out(item);
+  out.array(weights);
+  neurons_.tile_at(position).save(in_tile, out);
+  if (saved_volleys_) {
+    StoredInput::save_nothing(out);
+  } else {
+    if (in_tile == 0) {
+      tile_input.resize(std::min<std::size_t>(geometry.tile_size(), share_.of_worker(worker).size() - index));
+      stored_input_.save(worker, position >> geometry.tile_bits, tile_input);
+    }
+    out.raw(tile_input[in_tile]);
+  }
+  neurons_.traces().save(position, out);
+  if (network_.learning_onto(position) > 0) neurons_.history()->save(position, out);
+  if (saved_volleys_) SpikesInFlight::save(*saved_volleys_, neuron, input_.now(), out);
+  items.add(neuron, item);
+}
+
+void NeuronItems::load(ItemReader& items, bool is_brief) {
+  sums_loaded_at_ = 0;
+  (is_brief ? skip_learned_weights : write_learned_weights)(
+      network_, workers_, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+        load_neuron(worker, index, weights, items);
+      });
+}
+
+void NeuronItems::load_neuron(Worker worker, std::uint32_t index, std::span<double> weights,
+                              ItemReader& items) {
+  const std::uint32_t position = share_.first_position(worker) + index;
+  const SourceId neuron = share_.neurons()[position];
+  items.read(neuron, scratch_[worker].item);
+  ByteReader in(scratch_[worker].item);
+  read_weight_list(in, weights);
+  neurons_.tile_at(position).load(index % network_.geometry().tile_size(), in);
+  stored_input_.load(worker, position, in);
+  neurons_.traces().load(position, in);
+  if (network_.learning_onto(position) > 0) neurons_.history()->load(position, in);
+  if (keeps_spikes_ && !in.empty()) {
+    neurons_.in_flight().load(worker, neuron, input_.now(), in);
+  } else if (sums_loaded_at_ != input_.now()) {
+    sums_loaded_at_ = input_.now();
+  }
+  if (!in.empty()) throw FormatError("a neuron's stored state is too long");
+}
+
+void NeuronItems::reset() {
+  sums_loaded_at_ = 0;
+  workers_.run([&](Worker worker) { neurons_.reset(worker); });
+  if (neurons_.history() != nullptr) draw_first_weights(network_.model(), network_, workers_);
+  neurons_.traces().clear();
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,47 @@
+// A process's state as a checkpoint's items, one for each neuron.
+//
+// An item is the neuron's learning weights, its state, its pending sums, its traces and its history. If its
+// spikes in flight follow, they stand for all pending input, and there are no sums. A brief item has no
+// weights.
+#pragma once
+
+#include <atomic>
+
+#include "simulator/engine/neurons/neurons.hpp"
+#include "simulator/engine/state/stored_input.hpp"
+
+namespace spikemux::sim {
+
+class NeuronItems {
+ public:
+  NeuronItems(Network& network, Workers& workers, Neurons& neurons, PendingInput& input);
+
+  /// All spikes must have passed their synapses.
+  void save(ItemWriter& items, bool is_brief);
+  /// The pending input must be empty, and at the items' step. What the spikes in flight bring is not added.
+  void load(ItemReader& items, bool is_brief);
+  /// Goes back to step 0.
+  void reset();
+
+ private:
+  struct alignas(64) Scratch {
+    Bytes item;
+    std::vector<Bytes> tile_input;  // of the tile that is being saved
+  };
+
+  void save_neuron(Worker worker, std::uint32_t index, std::span<const double> weights, ItemWriter& items);
+  void load_neuron(Worker worker, std::uint32_t index, std::span<double> weights, ItemReader& items);
+
+  Network& network_;
+  const Share& share_;
+  Workers& workers_;
+  Neurons& neurons_;
+  PendingInput& input_;
+  StoredInput stored_input_;
+  bool keeps_spikes_;
+  std::atomic<Step> sums_loaded_at_ = 0;  // the spikes before that step are not known
+  std::optional<std::vector<Volley>> saved_volleys_;
+  std::vector<Scratch> scratch_;  // by worker
+};
+
+}  // namespace spikemux::sim

@@ -1,0 +1,87 @@
+#include "simulator/engine/state/stored_input.hpp"
+
+#include <algorithm>
+
+namespace spikemux::sim {
+namespace {
+
+/// A stored sum's key holds the steps until it arrives, then its plane in at least one bit, then this bit.
+/// Key 0 ends a neuron's sums.
+constexpr std::uint64_t inhibitory_bit = 1;
+
+unsigned ahead_shift_for(std::size_t planes) { return 1 + std::bit_width((planes - 1) | 1); }
+
+/// A row of a block's sums, with the key that is stored before each.
+struct KeyedRow {
+  KeyedRow(std::uint64_t number, const double* row, Bytes& scratch) : sums(row) {
+    scratch.clear();
+    ByteWriter(scratch).varint(number);
+    key_bytes = static_cast<std::uint32_t>(scratch.size());
+    std::ranges::copy(scratch, key.begin());
+  }
+
+  const double* sums;
+  std::array<std::byte, 4> key{};
+  std::uint32_t key_bytes;
+};
+
+/// Appends the sums that are not zero. Nothing can predict which those are, so all are written and those
+/// kept.
+void save_rows(std::span<const KeyedRow> rows, std::span<Bytes> neurons) {
+  Bytes scratch(rows.size() * (sizeof(KeyedRow::key) + sizeof(double)));
+  for (std::size_t neuron = 0; neuron < neurons.size(); ++neuron) {
+    std::byte* end = scratch.data();
+    for (const KeyedRow& row : rows) {
+      const double sum = row.sums[neuron];
+      const std::size_t key_bytes = row.key_bytes;
+      std::memcpy(end, &row.key, sizeof row.key);
+      std::memcpy(end + key_bytes, &sum, sizeof sum);
+      end += (key_bytes + sizeof sum) * static_cast<std::size_t>(std::bit_cast<std::uint64_t>(sum) << 1 != 0);
+    }
+    neurons[neuron].insert(neurons[neuron].end(), scratch.data(), end);
+  }
+}
+
+}  // namespace
+
+std::optional<StoredSum> read_stored_sum(std::size_t planes, Step max_delay, ByteReader& in) {
+  const std::uint64_t key = in.varint();
+  if (key == 0) return {};
+  const std::uint64_t ahead = key >> ahead_shift_for(planes);
+  const std::size_t plane = (key - (ahead << ahead_shift_for(planes))) >> 1;
+  if (ahead == 0 || ahead > max_delay || plane >= planes)
+    throw FormatError("a neuron's pending input does not fit the model");
+  return StoredSum{static_cast<Step>(ahead), (key & inhibitory_bit) != 0, plane, in.get<double>()};
+}
+
+StoredInput::StoredInput(const InputGeometry& geometry, const InputGrid& grid, PendingInput& input)
+    : geometry_(geometry), input_(input), planes_(grid.planes()), ahead_shift_(ahead_shift_for(planes_)) {}
+
+void StoredInput::save(Worker worker, std::uint32_t tile, std::span<Bytes> neurons) const {
+  const Step now = input_.now();
+  for (Bytes& bytes : neurons) bytes.clear();
+  std::vector<KeyedRow> rows;
+  Bytes key_scratch;
+  for (Interval steps{0, now}; steps.last - now < geometry_.max_delay;) {
+    steps = geometry_.part_of_window(steps.last + 1, now + geometry_.max_delay);
+    input_.peek(worker, tile, steps.first, [&](SumBlock& block) {
+      rows.clear();
+      for (Step arrival = steps.first; arrival <= steps.last; ++arrival) {
+        for (const std::uint64_t sign : {std::uint64_t{0}, inhibitory_bit}) {
+          const std::uint64_t key = std::uint64_t{arrival - now} << ahead_shift_ | sign;
+          for (std::size_t plane = 0; plane < planes_; ++plane)
+            rows.emplace_back(key | plane << 1, block.sums_of(arrival, sign != 0, plane), key_scratch);
+        }
+      }
+      save_rows(rows, neurons);
+    });
+  }
+  for (Bytes& bytes : neurons) ByteWriter(bytes).varint(0);
+}
+
+void StoredInput::load(Worker worker, std::uint32_t position, ByteReader& in) const {
+  while (const auto sum = read_stored_sum(planes_, geometry_.max_delay, in))
+    input_.add_sum(worker, position, input_.now() + sum->ahead, sum->inhibitory, sum->plane, sum->value);
+}
+
+}  // namespace spikemux::sim

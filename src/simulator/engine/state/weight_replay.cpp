@@ -1,0 +1,161 @@
+#include "simulator/engine/state/weight_replay.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "simulator/engine/state/connection_lists.hpp"
+#include "simulator/engine/state/learned_weights.hpp"
+#include "simulator/model/given_weights.hpp"
+#include "simulator/model/lineage.hpp"
+#include "simulator/replay/row_replayer.hpp"
+#include "simulator/replay/stored_neuron.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// All workers together see each learning synapse once.
+void for_own_learning_rows(Network& network, Worker worker,
+                           const std::function<void(const LearningRow&)>& visit) {
+  DeliveryBatch batch;
+  for (SynapseType type = 0; type < network.stores().size(); ++type) {
+    SynapseStore& store = network.stores()[type];
+    if (!learns(store.type())) continue;
+    network.for_own_rows(worker, type, [&](const Row& row) {
+      const RowSpike whole{row};
+      network.unpack(worker, type, {&whole, 1}, batch);
+      visit({type,
+             row.source,
+             {batch.positions.data(), batch.size},
+             {batch.delays.data(), batch.size},
+             store.learned(row.first)});
+    });
+  }
+}
+
+std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t index) {
+  return network.share().first_position(worker) + index;
+}
+
+/// As the wiring draws it.
+std::optional<double> common_weight_of(const Projection& projection) {
+  const Distribution& weight = projection.weight;
+  if (projection.rule == Rule::from_file || weight.kind != Distribution::Kind::constant) return std::nullopt;
+  return has_doubles(projection) ? weight.mean : static_cast<float>(weight.mean * weight.scale);
+}
+
+/// By type. None unless all synapses of each learning type start with one weight.
+std::optional<std::vector<double>> common_first_weights(const Model& model) {
+  std::vector<double> weights(model.synapse_types.size());
+  std::vector<bool> is_known(weights.size());
+  for (const Projection& projection : model.projections) {
+    if (!learns(model.synapse_types[projection.type])) continue;
+    const std::optional<double> weight = common_weight_of(projection);
+    if (!weight || (is_known[projection.type] && std::bit_cast<std::uint64_t>(*weight) !=
+                                                     std::bit_cast<std::uint64_t>(weights[projection.type])))
+      return std::nullopt;
+    weights[projection.type] = *weight;
+    is_known[projection.type] = true;
+  }
+  return weights;
+}
+
+/// Collective. A source's traces are in its own item, and every process needs them.
+void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
+               ItemReader& items, ReplaySources& sources, ReplayTargets& targets) {
+  std::vector<Bytes> buffers(workers.size());
+  std::vector<Bytes> traces(workers.size());
+  write_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    const std::uint32_t position = position_of(network, worker, index);
+    const SourceId neuron = network.share().neurons()[position];
+    items.read(neuron, buffers[worker]);
+    const StoredNeuron stored(model, neuron, buffers[worker]);
+    stored.copy_weights(weights);
+    targets.load(position, stored.history);
+    ByteWriter(traces[worker]).put(neuron);
+    ByteWriter(traces[worker]).raw(stored.traces);
+  });
+  Bytes own;
+  for (const Bytes& part : traces) ByteWriter(own).raw(part);
+  const std::vector<Bytes> all = communicator.all_gather(Channel::main, std::move(own));
+  workers.run([&](Worker worker) {
+    for (std::size_t rank = worker; rank < all.size(); rank += workers.size()) {
+      for (ByteReader in(all[rank]); !in.empty();) sources.load(in.get<SourceId>(), in);
+    }
+  });
+}
+
+}  // namespace
+
+void draw_first_weights(const Model& model, Network& network, Workers& workers) {
+  if (const auto common = common_first_weights(model)) {
+    return workers.run([&](Worker worker) {
+      for_own_learning_rows(network, worker, [&](const LearningRow& row) {
+        std::fill_n(row.weights, row.targets.size(), (*common)[row.type]);
+      });
+    });
+  }
+  const Rank rank =
+      network.share().neurons().empty() ? 0 : network.placement().rank_of(network.share().neurons()[0]);
+  const Wiring wiring(
+      model, [&](SourceId target) { return network.placement().rank_of(target) == rank; },
+      [&](SynapseType type) { return learns(model.synapse_types[type]); });
+  write_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    if (weights.empty()) return;
+    const auto lists =
+        connections_onto(wiring, network.share().neurons().subspan(position_of(network, worker, index), 1));
+    std::ranges::transform(lists.front(), weights.begin(), &Connection::weight);
+  });
+}
+
+void replay_weights(Network& network, Communicator& communicator, Workers& workers, const Past& past,
+                    bool are_first) {
+  const auto& origin = network.model().origin;
+  const Model& model = origin && origin->step == past.step ? origin->model : network.model();
+  ReplaySources sources(model);
+  ReplayTargets targets(model, network.share().neurons(), workers.size());
+  if (past.base != nullptr) {
+    load_base(model, network, communicator, workers, *past.base, sources, targets);
+  } else if (!are_first || &model != &network.model()) {
+    draw_first_weights(model, network, workers);
+  }
+  std::vector<Interval> needed;
+  while (const SpikeTrains* spikes = past.next_spikes()) {
+    workers.run([&](Worker worker) { targets.take(worker, needed, *spikes); });
+    workers.run([&](Worker worker) {
+      RowReplayer replayer(model, sources, targets, *spikes);
+      for_own_learning_rows(network, worker, [&](const LearningRow& row) { replayer.add(row); });
+      replayer.finish();
+    });
+    if (spikes->steps().last < past.step) needed = sources.pass(*spikes, workers);
+  }
+}
+
+void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole) {
+  read_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
+    const SourceId neuron = network.share().neurons()[position_of(network, worker, index)];
+    Bytes without;
+    brief.read(neuron, without);
+    ByteReader in(without);
+    read_weight_list(in, {});
+    Bytes item;
+    ByteWriter(item).array(weights);
+    ByteWriter(item).raw(in.rest());
+    whole.add(neuron, item);
+  });
+}
+
+Digest digest_of_weights(Network& network, Workers& workers) {
+  std::vector<Digest> sums(workers.size());
+  workers.run([&, neurons = network.share().neurons()](Worker worker) {
+    Digest sum = 0;
+    for_own_learning_rows(network, worker, [&](const LearningRow& row) {
+      for (std::size_t i = 0; i < row.targets.size(); ++i) {
+        sum += weight_digest(row.source, neurons[row.targets[i]], row.weights[i]);
+      }
+    });
+    sums[worker] = sum;
+  });
+  return std::reduce(sums.begin(), sums.end());
+}
+
+}  // namespace spikemux::sim

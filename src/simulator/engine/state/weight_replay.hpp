@@ -1,0 +1,22 @@
+// The learned weights of a process's rows, as brief checkpoints need them: see spikemux/replay.hpp.
+#pragma once
+
+#include "simulator/engine/rows/network.hpp"
+
+namespace spikemux::sim {
+
+/// Gives every learning synapse the weight that `model` starts it with. That is the network's model, or its
+/// origin's.
+void draw_first_weights(const Model& model, Network& network, Workers& workers);
+
+/// Collective. Changes nothing but the weights. `are_first` if those are as the network was built.
+void replay_weights(Network& network, Communicator& communicator, Workers& workers, const Past& past,
+                    bool are_first);
+
+/// A brief item is a whole one with an empty list of weights.
+void add_weights_to_items(Network& network, Workers& workers, ItemReader& brief, ItemWriter& whole);
+
+/// This process's term of the sum of weight_digest() over all learning synapses.
+Digest digest_of_weights(Network& network, Workers& workers);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,110 @@
+#include "simulator/engine/state/weight_samplers.hpp"
+
+#include <algorithm>
+#include <atomic>
+
+namespace spikemux::sim {
+namespace {
+
+using Place = Frames::Place;
+
+std::span<const Place> part_for(Worker worker, Worker workers, std::span<const Place> places) {
+  const std::size_t first = places.size() * worker / workers;
+  return places.subspan(first, places.size() * (worker + 1) / workers - first);
+}
+
+/// The slots of one type's synapses onto some neurons: each neuron's by source, and then as they were drawn.
+struct SampledSlots {
+  SampledSlots(Network& network, Workers& workers, SynapseType row_type, const NeuronSet& targets) {
+    const Share& share = network.share();
+    std::vector<std::uint32_t> place_at(share.neurons().size(), none);  // by position
+    std::size_t room = 0;                                               // for all that learn
+    for (Worker worker = 0; worker < share.workers(); ++worker) {
+      for (std::uint32_t position = share.first_position(worker);
+           const SourceId neuron : share.of_worker(worker)) {
+        if (targets.contains(neuron) && network.learning_onto(position) > 0) {
+          place_at[position] = places.size();
+          places.push_back({neuron, 0, room});
+          room += network.learning_onto(position);
+        }
+        ++position;
+      }
+    }
+    if (places.empty()) return;
+    slots = LargeArray<Slot>(room);
+    LargeArray<SourceId> sources(room);
+    workers.run([&](Worker worker) { find(network, worker, row_type, place_at, sources); });
+    workers.run([&](Worker worker) { sort(part_for(worker, workers.size(), places), sources); });
+  }
+
+  void find(const Network& network, Worker worker, SynapseType row_type,
+            std::span<const std::uint32_t> place_at, LargeArray<SourceId>& sources) {
+    DeliveryBatch batch;
+    network.for_own_rows(worker, row_type, [&](const Row& row) {
+      const RowSpike whole = {row};
+      network.unpack(worker, row_type, {&whole, 1}, batch);
+      for (std::uint32_t i = 0; i < row.count; ++i) {
+        if (place_at[batch.positions[i]] == none) continue;
+        Place& place = places[place_at[batch.positions[i]]];
+        const std::size_t at =
+            place.first + std::atomic_ref(place.count).fetch_add(1, std::memory_order_relaxed);
+        slots[at] = row.first + i;
+        sources[at] = row.source;
+      }
+    });
+  }
+
+  void sort(std::span<const Place> own, const LargeArray<SourceId>& sources) {
+    std::vector<std::pair<SourceId, Slot>> list;
+    for (const Place& place : own) {
+      list.clear();
+      for (std::size_t at = place.first; at < place.first + place.count; ++at)
+        list.emplace_back(sources[at], slots[at]);
+      std::ranges::sort(list);
+      for (std::size_t i = 0; i < list.size(); ++i) slots[place.first + i] = list[i].second;
+    }
+  }
+
+  static constexpr std::uint32_t none = ~0U;
+  std::vector<Place> places;
+  LargeArray<Slot> slots;
+};
+
+}  // namespace
+
+WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& store) : workers_(workers) {
+  for (const Recorder& recorder : network.model().recorders) {
+    const auto add = [&](const WeightSampler& sampler) {
+      if (!learns(network.model().synapse_types[sampler.type])) return;
+      const SynapseType row_type = network.row_types().of(sampler.type);
+      SampledSlots found(network, workers, row_type, recorder.neurons);
+      Frames* frames = found.places.empty() ? nullptr : &store.add(recorder, std::move(found.places));
+      samplers_.push_back({&recorder, &network.stores()[row_type], frames, std::move(found.slots)});
+    };
+    std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
+  }
+}
+
+std::optional<Step> WeightSamplers::first_sample(Interval steps) const {
+  std::optional<Step> first;
+  for (const Sampler& sampler : samplers_) {
+    const std::uint64_t next = sampler.recorder->next_sample(steps.first);
+    if (next <= first.value_or(steps.last)) first = next;
+  }
+  return first;
+}
+
+void WeightSamplers::sample(Step step) {
+  for (const Sampler& sampler : samplers_) {
+    if (sampler.frames == nullptr || !sampler.recorder->samples_in(step)) continue;
+    double* values = sampler.frames->at(step);
+    workers_.run([&](Worker worker) {
+      for (const Place& place : part_for(worker, workers_.size(), sampler.frames->places())) {
+        for (std::size_t at = place.first; at < place.first + place.count; ++at)
+          values[at] = *sampler.synapses->learned(sampler.slots[at]);
+      }
+    });
+  }
+}
+
+}  // namespace spikemux::sim

@@ -1,0 +1,31 @@
+// The model's weight_samplers in one process.
+#pragma once
+
+#include "simulator/dynamics/sample_store.hpp"
+#include "simulator/engine/rows/network.hpp"
+
+namespace spikemux::sim {
+
+class WeightSamplers {
+ public:
+  /// Finds their synapses, in one pass over each sampled type's rows. Keeps all three references.
+  WeightSamplers(Network& network, Workers& workers, SampleStore& store);
+
+  /// The first of `steps` in which one samples, in any process.
+  std::optional<Step> first_sample(Interval steps) const;
+  /// Fills their frames. All spikes up to `step` must have been delivered, and none of a later one.
+  void sample(Step step);
+
+ private:
+  struct Sampler {
+    const Recorder* recorder;
+    const SynapseStore* synapses;
+    Frames* frames;          ///< Null if this process has none of its synapses.
+    LargeArray<Slot> slots;  ///< Of the weight at each place of a frame.
+  };
+
+  Workers& workers_;
+  std::vector<Sampler> samplers_;
+};
+
+}  // namespace spikemux::sim
