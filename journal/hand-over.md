@@ -120,3 +120,64 @@ We found no way to bring the single callback within 1.5 times on rows this short
 reader calls the host for the slot, and the owner for what that returned. The own-order adapter uses it to read handles
 where the row is read, and went from 35 to 17. The canonical order still has every worker scan every row for its own
 slots; a vector comparison in place of `memchr`, with the new prefetching, took it only from 44 to 38.
+
+## Rounds again, with lanes that swap
+
+A probe with the users' rows took 8 core-ns a delivery where `bench_exchange process` took 17, and 3 more for its frames. The aim
+was to take the probe's hand-over and gain 1.8 times. **We took it, and gained 1.12 times.** Times here are from an idle Zen 3
+virtual machine with 24 bound workers, three runs in turns.
+
+| | Frames | Delivery | All |
+| --- | --- | --- | --- |
+| Rings (commit `2ad1f5b`) | 3.4, 3.4, 3.0 | 18.9, 16.5, 16.6 | 22.3, 19.9, 19.7 |
+| Rounds, free claims and the index by ranges | 2.9, 3.0, 2.6 | 16.3, 14.9, 14.6 | 19.2, 17.9, 17.2 |
+
+Both were built with `-falign-functions=64`. Without that, a loop of the very same instructions took 8% longer in one of two builds.
+
+### The gap is not in the hand-over
+
+We changed the probe towards the benchmark, one thing at a time:
+
+| The probe | Scatter, with the look-up | Add | All, with waiting |
+| --- | ---: | ---: | ---: |
+| As it is | 5.0–5.9 | 2.7–3.1 | 9.2–11.4 |
+| Spikes by sender, or a ring on small pages | 5.0–5.4 | 2.7–2.9 | 8.9–9.9 |
+| Records of 8 bytes for 6 | 6.4–7.1 | 3.5–3.7 | 12.1–13.4 |
+| Caches flushed before each interval | 8.1–8.6 | 5.3–5.6 | 15.8–17.4 |
+| All of these | 10.3–11.1 | 5.7–6.2 | 18–26 |
+| The library, in one round | 2.1 + 8.0 | 4.5 | 17 |
+
+The benchmark's host has 8-byte records and items, and 255 made-up processes run between its intervals. On those terms the probe
+is no faster than the library was. The machine streams 250 GB/s, and a delivery moves about 30 bytes, so the limit is not its
+memory. The time follows the lines that each core fetches: about 35 ns for each line of a lane. Finding and reading the rows alone,
+with nothing sent, takes 6.4, and with the frames 9.3, of the 11 that 1.8 times would allow.
+
+The frames' time is on one core, and most of it went into sends that wake the made-up processes when it was last taken apart.
+
+### What was tried
+
+| Change to one round of 8-byte items, at 16.8 to 17.9 | Result |
+| --- | --- |
+| No swap; a plain prefetch in place of one for writing; no prefetch of the cell | No change |
+| No prefetch of the lane that is being written | 3.3 more. It is asked for once for 64 items, no longer for each. |
+| No test for room | Not built: 1.11 ns against 1.13 in the cache, on Zen 5 |
+| Four items' places first, and then their stores | 1.4 less in the cache, and no change here |
+| Rows prefetched at a steady pace, as in the probe | 0.3 less, within the scatter |
+| Rounds of 64 or 128 KiB a worker | 1 to 4 more |
+| **Rounds of 400 KiB** | 15.2 to 17.4, against 15.7 to 16.7 in the same turns; `Dispatcher::deliver` 48 against 50 |
+| `SharedQueues` with a queue for each owner, and no bound on a burst | 16.1 to 18.1; with 6-byte items 15.4 to 17.0 |
+| Items of 6 bytes | 14.9 to 15.8. That is the host's choice, so the benchmark keeps 8. |
+| Workers that spin between intervals, with the made-up processes on other cores | No change. Our guess had been that sleeping cost them their caches. |
+
+So rounds and rings are about equally fast. Rounds are kept because the driver no longer knows of lanes, lanes are never resized,
+and all waiting is in one place, which also learns of a worker's exception. `SharedQueues` would take at least 1 KiB for each pair of
+workers, and a copy to serve a visitor's `prefetch` and `apply_all`.
+
+### Claims
+
+A worker's first claim used to be the one with its number, and a claim was a whole block unless one core unpacked them all. Now all
+claims are free, get shorter down to 4,096 deliveries, and may divide a block, which the first to need it unpacks. An interval of
+32,000 deliveries takes about 4 µs more in its delivery, and less in its frames.
+
+Claiming ranges of types is gone, so that two ways remain; commit `2ad1f5b` has it. With dense rows of 300 types for each source,
+on 8 workers, a delivery went from 12.1–13.6 to 16.7–18.7. With 32 types there was no change.

@@ -46,7 +46,7 @@ Both sharings then took about 24 ns a delivery, whatever their rows, and no mode
 | By source, claiming types | 9 |
 
 Claiming types failed for records: every worker had to fetch and search all of a source's, and 29 ns became 35. So only
-dense blocks are divided that way.
+dense blocks were divided that way, until [that way was removed](hand-over.md#claims).
 
 ## The choice of sharing
 

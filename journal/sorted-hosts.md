@@ -65,6 +65,29 @@ The figures are in [the guide](../docs/embedding.md#what-a-kernel-of-nests-kind-
 
 ## On an idle machine
 
-The times above were taken under load, and hid a gap. On 24 bound workers of an idle machine (`--threads 24`, three runs in turns),
-a delivery took 46 core-ns through `SortedDispatcher` and 34 to 37 through `Dispatcher::deliver`. A host's sums took 1.04 to 1.85
-times the simulator's time on long rows. Neither gap has been looked into.
+The times above were taken under load, and hid a gap: 46 core-ns through `SortedDispatcher`, and 34 to 37 through
+`Dispatcher::deliver`, on 24 bound workers with `--threads 24`. On Zen 3 it was 75 and 47, of which the look-up took 41.
+
+**The roofline.** A worker has 30,000 spikes for 27,000 deliveries in 18,000 rows. It must fetch a line for each row, and the
+23,000 lines of its table that those spikes touch: 1.6 lines a delivery. The hand-over takes 25 to 35 ns for each line that it
+fetches on that machine, which here would make 40 to 56 ns.
+
+By our count it fetched up to 2.9. The spikes came in 24 lists, each sorted by itself, so each list swept the whole table, which is three times the
+second-level cache. We had believed that the lists were read side by side, but a list that short was a single slice.
+
+| Delivery, without frames; three runs in turns | `SortedDispatcher` | `Dispatcher::deliver` |
+| --- | --- | --- |
+| Lists one after the other | 81, 74, 72 | 52, 48, 46 |
+| Each worker copies the same stretch of all lists (commit `cccccbe`; other turns) | 55, 56, 55 | 48, 47, 46 |
+| **The workers sort all spikes together, in bands** | **50, 48, 44** | 49, 48, 45 |
+
+Prefetching the synapses in bursts, or listing single synapses to spare a branch for each row, made the reading slower: 24 and 20 ns
+against 18.
+
+## A host's sums
+
+On rows of 340, `InputSums` had taken 1.04 to 1.85 times the simulator's time. On one core of the idle Zen 3 it takes 3.1 to 3.4 ns
+against 2.7 to 2.8, which is 1.16 times; 0.3.0 gives the same ratio there. The host's synapses have 8 bytes for the simulator's 6,
+which alone would allow 1.33 times in the reading, and the reading takes 1.1 times. In a profile, the largest part is the host's wait
+for those bytes, and the passes that only `InputSums` has take under a tenth. Prefetching whole rows instead of their first 2 KiB
+changed nothing, so the code stays as it is.
