@@ -63,10 +63,7 @@ void Agreement::turn() {
 void Agreement::report(const RankHealth& ranks) {
   is_held_up_ = ranks.are_held_up || !ranks.are_working;
   own_.has_working_ranks = ranks.are_working;
-  History& history = own_.history;
-  if (!ranks.have_joined || (history.votes && history.entered.empty())) return;
-  history = {.ran = history.latest(), .votes = true};
-  callbacks_.store(own_);
+  if (ranks.have_joined && own_.history.note_joining()) callbacks_.store(own_);
 }
 
 void Agreement::set_folder_state(Bytes folder_state) {

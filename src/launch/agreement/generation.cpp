@@ -41,6 +41,12 @@ void History::learn_that_it_ran(const Generation& generation) {
   std::erase_if(entered, [&](const Generation& one) { return one.number <= ran.number; });
 }
 
+bool History::note_joining() {
+  if (votes && entered.empty()) return false;
+  *this = {.ran = latest(), .votes = true};
+  return true;
+}
+
 bool History::follow(const History& other, Machine machine) {
   const Generation& next = other.latest();
   History changed = *this;

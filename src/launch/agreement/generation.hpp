@@ -40,6 +40,8 @@ struct History {
 
   const Generation& latest() const { return entered.empty() ? ran : entered.back(); }
   void learn_that_it_ran(const Generation& generation);
+  /// The machine's ranks have joined all others of the latest generation. False if that changes nothing.
+  bool note_joining();
   /// Takes `machine`, whose history this is, into another's latest generation. False if the rule above
   /// forbids it.
   bool follow(const History& other, Machine machine);

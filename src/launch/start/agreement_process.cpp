@@ -76,4 +76,12 @@ bool AgreementProcess::serve(Transport& transport) const {
   return true;
 }
 
+void AgreementProcess::look_a_last_time() const try {
+  History history = read_history(job.folder, host_options, state.run).value_or(state.history);
+  if (history.latest() == state.history.latest() && look_at_ranks(*this).have_joined &&
+      history.note_joining())
+    write_history(job.folder, host_options, state.run, history);
+} catch (const DiskError&) {  // which must not hide the ranks' outcome
+}
+
 }  // namespace spikemux::launch

@@ -21,6 +21,9 @@ struct AgreementProcess {
 
   /// Returns true once the folder's history is in another generation, and false if this machine is evicted.
   bool serve(Transport& transport) const;
+  /// For the launcher, once the process has ended: a short run may have been over before its first look at
+  /// the ranks, and the machine would then have no vote on an eviction.
+  void look_a_last_time() const;
 };
 
 }  // namespace spikemux::launch

@@ -140,7 +140,9 @@ class Launcher {
       };
     }
     session_.status().publish(State::running);
-    return supervise(children);
+    std::optional<Outcome> outcome = supervise(children);
+    if (outcome && !alone()) agreement_process.look_a_last_time();
+    return outcome;
   }
 
   /// Each machine keeps its number of ranks, and their shares if the user gave any.
