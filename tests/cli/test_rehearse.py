@@ -29,7 +29,8 @@ def test_it_forecasts_a_real_run_and_leaves_nothing(lab):
     given = rehearse(lab, BALANCED, *LAYOUT, "--rates-from", "run")
 
     assert set(given) - set(real) == {"rehearsal"}
-    assert {"build_s", "real_time_factor", "compute_s", "interval_ms", "memory_bytes"} < set(given)
+    lacking = {key for key in set(real) - set(given) if not key.endswith("_digest")}
+    assert lacking == {"checksum", "shares", "balanced_shares", "rebalancings", "transport", "saving"}
     for report in settled, given:
         assert report["synapses"] * 8 == real["synapses"]
         assert report["synaptic_events"] * 8 == pytest.approx(real["synaptic_events"], rel=0.15)

@@ -116,7 +116,7 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
       (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
   }
   const std::size_t anchors = model_.is_replayable ? 1 : 0;
-  if (checkpoints.size() <= most + anchors && bases.size() <= most) return;
+  if (checkpoints.size() <= most + anchors && bases.size() <= most * anchors) return;
   timeline_.fail(
       fmt::format("saved: {} checkpoints and {} bases are kept", checkpoints.size(), bases.size()));
 }
