@@ -20,6 +20,7 @@ endforeach()
 if(NOT SPIKEMUX_SANITIZE)
   add_promise_test(cases cases.py ${program})
   add_promise_test(uneven scenario.py uneven ${program})
+  add_promise_test(replaying scenario.py replaying ${program})
   add_promise_test(delays scenario.py delays --no-audit --traces ${program})
 endif()
 

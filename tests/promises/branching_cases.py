@@ -1,8 +1,10 @@
 """Branches from a step at which a burst is in flight."""
 
+import random
 import re
 import shutil
 import signal
+import time
 
 from client import FAR_END, Claim, Claims, Client, statuses
 from processes import send
@@ -20,6 +22,27 @@ model = "noise_generator"
 target = "I"
 std = 200.0
 start = {start}
+"""
+LATE_INPUT = """
+[[population]]
+name = "late"
+size = 3
+model = "parrot_neuron"
+
+[[projection]]
+name = "late"
+source = "late"
+target = "E"
+rule = "fixed_indegree"
+indegree = 1
+weight = 100.0
+delay = 2.0
+gain = 1
+
+[[stimulus]]
+model = "spike_generator"
+target = "late"
+spike_times = [110, 140]
 """
 
 
@@ -105,7 +128,69 @@ def branch_that_loses_its_files(client: Client) -> Claims:
     yield Claim("without one it is refused", client.do("resume orphan").status, 2)
 
 
+def _weights(client: Client, folder: str, factor: float = 1) -> list[tuple[list[str], float]]:
+    header, *rows = (
+        row.split(",") for row in client.do(f"weights {folder} --synapse-type learning").output.splitlines()
+    )
+    return sorted((row[:2], factor * float(row[header.index("weight")])) for row in rows)
+
+
+def branch_with_a_gain(client: Client) -> Claims:
+    """The origin's last checkpoint is brief. Its extra projection has carried no spike yet."""
+    with (client.root / "model.toml").open("a") as model:
+        model.write(LATE_INPUT)
+    (client.root / "tripled.toml").write_text(
+        (client.root / "model.toml").read_text().replace("gain = 1", "gain = 3")
+    )
+    client.do(f"{WARM} --out warm --processes 2 --weights-every 50")
+    client.do("branch warm --out late --duration 200 --set projection.late.gain=3 --processes 3")
+    yield from client.is_right("late", 200, "tripled.toml")
+    halved = "--set projection.0.gain=0.5"
+    frozen = "--duration 110 --set synapse_type.learning.params.lambda=0"
+    client.do(f"branch warm --out still {halved} {frozen}")
+    yield Claim("learned weights are scaled", _weights(client, "still"), _weights(client, "warm", 0.5))
+    client.do(f"branch warm --out whole --duration 300 {halved} --weights-every checkpoint")
+    for end_ms, processes in ((110, 3), (150, 1), (220, 4), (300, 4)):
+        shutil.rmtree(client.root / "hops/checkpoints/bases", ignore_errors=True)
+        options = f"--duration {end_ms} --processes {processes} --checkpoint-every 3"
+        client.do(f"branch warm --out hops --resume {halved} {options}")
+    yield Claim("`--resume` goes on", client.report("hops")["first_step"], 2200)
+    yield from client.has_the_record_of("hops", "whole")
+    yield from client.has_the_weights_of("hops", "whole")
+
+
+def branch_that_is_requeued(client: Client) -> Claims:
+    """The same command follows each crash, from the branch's first moment on. Later the origin moves on."""
+    client.use("bursting.toml")
+    client.do_everywhere(f"{WARM} --out warm{{}} --weights-every 50", 3)
+    change = "--set projection.0.gain=0.7 --set projection.2.gain=1.2 --set population.E.params.V_m=5"
+    client.do_everywhere(f"branch warm{{0}} --out whole{{0}} {change} --duration 150", 3)
+    branch, draws = (
+        f"branch warm{{0}} --out new{{0}} --resume {change} --checkpoint-every 3",
+        random.Random(1),
+    )
+    for attempt in range(12):
+        commands = client.start_everywhere(f"{branch} {FAR_END}", 3)
+        for machine in draws.sample(range(3), 3):
+            time.sleep(draws.uniform(0, 0.008 * attempt))
+            client.crash(commands[machine], f"new{machine}")
+    end_ms = max(150, *(client.saved_step(f"new{machine}") // 10 + 20 for machine in range(3)))
+    commands = client.do_everywhere(f"{branch} --duration {end_ms}", 3)
+    yield Claim("the branch finishes", [command.words for command in commands if command.status], [])
+    client.do_everywhere("resume warm{} --duration 130", 3)
+    shutil.rmtree(client.root / "new1")
+    commands = client.do_everywhere(f"{branch} --duration {end_ms + 30}", 3)
+    yield Claim("and outlives a disk", [command.words for command in commands if command.status], [])
+    client.do_everywhere(f"resume whole{{}} --duration {end_ms + 30}", 3)
+    yield from client.has_the_record_of("new0", "whole0")
+    yield from client.has_the_weights_of("new0", "whole0")
+    commands = client.do_everywhere(f"{branch.replace('0.7', '0.8')} --duration {end_ms + 60} --timeout 5", 3)
+    yield Claim("another branch there is refused", statuses(commands), [2, 2, 2])
+
+
 CASES = (
+    branch_with_a_gain,
+    branch_that_is_requeued,
     branch_across_machines,
     branch_under_faults,
     branch_with_other_parameters,

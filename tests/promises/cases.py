@@ -14,14 +14,17 @@ import failing_cases
 import hub_cases
 import link_cases
 import output_cases
+import replay_cases
 import resuming_cases
+import tile_cases
 import waking_cases
 from client import Claims, Client
 
 PARTS = (resuming_cases, output_cases, branching_cases, damage_cases, earlier_cases, failing_cases)
-PARTS += (waking_cases, evicting_cases, link_cases, hub_cases)
+PARTS += (waking_cases, evicting_cases, link_cases, hub_cases, replay_cases, tile_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [*(case.__name__ for case in resuming_cases.CASES), "entries", "exports", "branch_across_machines"]
+SHORT += ["replays_on_other_layouts", "evicting_after_a_short_run"]
 
 
 def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None) -> bool:

@@ -12,7 +12,7 @@ import command_checks
 import record_checks
 import waiting_checks
 from evidence import HARMLESS, Evidence
-from history import Fault, History, Read, Sample
+from history import Fault, History, Line, Read, Sample
 from reference import Reference
 from timeline import witnessed
 
@@ -47,6 +47,8 @@ def summarise(evidence: Evidence) -> None:
         f"{len(history.machines())} machines, {evidence.last_step} steps, {len(history.of(Sample))} samples,",
         f"{len(history.of(Read))} reads, {len(list(waiting_checks.settled_groups(evidence)))} waits over 2 s",
     )
+    if replays := [line for line in history.of(Line) if "replaying" in line.text]:
+        print(f"  {len(replays):3} lines on replays")
     for kind in sorted({fault.kind for fault in history.of(Fault)}):
         faults = history.faults([kind])
         lone = [fault for fault in faults if waiting_checks.finds_run_going(evidence, fault)]
@@ -57,8 +59,10 @@ def summarise(evidence: Evidence) -> None:
         print(text)
 
 
-def judge_files(paths: list[Path], program: Path, model: Path, timed: bool) -> bool:
-    """Prints the verdict, and tells whether all promises were kept."""
+def judge_files(
+    paths: list[Path], program: Path, model: Path, timed: bool, earlier: Path | None = None
+) -> bool:
+    """Prints the verdict, and tells whether all promises were kept. `earlier` gives the reference."""
     history = witnessed(History.load(paths))
     step_ms = tomllib.loads(model.read_text())["simulation"]["step_ms"]
     last_step = max(sample.done_step for sample in history.of(Sample))
@@ -66,7 +70,11 @@ def judge_files(paths: list[Path], program: Path, model: Path, timed: bool) -> b
     # A run that got stuck is still judged as far as it came.
     finished = any(sample.state == "finished" for sample in history.of(Sample))
     duration_ms = asked_ms if finished and asked_ms < math.inf else last_step * step_ms
-    evidence = Evidence(history, Reference.compute(program, model, duration_ms))
+    reference = Reference.compute(program, model, duration_ms)
+    if earlier:  # Its report lacks the weights' digest.
+        old = Reference.compute(earlier, model, duration_ms)
+        reference = Reference(reference.report | old.report, old.texts)
+    evidence = Evidence(history, reference)
     summarise(evidence)
     violations = judge(evidence, timed)
     for name, texts in violations.items():

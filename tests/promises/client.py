@@ -167,7 +167,17 @@ class Client(contextlib.ExitStack):
         self.do(f"reference {model} --out {reference} --duration {duration_ms} --audit", program)
         digests = [self.report(name)["delivery_digest"] for name in (folder, reference)]
         yield Claim("the deliveries are the reference's", *digests)
+        if program is None:
+            yield from self.has_the_weights_of(folder, reference)
         yield from self.has_the_record_of(folder, reference, model)
+
+    def has_the_weights_of(self, folder: str, other: str) -> Claims:
+        if digest := self.report(other).get("weights_digest"):
+            yield Claim(
+                f"{folder} has learned what {other} has",
+                self.report(folder).get("weights_digest", ""),
+                digest,
+            )
 
     def has_the_record_of(self, folder: str, other: str, model: str = "model.toml") -> Claims:
         for command in map(" ".join, readings(self.root / model).values()):

@@ -34,9 +34,17 @@ def _prepare(client: Client) -> None:
     client.add_edges(distance=400, weight=300.5)
 
 
+def _run_with_brief_checkpoints(do: Callable[[str], object], folder: str) -> None:
+    """The folder gets an anchor, a base and two brief checkpoints."""
+    do(f"{RUN.replace('60', '9')} --out {folder} --processes 3")
+    do(f"resume {folder} --duration 60 --checkpoint-every 9 --weights-every 30")
+
+
 def _newest_of_each_kind(client: Client, folder: str) -> list[Path]:
+    """Beside bases, the files of each checkpoint and base are a kind of their own."""
     files = filter(Path.is_file, client.stored(folder, "*"))
-    return list({re.sub(r"\d+", "", path.name): path for path in files}.values())
+    is_brief = bool(client.stored(folder, "bases/*"))
+    return list({(is_brief and path.parent, re.sub(r"\d+", "", path.name)): path for path in files}.values())
 
 
 def _damaged(client: Client, folder: str) -> Iterator[str]:
@@ -67,6 +75,17 @@ def _readers_are_right_or_fail(client: Client, folder: str, damage: str, right: 
 def each_harm_on_each_disk(client: Client) -> Claims:
     _prepare(client)
     client.do_everywhere(f"{RUN} --out disks/run{{}}", 3)
+    yield from _harm_each_disk(client)
+
+
+def each_harm_on_each_disk_with_a_log(client: Client) -> Claims:
+    _prepare(client)
+    _run_with_brief_checkpoints(lambda line: client.do_everywhere(line, 3), "disks/run{}")
+    yield Claim("there is a base", len(client.stored("disks/run0", "bases/*")), slice(1, 2))
+    yield from _harm_each_disk(client)
+
+
+def _harm_each_disk(client: Client) -> Claims:
     right = [client.do(f"{reader} disks/run0").output for reader in READERS]
     for folder in (f"disks/run{machine}" for machine in range(3)):
         for damage in _damaged(client, folder):
@@ -80,9 +99,20 @@ def each_harm_on_each_disk(client: Client) -> Claims:
 
 
 def each_harm_on_the_only_disk(client: Client) -> Claims:
-    """Only the model's files and run.json cannot be computed again."""
     _prepare(client)
     client.do(f"{RUN} --out disks/run --processes 2")
+    yield from _harm_the_only_disk(client)
+
+
+def each_harm_on_the_only_disk_with_a_log(client: Client) -> Claims:
+    _prepare(client)
+    _run_with_brief_checkpoints(client.do, "disks/run")
+    yield Claim("there is a base", len(client.stored("disks/run", "bases/*")), slice(1, 2))
+    yield from _harm_the_only_disk(client)
+
+
+def _harm_the_only_disk(client: Client) -> Claims:
+    """Only the model's files and run.json cannot be computed again."""
     right = [client.do(f"{reader} disks/run").output for reader in READERS]
     for damage in _damaged(client, "disks/run"):
         yield from _readers_are_right_or_fail(client, "disks/run", damage, right)
@@ -96,4 +126,9 @@ def each_harm_on_the_only_disk(client: Client) -> Claims:
             yield from client.is_right("disks/run", 70)
 
 
-CASES = (each_harm_on_each_disk, each_harm_on_the_only_disk)
+CASES = (
+    each_harm_on_each_disk,
+    each_harm_on_each_disk_with_a_log,
+    each_harm_on_the_only_disk,
+    each_harm_on_the_only_disk_with_a_log,
+)

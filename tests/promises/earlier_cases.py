@@ -85,4 +85,27 @@ def crashes_in_a_migration(client: Client) -> Claims:
         yield from client.is_right(f"try{attempt}/0", end_ms, program=client.earlier)
 
 
-CASES = (earlier_folder_alone, earlier_folders_on_machines, crashes_in_a_migration)
+def earlier_checkpoint_as_an_anchor(client: Client) -> Claims:
+    """Brief checkpoints build on the release's last one, which is replayed onto after each loss."""
+    client.use("bursting.toml", recorders=False)
+    client.do_everywhere(f"{RUN} --out run{{}}", 3, client.earlier)
+    for lost, end_ms in ((None, 150), (0, 200), (1, 250)):
+        if lost is not None:
+            shutil.rmtree(client.root / f"run{lost}")
+        client.do_everywhere(f"resume run{{}} --duration {end_ms} --weights-every 1000", 3)
+        yield Claim(
+            "from the last save",
+            client.report("run0")["first_step"],
+            1042 if lost is None else end_ms * 10 - 500,
+        )
+        yield from client.is_right("run0", end_ms)
+    client.do("reference model.toml --out released --duration 250", client.earlier)
+    yield from client.has_the_record_of("run0", "released")
+
+
+CASES = (
+    earlier_folder_alone,
+    earlier_folders_on_machines,
+    crashes_in_a_migration,
+    earlier_checkpoint_as_an_anchor,
+)

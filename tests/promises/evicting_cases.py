@@ -142,7 +142,18 @@ def evicting_at_a_resume(client: Client) -> Claims:
     yield from _finish_together(client, 4)
 
 
+def evicting_after_a_short_run(client: Client) -> Claims:
+    """However short the run was, all three machines have taken part in it."""
+    client.do_everywhere("run model.toml --out run{} --audit --threads 1 --duration 3", 3)
+    resume = "resume run{} --duration 50 --evict-after 1 --timeout 60"
+    commands = [client.start(f"{resume.format(m)} {client.host_options(m, 3)}") for m in (0, 1)]
+    yield Claim("two of them go on", [c.finish().words for c in commands if c.status], [])
+    if statuses(commands) == [0, 0]:
+        yield from client.is_right("run0", 50)
+
+
 CASES = (
+    evicting_after_a_short_run,
     evicting_across_a_cut,
     evicting_without_room,
     too_few_to_evict,

@@ -14,13 +14,19 @@ from pathlib import Path
 from history import Fault, Log, Refusal
 from machines import PORTS_PER_MACHINE, Machine, Site, new_secret
 from ports import reserve_ports
-from processes import PATIENCE_S, listening_addresses, send, wait_until
+from processes import PATIENCE_S, listening_addresses, send, stalled, threads_of, wait_until
+
+
+def _remove(folder: Path) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
 
 
 class Faults:
     """Each public method causes one fault, ends it, and logs it under its own name."""
 
-    def __init__(self, site: Site, seed: int, hold_s: float, timeout_s: float) -> None:
+    def __init__(self, site: Site, seed: int, hold_s: float, timeout_s: float, clock: int = -1) -> None:
+        """`clock` is the machine whose clock this is, if each has its own."""
+        self._clock = clock
         self._site = site
         self._random = random.Random(seed)
         self._hold_s = hold_s
@@ -44,7 +50,7 @@ class Faults:
 
     def storm(self) -> None:
         """One fault of any kind, and then others that do not wait for the recovery."""
-        several = len(self._site.machines) > 1
+        several = self._site.count > 1
         self._random.choice([self.empty_disk, self.damaged_disk] if several else [self.crash])()
         for _ in range(4):
             time.sleep(self._random.uniform(0.0, 0.4))
@@ -96,6 +102,52 @@ class Faults:
                 send([self._random.choice(others)], signal.SIGUSR1)
             self._site.wait_for_the_end()
         self._resume_otherwise()
+
+    def stall_threads(self) -> None:
+        """Single threads lose their core for milliseconds, wherever they are, while the others go on."""
+        with self._logged("stall_threads"):
+            self._stall_in_turns()
+
+    def kill_in_a_stall(self) -> None:
+        self.stall_threads()
+        ranks, pids = self._some_ranks(1)
+        with stalled(self._random.choice(threads_of(self._site.ranks()))):
+            time.sleep(self._random.uniform(0.0, 0.05))
+            with self._logged("kill", ranks=ranks):
+                send(pids, signal.SIGKILL)
+
+    def stop_in_a_stall(self) -> None:
+        """The checkpoint is taken while threads are late."""
+        with self._logged("stop"):
+            send([self._random.choice(self._site.ranks())], signal.SIGUSR1)
+            self._stall_in_turns()
+            self._site.wait_for_the_end()
+        self._resume_otherwise()
+
+    def lost_bases(self) -> None:
+        """Each machine's bases are removed, damaged or spared. Nothing is lost with a base, so no disk is."""
+        self.crash_all()
+        for machine in self._site.machines:
+            bases = machine.folder / "checkpoints" / "bases"
+            self._random.choice([self._damage, self._damage_all, _remove, lambda _: None])(bases)
+        self._site.boot_all()
+
+    def damaged_log(self) -> None:
+        """One machine loses its bases and every checkpoint, its copies too, but keeps its record."""
+        self._crash("damaged_disk", lambda machine: self._damage_all(machine.folder / "checkpoints"))
+
+    def fault_in_a_replay(self) -> None:
+        """A crash takes the bases, so that the replay is long. The second fault strikes once it is said."""
+        machine = self._any_machine()
+        said = machine.times_said("replaying")
+        self._crash("crash", lambda _: _remove(machine.folder / "checkpoints" / "bases"), machine)
+        saved = self._site.saved_step()
+
+        def has_begun() -> bool:  # After a whole checkpoint there is nothing to replay.
+            return machine.times_said("replaying") > said or self._site.saved_step() > saved
+
+        wait_until(has_begun, "a replay", 0.002)
+        self._random.choice([self.kill, self.crash, self.pause])()
 
     def crash_all(self) -> None:
         """Like `stop`, this leaves the run down."""
@@ -182,7 +234,7 @@ class Faults:
         self._crash("empty_disk", lambda machine: shutil.rmtree(machine.folder))
 
     def damaged_disk(self) -> None:
-        self._crash("damaged_disk", self._damage)
+        self._crash("damaged_disk", lambda machine: self._damage(machine.folder))
 
     def old_disk(self) -> None:
         machine = self._any_machine()
@@ -235,7 +287,7 @@ class Faults:
         try:
             yield
         finally:
-            self._log.add(Fault(-1, begin, time.time(), kind, **targets))
+            self._log.add(Fault(self._clock, begin, time.time(), kind, **targets))
 
     @contextlib.contextmanager
     def _paused_briefly(self) -> Iterator[list[int]]:
@@ -342,11 +394,20 @@ class Faults:
                 disks.remount(machine.folder.parent)
             time.sleep(seconds)
 
-    def _damage(self, machine: Machine) -> None:
-        """Flips a bit in, or cuts short, about half of the files."""
-        for path in sorted(filter(Path.is_file, machine.folder.rglob("*"))):
+    def _stall_in_turns(self) -> None:
+        threads, deadline = threads_of(self._site.ranks()), time.monotonic() + self._hold_s
+        while threads and time.monotonic() < deadline:
+            with stalled(self._random.choice(threads)):
+                time.sleep(self._random.uniform(0.0005, 0.02))
+
+    def _damage_all(self, folder: Path) -> None:
+        self._damage(folder, 1.0)
+
+    def _damage(self, folder: Path, share: float = 0.5) -> None:
+        """Flips a bit in, or cuts short, about this share of the files."""
+        for path in sorted(filter(Path.is_file, folder.rglob("*"))):
             data = bytearray(path.read_bytes())
-            if data and self._random.random() < 0.5:
+            if data and self._random.random() < share:
                 position = self._random.randrange(len(data))
                 data[position] ^= 0x10
                 path.write_bytes(data[: self._random.choice([position, len(data)])])

@@ -13,7 +13,8 @@ class Layout:
     routing: str = "auto"
     sharing: str = "auto"
     shares: str | None = None  # Releases before this option must not be given it.
-    evict_after: int | None = None  # Likewise.
+    evict_after: int | str | None = None  # Likewise.
+    weights_every: str | None = None  # Likewise.
 
     def options(self) -> list[str]:
         """All but the processes, which `mpirun` and `srun` take instead."""
@@ -25,13 +26,14 @@ class Layout:
         nearby = draws.randint(max(machines, 2, self.processes - 2), self.processes + 2)
         processes = draws.choice([self.processes, nearby])
         uneven = ",".join(draws.choice(["0.01", "0.7", "1", "1.3", "4"]) for _ in range(processes))
-        workers = draws.choice([1, 2, 3])
+        workers = draws.choice([1, 2, 3, max(self.workers, 3)])
         return replace(
             self,
             processes=processes,
-            threads=draws.choice([workers, 4, 7]),
+            threads=max(workers, draws.choice([workers, 4, 7])),
             workers=workers,
             compression=draws.choice(["auto", "auto", "on", "off"]),
             sharing=draws.choice(["by-source", "by-source", "by-target"]),
             shares=draws.choice([uneven, uneven, uneven, "equal"]),
+            weights_every=self.weights_every and draws.choice(["10", "100", "1000000", "checkpoint"]),
         )

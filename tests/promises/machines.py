@@ -77,34 +77,38 @@ class Machine:
 
 
 class Site:
-    """The machines of one run, and the options that all of them are started with."""
+    """Those of a run's `count` machines that are on this computer, and the options that they start with."""
 
-    def __init__(
-        self, program: Path, model: Path, root: Path, count: int, layout: Layout, privileged: bool = False
-    ) -> None:
+    def __init__(self, model: Path, root: Path, count: int, layout: Layout) -> None:
         self.model = model
-        self.layout = layout
         self.root = root
-        self.network = Network() if privileged else None
-        self.disks = Disks() if privileged else None
+        self.count = count
+        self.layout = layout
+        self.machines: list[Machine] = []
+        self.hosts: list[str] = []
+        self.network: Network | None = None
+        self.disks: Disks | None = None
         self.launcher: str | None = None
         self.common_options: list[str] = []
         self.evicted: list[Machine] = []
-        secret = new_secret(root / "secret")
         self.held_ports = contextlib.ExitStack()
-        first = reserve_ports(count * PORTS_PER_MACHINE, self.held_ports)
-        ports = [first + i * PORTS_PER_MACHINE for i in range(count)]
+
+    def add_all_on_loopback(self, program: Path, privileged: bool) -> None:
+        if privileged:
+            self.network, self.disks = Network(), Disks()
+        secret = new_secret(self.root / "secret")
+        first = reserve_ports(self.count * PORTS_PER_MACHINE, self.held_ports)
+        ports = [first + i * PORTS_PER_MACHINE for i in range(self.count)]
         self.hosts = [f"127.0.0.1:{port}" for port in ports]
-        self.machines = []
         for i, port in enumerate(ports):
             joint = ["--hosts", ",".join(self.hosts), "--host-index", str(i), "--secret-file", str(secret)]
             group = self.network.add_machine(port, port + PORTS_PER_MACHINE - 1) if self.network else None
-            disk = root / f"disk{i}"
+            disk = self.root / f"disk{i}"
             disk.mkdir()
             if self.disks:
                 self.disks.add(disk)
-            files = (disk / "run", root / f"machine{i}.jsonl")
-            self.machines.append(Machine(i, program, *files, joint if count > 1 else [], group))
+            files = (disk / "run", self.root / f"machine{i}.jsonl")
+            self.machines.append(Machine(i, program, *files, joint if self.count > 1 else [], group))
 
     def options(self) -> list[str]:
         processes = [] if self.launcher else ["--processes", str(self.layout.processes)]
@@ -137,10 +141,10 @@ class Site:
 
     def pids_by_rank(self) -> dict[int, int]:
         """Without the machines that are starting, whose ranks cannot be told yet."""
-        share, extra = divmod(self.layout.processes, len(self.machines))
+        share, extra = divmod(self.layout.processes, self.count)
         found: dict[int, int] = {}
-        for i, machine in enumerate(self.machines):
-            pids, ours = machine.status()["pids"], machine.processes()
+        for machine in self.machines:
+            i, pids, ours = machine.index, machine.status()["pids"], machine.processes()
             if len(pids) == share + (i < extra) and machine not in self.evicted:
                 found |= {r: pid for r, pid in enumerate(pids, i * share + min(i, extra)) if pid in ours}
         return found

@@ -2,17 +2,20 @@
 
 import contextlib
 import ctypes
+import errno
 import ipaddress
 import os
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 CLONE_NEWNS = 0x20000
 CLONE_NEWNET = 0x40000000
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+ALL_THREADS = 0x40000000
 PATIENCE_S = 120.0
 
 
@@ -32,6 +35,35 @@ def send(pids: list[int], number: signal.Signals) -> None:
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
+
+
+def threads_of(pids: list[int]) -> list[int]:
+    """Without each process's first thread, whose death its launcher would not see while it is stalled."""
+    found = []
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            found += [int(name) for name in sorted(os.listdir(f"/proc/{pid}/task")) if int(name) != pid]
+    return found
+
+
+@contextlib.contextmanager
+def stalled(thread: int) -> Iterator[None]:
+    """Holds one thread, as a debugger does. A signal would stop its whole process."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    if libc.ptrace(PTRACE_SEIZE, thread, None, None) != 0:
+        if Path(f"/proc/{thread}/exe").exists() and ctypes.get_errno() != errno.ESRCH:
+            raise OSError(f"cannot hold a thread: {os.strerror(ctypes.get_errno())}")
+        yield
+        return
+    libc.ptrace(PTRACE_INTERRUPT, thread, None, None)
+    status = os.waitpid(thread, ALL_THREADS)[1]
+    try:
+        yield
+    finally:
+        # A signal that came first is handed on, and a thread that was killed meanwhile is reaped.
+        number = os.WSTOPSIG(status) if status >> 16 == 0 else 0
+        if os.WIFSTOPPED(status) and libc.ptrace(PTRACE_DETACH, thread, None, ctypes.c_long(number)) != 0:
+            os.waitpid(thread, ALL_THREADS)
 
 
 def unshare(kind: int) -> None:

@@ -29,9 +29,13 @@ def final_record(evidence: Evidence) -> Violations:
 
 
 def final_report(evidence: Evidence) -> Violations:
-    """Each machine's digests and counts cover every spike and delivery once, and no burst cost a round."""
+    """Each machine's digests and counts cover every spike and delivery once, and no burst cost a round.
+
+    The learned weights are the reference's too.
+    """
     expected = {key: evidence.reference.report[key] for key in COUNTS}
     expected |= {"resend_rounds": 0, "last_saved_step": evidence.last_step}
+    expected["weights_digest"] = evidence.reference.report.get("weights_digest")
     if "--audit" not in evidence.history.command_at(math.inf).arguments:
         del expected["delivery_digest"]
     for ending in evidence.history.of(Exit):
@@ -157,10 +161,11 @@ def saved_is_done(evidence: Evidence) -> Violations:
 
 
 def two_checkpoints_are_kept(evidence: Evidence) -> Violations:
-    """A finished run leaves its two newest checkpoints, and room for three is enough."""
+    """A finished run leaves its two newest checkpoints, and room for three is enough, beside an anchor."""
+    brief = any(start.option("--weights-every") for start in evidence.history.of(Start))
     for ending in evidence.history.of(Exit):
         newest = any(name.startswith(f"step{evidence.last_step:010}-") for name in ending.checkpoints)
-        if ending.status == 0 and not (newest and len(ending.checkpoints) in (2, 3)):
+        if ending.status == 0 and not (newest and 2 <= len(ending.checkpoints) <= 3 + brief):
             yield ending, f"left {ending.checkpoints}"
 
 

@@ -57,6 +57,10 @@ BALANCING = (Layout(5, shares="auto"), Layout(4, 2, compression="off"))
 EVICTING = (Layout(7, evict_after=5), Layout(5, 2, compression="off"))
 PENDING = ("kill_in_a_wait", "stop_in_a_wait", "crash")
 MOVES = ("slow_machine", "slow_machine", "kill")
+TILED = (Layout(2, 6, 3, sharing="by-source"), Layout(3, 5, 5, sharing="by-source"))
+STALLS = ("stall_threads", "kill_in_a_stall", "stop_in_a_stall")
+BRIEF = (Layout(4, 2, 2, sharing="by-source", weights_every="30"), Layout(5, 2, weights_every="1000000"))
+REPLAYS = ("lost_bases", "damaged_log", "fault_in_a_replay", "empty_disk", "crash_and_change")
 LOSSES = ("eviction", "damaged_disk")
 SCENARIOS = {
     "one_machine": Scenario(1, *plain((4, 3), "auto"), (*PROCESS_FAULTS, "garbage", "second_command"), ALONE),
@@ -73,6 +77,10 @@ SCENARIOS = {
     "delays": Scenario(3, *LONG_ROWS, PENDING, (*JOINED, *UNSETTLING), "delays.toml", checkpoint_every="6"),
     "balancing": Scenario(4, *BALANCING, MOVES, MOVES * 2, "delays.toml", checkpoint_every="90"),
     "evicting": Scenario(5, *EVICTING, LOSSES, LOSSES * 2, "delays.toml", checkpoint_every="6"),
+    "tiles": Scenario(2, *TILED, STALLS, (*JOINED, *UNSETTLING, *STALLS), "tiles.toml", checkpoint_every="6"),
+    "replaying": Scenario(
+        3, *BRIEF, REPLAYS, (*JOINED, *UNSETTLING, *STALLS, *REPLAYS), checkpoint_every="6"
+    ),
     "mpi": Scenario(1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="mpirun"),
     "slurm": Scenario(
         1, *plain((3, 4), "auto"), ("kill", "pause"), MANAGED, launcher="srun --mpi=none --kill-on-bad-exit"
@@ -88,7 +96,7 @@ def set_end(site: Site, settings: argparse.Namespace, duration_ms: int) -> None:
 
 def begin_with_earlier_release(site: Site, settings: argparse.Namespace, faults: Faults) -> None:
     """The earlier release saves for a while, and then crashes or stops."""
-    layout, site.layout = site.layout, replace(site.layout, shares=None, evict_after=None)
+    layout, site.layout = site.layout, replace(site.layout, shares=None, evict_after=None, weights_every=None)
     site.install(settings.earlier.resolve())
     site.boot_all(fresh=True)
     wait_until(lambda: site.saved_step() > EARLIER_STEPS, "the earlier release to save")
@@ -142,6 +150,7 @@ def parse_arguments() -> argparse.Namespace:
         "--privileged", action="store_true", help="cut the power and the network too; needs root"
     )
     parser.add_argument("--checkpoint-every", metavar="MS", help="in place of the scenario's")
+    parser.add_argument("--weights-every", metavar="MS", help="in place of the scenario's")
     parser.add_argument("--traces", action="store_true", help="add recorders to the model, and read them too")
     parser.add_argument("--no-audit", action="store_true", help="leave out --audit, as most users do")
     parser.add_argument("--routing", help="in place of the scenario's")
@@ -156,8 +165,8 @@ def parse_arguments() -> argparse.Namespace:
 
 def chosen_scenario(settings: argparse.Namespace) -> Scenario:
     scenario = SCENARIOS[settings.scenario]
-    routing = settings.routing or scenario.first.routing
-    first, last = (replace(layout, routing=routing) for layout in (scenario.first, scenario.last))
+    changes = {name: value for name in ("routing", "weights_every") if (value := getattr(settings, name))}
+    first, last = (replace(layout, **changes) for layout in (scenario.first, scenario.last))
     return replace(scenario, first=first, last=last, machines=settings.machines or scenario.machines)
 
 
@@ -169,7 +178,8 @@ def main() -> int:
     program, model = settings.program.resolve(), settings.model or HERE / scenario.model
     if settings.traces:
         model = with_recorders(model, root)
-    site = Site(program, model, root, scenario.machines, scenario.first, settings.privileged)
+    site = Site(model, root, scenario.machines, scenario.first)
+    site.add_all_on_loopback(program, settings.privileged)
     site.launcher = settings.launcher or scenario.launcher
     try:
         play(site, scenario, settings)
@@ -177,9 +187,7 @@ def main() -> int:
         print(f"stuck: {error}")
     finally:
         site.close()
-    kept = checker.judge_files(
-        sorted(root.glob("*.jsonl")), settings.earlier or program, model, settings.long
-    )
+    kept = checker.judge_files(sorted(root.glob("*.jsonl")), program, model, settings.long, settings.earlier)
     if kept and not settings.keep:
         shutil.rmtree(root)
     else:

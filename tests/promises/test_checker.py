@@ -17,6 +17,7 @@ from timeline import witnessed
 RECORD = b"1 3\n2 20\n1 50\n2 149\n"
 TRACE = b"id,time_ms,V_m\n1,4.5,-70\n1,9,-69.5\n"
 REPORT = {"record_digest": "aa", "delivery_digest": "bb", "spikes": 4, "synaptic_events": 8, "neurons": 2}
+REPORT |= {"weights_digest": "cd"}
 REPORT |= {"synapses": 4, "intervals": 10, "last_step": 150, "interval_steps": 15, "step_ms": 0.1}
 OPTIONS = ["--audit", "--shares", "1,3", "--timeout", "10", "--checkpoint-every", "1.5"]
 KEPT = ["step0000000135-parts2-epoch3", "step0000000150-parts2-epoch3"]
@@ -87,6 +88,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("final_record", add(read(0, 52, None, TRACE.replace(b"69.5", b"69.6"), "V"))),
     ("final_record", change(Exit, 45, status=3)),
     ("final_report", change_report(delivery_digest="bc")),
+    ("final_report", change_report(weights_digest="de")),
     ("final_report", change_report(resend_rounds=1)),
     ("final_report", change(Exit, 45, report=None)),
     ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n"))),
