@@ -1,10 +1,11 @@
 // What a run's copy of its model says of where it came from, in files beside model.toml:
 //
-//   given.toml         The user's file, before --set and --seed. A branch with another file finds those by
-//   it. origin.toml,       For a branch: the origin's model.toml and given.toml, so that the same command can
-//   be origin-given.toml  recognised when the origin is gone. saved-with.toml    For a branch: the values
-//   under which the checkpoint of its first step was saved,
-//                      and the initial values that it sets anew.
+// - given.toml is the user's file, before --set and --seed. With it, a branch that has another file finds
+//   what those options changed.
+// - origin.toml and origin-given.toml are a branch's copies of its origin's model.toml and given.toml. With
+//   them, the same command is recognised when the origin is gone.
+// - saved-with.toml has the values under which the checkpoint of a branch's first step was saved, and the
+//   initial values that the branch sets anew.
 #pragma once
 
 #include "simulator/model/model_file.hpp"

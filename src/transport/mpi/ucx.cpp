@@ -14,7 +14,8 @@ using Library = std::unique_ptr<void, int (*)(void*)>;
 
 Library open_library(const char* name, int flags) { return {dlopen(name, RTLD_LAZY | flags), dlclose}; }
 
-/// UCX's lowest library, libucs, cannot be unloaded. So it shows that UCX was tried, and in which folder.
+/// ucp_init loads modules that are never unloaded, and they keep libucs. So libucs shows that UCX was tried,
+/// and in which folder.
 Library open_libucp_beside_libucs() {
   Library libucs = open_library("libucs.so.0", RTLD_NOLOAD);
   const link_map* loaded = nullptr;
