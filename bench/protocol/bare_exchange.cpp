@@ -13,7 +13,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 struct Variant {
-  group::Shape shape;
+  group::RouteShape shape;
   bool acknowledgement_round = false;
   std::uint32_t plain_entries = 0;
   bool bulk = false;

@@ -138,7 +138,7 @@ class Host {
   }
 
  private:
-  group::Shape shape_for(const Communicator& communicator) const {
+  group::RouteShape shape_for(const Communicator& communicator) const {
     if (!load_.hubs) return {};
     return {.hubs = choose_hubs(std::vector<double>(communicator.machines().count()))};
   }

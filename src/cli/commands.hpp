@@ -6,7 +6,7 @@
 
 namespace spikemux::cli {
 
-/// Those of all commands. Each uses its own.
+/// The arguments of all commands. Each command uses its own.
 struct Arguments {
   launch::Request request;
   Path second_folder;

@@ -50,8 +50,8 @@ const ExchangeOptions& checked(const ExchangeOptions& options, const Communicato
   return options;
 }
 
-group::Shape shape_for(const ExchangeOptions& options) {
-  group::Shape shape{.hubs = options.hubs};
+group::RouteShape shape_for(const ExchangeOptions& options) {
+  group::RouteShape shape{.hubs = options.hubs};
   if (options.fewest_early_deliveries == 0) shape.most_held_bytes = 0;
   return shape;
 }

@@ -24,8 +24,8 @@ def test_a_trace_has_every_rank_and_both_ends_of_every_frame(lab):
 
     def bound_slice(end):
         """As Perfetto binds an arrow: to the innermost slice around it."""
-        lane = [each for each in slices if each["tid"] == end["tid"]]
-        around = [each for each in lane if each["ts"] <= end["ts"] < each["ts"] + each["dur"]]
+        track = [each for each in slices if each["tid"] == end["tid"]]
+        around = [each for each in track if each["ts"] <= end["ts"] < each["ts"] + each["dur"]]
         return max(around, key=lambda each: each["ts"])
 
     starts, ends = ({event["id"]: event for event in events if event["ph"] == end} for end in "sf")

@@ -144,7 +144,7 @@ TEST_F(OutputTest, CompareNamesTheFirstDifference) {
 
 TEST_F(OutputTest, RatesAreRightInAShortLastBin) {
   Selection selection(make_run("run", dense_spikes(25), 25), {});
-  const Activity activity = measure_activity(selection);
+  const PlottedActivity activity = measure_activity(selection);
   EXPECT_EQ(activity.spikes, 375U);
   const auto every_step = testing::DoubleEq(10'000);
   EXPECT_THAT(activity.populations[1].rate_hz, ElementsAre(every_step, every_step, every_step));

@@ -12,7 +12,7 @@ namespace spikemux::group {
 namespace {
 
 /// Plays all ranks' plans, and checks that each gets every origin once and sends only what it has.
-void check_plans(const Layout& layout, const std::vector<Plan>& plans) {
+void check_plans(const Layout& layout, const std::vector<RoutePlan>& plans) {
   const Rank size = layout.size();
   std::vector<std::vector<int>> copies(size, std::vector<int>(size));
   std::vector<std::size_t> stage(size), sent(size);
@@ -46,10 +46,10 @@ void check_plans(const Layout& layout, const std::vector<Plan>& plans) {
   for (Rank rank = 0; rank < size; ++rank) ASSERT_EQ(copies[rank], std::vector<int>(size, 1));
 }
 
-void check_routed(const Machines& machines, const Shape& shape = {}) {
+void check_routed(const Machines& machines, const RouteShape& shape = {}) {
   SCOPED_TRACE(testing::Message() << machines.processes() << " on " << machines.count());
   const Layout layout(machines);
-  std::vector<Plan> plans;
+  std::vector<RoutePlan> plans;
   for (Rank rank = 0; rank < layout.size(); ++rank) plans.push_back(layout.routed(rank, shape));
   check_plans(layout, plans);
 }
@@ -67,7 +67,7 @@ std::size_t most_messages_between_machines(const Machines& machines) {
   return *std::max_element(messages.begin(), messages.end());
 }
 
-TEST(Plan, ReachesEveryoneOnceForAnyCount) {
+TEST(RoutePlan, ReachesEveryoneOnceForAnyCount) {
   for (Rank count = 1; count <= 70; ++count) {
     check_routed(test::make_machines(count));
     check_routed(test::make_machines(count), {.most_unpooled = 0});
@@ -79,13 +79,13 @@ TEST(Plan, ReachesEveryoneOnceForAnyCount) {
   check_routed(test::make_machines(997, 997));
 }
 
-TEST(Plan, ServesRanksThatAreDealtOutToMachines) {
+TEST(RoutePlan, ServesRanksThatAreDealtOutToMachines) {
   std::vector<Machine> machine_of_rank(47);
   for (Rank rank = 0; rank < 47; ++rank) machine_of_rank[rank] = rank % 5;
   check_routed(Machines({"a", "b", "c", "d", "e"}, machine_of_rank));
 }
 
-TEST(Plan, ReachesEveryoneOnceByWayOfHubs) {
+TEST(RoutePlan, ReachesEveryoneOnceByWayOfHubs) {
   for (Machine count = 1; count <= 70; ++count) {
     std::vector<double> costs(count);
     for (Machine machine = 0; machine < count; ++machine) costs[machine] = machine * 7 % 11;
@@ -96,20 +96,20 @@ TEST(Plan, ReachesEveryoneOnceByWayOfHubs) {
   }
 }
 
-TEST(Plan, HubsAreTheCheapestOfTheirPools) {
+TEST(RoutePlan, HubsAreTheCheapestOfTheirPools) {
   EXPECT_EQ(choose_hubs(std::vector<double>{2, 1, 3, 1, 5, 6, 9, 8, 8, 7}), (std::vector<Machine>{1, 3, 9}));
   EXPECT_THROW(check_hubs(std::vector<Machine>{0, 1}, 10), UsageError);
   EXPECT_THROW(check_hubs(std::vector<Machine>{0, 10}, 10), UsageError);
 }
 
-TEST(Plan, DirectReachesEveryoneOnce) {
+TEST(RoutePlan, DirectReachesEveryoneOnce) {
   const Layout layout(test::make_machines(13, 4));
-  std::vector<Plan> plans;
+  std::vector<RoutePlan> plans;
   for (Rank rank = 0; rank < layout.size(); ++rank) plans.push_back(layout.direct(rank));
   check_plans(layout, plans);
 }
 
-TEST(Plan, UpTo32MachinesTakeTwoStages) {
+TEST(RoutePlan, UpTo32MachinesTakeTwoStages) {
   const auto sends_by_stage = [](Machine count, Rank rank) {
     std::vector<std::size_t> sends;
     for (const Stage& stage : Layout(test::make_machines(count, count)).routed(rank))
@@ -123,7 +123,7 @@ TEST(Plan, UpTo32MachinesTakeTwoStages) {
   EXPECT_EQ(sends_by_stage(64, 0), (std::vector<std::size_t>{3, 3, 3}));
 }
 
-TEST(Plan, MessagesGrowWithTheLogarithm) {
+TEST(RoutePlan, MessagesGrowWithTheLogarithm) {
   EXPECT_EQ(most_messages_between_machines(test::make_machines(256, 256)), 12);
   EXPECT_EQ(most_messages_between_machines(test::make_machines(1024, 256)), 12);
   EXPECT_LE(most_messages_between_machines(test::make_machines(4000, 1000)), 21);

@@ -15,8 +15,8 @@ constexpr Duration longest_stray = 2s;
 std::string describe(ByteView message) {
   group::Header header;
   std::memcpy(static_cast<void*>(&header), message.data(), std::min(message.size(), group::header_bytes));
-  return fmt::format("kind {} lane {} epoch {:x} from {:x} to {:x} sequence {} expected {}, {} bytes",
-                     int(header.kind), header.lane, header.epoch, header.from, header.to, header.sequence,
+  return fmt::format("kind {} stream {} epoch {:x} from {:x} to {:x} sequence {} expected {}, {} bytes",
+                     int(header.kind), header.stream, header.epoch, header.from, header.to, header.sequence,
                      header.expected, message.size());
 }
 

@@ -61,10 +61,10 @@ class NodeCollection:
 
     def __repr__(self) -> str:
         parts = []
-        for block, part in self._kernel.nodes.split(self._ids):
+        for creation, part in self._kernel.nodes.split(self._ids):
             ids = self._ids[part]
             last = f", last={ids[-1]}" if len(ids) > 1 else ""
-            parts.append(f"model={block.model.name}, size={len(ids)}, first={ids[0]}{last}")
+            parts.append(f"model={creation.model.name}, size={len(ids)}, first={ids[0]}{last}")
         return f"NodeCollection(metadata=None, {'; '.join(parts)})" if parts else "NodeCollection(<empty>)"
 
     def __getattr__(self, key: str) -> Any:

@@ -129,7 +129,7 @@ class Connector:
 
     def _by_role(self, ids: Ids) -> dict[str, Any]:
         """A mask for each role among the nodes, or True if they have only one."""
-        parts = [(block.model.rules.role, part) for block, part in self._nodes.group(ids)]
+        parts = [(creation.model.rules.role, part) for creation, part in self._nodes.group(ids)]
         roles = dict(parts)
         if len(roles) <= 1:
             return dict.fromkeys(roles, True)
@@ -146,12 +146,12 @@ class Connector:
         self.check_delays(*link.delay_extremes())
         if link.roles[0] != "multimeter":
             return
-        for block, part in self._nodes.group(link.targets):
+        for creation, part in self._nodes.group(link.targets):
             for node in np.unique(link.sources[part]).tolist():
-                meters = self._nodes.block_of(node)
+                meters = self._nodes.creation_of(node)
                 assert isinstance(meters, Devices)
-                for name in set(meters.values_of(node)["record_from"]) - set(recordables(block.model)):
-                    raise unsupported(f"recording {name} from {block.model.name}")
+                for name in set(meters.values_of(node)["record_from"]) - set(recordables(creation.model)):
+                    raise unsupported(f"recording {name} from {creation.model.name}")
 
 
 def _ascends(ids: Ids) -> bool:

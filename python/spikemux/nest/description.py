@@ -109,7 +109,7 @@ class Description:
             for node in np.unique(link.sources).tolist():
                 sampled[node].append(link.targets[link.sources == node])
         for node, parts in sampled.items():
-            meters = self._nodes.block_of(node)
+            meters = self._nodes.creation_of(node)
             assert isinstance(meters, Devices)
             values = meters.values_of(node)
             if not values["record_from"]:

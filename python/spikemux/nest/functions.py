@@ -114,8 +114,8 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
     if found.rules.role == "neuron" and kernel.settings.step > 0:
         raise unsupported("new neurons after Simulate")
     nodes = collection_of(kernel.nodes.create(found, int(n)), kernel)
-    if isinstance(block := kernel.nodes.blocks[-1], Devices) and found.rules.role != "generator":
-        kernel.recorders.add(block)
+    if isinstance(creation := kernel.nodes.creations[-1], Devices) and found.rules.role != "generator":
+        kernel.recorders.add(creation)
     if params:
         nodes.set(params)
     return nodes
@@ -142,9 +142,9 @@ def GetLocalNodeCollection(nc: NodeCollection) -> NodeCollection:
 
 
 def PrintNodes() -> None:
-    for block in current().nodes.blocks:
-        last = f" .. {block.first_node + block.size - 1}" if block.size > 1 else ""
-        print(f"{block.first_node}{last} {block.model.name}")
+    for creation in current().nodes.creations:
+        last = f" .. {creation.first_node + creation.size - 1}" if creation.size > 1 else ""
+        print(f"{creation.first_node}{last} {creation.model.name}")
 
 
 def GetStatus(nodes: Any, keys: Any = None) -> tuple[Any, ...]:

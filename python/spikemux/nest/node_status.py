@@ -11,7 +11,7 @@ from .devices import Devices, recordables
 from .errors import NESTError, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
-from .nodes import Block, Ids
+from .nodes import Creation, Ids
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 FILE_KEYS = ("file_extension", "precision", "filenames")
@@ -28,8 +28,8 @@ def facts_of(model: NestModel) -> Table:
 
 
 def keys_of(kernel: Kernel, node: int) -> list[str]:
-    block = kernel.nodes.block_of(node)
-    keys = {*block.model.defaults, *facts_of(block.model), "global_id", "thread", "vp"}
+    creation = kernel.nodes.creation_of(node)
+    keys = {*creation.model.defaults, *facts_of(creation.model), "global_id", "thread", "vp"}
     if recording := kernel.recorders.of_node.get(node):
         keys |= {"n_events", *FILE_KEYS}
         if recording.values["record_to"] != "ascii":
@@ -41,29 +41,29 @@ def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
     """None for the nodes that lack the key, unless all do."""
     values: list[Any] = []
     is_known = False
-    for block, part in kernel.nodes.split(ids):
-        own = _get(kernel, block, ids[part], key)
+    for creation, part in kernel.nodes.split(ids):
+        own = _get(kernel, creation, ids[part], key)
         is_known = is_known or own is not None
         values += [None] * len(ids[part]) if own is None else own
     if not is_known:
-        raise unsupported(f"reading {key} of {kernel.nodes.block_of(int(ids[0])).model.name}")
+        raise unsupported(f"reading {key} of {kernel.nodes.creation_of(int(ids[0])).model.name}")
     return values
 
 
-def _get(kernel: Kernel, block: Block, ids: Ids, key: str) -> list[Any] | None:
-    settings, offsets = kernel.settings, ids - block.first_node
-    if key in block.model.defaults:
-        if isinstance(block, Neurons) and _is_in_run(kernel, block, key):
-            return list(kernel.state(block, key)[offsets].tolist())
-        return block.get(offsets, key, settings)
+def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
+    settings, offsets = kernel.settings, ids - creation.first_node
+    if key in creation.model.defaults:
+        if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
+            return list(kernel.state(creation, key)[offsets].tolist())
+        return creation.get(offsets, key, settings)
     if key == "global_id":
         return list(ids.tolist())
     if key in ("thread", "vp"):
-        threads = settings.values["local_num_threads"] if isinstance(block, Neurons) else 1
+        threads = settings.values["local_num_threads"] if isinstance(creation, Neurons) else 1
         return list((ids % threads).tolist())
-    if key in (facts := facts_of(block.model)):
+    if key in (facts := facts_of(creation.model)):
         return [facts[key]] * len(ids)
-    if block.first_node not in kernel.recorders.of_node:
+    if creation.first_node not in kernel.recorders.of_node:
         return None
     recordings = [kernel.recorders.of_node[node] for node in ids.tolist()]
     if key in ("events", "n_events", "filenames"):
@@ -84,24 +84,24 @@ def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
 
 def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
     """A list has a value for each node, unless the node's value is itself a list."""
-    for block, part in kernel.nodes.split(ids):
+    for creation, part in kernel.nodes.split(ids):
         own, lists = {}, {}
         for key, value in values.items():
-            takes_list = is_sequence(block.model.defaults.get(key))
+            takes_list = is_sequence(creation.model.defaults.get(key))
             if not is_sequence(value) or (takes_list and not any(map(is_sequence, value[:1]))):
                 own[key] = value
             elif len(value) < len(ids):
                 raise NESTError(f"{key} has {len(value)} values for {len(ids)} nodes")
             else:
                 lists[key] = value[part]
-        if isinstance(block, Neurons):
-            _set_neurons(kernel, block, ids[part], own | lists)
+        if isinstance(creation, Neurons):
+            _set_neurons(kernel, creation, ids[part], own | lists)
         elif not lists:
-            _set_devices(kernel, block, ids[part], own)
+            _set_devices(kernel, creation, ids[part], own)
         else:
             for i, node in enumerate(ids[part]):
                 _set_devices(
-                    kernel, block, np.array([node]), own | {key: each[i] for key, each in lists.items()}
+                    kernel, creation, np.array([node]), own | {key: each[i] for key, each in lists.items()}
                 )
 
 

@@ -13,7 +13,7 @@ from .devices import Devices
 from .errors import NESTError
 from .neurons import Neurons
 
-Block = Neurons | Devices
+Creation = Neurons | Devices  # The nodes of one Create.
 Ids = NDArray[np.int32]  # NEST's ids. Half the memory of int64 counts with millions of neurons.
 
 MOST_NODES = (1 << 31) - 2
@@ -21,7 +21,7 @@ MOST_NODES = (1 << 31) - 2
 
 class Nodes:
     def __init__(self) -> None:
-        self.blocks: list[Block] = []
+        self.creations: list[Creation] = []
         self.populations: list[Neurons] = []
         self.size = 0
         self.neurons = 0
@@ -35,36 +35,36 @@ class Nodes:
             self._uses[model.name] += 1
             name = f"{model.name}_{self._uses[model.name]}"
             self.populations.append(Neurons(model, self.size + 1, size, self.neurons + 1, name))
-            self.blocks.append(self.populations[-1])
+            self.creations.append(self.populations[-1])
             self.neurons += size
         else:
-            self.blocks.append(Devices(model, self.size + 1, size))
+            self.creations.append(Devices(model, self.size + 1, size))
         self.size += size
         return np.arange(self.size - size + 1, self.size + 1, dtype=np.int32)
 
-    def block_of(self, node: int) -> Block:
-        return self.blocks[bisect_right(self.blocks, node, key=lambda block: block.first_node) - 1]
+    def creation_of(self, node: int) -> Creation:
+        return self.creations[bisect_right(self.creations, node, key=lambda each: each.first_node) - 1]
 
     def population_of(self, model_id: int) -> Neurons:
         return self.populations[bisect_right(self.populations, model_id, key=lambda each: each.first_id) - 1]
 
-    def split(self, ids: Ids) -> Iterator[tuple[Block, slice]]:
-        """The blocks that some ascending ids lie in, each with its part of them."""
+    def split(self, ids: Ids) -> Iterator[tuple[Creation, slice]]:
+        """The Creates that made some ascending ids, each with its part of them."""
         first = 0
         while first < len(ids):
-            block = self.block_of(int(ids[first]))
-            end = int(ids.searchsorted(np.int32(block.first_node + block.size)))
-            yield block, slice(first, end)
+            creation = self.creation_of(int(ids[first]))
+            end = int(ids.searchsorted(np.int32(creation.first_node + creation.size)))
+            yield creation, slice(first, end)
             first = end
 
-    def group(self, ids: Ids) -> Iterator[tuple[Block, Any]]:
+    def group(self, ids: Ids) -> Iterator[tuple[Creation, Any]]:
         """The same for ids in any order, whose parts are slices or arrays of positions."""
         if (ids[1:] >= ids[:-1]).all():
             yield from self.split(ids)
             return
         order = np.argsort(ids, kind="stable")
-        for block, part in self.split(ids[order]):
-            yield block, order[part]
+        for creation, part in self.split(ids[order]):
+            yield creation, order[part]
 
     def model_ids(self, ids: Ids) -> NDArray[Any]:
         first_nodes, first_ids = self._firsts()

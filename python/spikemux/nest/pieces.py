@@ -32,20 +32,20 @@ def cut_rule(rule: str, sources: Ids, targets: Ids, nodes: Nodes) -> list[tuple[
 def _spans(ids: Ids, nodes: Nodes, of_one_model: bool) -> list[Span] | None:
     spans: list[Span] = []
     model = None
-    for block, part in nodes.split(ids):
-        assert isinstance(block, Neurons)
+    for creation, part in nodes.split(ids):
+        assert isinstance(creation, Neurons)
         own = ids[part]
         gaps = np.flatnonzero(np.diff(own) > 1) if own[-1] - own[0] >= len(own) else np.empty(0, int)
         if len(spans) + len(gaps) >= MOST_PIECES:
             return None
-        shift = block.first_id - block.first_node
+        shift = creation.first_id - creation.first_node
         for first, last in zip(own[[0, *gaps + 1]].tolist(), own[[*gaps, -1]].tolist(), strict=True):
             goes_on = spans and spans[-1][1] + 1 == first + shift
-            if goes_on and (block.model.original == model or not of_one_model):
+            if goes_on and (creation.model.original == model or not of_one_model):
                 spans[-1] = (spans[-1][0], last + shift)
             else:
                 spans.append((first + shift, last + shift))
-        model = block.model.original
+        model = creation.model.original
     return spans
 
 

@@ -68,26 +68,26 @@ void Communicator::leave() {
 
 void Communicator::send(Channel channel, Rank to, ByteView message) {
   check_peer(to, size());
-  impl_->member.send(group::message_lane(channel), to, message);
+  impl_->member.send(group::message_stream(channel), to, message);
 }
 
 Bytes Communicator::receive(Channel channel, Rank from) {
   check_peer(from, size());
   const group::Transfer sender{from, {}};
   Bytes message;
-  impl_->member.receive(group::message_lane(channel), {&sender, 1}, {&message, 1});
+  impl_->member.receive(group::message_stream(channel), {&sender, 1}, {&message, 1});
   return message;
 }
 
 Bytes Communicator::all_reduce(Channel channel, Bytes value, const Combine& combine) {
-  const group::Lane lane = group::collective_lane(channel);
+  const group::StreamId stream = group::collective_stream(channel);
   if (size() == 1) impl_->member.check();
   std::vector<Bytes> parts;
   for (const group::Stage& stage : impl_->member.plan()) {
-    for (const group::Transfer& transfer : stage.sends) impl_->member.send(lane, transfer.peer, value);
+    for (const group::Transfer& transfer : stage.sends) impl_->member.send(stream, transfer.peer, value);
     if (stage.receives.empty()) continue;
     parts.resize(stage.receives.size());
-    impl_->member.receive(lane, stage.receives, parts);
+    impl_->member.receive(stream, stage.receives, parts);
     if (stage.from_above) {
       value.swap(parts.front());
     } else {
@@ -129,7 +129,7 @@ std::vector<Parcel> Communicator::all_to_all(Channel channel, std::vector<Parcel
     travelling.push_back({rank(), parcel.peer, parcel.bytes});
   }
   group::Preamble none;
-  group::ParcelPost post(impl_->member, group::collective_lane(channel), impl_->member.plan());
+  group::ParcelPost post(impl_->member, group::collective_stream(channel), impl_->member.plan());
   post.deliver(travelling, none);
 
   std::vector<Parcel> arrived;

@@ -20,16 +20,16 @@ enum class RankState : std::uint8_t {
 };
 
 /// The age in milliseconds, above two bits for the state. So the smaller of two is the newer.
-using Sign = std::uint16_t;
+using LifeSign = std::uint16_t;
 
 class LifeSigns {
  public:
-  /// That of a rank which has not been heard of for this long, or ever.
+  /// The age of a rank which has not been heard of for this long, or ever.
   static constexpr std::chrono::milliseconds oldest_age{0x1fff};
 
   LifeSigns(Rank ranks, TimePoint now) : signs_(ranks, oldest), aged_until_(now) {}
 
-  std::span<const Sign> all() const { return signs_; }
+  std::span<const LifeSign> all() const { return signs_; }
   Duration age(Rank rank) const { return std::chrono::milliseconds(signs_[rank] >> 2); }
   RankState state(Rank rank) const { return static_cast<RankState>(signs_[rank] & 3); }
 
@@ -37,35 +37,35 @@ class LifeSigns {
   void renew(Rank own, RankState state, TimePoint now) {
     const auto passed = std::chrono::floor<std::chrono::milliseconds>(now - aged_until_);
     aged_until_ += passed;
-    const Sign older = sign_of(passed);
-    for (Sign& sign : signs_) sign = std::min<Sign>(sign + older, oldest);
-    signs_[own] = static_cast<Sign>(state);
+    const LifeSign older = sign_of(passed);
+    for (LifeSign& sign : signs_) sign = std::min<LifeSign>(sign + older, oldest);
+    signs_[own] = static_cast<LifeSign>(state);
   }
 
   /// Takes over a peer's newer signs. They must not seem younger for the time that they were under way, or a
   /// dead rank's could stay young by going round.
-  void merge(std::span<const Sign> theirs, Duration under_way_at_most) {
-    const Sign older = sign_of(under_way_at_most + std::chrono::milliseconds(1));
+  void merge(std::span<const LifeSign> theirs, Duration under_way_at_most) {
+    const LifeSign older = sign_of(under_way_at_most + std::chrono::milliseconds(1));
     for (std::size_t i = 0; i < signs_.size(); ++i) {
-      signs_[i] = std::min<Sign>(signs_[i], std::min(theirs[i], oldest) + older);
+      signs_[i] = std::min<LifeSign>(signs_[i], std::min(theirs[i], oldest) + older);
     }
   }
 
   /// Ascending.
   std::vector<Rank> older_than(Duration age) const {
-    return where([limit = sign_of(age)](Sign sign) { return sign >= limit; });
+    return where([limit = sign_of(age)](LifeSign sign) { return sign >= limit; });
   }
   std::vector<Rank> in_state(RankState state, Duration younger_than) const {
-    return where([=, limit = sign_of(younger_than)](Sign sign) {
+    return where([=, limit = sign_of(younger_than)](LifeSign sign) {
       return sign < limit && static_cast<RankState>(sign & 3) == state;
     });
   }
 
  private:
-  static constexpr Sign oldest = oldest_age.count() << 2;  // twice this fits a Sign
+  static constexpr LifeSign oldest = oldest_age.count() << 2;  // twice this fits a LifeSign
 
-  static Sign sign_of(Duration age) {
-    return static_cast<Sign>(std::min<Duration>(age, oldest_age) / std::chrono::milliseconds(1) << 2);
+  static LifeSign sign_of(Duration age) {
+    return static_cast<LifeSign>(std::min<Duration>(age, oldest_age) / std::chrono::milliseconds(1) << 2);
   }
 
   template <class Holds>
@@ -77,7 +77,7 @@ class LifeSigns {
     return ranks;
   }
 
-  std::vector<Sign> signs_;
+  std::vector<LifeSign> signs_;
   TimePoint aged_until_;
 };
 

@@ -28,7 +28,7 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
       scheduler_(scheduler),
       options_(options),
       layout_(transport.machines()),
-      plan_(options.stand_ins != nullptr ? Plan() : layout_.routed(transport.rank())),
+      plan_(options.stand_ins != nullptr ? RoutePlan() : layout_.routed(transport.rank())),
       roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, scheduler, transport.machines(), options),
@@ -127,90 +127,90 @@ void Member::throw_verdict(const Verdict& verdict) const {
                     verdict.code);
 }
 
-void Member::begin_wait(Lane lane, std::span<const Transfer> peers, bool for_room) {
-  Wait& wait = wait_of(lane);
+void Member::begin_wait(StreamId stream, std::span<const Transfer> peers, bool for_room) {
+  Wait& wait = wait_of(stream);
   wait.count += is_joining() ? 0 : 1;
   wait.blocked = true;
   wait.for_room = for_room;
-  wait.lane = lane;
+  wait.stream = stream;
   wait.peers.assign(peers.begin(), peers.end());
 }
 
 template <class Ready>
-void Member::block(Pump::Lock& lock, Lane lane, Ready ready) {
+void Member::block(Pump::Lock& lock, StreamId stream, Ready ready) {
   try {
-    if (channel_of(lane) != Channel::main) pump_.hasten();
+    if (channel_of(stream) != Channel::main) pump_.hasten();
     pump_.poll();
-    while (throw_if_over(), !ready()) pump_.sleep(channel_of(lane), lock);
+    while (throw_if_over(), !ready()) pump_.sleep(channel_of(stream), lock);
   } catch (const std::exception&) {
     if (!lock.owns_lock()) lock.lock();
-    wait_of(lane).blocked = false;
+    wait_of(stream).blocked = false;
     throw;
   }
 }
 
-void Member::send(Lane lane, Rank to, ByteView message) {
+void Member::send(StreamId stream, Rank to, ByteView message) {
   for (bool done = false; !done;) {
     Pump::Lock lock = pump_.lock();  // for each fragment, so that a long message holds no other task up
     throw_if_over();
-    if (channel_of(lane) != Channel::main) pump_.hasten();
-    if (streams_.is_full(to, lane)) {
+    if (channel_of(stream) != Channel::main) pump_.hasten();
+    if (streams_.is_full(to, stream)) {
       const Transfer peer{to, {}};
-      begin_wait(lane, {&peer, 1}, true);
-      block(lock, lane, [&] { return !streams_.is_full(to, lane); });
-      wait_of(lane).blocked = false;
+      begin_wait(stream, {&peer, 1}, true);
+      block(lock, stream, [&] { return !streams_.is_full(to, stream); });
+      wait_of(stream).blocked = false;
     }
-    done = streams_.push(to, lane, message);
-    pump_.on_return(channel_of(lane));
+    done = streams_.push(to, stream, message);
+    pump_.on_return(channel_of(stream));
   }
 }
 
-void Member::receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages) {
+void Member::receive(StreamId stream, std::span<const Transfer> from, std::span<Bytes> messages) {
   Pump::Lock lock = pump_.lock();
   throw_if_over();
   std::size_t arrived = 0;
   const auto ready = [&] {
-    while (arrived < from.size() && streams_.has_message(from[arrived].peer, lane)) ++arrived;
+    while (arrived < from.size() && streams_.has_message(from[arrived].peer, stream)) ++arrived;
     return arrived == from.size();
   };
-  begin_wait(lane, from);
-  if (!ready()) block(lock, lane, ready);
-  wait_of(lane).blocked = false;
-  for (std::size_t i = 0; i < from.size(); ++i) take(lock, lane, from[i].peer, messages[i]);
-  pump_.on_return(channel_of(lane));
+  begin_wait(stream, from);
+  if (!ready()) block(lock, stream, ready);
+  wait_of(stream).blocked = false;
+  for (std::size_t i = 0; i < from.size(); ++i) take(lock, stream, from[i].peer, messages[i]);
+  pump_.on_return(channel_of(stream));
 }
 
-bool Member::expect(Lane lane, std::span<const Transfer> from, std::size_t needed, bool wait) {
+bool Member::expect(StreamId stream, std::span<const Transfer> from, std::size_t needed, bool wait) {
   Pump::Lock lock = pump_.lock();
-  if (!wait_of(lane).blocked || wait_of(lane).lane != lane) begin_wait(lane, from.first(needed));
+  if (!wait_of(stream).blocked || wait_of(stream).stream != stream) begin_wait(stream, from.first(needed));
   bool has_come = false;
-  block(lock, lane, [&] {
-    has_come = first_arrived(lane, from) < from.size();
+  block(lock, stream, [&] {
+    has_come = first_arrived(stream, from) < from.size();
     return has_come || !wait;
   });
-  pump_.on_return(channel_of(lane));
+  pump_.on_return(channel_of(stream));
   return has_come;
 }
 
-std::size_t Member::take_any(Lane lane, std::span<const Transfer> from, Bytes& message) {
+std::size_t Member::take_any(StreamId stream, std::span<const Transfer> from, Bytes& message) {
   Pump::Lock lock = pump_.lock();
-  const std::size_t index = first_arrived(lane, from);
+  const std::size_t index = first_arrived(stream, from);
   if (index == from.size()) return index;
   throw_if_over();
-  Wait& wait = wait_of(lane);
+  Wait& wait = wait_of(stream);
   std::erase_if(wait.peers, [&](const Transfer& transfer) { return transfer.peer == from[index].peer; });
   if (wait.peers.empty()) wait.blocked = false;
-  take(lock, lane, from[index].peer, message);
+  take(lock, stream, from[index].peer, message);
   return index;
 }
 
-std::size_t Member::first_arrived(Lane lane, std::span<const Transfer> from) const {
-  const auto has_come = [&](const Transfer& transfer) { return streams_.has_message(transfer.peer, lane); };
+std::size_t Member::first_arrived(StreamId stream, std::span<const Transfer> from) const {
+  const auto has_come = [&](const Transfer& transfer) { return streams_.has_message(transfer.peer, stream); };
   return std::ranges::find_if(from, has_come) - from.begin();
 }
 
-void Member::take(Pump::Lock& lock, Lane lane, Rank from, Bytes& message) {
-  std::vector<Bytes> rest = streams_.take(from, lane, message);
+void Member::take(Pump::Lock& lock, StreamId stream, Rank from, Bytes& message) {
+  std::vector<Bytes> rest = streams_.take(from, stream, message);
   if (rest.empty()) return;
   lock.unlock();  // a long copy must not hold spike frames up
   append_all(message, std::move(rest));
@@ -273,7 +273,7 @@ void Member::dispatch(Rank from, const Message& message) {
     watch_.on_status(from, status, of_this_epoch, blocked_channels());
     if (status.awaits) streams_.query(from);  // is it waiting for a lost one?
   } else if (of_this_epoch) {
-    const Channel channel = channel_of(header.lane);
+    const Channel channel = channel_of(header.stream);
     if (channel != Channel::main || header.kind == Kind::fragment) pump_.hasten();
     if (streams_.on_message(from, message)) pump_.notify(channel);
   }
@@ -314,26 +314,26 @@ void Member::on_tick(Duration elapsed) {
   }
   if (verdict_spreader_.verdict()) return;
   const std::vector<Rank> unresponsive = watch_.stall() ? streams_.unresponsive() : std::vector<Rank>{};
-  if (const auto expiry = watch_.on_tick(elapsed, activities(), unresponsive)) time_out(*expiry);
+  if (const auto expiry = watch_.on_tick(elapsed, task_states(), unresponsive)) time_out(*expiry);
 }
 
-Activities Member::activities() const {
-  Activities activities;
+TaskStates Member::task_states() const {
+  TaskStates tasks;
   for (std::size_t i = 0; i < channel_count; ++i) {
     const Wait& wait = waits_[i];
-    activities[i].waits = wait.count;
-    activities[i].blocked = wait.blocked;
+    tasks[i].waits = wait.count;
+    tasks[i].blocked = wait.blocked;
     if (!wait.blocked) continue;
     for (const Transfer& transfer : wait.peers) {
-      if (wait.for_room || !streams_.has_message(transfer.peer, wait.lane)) {
-        activities[i].missing.push_back(transfer.peer);
+      if (wait.for_room || !streams_.has_message(transfer.peer, wait.stream)) {
+        tasks[i].missing.push_back(transfer.peer);
       }
     }
   }
-  return activities;
+  return tasks;
 }
 
-std::uint8_t Member::blocked_channels() const { return group::blocked_channels(activities()); }
+std::uint8_t Member::blocked_channels() const { return group::blocked_channels(task_states()); }
 
 void Member::on_failure(std::exception_ptr failure) {
   if (!failure_) failure_ = std::move(failure);

@@ -22,8 +22,8 @@ class Member final : Pump::Client, Roster::Listener {
   Scheduler& scheduler() const { return scheduler_; }
   const CommunicatorOptions& options() const { return options_; }
   const Layout& layout() const { return layout_; }
-  /// That of collectives.
-  const Plan& plan() const { return plan_; }
+  /// The route of collectives.
+  const RoutePlan& plan() const { return plan_; }
 
   /// Makes all calls belong to an epoch that is later than `floor` and that this process has not joined.
   /// Returns it.
@@ -42,15 +42,15 @@ class Member final : Pump::Client, Roster::Listener {
 
   /// Throws what any blocking call would. Returns the epoch.
   Epoch check() const;
-  void send(Lane lane, Rank to, ByteView message);
+  void send(StreamId stream, Rank to, ByteView message);
   /// Waits for one message from each transfer's peer, and replaces `messages` with them.
-  void receive(Lane lane, std::span<const Transfer> from, std::span<Bytes> messages);
+  void receive(StreamId stream, std::span<const Transfer> from, std::span<Bytes> messages);
   /// Whether a message from any of `from` has come. With `wait` it blocks until then. Otherwise the task may
   /// go back to its work, but counts as blocked on the first `needed` of them until it has taken their
   /// messages.
-  bool expect(Lane lane, std::span<const Transfer> from, std::size_t needed, bool wait);
+  bool expect(StreamId stream, std::span<const Transfer> from, std::size_t needed, bool wait);
   /// Replaces `message` by one that has come, and returns its index in `from`, or from.size() if none has.
-  std::size_t take_any(Lane lane, std::span<const Transfer> from, Bytes& message);
+  std::size_t take_any(StreamId stream, std::span<const Transfer> from, Bytes& message);
 
   /// Has no effect once `epoch` has ended.
   void set_done_step(Epoch epoch, Step step);
@@ -63,16 +63,16 @@ class Member final : Pump::Client, Roster::Listener {
     std::uint64_t count = 0;
     bool blocked = false;
     bool for_room = false;  // to send, rather than for messages
-    Lane lane = 0;
+    StreamId stream = 0;
     std::vector<Transfer> peers;
   };
 
-  void begin_wait(Lane lane, std::span<const Transfer> peers, bool for_room = false);
+  void begin_wait(StreamId stream, std::span<const Transfer> peers, bool for_room = false);
   template <class Ready>
-  void block(Pump::Lock& lock, Lane lane, Ready ready);
-  std::size_t first_arrived(Lane lane, std::span<const Transfer> from) const;
-  void take(Pump::Lock& lock, Lane lane, Rank from, Bytes& message);
-  Wait& wait_of(Lane lane) { return waits_[index_of(channel_of(lane))]; }
+  void block(Pump::Lock& lock, StreamId stream, Ready ready);
+  std::size_t first_arrived(StreamId stream, std::span<const Transfer> from) const;
+  void take(Pump::Lock& lock, StreamId stream, Rank from, Bytes& message);
+  Wait& wait_of(StreamId stream) { return waits_[index_of(channel_of(stream))]; }
   /// A join counts as one wait, however often a later epoch makes it start again.
   bool is_joining() const { return roster_.entered() != roster_.joined(); }
   void throw_if_over() const;
@@ -82,7 +82,7 @@ class Member final : Pump::Client, Roster::Listener {
   void time_out(const Watch::Expiry& expiry);
   void dispatch(Rank from, const Message& message);
   void on_verdict(Rank from, Verdict verdict);
-  Activities activities() const;
+  TaskStates task_states() const;
   std::uint8_t blocked_channels() const;
 
   void on_message(Rank from, ByteView bytes) override;
@@ -100,7 +100,7 @@ class Member final : Pump::Client, Roster::Listener {
   Scheduler& scheduler_;
   CommunicatorOptions options_;
   Layout layout_;
-  Plan plan_;
+  RoutePlan plan_;
   Roster roster_;
   Streams streams_;
   Watch watch_;

@@ -4,7 +4,7 @@ namespace spikemux::group {
 namespace {
 
 /// A plan spreads each origin's data to all, so backwards it leads from all to each origin.
-Plan backwards(Plan plan) {
+RoutePlan backwards(RoutePlan plan) {
   std::reverse(plan.begin(), plan.end());
   for (Stage& stage : plan) stage.sends.swap(stage.receives);
   return plan;
@@ -12,8 +12,8 @@ Plan backwards(Plan plan) {
 
 }  // namespace
 
-ParcelPost::ParcelPost(Member& member, Lane lane, const Plan& plan)
-    : member_(member), lane_(lane), plan_(backwards(plan)), round_(member, lane, plan_) {}
+ParcelPost::ParcelPost(Member& member, StreamId stream, const RoutePlan& plan)
+    : member_(member), stream_(stream), plan_(backwards(plan)), round_(member, stream, plan_) {}
 
 Round& ParcelPost::begin(std::vector<Addressed>& parcels, Preamble& preamble) {
   member_.check();
@@ -49,7 +49,7 @@ void ParcelPost::send(std::size_t stage) {
       writer.varint(parcel.to);
       writer.array(parcel.bytes);
     }
-    member_.send(lane_, transfer.peer, message_);
+    member_.send(stream_, transfer.peer, message_);
   }
   std::erase_if(parcels, [](const Addressed& parcel) { return parcel.from == max_processes; });  // those sent
   shrink_after_burst(message_);

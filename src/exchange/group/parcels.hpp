@@ -23,7 +23,7 @@ struct Addressed {
 
 class ParcelPost final : Round::Content {
  public:
-  ParcelPost(Member& member, Lane lane, const Plan& plan);
+  ParcelPost(Member& member, StreamId stream, const RoutePlan& plan);
 
   /// Collective. Once the round is complete, `parcels` holds those for this process, which stay valid until
   /// the next call. Every process hears from every other, through relays if need be, even if it has no parcel
@@ -38,8 +38,8 @@ class ParcelPost final : Round::Content {
   std::uint32_t read(const Transfer& transfer, ByteView message) override;
 
   Member& member_;
-  Lane lane_;
-  Plan plan_;
+  StreamId stream_;
+  RoutePlan plan_;
   Round round_;
   std::vector<Addressed>* parcels_ = nullptr;
   Preamble* preamble_ = nullptr;

@@ -41,7 +41,7 @@ std::uint32_t even_radix(std::uint32_t count, std::uint32_t radix) {
 }
 
 /// The wide stage comes last, where it brings many small frames that the workers deliver as they come.
-std::uint32_t last_radix_between(Machine machines, const Shape& shape) {
+std::uint32_t last_radix_between(Machine machines, const RouteShape& shape) {
   const bool saves_a_stage = machines <= shape.most_in_two_stages && stages_for(machines, shape.radix) > 2;
   return saves_a_stage ? (machines + shape.radix - 1) / shape.radix : even_radix(machines, shape.radix);
 }
@@ -89,7 +89,7 @@ Layout::Layout(const Machines& machines) : position_of_(machines.processes()) {
   machine_starts_.push_back(size());
 }
 
-Plan Layout::direct(Rank rank) const {
+RoutePlan Layout::direct(Rank rank) const {
   const Position self = position_of(rank);
   Stage stage;
   for (std::uint32_t distance = 1; distance < size(); ++distance) {  // so that not all start with one peer
@@ -97,13 +97,13 @@ Plan Layout::direct(Rank rank) const {
     stage.sends.push_back({rank_at(wrap(self + distance)), {self, 1}});
     stage.receives.push_back({rank_at(origin), {origin, 1}});
   }
-  return size() == 1 ? Plan{} : Plan{stage};
+  return size() == 1 ? RoutePlan{} : RoutePlan{stage};
 }
 
 // Each piece of `group` first shares its data within itself. Then every member swaps that with the member at
 // the same place in each other piece. A shorter piece's last member also serves a longer piece's last.
-void Layout::add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self, std::uint32_t radix,
-                           std::uint32_t last_radix) const {
+void Layout::add_butterfly(RoutePlan& plan, const Units& units, Arc group, std::uint32_t self,
+                           std::uint32_t radix, std::uint32_t last_radix) const {
   if (group.count == 1) return;
   std::vector<Arc> pieces = split(group, last_radix);
   const Arc own = piece_with(pieces, self);
@@ -122,11 +122,11 @@ void Layout::add_butterfly(Plan& plan, const Units& units, Arc group, std::uint3
   }
 }
 
-Plan Layout::by_way_of(Position parent, Arc own) const {
+RoutePlan Layout::by_way_of(Position parent, Arc own) const {
   return {{{{rank_at(parent), own}}, {{rank_at(parent), all_but(own)}}, true}};
 }
 
-Plan Layout::pooling(const std::vector<Arc>& children, Plan plan) const {
+RoutePlan Layout::pooling(const std::vector<Arc>& children, RoutePlan plan) const {
   if (children.empty()) return plan;
   plan.emplace(plan.begin());
   plan.emplace_back();
@@ -142,9 +142,9 @@ Machine Layout::machine_at(Position position) const {
                               1);
 }
 
-Plan Layout::between_machines(Machine machine, const Shape& shape) const {
+RoutePlan Layout::between_machines(Machine machine, const RouteShape& shape) const {
   const Units each(&machine_starts_);
-  Plan plan;
+  RoutePlan plan;
   if (shape.hubs.empty()) {
     add_butterfly(plan, each, {0, machines()}, machine, shape.radix, last_radix_between(machines(), shape));
     return plan;
@@ -176,17 +176,17 @@ Plan Layout::between_machines(Machine machine, const Shape& shape) const {
   return plan;
 }
 
-Plan Layout::routed(Rank rank, const Shape& shape) const {
+RoutePlan Layout::routed(Rank rank, const RouteShape& shape) const {
   const Position self = position_of(rank);
   if (machines() == 1 && size() <= shape.most_unpooled) {
-    Plan plan;
+    RoutePlan plan;
     add_butterfly(plan, Units(nullptr), {0, size()}, self, shape.radix, even_radix(size(), shape.radix));
     return plan;
   }
   const Machine machine = machine_at(self);
   const Branch branch = find_branch(Units(&machine_starts_).positions({machine, 1}), self, shape.fan_in);
-  Plan plan = pooling(branch.children, branch.parent ? by_way_of(*branch.parent, branch.subtree)
-                                                     : between_machines(machine, shape));
+  RoutePlan plan = pooling(branch.children, branch.parent ? by_way_of(*branch.parent, branch.subtree)
+                                                          : between_machines(machine, shape));
   if (!branch.children.empty() && machines() > 1) plan.back().early_origins = 1;
   return plan;
 }

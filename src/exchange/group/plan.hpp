@@ -33,10 +33,10 @@ struct Stage {
   std::optional<Rank> early_origins = {};
 };
 
-/// One process's part. Walked backwards, with the directions swapped, it leads from anyone to any origin.
-using Plan = std::vector<Stage>;
+/// One process's stages. Walked backwards, with the directions swapped, they lead from anyone to any origin.
+using RoutePlan = std::vector<Stage>;
 
-struct Shape {
+struct RouteShape {
   std::uint32_t radix = 4;  ///< The most machines, or ranks of a run on one machine, that swap in a stage.
   /// Up to so many machines take a wider second stage in place of a third. A hop costs them more than the
   /// extra messages do; see journal/routing.md.
@@ -62,8 +62,8 @@ class Layout {
   std::uint32_t index_in(Arc arc, Position position) const { return wrap(position + size() - arc.first); }
   bool contains(Arc arc, Rank rank) const { return index_in(arc, position_of(rank)) < arc.count; }
 
-  Plan direct(Rank rank) const;
-  Plan routed(Rank rank, const Shape& shape = {}) const;
+  RoutePlan direct(Rank rank) const;
+  RoutePlan routed(Rank rank, const RouteShape& shape = {}) const;
   /// The peers in the default routed plan, ascending. The relation is symmetric.
   std::vector<Rank> neighbours(Rank rank) const;
 
@@ -74,14 +74,14 @@ class Layout {
   Arc all_but(Arc arc) const { return {wrap(arc.first + arc.count), size() - arc.count}; }
   std::uint32_t machines() const { return static_cast<std::uint32_t>(machine_starts_.size() - 1); }
   Machine machine_at(Position position) const;
-  Plan between_machines(Machine machine, const Shape& shape) const;
+  RoutePlan between_machines(Machine machine, const RouteShape& shape) const;
   /// The plan of a process that leaves the others to `parent`, and has the data of `own`.
-  Plan by_way_of(Position parent, Arc own) const;
+  RoutePlan by_way_of(Position parent, Arc own) const;
   /// Gathers the data of `children` from their first positions before `plan`, and gives them all other after
   /// it.
-  Plan pooling(const std::vector<Arc>& children, Plan plan) const;
+  RoutePlan pooling(const std::vector<Arc>& children, RoutePlan plan) const;
   /// The last stage joins `last_radix` pieces of `group`, and each earlier one at most `radix`.
-  void add_butterfly(Plan& plan, const Units& units, Arc group, std::uint32_t self, std::uint32_t radix,
+  void add_butterfly(RoutePlan& plan, const Units& units, Arc group, std::uint32_t self, std::uint32_t radix,
                      std::uint32_t last_radix) const;
 
   std::vector<Rank> rank_at_;

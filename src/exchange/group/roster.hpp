@@ -35,7 +35,7 @@ class Roster {
   Epoch entered() const { return entered_; }
   /// The last epoch that all processes, this one among them, were known to have entered. 0 at first.
   Epoch joined() const { return joined_; }
-  /// Those that this process was started with, or that it last joined with.
+  /// The launchers that this process was started with, or that it last joined with.
   const Launchers& launchers() const { return launchers_; }
   /// Whether this process's launcher is one of these, or earlier.
   bool is_among(const Launchers& launchers) const;

@@ -4,11 +4,11 @@
 
 namespace spikemux::group {
 
-Round::Round(Member& member, Lane lane, const Plan& plan)
+Round::Round(Member& member, StreamId stream, const RoutePlan& plan)
     : member_(member),
-      lane_(lane),
+      stream_(stream),
       plan_(plan),
-      trace_(lane == spike_lane ? member.options().trace : nullptr) {
+      trace_(stream == spike_stream ? member.options().trace : nullptr) {
   for (const Stage& stage : plan) {
     receives_.insert(receives_.end(), stage.receives.begin(), stage.receives.end());
     stage_sizes_.push_back(stage.receives.size());
@@ -36,12 +36,12 @@ void Round::send_due() {
   }
 }
 
-bool Round::look(bool wait) { return member_.expect(lane_, missing_, lacking_[sent_stages_ - 1], wait); }
+bool Round::look(bool wait) { return member_.expect(stream_, missing_, lacking_[sent_stages_ - 1], wait); }
 
 void Round::relay() {
   while (!missing_.empty()) {
     if (taken_ == messages_.size()) messages_.emplace_back();
-    const std::size_t index = member_.take_any(lane_, missing_, messages_[taken_]);
+    const std::size_t index = member_.take_any(stream_, missing_, messages_[taken_]);
     if (index == missing_.size()) return;
     const std::uint32_t origins = content_->read(missing_[index], messages_[taken_++]);
     if (origins > origins_to_come_[index]) throw FormatError("a peer sent the same origin twice");

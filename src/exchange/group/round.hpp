@@ -20,7 +20,7 @@ class Round {
   };
 
   /// Keeps the reference to `plan`.
-  Round(Member& member, Lane lane, const Plan& plan);
+  Round(Member& member, StreamId stream, const RoutePlan& plan);
 
   /// Sends what depends on no message.
   void begin(Content& content);
@@ -37,8 +37,8 @@ class Round {
   void send_due();
 
   Member& member_;
-  Lane lane_;
-  const Plan& plan_;
+  StreamId stream_;
+  const RoutePlan& plan_;
   Trace* trace_;                    // or null
   std::vector<Transfer> receives_;  // by stage
   std::vector<std::size_t> stage_sizes_;

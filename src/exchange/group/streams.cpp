@@ -19,8 +19,8 @@ constexpr Pace copying{64 << 10, 4 << 20, 0, 128 << 10};
 constexpr unsigned eager_queries = 2;
 constexpr unsigned calls_between_late_queries = 8;
 
-const Pace& pace_of(Lane lane) {
-  const Channel channel = channel_of(lane);
+const Pace& pace_of(StreamId stream) {
+  const Channel channel = channel_of(stream);
   return channel == Channel::main ? foreground : channel == Channel::checkpoint ? copying : background;
 }
 
@@ -46,31 +46,31 @@ void Streams::reset() {
   congested_.clear();
 }
 
-bool Streams::push(Rank to, Lane lane, ByteView& message) {
-  const ByteView fragment = message.first(std::min(message.size(), pace_of(lane).fragment_bytes));
+bool Streams::push(Rank to, StreamId stream, ByteView& message) {
+  const ByteView fragment = message.first(std::min(message.size(), pace_of(stream).fragment_bytes));
   message = message.subspan(fragment.size());
-  if (to == roster_.rank()) return append(peer(to).in[lane], fragment, message.empty());
+  if (to == roster_.rank()) return append(peer(to).in[stream], fragment, message.empty());
 
-  Outgoing& out = peer(to).out[lane];
+  Outgoing& out = peer(to).out[stream];
   out.kept.push({pool_.copy_of(fragment), message.empty()});
   out.kept_bytes += weight_of(fragment);
-  transmit(to, lane);
+  transmit(to, stream);
   return message.empty();
 }
 
-void Streams::transmit(Rank to, Lane lane) {
-  Outgoing& out = peer(to).out[lane];
+void Streams::transmit(Rank to, StreamId stream) {
+  Outgoing& out = peer(to).out[stream];
   if (out.sent == out.kept.size()) return;
   if (!roster_.is_partner(to)) return roster_.introduce(to);
 
-  const Pace& pace = pace_of(lane);
+  const Pace& pace = pace_of(stream);
   std::size_t backlog = transport_.backlog(to);
   while (out.sent < out.kept.size() && out.sent_bytes < pace.window_bytes && backlog <= pace.backlog_bytes) {
     const Fragment& fragment = out.kept[out.sent];
-    post(to, lane, fragment.is_last ? Kind::last_fragment : Kind::fragment, fragment.bytes);
+    post(to, stream, fragment.is_last ? Kind::last_fragment : Kind::fragment, fragment.bytes);
     ++out.sent;
     out.sent_bytes += weight_of(fragment.bytes);
-    if (lane == spike_lane) {
+    if (stream == spike_stream) {
       ++traffic_.messages_sent;
       traffic_.bytes_sent += header_bytes + fragment.bytes.size();
     }
@@ -89,26 +89,26 @@ void Streams::flush() {
   flushing_.swap(congested_);
   for (const Rank to : flushing_) {
     peer(to).congested = false;
-    transmit(to, spike_lane);
-    for (Lane lane = 0; lane < spike_lane; ++lane) transmit(to, lane);
+    transmit(to, spike_stream);
+    for (StreamId stream = 0; stream < spike_stream; ++stream) transmit(to, stream);
     if (transport_.backlog(to) > 0) note_congestion(to);
   }
 }
 
-void Streams::post(Rank to, Lane lane, Kind kind, ByteView payload) {
+void Streams::post(Rank to, StreamId stream, Kind kind, ByteView payload) {
   if (!roster_.is_partner(to)) return roster_.introduce(to);
   Peer& state = peer(to);
   Header header;
   header.kind = kind;
-  header.lane = lane;
-  header.sequence = state.out[lane].first + static_cast<Sequence>(state.out[lane].sent);
-  header.expected = state.in[lane].expected;
-  state.in[lane].unacknowledged_bytes = 0;
+  header.stream = stream;
+  header.sequence = state.out[stream].first + static_cast<Sequence>(state.out[stream].sent);
+  header.expected = state.in[stream].expected;
+  state.in[stream].unacknowledged_bytes = 0;
   roster_.post(to, header, payload);
 }
 
-std::vector<Bytes> Streams::take(Rank from, Lane lane, Bytes& first) {
-  Incoming& in = peers_[from]->in[lane];
+std::vector<Bytes> Streams::take(Rank from, StreamId stream, Bytes& first) {
+  Incoming& in = peers_[from]->in[stream];
   --in.messages;
   Fragment fragment = in.fragments.pop();
   pool_.recycle(std::exchange(first, std::move(fragment.bytes)));
@@ -122,19 +122,19 @@ std::vector<Bytes> Streams::take(Rank from, Lane lane, Bytes& first) {
 
 bool Streams::on_message(Rank from, const Message& message) {
   const Header& header = message.header;
-  Outgoing& out = peer(from).out[header.lane];
+  Outgoing& out = peer(from).out[header.stream];
   const bool made_room = release(out, header.expected);
   bool completed = false;
 
   if (header.kind == Kind::gap && header.expected == out.first) {
     out.sent = out.sent_bytes = 0;
   } else if (header.kind == Kind::query) {
-    const bool lost = is_after(header.sequence, peer(from).in[header.lane].expected);
-    post(from, header.lane, lost ? Kind::gap : Kind::ack);
+    const bool lost = is_after(header.sequence, peer(from).in[header.stream].expected);
+    post(from, header.stream, lost ? Kind::gap : Kind::ack);
   } else if (header.kind <= Kind::last_fragment) {
     completed = on_fragment(from, message);
   }
-  transmit(from, header.lane);
+  transmit(from, header.stream);
   return completed || made_room;
 }
 
@@ -157,9 +157,9 @@ bool Streams::release(Outgoing& out, Sequence expected) {
 
 bool Streams::on_fragment(Rank from, const Message& message) {
   const Header& header = message.header;
-  Incoming& in = peer(from).in[header.lane];
+  Incoming& in = peer(from).in[header.stream];
   if (is_after(header.sequence, in.expected)) {
-    if (!std::exchange(in.gap_reported, true)) post(from, header.lane, Kind::gap);
+    if (!std::exchange(in.gap_reported, true)) post(from, header.stream, Kind::gap);
     return false;
   }
   bool completed = false;
@@ -169,7 +169,7 @@ bool Streams::on_fragment(Rank from, const Message& message) {
     completed = append(in, message.payload, header.kind == Kind::last_fragment);
   }
   in.unacknowledged_bytes += weight_of(message.payload);  // duplicates fill the sender's window too
-  if (in.unacknowledged_bytes >= pace_of(header.lane).ack_bytes) post(from, header.lane, Kind::ack);
+  if (in.unacknowledged_bytes >= pace_of(header.stream).ack_bytes) post(from, header.stream, Kind::ack);
   return completed;
 }
 
@@ -181,39 +181,39 @@ bool Streams::append(Incoming& in, ByteView fragment, bool is_last) {
 
 void Streams::rewind(Rank to) {
   if (!peers_[to]) return;
-  for (Lane lane = 0; lane < lane_count; ++lane) {
-    Outgoing& out = peers_[to]->out[lane];
+  for (StreamId stream = 0; stream < stream_count; ++stream) {
+    Outgoing& out = peers_[to]->out[stream];
     out.sent = out.sent_bytes = 0;
-    peers_[to]->in[lane].gap_reported = false;
-    transmit(to, lane);
+    peers_[to]->in[stream].gap_reported = false;
+    transmit(to, stream);
   }
 }
 
 void Streams::query_overdue(unsigned patience) {
   for (const Rank to : active_) {
-    for (Lane lane = 0; lane < lane_count; ++lane) {
-      Outgoing& out = peers_[to]->out[lane];
+    for (StreamId stream = 0; stream < stream_count; ++stream) {
+      Outgoing& out = peers_[to]->out[stream];
       if (out.kept.empty() || ++out.age <= patience) continue;
       if (out.queries >= eager_queries && out.age % calls_between_late_queries != 0) continue;
       ++out.queries;
-      post(to, lane, Kind::query);
+      post(to, stream, Kind::query);
     }
   }
 }
 
 void Streams::query(Rank to) {
   if (!peers_[to]) return;
-  for (Lane lane = 0; lane < lane_count; ++lane) {
-    if (!peers_[to]->out[lane].kept.empty()) post(to, lane, Kind::query);
+  for (StreamId stream = 0; stream < stream_count; ++stream) {
+    if (!peers_[to]->out[stream].kept.empty()) post(to, stream, Kind::query);
   }
 }
 
 std::vector<Rank> Streams::unresponsive() const {
   std::vector<Rank> ranks;
   for (const Rank rank : active_) {
-    const auto& lanes = peers_[rank]->out;
+    const auto& streams = peers_[rank]->out;
     const auto was_asked = [](const Outgoing& out) { return out.queries >= eager_queries; };
-    if (std::any_of(lanes.begin(), lanes.end(), was_asked)) ranks.push_back(rank);
+    if (std::any_of(streams.begin(), streams.end(), was_asked)) ranks.push_back(rank);
   }
   return ranks;
 }

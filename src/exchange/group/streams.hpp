@@ -1,4 +1,4 @@
-// Reliable, ordered messages of any size to and from each peer, on each lane, within one epoch.
+// Reliable, ordered messages of any size to and from each peer, on each stream, within one epoch.
 //
 // A fragment is kept until it is acknowledged, normally by the next one that comes the other way. It is sent
 // again only when the link was down or the peer reports a gap, so a slow peer never gets it twice.
@@ -18,13 +18,15 @@ class Streams {
   Streams(Transport& transport, Roster& roster);
 
   /// Queues the next fragment of `message`, and removes it from there. Returns whether it was the last.
-  bool push(Rank to, Lane lane, ByteView& message);
-  bool is_full(Rank to, Lane lane) { return peer(to).out[lane].kept_bytes > max_kept_bytes; }
-  bool has_message(Rank from, Lane lane) const { return peers_[from] && peers_[from]->in[lane].messages > 0; }
+  bool push(Rank to, StreamId stream, ByteView& message);
+  bool is_full(Rank to, StreamId stream) { return peer(to).out[stream].kept_bytes > max_kept_bytes; }
+  bool has_message(Rank from, StreamId stream) const {
+    return peers_[from] && peers_[from]->in[stream].messages > 0;
+  }
   /// Replaces `first`, whose memory is used again, by the next message's first fragment. Returns the others.
-  std::vector<Bytes> take(Rank from, Lane lane, Bytes& first);
+  std::vector<Bytes> take(Rank from, StreamId stream, Bytes& first);
 
-  /// Returns whether a task that waits on the message's lane may now go on.
+  /// Returns whether a task that waits on the message's stream may now go on.
   bool on_message(Rank from, const Message& message);
   /// Sends all again that `to` has not acknowledged.
   void rewind(Rank to);
@@ -68,16 +70,16 @@ class Streams {
   };
 
   struct Peer {
-    std::array<Outgoing, lane_count> out;
-    std::array<Incoming, lane_count> in;
+    std::array<Outgoing, stream_count> out;
+    std::array<Incoming, stream_count> in;
     bool congested = false;
   };
 
   Peer& peer(Rank rank) { return peers_[rank] ? *peers_[rank] : add_peer(rank); }
   Peer& add_peer(Rank rank);
-  void transmit(Rank to, Lane lane);
+  void transmit(Rank to, StreamId stream);
   void note_congestion(Rank to);
-  void post(Rank to, Lane lane, Kind kind, ByteView payload = {});
+  void post(Rank to, StreamId stream, Kind kind, ByteView payload = {});
   bool release(Outgoing& out, Sequence expected);
   bool on_fragment(Rank from, const Message& message);
   bool append(Incoming& in, ByteView fragment, bool is_last);

@@ -108,20 +108,20 @@ class RankWriter {
   static constexpr int frames = 2;
 
   template <class... Args>
-  void print(const char* type, int lane, fmt::format_string<Args...> fields, Args&&... args) {
+  void print(const char* type, int track, fmt::format_string<Args...> fields, Args&&... args) {
     json_ += json_.empty() ? "[\n" : ",\n";
     fmt::format_to(std::back_inserter(json_), R"({{"ph":"{}","pid":{},"tid":{},)", type, rank_ + 1,
-                   2 * rank_ + lane);
+                   2 * rank_ + track);
     fmt::format_to(std::back_inserter(json_), fields, std::forward<Args>(args)...);
     json_ += '}';
   }
 
-  void name(const char* what, int lane, const std::string& text) {
-    print("M", lane, R"("name":"{}_name","args":{{"name":"{}"}})", what, text);
+  void name(const char* what, int track, const std::string& text) {
+    print("M", track, R"("name":"{}_name","args":{{"name":"{}"}})", what, text);
   }
 
-  void slice(int lane, std::string_view text, std::int64_t from_ns, std::int64_t to_ns) {
-    print("X", lane, R"("name":"{}","ts":{:.3f},"dur":{:.3f},"args":{{"step":{}}})", text,
+  void slice(int track, std::string_view text, std::int64_t from_ns, std::int64_t to_ns) {
+    print("X", track, R"("name":"{}","ts":{:.3f},"dur":{:.3f},"args":{{"step":{}}})", text,
           us(from_ns - start_ns_), us(to_ns - from_ns), step_);
   }
 

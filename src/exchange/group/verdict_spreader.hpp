@@ -21,7 +21,7 @@ class VerdictSpreader {
   void on_verdict(Rank from, bool wants_reply);
   void tell(Rank to, bool wants_reply = true);
   void repeat();
-  /// Those that may not know yet.
+  /// The peers that may not know the verdict yet.
   const std::set<Rank>& unconfirmed() const { return unconfirmed_; }
 
  private:

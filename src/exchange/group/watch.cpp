@@ -32,9 +32,9 @@ constexpr unsigned datagram_tests = 40;
 
 }  // namespace
 
-std::uint8_t blocked_channels(const Activities& activities) {
+std::uint8_t blocked_channels(const TaskStates& tasks) {
   std::uint8_t bits = 0;
-  for (std::size_t i = 0; i < channel_count; ++i) bits |= !activities[i].missing.empty() << i;
+  for (std::size_t i = 0; i < channel_count; ++i) bits |= !tasks[i].missing.empty() << i;
   return bits;
 }
 
@@ -47,14 +47,14 @@ Watch::Watch(Roster& roster, Scheduler& scheduler, const Machines& machines,
       progress_timeout_(options.progress_timeout),
       signs_(machines.processes(), scheduler.now()) {}
 
-std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& activities,
+std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& tasks,
                                             const std::vector<Rank>& unresponsive) {
   clock_ += std::min(elapsed, stalled_after);
   // Signs are old after this process's own pause, through nobody else's fault.
   if (alarmed_since_ && elapsed > spreads_within) alarmed_since_ = clock_;
-  blocked_channels_ = blocked_channels(activities);
-  find_stall(activities);
-  choose_needed(activities, unresponsive);
+  blocked_channels_ = blocked_channels(tasks);
+  find_stall(tasks);
+  choose_needed(tasks, unresponsive);
   test_datagrams();
   if (needed_.empty()) return std::nullopt;
 
@@ -69,17 +69,17 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const Activities& 
 }
 
 // A background channel's wait holds the run up only while the main channel stands still too.
-void Watch::find_stall(const Activities& activities) {
+void Watch::find_stall(const TaskStates& tasks) {
   const bool persists = stall_persists();
   stall_.reset();
   for (std::size_t i = 0; i < channel_count; ++i) {
-    if (!persists && std::exchange(waits_seen_[i], activities[i].waits) != activities[i].waits) {
+    if (!persists && std::exchange(waits_seen_[i], tasks[i].waits) != tasks[i].waits) {
       unchanged_since_[i] = clock_;
     }
     const Duration since = std::max(unchanged_since_[i], unchanged_since_[index_of(Channel::main)]);
-    if (!stall_ && activities[i].blocked && clock_ - since >= stalled_after) {
+    if (!stall_ && tasks[i].blocked && clock_ - since >= stalled_after) {
       stall_ = Stall{static_cast<Channel>(i), waits_seen_[i], since, done_step_};
-      awaited_ = activities[i].missing;
+      awaited_ = tasks[i].missing;
       std::ranges::sort(awaited_);
       awaited_.erase(std::unique(awaited_.begin(), awaited_.end()), awaited_.end());
     }
@@ -92,7 +92,7 @@ bool Watch::stall_persists() const {
   return stall_ && (links_ != RankState::quiet || !silent_.empty()) && done_step_ == stall_->done_step;
 }
 
-void Watch::choose_needed(const Activities& activities, const std::vector<Rank>& unresponsive) {
+void Watch::choose_needed(const TaskStates& tasks, const std::vector<Rank>& unresponsive) {
   std::set<Rank> ranks;
   const auto add = [&](const std::vector<Rank>& more) {
     ranks.insert(more.begin(), more.begin() + std::min(more.size(), max_probed_strangers));
@@ -100,7 +100,7 @@ void Watch::choose_needed(const Activities& activities, const std::vector<Rank>&
   if (is_suspicious()) ranks.insert(roster_.neighbours().begin(), roster_.neighbours().end());
   add(unresponsive);
   for (std::size_t i = 0; i < channel_count; ++i) {
-    if (clock_ - unchanged_since_[i] >= stalled_after) add(activities[i].missing);
+    if (clock_ - unchanged_since_[i] >= stalled_after) add(tasks[i].missing);
   }
   ranks.erase(roster_.rank());
   for (const Rank rank : needed_) {
@@ -178,7 +178,7 @@ void Watch::let_finds_go() {
   finds_left_ = 0;
 }
 
-// Those that hear of each other share the work: with one rank missing, all together send 2.5 knocks a second.
+// Ranks that hear of each other share the work: with one rank missing, all together send 2.5 knocks a second.
 void Watch::knock() {
   const Duration limit = with_slack(spreads_within);
   if (!alarmed_since_ || clock_ - *alarmed_since_ < limit) return;

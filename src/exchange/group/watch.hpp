@@ -17,17 +17,17 @@
 namespace spikemux::group {
 
 /// What one channel's task is doing.
-struct Activity {
+struct TaskState {
   std::uint64_t waits = 0;  ///< Begun so far.
   bool blocked = false;
   std::vector<Rank> missing;
 };
 
-using Activities = std::array<Activity, channel_count>;
+using TaskStates = std::array<TaskState, channel_count>;
 
 /// A bit for each task that lacks something. One that has it all, but is still at the work that it began
 /// while it waited, holds the others up itself.
-std::uint8_t blocked_channels(const Activities& activities);
+std::uint8_t blocked_channels(const TaskStates& tasks);
 
 class Watch {
  public:
@@ -51,7 +51,7 @@ class Watch {
   Watch(Roster& roster, Scheduler& scheduler, const Machines& machines, const CommunicatorOptions& options);
 
   /// `unresponsive` are peers that do not acknowledge what they were sent.
-  std::optional<Expiry> on_tick(Duration elapsed, const Activities& activities,
+  std::optional<Expiry> on_tick(Duration elapsed, const TaskStates& tasks,
                                 const std::vector<Rank>& unresponsive);
   void on_status(Rank from, const Status& status, bool of_this_epoch, std::uint8_t blocked_channels);
   void on_answer(Rank from);
@@ -73,7 +73,7 @@ class Watch {
   std::vector<Rank> culprits() const;
   /// The missing ranks and the ends of cut links, ascending.
   const std::vector<Rank>& silent() const { return silent_; }
-  /// Those that it probes.
+  /// The ranks that this process probes.
   std::vector<Rank> watched() const;
   bool are_datagrams_blocked() const;
 
@@ -92,8 +92,8 @@ class Watch {
 
   static constexpr Duration long_ago = -std::chrono::hours(1);
 
-  void find_stall(const Activities& activities);
-  void choose_needed(const Activities& activities, const std::vector<Rank>& unresponsive);
+  void find_stall(const TaskStates& tasks);
+  void choose_needed(const TaskStates& tasks, const std::vector<Rank>& unresponsive);
   void measure_slack();
   void judge_links();
   void renew_signs();

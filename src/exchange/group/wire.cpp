@@ -26,7 +26,7 @@ std::optional<Message> unseal(ByteView bytes, std::uint64_t run, Rank from, Rank
   const Header& header = message.header;
   std::memcpy(static_cast<void*>(&message.header), bytes.data(), header_bytes);
   const bool valid = header.version == protocol_version && header.run == run && header.from != 0 &&
-                     header.kind <= Kind::answer && header.lane < lane_count &&
+                     header.kind <= Kind::answer && header.stream < stream_count &&
                      header.checksum == checksum_of(bytes.first(header_bytes), message.payload, from, to);
   return valid ? std::optional(message) : std::nullopt;
 }
@@ -56,7 +56,7 @@ Status decode_status(ByteView bytes, Rank size) {
   if (const auto channel = reader.varint(); channel < channel_count)
     status.awaits = static_cast<Channel>(channel);
   status.wants_reply = reader.varint() != 0;
-  status.signs = reader.array<Sign>();
+  status.signs = reader.array<LifeSign>();
   if (status.signs.size() != size) throw FormatError("a status is for another number of ranks");
   return status;
 }

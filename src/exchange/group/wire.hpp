@@ -18,16 +18,16 @@ using Incarnation = std::uint32_t;
 using Sequence = std::uint32_t;  ///< Wraps.
 
 /// An independent ordered stream to each peer: two for each channel, and one for spike frames.
-using Lane = std::uint8_t;
+using StreamId = std::uint8_t;
 inline constexpr std::size_t channel_count = 3;
-inline constexpr Lane spike_lane = 2 * channel_count;
-inline constexpr Lane lane_count = spike_lane + 1;
+inline constexpr StreamId spike_stream = 2 * channel_count;
+inline constexpr StreamId stream_count = spike_stream + 1;
 
 constexpr std::size_t index_of(Channel channel) { return static_cast<std::size_t>(channel); }
-constexpr Lane message_lane(Channel channel) { return static_cast<Lane>(2 * index_of(channel)); }
-constexpr Lane collective_lane(Channel channel) { return message_lane(channel) + 1; }
-constexpr Channel channel_of(Lane lane) {
-  return lane == spike_lane ? Channel::main : static_cast<Channel>(lane / 2);
+constexpr StreamId message_stream(Channel channel) { return static_cast<StreamId>(2 * index_of(channel)); }
+constexpr StreamId collective_stream(Channel channel) { return message_stream(channel) + 1; }
+constexpr Channel channel_of(StreamId stream) {
+  return stream == spike_stream ? Channel::main : static_cast<Channel>(stream / 2);
 }
 
 enum class Kind : std::uint8_t {
@@ -53,9 +53,9 @@ struct Header {
   Incarnation from = 0;
   Incarnation to = 0;
   Sequence sequence = 0;
-  Sequence expected = 0;  ///< Acknowledges all earlier fragments of the lane's opposite direction.
+  Sequence expected = 0;  ///< Acknowledges all earlier fragments of the stream's opposite direction.
   Kind kind = Kind::fragment;
-  Lane lane = 0;
+  StreamId stream = 0;
   std::uint8_t version = protocol_version;
 };
 
@@ -88,7 +88,7 @@ struct Status {
   Step saved_step = 0;
   std::optional<Channel> awaits;  ///< If the sender's stall is a wait for the receiver.
   bool wants_reply = false;
-  std::vector<Sign> signs;  ///< By rank.
+  std::vector<LifeSign> signs;  ///< By rank.
 };
 
 /// How the run ended.

@@ -18,7 +18,7 @@ bool is_direct(const group::Member& member) {
          (routing == Routing::automatic && member.layout().size() <= most_direct_processes);
 }
 
-group::Plan make_plan(const group::Member& member, bool direct, const group::Shape& shape) {
+group::RoutePlan make_plan(const group::Member& member, bool direct, const group::RouteShape& shape) {
   return direct ? member.layout().direct(member.rank()) : member.layout().routed(member.rank(), shape);
 }
 
@@ -32,15 +32,15 @@ void check_interval(Interval interval) {
 
 class SpikeRouter::Impl final : group::Round::Content {
  public:
-  Impl(Communicator& communicator, Placement placement, const group::Shape& shape)
+  Impl(Communicator& communicator, Placement placement, const group::RouteShape& shape)
       : communicator_(communicator),
         member_(communicator.impl().member),
         scheduler_(communicator.scheduler()),
         most_held_bytes_(shape.most_held_bytes),
         plan_(make_plan(member_, is_direct(member_), shape)),
         frames_(member_.layout(), member_.rank(), std::move(placement)),
-        round_(member_, group::spike_lane, plan_),
-        post_(member_, group::spike_lane,
+        round_(member_, group::spike_stream, plan_),
+        post_(member_, group::spike_stream,
               make_plan(member_, member_.options().routing != Routing::routed, shape)) {}
 
   void subscribe(std::span<const std::uint64_t> wanted) {
@@ -163,7 +163,7 @@ class SpikeRouter::Impl final : group::Round::Content {
     const std::vector<group::Transfer>& sends = plan_[stage].sends;
     for (std::size_t i = 0; i < sends.size(); ++i) {
       const ByteView frame = frames_.write(head_, sends[i].origins, news, subscriptions_.filters[stage][i]);
-      if (!frame.empty()) member_.send(group::spike_lane, sends[i].peer, frame);
+      if (!frame.empty()) member_.send(group::spike_stream, sends[i].peer, frame);
     }
     spread_[stage] = {frames_.arrived().size(), read_.origins, read_.bytes};
   }
@@ -177,7 +177,7 @@ class SpikeRouter::Impl final : group::Round::Content {
       const bool as_before =
           i > 0 && filters[i].empty() && filters[i - 1].empty() && sends[i].origins == sends[i - 1].origins;
       if (!as_before) frame = frames_.write(head_, sends[i].origins, {&sends[i].origins, 1}, filters[i]);
-      member_.send(group::spike_lane, sends[i].peer, frame);
+      member_.send(group::spike_stream, sends[i].peer, frame);
     }
   }
 
@@ -192,7 +192,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   group::Member& member_;
   Scheduler& scheduler_;
   std::size_t most_held_bytes_;
-  group::Plan plan_;
+  group::RoutePlan plan_;
   routing::Frames frames_;
   group::Round round_;
   group::ParcelPost post_;
@@ -213,7 +213,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   std::vector<Bytes>* incoming_ = nullptr;  // if it is addressed
 };
 
-SpikeRouter::SpikeRouter(Communicator& communicator, Placement placement, const group::Shape& shape)
+SpikeRouter::SpikeRouter(Communicator& communicator, Placement placement, const group::RouteShape& shape)
     : impl_(std::make_unique<Impl>(communicator, std::move(placement), shape)) {}
 
 SpikeRouter::~SpikeRouter() = default;

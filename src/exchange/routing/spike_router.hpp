@@ -24,7 +24,7 @@ struct RouterTimes {
 /// serves nothing else meanwhile. Calls may come from any thread, but one at a time.
 class SpikeRouter {
  public:
-  SpikeRouter(Communicator& communicator, Placement placement, const group::Shape& shape = {});
+  SpikeRouter(Communicator& communicator, Placement placement, const group::RouteShape& shape = {});
   ~SpikeRouter();
 
   /// Once in every epoch, before begin(). Bit s % 64 of wanted[s / 64] says that source s has targets

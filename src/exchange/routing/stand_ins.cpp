@@ -18,7 +18,7 @@ StandIns::Impl::Impl(Machines machines, Rank rank)
     throw UsageError(fmt::format("there is no rank {} among {} processes", rank, machines_.processes()));
 }
 
-void StandIns::Impl::serve(const group::Plan& plan, const Placement& placement) {
+void StandIns::Impl::serve(const group::RoutePlan& plan, const Placement& placement) {
   placement_ = placement;
   receives_.clear();
   for (const group::Stage& stage : plan) {
@@ -66,7 +66,7 @@ void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
 
 void StandIns::Impl::send(Rank to, std::span<const ByteView> parts) {
   std::memcpy(static_cast<void*>(&heard_), parts.front().data(), group::header_bytes);
-  if (heard_.kind > group::Kind::last_fragment || heard_.lane != group::spike_lane) return;
+  if (heard_.kind > group::Kind::last_fragment || heard_.stream != group::spike_stream) return;
   Link& link = links_.at(to);
   link.received = heard_.sequence + 1;
   link.owes_ack = true;
@@ -109,7 +109,7 @@ void StandIns::Impl::deliver(Rank from, group::Kind kind, Bytes& message, Receiv
                        .sequence = link.sent,
                        .expected = link.received,
                        .kind = kind,
-                       .lane = group::spike_lane};
+                       .stream = group::spike_stream};
   std::ranges::copy(group::seal(header, ByteView(message).subspan(group::header_bytes), from, rank_),
                     message.begin());
   receiver.on_message(from, message);

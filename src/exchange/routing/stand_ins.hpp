@@ -17,7 +17,7 @@ class StandIns::Impl final : public Transport {
   Impl(Machines machines, Rank rank);
 
   /// In place of the negotiation of subscriptions: tells which frames the rank expects.
-  void serve(const group::Plan& plan, const Placement& placement);
+  void serve(const group::RoutePlan& plan, const Placement& placement);
   void prepare(Interval interval, std::span<const Spike> fired);
   std::size_t prepared_bytes() const { return prepared_bytes_; }
   void release(Step step) { released_step_ = step; }

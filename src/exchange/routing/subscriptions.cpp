@@ -9,7 +9,7 @@
 namespace spikemux::routing {
 namespace {
 
-constexpr group::Lane lane = group::collective_lane(Channel::main);
+constexpr group::StreamId stream = group::collective_stream(Channel::main);
 
 std::vector<SourceSet> split_by_origin(std::span<const std::uint64_t> wanted, const Placement& placement,
                                        const group::Layout& layout) {
@@ -49,7 +49,7 @@ class Negotiation {
       const Bytes wish = encode(transfer.origins, [&](std::uint32_t i) -> const SourceSet& {
         return needed_[layout_.at(transfer.origins, i)];
       });
-      member_.send(lane, transfer.peer, wish);
+      member_.send(stream, transfer.peer, wish);
       digests.push_back(checksum(wish));
     }
     return digests;
@@ -58,7 +58,7 @@ class Negotiation {
   /// Appends a filter for each of the stage's sends, and returns the digest of each wish as understood here.
   std::vector<Digest> listen(const group::Stage& stage, std::vector<Filter>& filters) {
     std::vector<Bytes> wishes(stage.sends.size());
-    member_.receive(lane, stage.sends, wishes);
+    member_.receive(stream, stage.sends, wishes);
     std::vector<Digest> digests;
     for (std::size_t i = 0; i < wishes.size(); ++i) {
       const group::Arc origins = stage.sends[i].origins;
@@ -73,10 +73,10 @@ class Negotiation {
   void compare(const group::Stage& stage, const std::vector<Digest>& asked,
                const std::vector<Digest>& understood) {
     for (std::size_t i = 0; i < understood.size(); ++i) {
-      member_.send(lane, stage.sends[i].peer, bytes_of(understood[i]));
+      member_.send(stream, stage.sends[i].peer, bytes_of(understood[i]));
     }
     std::vector<Bytes> replies(asked.size());
-    member_.receive(lane, stage.receives, replies);
+    member_.receive(stream, stage.receives, replies);
     for (std::size_t i = 0; i < asked.size(); ++i) {
       if (ByteReader(replies[i]).get<Digest>() == asked[i]) continue;
       throw Error(
@@ -155,7 +155,7 @@ std::size_t Subscriptions::bytes() const {
   return total;
 }
 
-Subscriptions subscribe(group::Member& member, const group::Plan& plan, const Placement& placement,
+Subscriptions subscribe(group::Member& member, const group::RoutePlan& plan, const Placement& placement,
                         std::span<const std::uint64_t> wanted, double whole_share) {
   if (wanted.size() * 64 < placement.sources()) {
     throw UsageError(fmt::format("a subscription needs a bit for each of {} sources", placement.sources()));

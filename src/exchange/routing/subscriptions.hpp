@@ -20,7 +20,7 @@ struct Subscriptions {
 };
 
 /// Collective. Where at least `whole_share` of an origin's sources are wanted, its block is passed on whole.
-Subscriptions subscribe(group::Member& member, const group::Plan& plan, const Placement& placement,
+Subscriptions subscribe(group::Member& member, const group::RoutePlan& plan, const Placement& placement,
                         std::span<const std::uint64_t> wanted, double whole_share);
 
 }  // namespace spikemux::routing

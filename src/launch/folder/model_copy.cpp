@@ -137,15 +137,16 @@ StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
 
 StoredModel::~StoredModel() { remove_tree(scratch_); }
 
-ModelDraft::ModelDraft(const Path& folder, Rank writer)
+ModelCopyDraft::ModelCopyDraft(const Path& folder, Rank writer)
     : folder_(folder), path_(folder / fmt::format("model.{}.tmp", writer)) {
   remove_tree(path_);
   make_system_disk()->make_folder(path_);
 }
 
-ModelDraft::~ModelDraft() { remove_tree(path_); }
+ModelCopyDraft::~ModelCopyDraft() { remove_tree(path_); }
 
-std::vector<StoredFile> ModelDraft::copy_from(const Path& model_file, const sim::ModelOverrides& overrides) {
+std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
+                                                  const sim::ModelOverrides& overrides) {
   std::vector<StoredFile> files;
   for (const auto copy : {sim::copy_model, sim::copy_lineage}) {
     for (const std::string& name : copy(model_file, overrides, path_))
@@ -154,7 +155,7 @@ std::vector<StoredFile> ModelDraft::copy_from(const Path& model_file, const sim:
   return files;
 }
 
-void ModelDraft::install() {
+void ModelCopyDraft::install() {
   const auto disk = make_system_disk();
   sync_files(path_);
   remove_tree(model_folder(folder_));

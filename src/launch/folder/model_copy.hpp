@@ -35,13 +35,13 @@ class StoredModel {
 };
 
 /// A copy that is being written. It takes the place of DIR/model only when it is whole.
-class ModelDraft {
+class ModelCopyDraft {
  public:
   /// Processes that write at the same time need different numbers.
-  ModelDraft(const Path& folder, Rank writer);
-  ModelDraft(const ModelDraft&) = delete;
-  ModelDraft& operator=(const ModelDraft&) = delete;
-  ~ModelDraft();
+  ModelCopyDraft(const Path& folder, Rank writer);
+  ModelCopyDraft(const ModelCopyDraft&) = delete;
+  ModelCopyDraft& operator=(const ModelCopyDraft&) = delete;
+  ~ModelCopyDraft();
 
   const Path& path() const { return path_; }
   std::vector<StoredFile> copy_from(const Path& model_file, const sim::ModelOverrides& overrides);

@@ -77,7 +77,7 @@ Figures figures_of(const Measurements& own) {
 using Numbers = std::vector<std::uint64_t>;
 
 /// Of all processes, or of those heard so far.
-struct Tally {
+struct PooledFigures {
   Figures sum;
   Figures most;
   Figures busiest;  ///< Of the process that computed longest.
@@ -114,19 +114,19 @@ struct Tally {
 };
 
 /// Collective, and in one round, since all wait for it before they exit.
-Tally tally_of_all(Communicator& communicator, const Figures& figures, Duration compute_per_step) {
+PooledFigures pool_figures(Communicator& communicator, const Figures& figures, Duration compute_per_step) {
   const Machines& machines = communicator.machines();
-  Tally own{figures, figures, figures, Numbers(machines.count()), Numbers(communicator.size())};
+  PooledFigures own{figures, figures, figures, Numbers(machines.count()), Numbers(communicator.size())};
   own.messages_by_host[machines.of(communicator.rank())] = figures.at("messages");
   own.compute_by_rank[communicator.rank()] = compute_per_step.count();
 
-  Tally none{figures, {}, {}, Numbers(machines.count()), Numbers(communicator.size())};
+  PooledFigures none{figures, {}, {}, Numbers(machines.count()), Numbers(communicator.size())};
   for (auto& figure : none.sum) figure.second = 0;
   none.most = none.busiest = none.sum;
   const auto sum_of = [&](std::initializer_list<ByteView> parts) {
-    Tally tally = none;
-    for (const ByteView part : parts) tally.add(part);
-    return tally;
+    PooledFigures pooled = none;
+    for (const ByteView part : parts) pooled.add(part);
+    return pooled;
   };
   const auto combine = [&](Bytes& total, ByteView part) { total = sum_of({total, part}).to_bytes(); };
   return sum_of({communicator.all_reduce(Channel::main, own.to_bytes(), combine)});
@@ -173,10 +173,10 @@ void add_phase_times(Report& times, const Figures& figures, std::uint64_t proces
       ratio(figures.at("other") + simulate * processes - figures.at("simulate"), processes) / 1e9;
 }
 
-void add_times(Report& report, const Tally& tally) {
-  const Figures& most = tally.most;
-  add_phase_times(report["phase_s"], tally.busiest, 1, most.at("simulate"));
-  add_phase_times(report["mean_phase_s"], tally.sum, tally.sum.at("processes"), most.at("simulate"));
+void add_times(Report& report, const PooledFigures& pooled) {
+  const Figures& most = pooled.most;
+  add_phase_times(report["phase_s"], pooled.busiest, 1, most.at("simulate"));
+  add_phase_times(report["mean_phase_s"], pooled.sum, pooled.sum.at("processes"), most.at("simulate"));
   report["compute_s"] = to_seconds(Duration(most.at("compute")));
   for (const char* quantile : {"p50", "p99", "max"}) {
     report["interval_ms"][quantile] = ratio(most.at(quantile), 1'000'000);
@@ -195,14 +195,14 @@ void add_memory(Report& report, const Figures& sum, const Figures& most) {
   }
 }
 
-Report report_from(const Tally& tally, const Machines& machines, const sim::Model& model,
+Report report_from(const PooledFigures& pooled, const Machines& machines, const sim::Model& model,
                    const Options& options, const RunResult& result) {
-  const Figures& sum = tally.sum;
-  const Figures& most = tally.most;
-  const std::uint64_t busiest_host = std::ranges::max(tally.messages_by_host);
+  const Figures& sum = pooled.sum;
+  const Figures& most = pooled.most;
+  const std::uint64_t busiest_host = std::ranges::max(pooled.messages_by_host);
 
   Report report = common_report(model, slowest(result, most), sum.at("synapses"), Duration(most.at("build")));
-  add_times(report, tally);
+  add_times(report, pooled);
   report["entries_sent"] = sum.at("entries");
   report["bytes_sent"] = sum.at("bytes");
   report["messages_sent"] = sum.at("messages");
@@ -222,9 +222,9 @@ Report report_from(const Tally& tally, const Machines& machines, const sim::Mode
 
 Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
                      const Measurements& own, const BalancedEngine& engine) {
-  const Tally tally = tally_of_all(communicator, figures_of(own), engine.compute_per_step());
-  Report report = report_from(tally, communicator.machines(), model, options, own.result);
-  add_shares(report, tally.compute_by_rank, engine);
+  const PooledFigures pooled = pool_figures(communicator, figures_of(own), engine.compute_per_step());
+  Report report = report_from(pooled, communicator.machines(), model, options, own.result);
+  add_shares(report, pooled.compute_by_rank, engine);
   return report;
 }
 

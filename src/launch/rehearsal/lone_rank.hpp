@@ -24,7 +24,7 @@ class LoneRank {
   void prepare(Interval interval, const Activity& activity);
   /// Through the next prepared interval. Returns the spikes for the record, valid until the next call.
   std::span<const Spike> advance(Interval interval);
-  /// So that the next interval does not pay for their sleep.
+  /// Awake workers spare the next interval the cost of their sleep.
   void wake_workers() {
     workers_.run([](Worker) {});
   }

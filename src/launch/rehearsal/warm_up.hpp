@@ -29,8 +29,8 @@ class WarmUp {
 
   /// Runs on for `span_ms`. `see` gets each interval's spikes, and may change the others' `activity`.
   void play(double span_ms, const Activity& activity, const std::function<void(std::span<const Spike>)>& see);
-  /// Those that are not known, and have a neuron here. Excitatory and inhibitory ones are often alike, and a
-  /// chance difference of 2% between their samples would move all rates by 15%.
+  /// The populations of unknown rate that have a neuron here. Excitatory and inhibitory ones are often alike,
+  /// and a chance difference of 2% between their samples would move all rates by 15%.
   std::vector<Group> group_alike(const PartialActivity& known) const;
   /// Runs on while each group's rate in `activity` follows its neurons here. Returns their mean.
   Activity follow(double span_ms, const std::vector<Group>& groups, Activity& activity);

@@ -113,7 +113,7 @@ void Session::enter(bool alone) {
 }
 
 void Session::create_run() {
-  ModelDraft draft(job_.folder, group_.member);
+  ModelCopyDraft draft(job_.folder, group_.member);
   const std::optional<Origin> origin = branch_point_ ? branch_point_->origin() : std::nullopt;
   // The highest revision wins, and with it the latest step that any machine knows to be saved.
   const Manifest manifest{.revision = origin ? origin->step : 0,
@@ -280,7 +280,7 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
 
 void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   say(damage_ + "; getting the model and the options from the other machines");
-  ModelDraft draft(job_.folder, group_.member);
+  ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;
   manifest.files = startup.fetch_model(agreed.model, draft);
   lock_->exclusively([&] {

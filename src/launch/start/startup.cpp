@@ -74,7 +74,7 @@ std::optional<std::vector<StoredFile>> Startup::files_held_by(Machine member, Di
   return held && held->model == model ? std::optional(held->files) : std::nullopt;
 }
 
-std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelDraft& draft) {
+std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelCopyDraft& draft) {
   std::set<Machine> damaged;
   for (Machine next = 0;; next = (next + 1) % machines_.processes()) {
     for (Machine source = 0; source < machines_.processes(); ++source) {
@@ -91,7 +91,7 @@ std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelDraft& dra
 }
 
 /// False if the source stopped answering.
-bool Startup::fetch_file(Machine source, const StoredFile& file, const ModelDraft& draft) {
+bool Startup::fetch_file(Machine source, const StoredFile& file, const ModelCopyDraft& draft) {
   const auto disk = make_system_disk();
   disk->remove(draft.path() / file.name);
   const auto copy = disk->create(draft.path() / file.name);

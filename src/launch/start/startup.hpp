@@ -29,7 +29,7 @@ class Startup {
   /// The launcher numbers of the terms, with a number for this member above its predecessors'.
   Launchers launchers() const;
   /// Fetches the model from whichever member has it, and returns its files.
-  std::vector<StoredFile> fetch_model(Digest model, const ModelDraft& draft);
+  std::vector<StoredFile> fetch_model(Digest model, const ModelCopyDraft& draft);
   /// Tells the others that this member now has the model.
   void hold(const Manifest& manifest);
   /// Waits until all members have the model, for ranks of mpirun or srun, which cannot fetch it later.
@@ -40,7 +40,7 @@ class Startup {
  private:
   Agreement::Callbacks completed(Agreement::Callbacks callbacks);
   std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
-  bool fetch_file(Machine source, const StoredFile& file, const ModelDraft& draft);
+  bool fetch_file(Machine source, const StoredFile& file, const ModelCopyDraft& draft);
   void turn(const MachineSet& awaited);
   std::string describe(const MachineSet& members);
 

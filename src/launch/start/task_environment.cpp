@@ -40,7 +40,7 @@ bool is_below_a_task_on_a_terminal(std::optional<std::uint32_t> task_pid) {
 
 }  // namespace
 
-TaskEnvironment read_task_environment(const Variables& variable) {
+TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
   const auto number = [&](const char* name) -> std::optional<std::uint32_t> {
     const char* text = variable(name);
     std::uint32_t value = 0;

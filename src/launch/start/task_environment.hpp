@@ -20,8 +20,8 @@ struct TaskEnvironment {
   std::string starter;  ///< What to put before a command to start it like this one.
 };
 
-using Variables = std::function<const char*(const char* name)>;
+using EnvironmentLookUp = std::function<const char*(const char* name)>;
 
-TaskEnvironment read_task_environment(const Variables& variable = std::getenv);
+TaskEnvironment read_task_environment(const EnvironmentLookUp& variable = std::getenv);
 
 }  // namespace spikemux::launch

@@ -19,7 +19,7 @@ namespace {
 
 using Words = hn::CappedTag<std::uint32_t, max_lanes>;
 using V = hn::Vec<Words>;
-using Block = std::array<V, block_steps>;
+using RandomWords = std::array<V, block_steps>;
 constexpr Words d;
 constexpr std::size_t lanes = hn::MaxLanes(d);
 
@@ -30,7 +30,7 @@ constexpr std::size_t batch_size = 256;
 constexpr std::size_t fewest_searched_tails = 6;
 
 HWY_NOINLINE void make_words(const RandomKey key, std::span<const SourceId> neurons, std::uint32_t block,
-                             Block* HWY_RESTRICT words) {
+                             RandomWords* HWY_RESTRICT words) {
 #pragma GCC unroll 2
   for (std::size_t i = 0; i < neurons.size(); i += lanes, ++words) {
     auto& [w0, w1, w2, w3] = *words;
@@ -43,7 +43,8 @@ std::uint32_t upper_half(std::uint64_t tail) { return static_cast<std::uint32_t>
 // The next three count the common tails above each word.
 
 /// By comparing with each of `tails`, after the `above` that come before them.
-HWY_INLINE void compare_tails(std::span<const std::uint64_t> tails, const Block& words, Block& above) {
+HWY_INLINE void compare_tails(std::span<const std::uint64_t> tails, const RandomWords& words,
+                              RandomWords& above) {
   for (const std::uint64_t tail : tails) {
     const V bound = hn::Set(d, upper_half(tail));
     for (Step row = 0; row < block_steps; ++row) {
@@ -70,10 +71,10 @@ HWY_INLINE V search_lanes(V bounds, V word) {
 }
 
 /// By binary search in memory, for large means.
-HWY_INLINE Block search_tails(std::span<const std::uint64_t> tails, const Block& words) {
+HWY_INLINE RandomWords search_tails(std::span<const std::uint64_t> tails, const RandomWords& words) {
   const hn::RebindToSigned<Words> offsets;
   const auto* upper_halves = reinterpret_cast<const std::uint32_t*>(tails.data()) + 1;
-  Block above = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
+  RandomWords above = {hn::Zero(d), hn::Zero(d), hn::Zero(d), hn::Zero(d)};
   for (std::size_t size = tails.size() + 1; size > 1; size -= size / 2) {
     for (Step row = 0; row < block_steps; ++row) {
       const auto next = above[row] + hn::Set(d, size / 2);
@@ -91,21 +92,21 @@ HWY_INLINE void store_counts(V counts, std::uint8_t* to) {
   hn::StoreU(hn::TruncateTo(bytes, counts), bytes, to);
 }
 
-HWY_INLINE V least_word(const Block& words) {
+HWY_INLINE V least_word(const RandomWords& words) {
   return hn::Min(hn::Min(words[0], words[1]), hn::Min(words[2], words[3]));
 }
 
 /// Stores the counts that the common tails give, and returns each lane's least word.
 template <std::uint32_t half, class Count>
-HWY_INLINE V count_common_tails(const PoissonCounts& poisson, std::span<const Block> batch,
+HWY_INLINE V count_common_tails(const PoissonCounts& poisson, std::span<const RandomWords> batch,
                                 Count* HWY_RESTRICT counts, std::size_t stride) {
   const std::span<const std::uint64_t> tails = poisson.tails().first(poisson.common_tails());
   const std::size_t in_lanes = half == 0 ? 0 : std::min<std::size_t>(tails.size(), 2 * half - 1);
   const V bounds = hn::LoadU(d, poisson.first_bounds().data());
   const V least_count = hn::Set(d, poisson.least());
   V least = hn::Set(d, ~0U);
-  for (const Block& words : batch) {
-    Block above;
+  for (const RandomWords& words : batch) {
+    RandomWords above;
     if (HWY_LIKELY(tails.size() <= 6 * lanes)) {
       for (Step row = 0; row < block_steps; ++row) above[row] = search_lanes<half>(bounds, words[row]);
       compare_tails(tails.subspan(in_lanes), words, above);
@@ -125,9 +126,9 @@ HWY_INLINE void draw_counts(const PoissonCounts& poisson, std::span<const Source
                             std::uint32_t block, Count* counts, std::size_t stride) {
   for (std::size_t first = 0; first < all_neurons.size(); first += batch_size, counts += batch_size) {
     const auto neurons = all_neurons.subspan(first, std::min(batch_size, all_neurons.size() - first));
-    std::array<Block, batch_size / lanes> batch;
+    std::array<RandomWords, batch_size / lanes> batch;
     make_words(poisson.key(), neurons, block, batch.data());
-    const std::span<const Block> words(batch.data(), (neurons.size() + lanes - 1) / lanes);
+    const std::span<const RandomWords> words(batch.data(), (neurons.size() + lanes - 1) / lanes);
     // Narrow vectors hold too few bounds to gain by a search.
     constexpr std::uint32_t half = lanes < 8 ? 0 : lanes / 2;
     const V least = poisson.common_tails() < fewest_searched_tails

@@ -54,7 +54,7 @@ struct VaryingCoefficients {
   std::array<SubgroupValues::View, Model::coefficients> views;
 };
 
-/// Those of one vector of neurons, as the equations index them.
+/// The coefficients of one vector of neurons, as the equations index them.
 template <class C>
 struct VectorCoefficients {
   HWY_INLINE V operator[](std::size_t index) const { return all.at(neuron, index); }

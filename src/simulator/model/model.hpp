@@ -93,7 +93,7 @@ struct Stimulus {
   const StimulusModel* model = nullptr;
   NeuronSet targets;
   StimulusSettings settings;
-  Signal signal;  ///< What the model makes of the settings.
+  StimulusSignal signal;  ///< What the model makes of the settings.
   Stream stream = 0;
   Distribution weight = Distribution::constant(1);
   Distribution delay_ms;

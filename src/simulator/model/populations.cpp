@@ -116,7 +116,7 @@ NeuronRange read_range(const Field& size, std::uint64_t first) {
 }  // namespace
 
 void read_populations(const Table& document, ModelDraft& draft) {
-  Streams streams;
+  StreamNumbers streams;
   for (const Table& table : document.tables("population")) {
     table.allow_only({"name", "size", "model", "record", "params", "stream"});
     draft.populations.declare(table.get("name"));

@@ -66,7 +66,7 @@ NeuronRange read_neurons(const Field& field, const ModelDraft& draft) {
   return {static_cast<SourceId>(first - 1), static_cast<std::uint32_t>(last - first + 1)};
 }
 
-/// So that a weight has one precision for all targets.
+/// With one neuron model, a weight has one precision for all targets.
 void require_one_model(const Field& field, const Model& model, NeuronRange targets) {
   const std::size_t first = find_population(model.populations, targets.first);
   const std::size_t last = find_population(model.populations, targets.first + targets.size - 1);
@@ -181,7 +181,7 @@ void take_survey(const Projection& equal, Projection& projection) {
 void read_projections(const Table& document, std::span<const Projection> surveyed, ModelDraft& draft) {
   Model& model = draft.model;
   NameIndex names("projection");
-  Streams streams;
+  StreamNumbers streams;
   for (const Table& table : document.tables("projection")) {
     model.projections.push_back(read_projection(table, draft));
     model.projections.back().stream = streams.read(table);

@@ -26,7 +26,7 @@ std::size_t NameIndex::position_of(const Field& name) const {
   return entry->second;
 }
 
-Stream Streams::read(const Table& section) {
+Stream StreamNumbers::read(const Table& section) {
   const auto field = section.find("stream");
   const auto stream = static_cast<Stream>(field ? field->whole_number(0, UINT32_MAX) : origins_.size());
   const auto [entry, is_free] = origins_.emplace(stream, section.origin());

@@ -28,7 +28,7 @@ class NameIndex {
 };
 
 /// Reads the `stream` of each section of one kind, in their order.
-class Streams {
+class StreamNumbers {
  public:
   /// Refuses one that is taken, since both sections would get the same random numbers.
   Stream read(const Table& section);

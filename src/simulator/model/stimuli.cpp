@@ -147,7 +147,7 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
 
 void read_stimuli(const Table& document, ModelDraft& draft) {
   NameIndex names("stimulus");
-  Streams streams;
+  StreamNumbers streams;
   for (const Table& table : document.tables("stimulus")) {
     draft.model.stimuli.push_back(read_stimulus(table, draft));
     draft.model.stimuli.back().stream = streams.read(table);

@@ -15,11 +15,11 @@ constexpr double shortest_bin_ms = 1;
 
 std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
 
-void lay_out_rows(std::span<const Population> populations, Activity& activity) {
+void lay_out_rows(std::span<const Population> populations, PlottedActivity& activity) {
   std::uint64_t recorded = 0;
   for (const Population& population : populations) recorded += population.recorded;
   for (const Population& population : populations) {
-    PopulationActivity& shown = activity.populations.emplace_back();
+    PlottedPopulation& shown = activity.populations.emplace_back();
     if (population.recorded == 0) continue;
     const std::uint64_t wanted = std::max(divide_up(rows_by_size * population.recorded, recorded),
                                           rows_by_population / populations.size());
@@ -30,7 +30,7 @@ void lay_out_rows(std::span<const Population> populations, Activity& activity) {
     shown.rows = divide_up(population.recorded, shown.stride);
     activity.rows += shown.rows;
   }
-  activity.fired.resize(activity.rows * Activity::columns);
+  activity.fired.resize(activity.rows * PlottedActivity::columns);
 }
 
 Step steps_per_bin(Step steps, double step_ms) {
@@ -38,8 +38,8 @@ Step steps_per_bin(Step steps, double step_ms) {
   return static_cast<Step>(std::max(1.0, std::round(bin_ms / step_ms)));
 }
 
-void turn_counts_into_rates(Activity& activity, Step steps, Step bin_steps, double step_ms) {
-  for (PopulationActivity& population : activity.populations) {
+void turn_counts_into_rates(PlottedActivity& activity, Step steps, Step bin_steps, double step_ms) {
+  for (PlottedPopulation& population : activity.populations) {
     const double hz_per_spike_and_step = 1000 / (step_ms * population.recorded);
     const double spikes = std::reduce(population.rate_hz.begin(), population.rate_hz.end());
     activity.spikes += static_cast<std::uint64_t>(spikes);
@@ -60,11 +60,11 @@ double round_number_above(double value) {
   return 10 * decade;
 }
 
-Activity measure_activity(Selection& selection) {
+PlottedActivity measure_activity(Selection& selection) {
   const Interval window = selection.steps();
   const TimeScale time = selection.time();
   const Step bin_steps = steps_per_bin(window.steps(), selection.model().step_ms);
-  Activity activity;
+  PlottedActivity activity;
   activity.from_ms = time.milliseconds(window.first - 1);
   activity.to_ms = time.milliseconds(window.last);
   activity.bin_ms = time.milliseconds(bin_steps);
@@ -79,13 +79,14 @@ Activity measure_activity(Selection& selection) {
     if (spike.step != step) {
       step = spike.step;
       bin = (step - window.first) / bin_steps;
-      column = ((step - window.first + 1) * Activity::columns - 1) / window.steps();
+      column = ((step - window.first + 1) * PlottedActivity::columns - 1) / window.steps();
     }
-    PopulationActivity& population = activity.populations[index];
+    PlottedPopulation& population = activity.populations[index];
     ++population.rate_hz[bin];
     const std::uint32_t neuron = spike.source - selection.populations()[index].neurons.first;
     if (neuron % population.stride != 0) return;
-    activity.fired[(population.first_row + neuron / population.stride) * Activity::columns + column] = true;
+    activity.fired[(population.first_row + neuron / population.stride) * PlottedActivity::columns + column] =
+        true;
   });
   std::erase_if(activity.populations, [](const auto& population) { return population.recorded == 0; });
   turn_counts_into_rates(activity, window.steps(), bin_steps, selection.model().step_ms);

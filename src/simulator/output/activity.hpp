@@ -6,7 +6,7 @@
 namespace spikemux::sim {
 
 /// A recorded population's share of the plot.
-struct PopulationActivity {
+struct PlottedPopulation {
   std::string name;
   std::uint32_t recorded = 0;
   std::uint32_t stride = 1;  ///< The raster has a row for every so many neurons.
@@ -16,20 +16,20 @@ struct PopulationActivity {
   double mean_rate_hz = 0;
 };
 
-struct Activity {
+struct PlottedActivity {
   static constexpr std::size_t columns = 900;
 
   double from_ms = 0;
   double to_ms = 0;
   double bin_ms = 0;  ///< The last bin may be shorter.
   std::uint64_t spikes = 0;
-  std::vector<PopulationActivity> populations;
+  std::vector<PlottedPopulation> populations;
   std::size_t rows = 0;
   std::vector<bool> fired;  ///< By row, then by column.
 };
 
 /// Reads the selection to its end.
-Activity measure_activity(Selection& selection);
+PlottedActivity measure_activity(Selection& selection);
 
 /// The smallest of 1, 2, 5, 10, 20, ... and their tenths that is at least `value`.
 double round_number_above(double value);

@@ -75,7 +75,7 @@ class PanelMaker {
 
 }  // namespace
 
-std::vector<CurvePanel> measure_curves(const Selection& selection, const Activity& activity) {
+std::vector<CurvePanel> measure_curves(const Selection& selection, const PlottedActivity& activity) {
   std::vector<CurvePanel> panels;
   for (const Recorder& recorder : selection.model().recorders) {
     const Population& population = selection.model().populations[recorder.population];
@@ -91,8 +91,8 @@ std::vector<CurvePanel> measure_curves(const Selection& selection, const Activit
     for (auto samples = reader.next(); !samples.empty(); samples = reader.next()) {
       const double share = (selection.time().milliseconds(samples.front().step) - activity.from_ms) /
                            (activity.to_ms - activity.from_ms);
-      const auto column =
-          static_cast<std::size_t>(std::clamp(share * Activity::columns, 0.0, Activity::columns - 1.0));
+      const auto column = static_cast<std::size_t>(
+          std::clamp(share * PlottedActivity::columns, 0.0, PlottedActivity::columns - 1.0));
       for (PanelMaker& maker : makers) maker.add(samples, column);
     }
     for (std::size_t value = 0; value < names.size() && !makers[value].empty(); ++value) {

@@ -13,7 +13,7 @@ struct Curve {
   };
 
   std::string name;
-  std::vector<Column> columns = std::vector<Column>(Activity::columns);
+  std::vector<Column> columns = std::vector<Column>(PlottedActivity::columns);
 };
 
 /// One measured quantity of one recorder: its first few neurons or synapses, and last the mean of all.
@@ -23,6 +23,6 @@ struct CurvePanel {
 };
 
 /// For the first few recorders of the selected populations that have samples in the selected steps.
-std::vector<CurvePanel> measure_curves(const Selection& selection, const Activity& activity);
+std::vector<CurvePanel> measure_curves(const Selection& selection, const PlottedActivity& activity);
 
 }  // namespace spikemux::sim

@@ -16,8 +16,8 @@ constexpr Color palette[] = {0x1f63a8, 0xd1462f, 0x2a8c55, 0xd98e04, 0x7a4fa3,
 constexpr Color grid_color = 0xe2e2e2;
 constexpr Color frame_color = 0x777777;
 
-constexpr Box raster_box{70, 44, Activity::columns, 440};
-constexpr Box rates_box{70, 554, Activity::columns, 190};
+constexpr Box raster_box{70, 44, PlottedActivity::columns, 440};
+constexpr Box rates_box{70, 554, PlottedActivity::columns, 190};
 constexpr double panel_gap = 78;
 constexpr double line_height = 18;
 constexpr double letter_width = 8;  ///< Generous, since the font is the viewer's.
@@ -50,7 +50,7 @@ std::vector<double> ticks(double from, double to, int most) {
 
 class Figure {
  public:
-  explicit Figure(const Activity& activity) : activity_(activity) {}
+  explicit Figure(const PlottedActivity& activity) : activity_(activity) {}
 
   Picture draw(std::span<const CurvePanel> panels, const WallTime& time) && {
     picture_.shapes.emplace_back();  // The background, once the size is known.
@@ -111,8 +111,8 @@ class Figure {
     const double height = std::clamp(row_height * 0.8, 1.5, 14.0);
     const double top = raster_box.top + (static_cast<double>(row) + 0.5) * row_height - height / 2;
     bool after_mark = false;
-    for (std::size_t column = 0; column < Activity::columns; ++column) {
-      const bool fired = activity_.fired[row * Activity::columns + column];
+    for (std::size_t column = 0; column < PlottedActivity::columns; ++column) {
+      const bool fired = activity_.fired[row * PlottedActivity::columns + column];
       if (fired && after_mark) marks.back().width += 1;
       if (fired && !after_mark)
         marks.push_back({raster_box.left + static_cast<double>(column), top, 1.5, height});
@@ -128,7 +128,7 @@ class Figure {
     const std::size_t stride = count / (most_names + 1) + 1;
     double highest = raster_box.top;
     for (std::size_t index = 0; index < count; index += stride) {
-      const PopulationActivity& population = activity_.populations[index];
+      const PlottedPopulation& population = activity_.populations[index];
       const std::size_t names_below = (count - 1 - index) / stride;
       const double lowest = raster_box.bottom() - pitch * static_cast<double>(names_below);
       const auto half_rows = static_cast<double>(2 * population.first_row + population.rows);
@@ -144,7 +144,7 @@ class Figure {
     const double row_height = raster_box.height / static_cast<double>(activity_.rows);
     std::uint64_t recorded = 0;
     for (std::size_t index = 0; index < activity_.populations.size(); ++index) {
-      const PopulationActivity& population = activity_.populations[index];
+      const PlottedPopulation& population = activity_.populations[index];
       recorded += population.recorded;
       Boxes marks{{}, color_of(index)};
       for (std::size_t row = population.first_row; row < population.first_row + population.rows; ++row) {
@@ -183,7 +183,7 @@ class Figure {
     for (const double rate_hz : ticks(0, top_hz, 6))
       draw_level(rates_box, y_of(rate_hz), figure_text(rate_hz));
     for (std::size_t place = 0; place < shown.size(); ++place) {
-      const PopulationActivity& population = activity_.populations[shown[place]];
+      const PlottedPopulation& population = activity_.populations[shown[place]];
       Line curve{{}, color_of(place), 1.2};
       double start_ms = activity_.from_ms;
       for (const double rate_hz : population.rate_hz) {
@@ -221,7 +221,7 @@ class Figure {
     for (std::size_t place = 0; place < panel.curves.size(); ++place) {
       const bool is_mean = place + 1 == panel.curves.size();
       Line line{{}, is_mean ? Label().color : color_of(place), is_mean ? 1.6 : 0.8};
-      for (std::size_t column = 0; column < Activity::columns; ++column) {
+      for (std::size_t column = 0; column < PlottedActivity::columns; ++column) {
         const auto [low, high] = panel.curves[place].columns[column];
         if (low <= high) line.points.push_back({box.left + static_cast<double>(column), y_of(high)});
         if (low < high) line.points.push_back({box.left + static_cast<double>(column), y_of(low)});
@@ -260,13 +260,14 @@ class Figure {
     picture_.width = std::max(picture_.width, raster_box.right() + 90);
   }
 
-  const Activity& activity_;
+  const PlottedActivity& activity_;
   Picture picture_;
 };
 
 }  // namespace
 
-Picture draw_figure(const Activity& activity, std::span<const CurvePanel> panels, const WallTime& time) {
+Picture draw_figure(const PlottedActivity& activity, std::span<const CurvePanel> panels,
+                    const WallTime& time) {
   return Figure(activity).draw(panels, time);
 }
 

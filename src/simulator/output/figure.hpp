@@ -12,6 +12,7 @@ struct WallTime {
   double real_time_factor = 0;
 };
 
-Picture draw_figure(const Activity& activity, std::span<const CurvePanel> panels, const WallTime& time);
+Picture draw_figure(const PlottedActivity& activity, std::span<const CurvePanel> panels,
+                    const WallTime& time);
 
 }  // namespace spikemux::sim

@@ -61,7 +61,7 @@ Step plot_run(const Path& run, const SpikeFilter& filter, const Path& output) {
                                  run.string(), selection.time().milliseconds(selection.last_step())));
   }
   OutputStream out(output);
-  const Activity activity = measure_activity(selection);
+  const PlottedActivity activity = measure_activity(selection);
   out.write(render(
       draw_figure(activity, measure_curves(selection, activity), read_wall_time(run / "report.json"))));
   out.finish();

@@ -26,7 +26,7 @@ class Selection {
 
   const Model& model() const { return model_; }
   TimeScale time() const { return TimeScale(model_.step_ms); }
-  /// Those that pass the filter, in the order of their neurons.
+  /// The populations that pass the filter, in the order of their neurons.
   std::span<const Population> populations() const { return populations_; }
   /// The filter's steps that the record holds. There are none if last < first.
   Interval steps() const { return steps_; }

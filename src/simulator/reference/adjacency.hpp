@@ -40,7 +40,7 @@ class Adjacency {
   std::span<const Synapse> synapses_of(SourceId source) const {
     return {synapses_.data() + starts_[source].synapse, synapses_.data() + starts_[source + 1].synapse};
   }
-  /// One for each of the source's synapses that has one, in their order.
+  /// A state for each of the source's synapses that has one, in their order.
   SynapseState* states_of(SourceId source) { return states_.data() + starts_[source].state; }
 
   std::uint64_t size() const { return starts_.back().synapse; }

@@ -18,7 +18,8 @@ struct LearningRow {
   double* weights = nullptr;
 };
 
-/// One worker's, for one SpikeTrains. The targets must have taken those, and the sources not yet passed them.
+/// One worker's replay of one SpikeTrains. The targets must have taken those spikes, and the sources must not
+/// have passed them yet.
 class RowReplayer {
  public:
   /// Keeps all four references.

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "simulator/stimuli/windows.hpp"
+#include "simulator/stimuli/sending_steps.hpp"
 
 namespace spikemux::sim {
 
@@ -15,7 +15,7 @@ struct DcGenerator {
   static constexpr std::array parameters = {amplitude};
 
   static Current signal(const StimulusSettings& settings) {
-    return {Window::of_current(settings).holding(settings[amplitude])};
+    return {SendingSteps::of_current(settings).holding(settings[amplitude])};
   }
 };
 

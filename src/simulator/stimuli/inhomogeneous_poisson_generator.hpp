@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "simulator/stimuli/windows.hpp"
+#include "simulator/stimuli/sending_steps.hpp"
 
 namespace spikemux::sim {
 
@@ -16,8 +16,8 @@ struct InhomogeneousPoissonGenerator {
   static constexpr std::array parameters = {rate_times, rate_values};
 
   static PoissonSpikes signal(const StimulusSettings& settings) {
-    return {
-        Window::of_poisson_spikes(settings).following(settings.list(rate_times), settings.list(rate_values))};
+    return {SendingSteps::of_poisson_spikes(settings).following(settings.list(rate_times),
+                                                                settings.list(rate_values))};
   }
 };
 

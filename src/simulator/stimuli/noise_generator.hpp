@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "simulator/stimuli/windows.hpp"
+#include "simulator/stimuli/sending_steps.hpp"
 
 namespace spikemux::sim {
 
@@ -17,7 +17,7 @@ struct NoiseGenerator {
   static constexpr std::array parameters = {mean, deviation, dt};
 
   static Current signal(const StimulusSettings& settings) {
-    return {Window::of_current(settings).holding(settings[mean]), settings[deviation],
+    return {SendingSteps::of_current(settings).holding(settings[mean]), settings[deviation],
             static_cast<Step>(settings[dt])};
   }
 };

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "simulator/stimuli/windows.hpp"
+#include "simulator/stimuli/sending_steps.hpp"
 
 namespace spikemux::sim {
 
@@ -16,7 +16,7 @@ struct PoissonGenerator {
 
   static PoissonSpikes signal(const StimulusSettings& settings) {
     if (settings[rate] == 0) return {};
-    return {Window::of_poisson_spikes(settings).holding(settings[rate])};
+    return {SendingSteps::of_poisson_spikes(settings).holding(settings[rate])};
   }
 };
 

@@ -40,7 +40,7 @@ struct Current {
   Step noise_steps = 1;
 };
 
-using Signal = std::variant<ListedSpikes, PoissonSpikes, Current>;
+using StimulusSignal = std::variant<ListedSpikes, PoissonSpikes, Current>;
 
 /// For std::visit: a form that no case takes does not compile.
 template <class... Each>
@@ -50,7 +50,7 @@ struct Cases : Each... {
 template <class... Each>
 Cases(Each...) -> Cases<Each...>;
 
-/// Those that do not end before `step`.
+/// The stretches that do not end before `step`.
 inline std::span<const Stretch> from_step(std::span<const Stretch> stretches, std::int64_t step) {
   return {std::ranges::lower_bound(stretches, step, {}, &Stretch::last), stretches.end()};
 }

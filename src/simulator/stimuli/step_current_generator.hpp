@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "simulator/stimuli/windows.hpp"
+#include "simulator/stimuli/sending_steps.hpp"
 
 namespace spikemux::sim {
 
@@ -16,8 +16,8 @@ struct StepCurrentGenerator {
   static constexpr std::array parameters = {amplitude_times, amplitude_values};
 
   static Current signal(const StimulusSettings& settings) {
-    return {Window::of_current(settings).following(settings.list(amplitude_times),
-                                                   settings.list(amplitude_values))};
+    return {SendingSteps::of_current(settings).following(settings.list(amplitude_times),
+                                                         settings.list(amplitude_values))};
   }
 };
 

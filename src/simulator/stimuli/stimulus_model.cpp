@@ -13,9 +13,9 @@ namespace {
 template <class... Models>
 constexpr auto describe() {
   std::uint8_t number = 0;
-  return std::array{
-      StimulusModel{Models::name, number++, Models::parameters,
-                    [](const StimulusSettings& settings) { return Signal(Models::signal(settings)); }}...};
+  return std::array{StimulusModel{
+      Models::name, number++, Models::parameters,
+      [](const StimulusSettings& settings) { return StimulusSignal(Models::signal(settings)); }}...};
 }
 
 /// Digests hold a model's position, so a new one goes to the end.

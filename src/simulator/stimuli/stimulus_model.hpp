@@ -51,7 +51,7 @@ struct StimulusModel {
   std::string_view name;
   std::uint8_t number;  ///< Its position in the list. Digests hold it.
   std::span<const StimulusParameter> parameters;
-  Signal (*signal)(const StimulusSettings& settings);
+  StimulusSignal (*signal)(const StimulusSettings& settings);
 };
 
 std::span<const StimulusModel> stimulus_models();

@@ -60,7 +60,7 @@ class BatchWriter {
   std::size_t size_ = 0;
 };
 
-/// Those of the targets asked for that lie in one projection's range.
+/// The wanted targets that lie in one projection's range.
 struct TargetSlice {
   std::span<const SourceId> neurons;
   std::uint32_t first_position = 0;

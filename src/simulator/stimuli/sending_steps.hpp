@@ -5,14 +5,14 @@
 
 namespace spikemux::sim {
 
-struct Window {
+struct SendingSteps {
   std::int64_t first;
   std::int64_t last;
 
-  static Window of_poisson_spikes(const StimulusSettings& settings) {
+  static SendingSteps of_poisson_spikes(const StimulusSettings& settings) {
     return {std::int64_t{settings.start} + 2, std::int64_t{settings.stop} + 1};
   }
-  static Window of_current(const StimulusSettings& settings) {
+  static SendingSteps of_current(const StimulusSettings& settings) {
     return {std::max<std::int64_t>(settings.start, 1), std::int64_t{settings.stop} - 1};
   }
 
