@@ -15,7 +15,7 @@ constexpr std::uint64_t final_segment_bytes = 4 << 20;
 
 }  // namespace
 
-Bytes PieceReader::next(std::size_t bytes) {
+Bytes SegmentPieceReader::next(std::size_t bytes) {
   Bytes blocks;
   for_each_kind([&]<class Entry>(Entry) {
     SegmentReader& segment = is_sample<Entry> ? samples_ : spikes_;
@@ -38,8 +38,8 @@ void Archive::prune(Step through) {
 
 void Archive::compact(Step through) {
   const std::vector<SegmentId> segments = list_segments();
-  const std::vector<Piece> pieces = whole_cover(segments, through);
-  const std::span<const Piece> small = worth_merging(segments, pieces);
+  const std::vector<SegmentPiece> pieces = whole_cover(segments, through);
+  const std::span<const SegmentPiece> small = worth_merging(segments, pieces);
   if (small.empty()) return;
   merge(segments, small);
   remove_needless(list_segments(), through);
@@ -62,16 +62,16 @@ std::vector<SegmentId> Archive::list_segments() const {
   return segments;
 }
 
-std::vector<Piece> Archive::whole_cover(std::span<const SegmentId> segments, Step through) const {
-  std::vector<Piece> pieces = cover(segments, {0, through});
+std::vector<SegmentPiece> Archive::whole_cover(std::span<const SegmentId> segments, Step through) const {
+  std::vector<SegmentPiece> pieces = cover(segments, {0, through});
   const Step end = pieces.empty() ? 0 : pieces.back().range.last;
   if (end < through) throw Damage(folder_, fmt::format("the spikes after step {} are missing", end));
   return pieces;
 }
 
-std::span<const Piece> Archive::worth_merging(std::span<const SegmentId> segments,
-                                              std::span<const Piece> pieces) {
-  std::span<const Piece> worth;
+std::span<const SegmentPiece> Archive::worth_merging(std::span<const SegmentId> segments,
+                                                     std::span<const SegmentPiece> pieces) {
+  std::span<const SegmentPiece> worth;
   std::uint64_t total = 0;
   for (std::size_t first = pieces.size(); first-- > 0;) {
     const std::uint64_t bytes = std::max(bytes_of(segments[pieces[first].segment]), least_counted_bytes);
@@ -88,11 +88,11 @@ std::uint64_t Archive::bytes_of(const SegmentId& segment) {
   return bytes;
 }
 
-void Archive::merge(std::span<const SegmentId> segments, std::span<const Piece> pieces) const {
+void Archive::merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const {
   SegmentWriter merged = begin_segment({pieces.front().range.after, pieces.back().range.last});
   for_each_kind([&]<class Entry>(Entry) {
     BlockEncoder<Entry> encoder;
-    for (const Piece& piece : pieces) {
+    for (const SegmentPiece& piece : pieces) {
       SegmentReader segment(context_.disk, folder_, segments[piece.segment]);
       for (std::span<const Entry> entries; entries = segment.next<Entry>(piece.range), !entries.empty();) {
         encoder.add(entries);
@@ -107,7 +107,7 @@ void Archive::merge(std::span<const SegmentId> segments, std::span<const Piece> 
 
 void Archive::remove_needless(std::span<const SegmentId> segments, Step through) {
   std::vector<bool> needed(segments.size());
-  for (const Piece& piece : whole_cover(segments, through)) needed[piece.segment] = true;
+  for (const SegmentPiece& piece : whole_cover(segments, through)) needed[piece.segment] = true;
   for (std::size_t i = 0; i < segments.size(); ++i) {
     if (needed[i] || segments[i].range.last > through) continue;
     context_.disk.remove(folder_ / segments[i].name());

@@ -28,10 +28,11 @@ class Archive {
 
  private:
   std::vector<SegmentId> list_segments() const;
-  std::vector<Piece> whole_cover(std::span<const SegmentId> segments, Step through) const;
-  std::span<const Piece> worth_merging(std::span<const SegmentId> segments, std::span<const Piece> pieces);
+  std::vector<SegmentPiece> whole_cover(std::span<const SegmentId> segments, Step through) const;
+  std::span<const SegmentPiece> worth_merging(std::span<const SegmentId> segments,
+                                              std::span<const SegmentPiece> pieces);
   std::uint64_t bytes_of(const SegmentId& segment);
-  void merge(std::span<const SegmentId> segments, std::span<const Piece> pieces) const;
+  void merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const;
   void remove_needless(std::span<const SegmentId> segments, Step through);
   void remove_damaged(Step through) const;
 
@@ -41,9 +42,9 @@ class Archive {
 };
 
 /// Gives some steps of a segment as a sequence of blocks.
-class PieceReader {
+class SegmentPieceReader {
  public:
-  PieceReader(Disk& disk, const Path& folder, SegmentId id, StepRange range)
+  SegmentPieceReader(Disk& disk, const Path& folder, SegmentId id, StepRange range)
       : spikes_(disk, folder, id), samples_(disk, folder, id), range_(range) {}
 
   /// About so many bytes. Empty at the end.

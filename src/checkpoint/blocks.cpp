@@ -205,8 +205,8 @@ BlockHeader read_block_header(ByteReader& input) {
 }
 
 template <class Entry>
-Sequence blocks_of(const Sequence& sequence) {
-  Sequence blocks;
+BlockSequence blocks_of(const BlockSequence& sequence) {
+  BlockSequence blocks;
   for (const ByteView piece : sequence) {
     for (ByteReader input(piece); !input.empty();) {
       const ByteView start = input.rest();
@@ -219,13 +219,13 @@ Sequence blocks_of(const Sequence& sequence) {
   return blocks;
 }
 
-std::size_t bytes_in(const Sequence& sequence) {
+std::size_t bytes_in(const BlockSequence& sequence) {
   std::size_t bytes = 0;
   for (const ByteView piece : sequence) bytes += piece.size();
   return bytes;
 }
 
-Bytes joined(const Sequence& sequence) {
+Bytes joined(const BlockSequence& sequence) {
   Bytes blocks;
   blocks.reserve(bytes_in(sequence));
   for (const ByteView piece : sequence) blocks.insert(blocks.end(), piece.begin(), piece.end());
@@ -323,8 +323,8 @@ Bytes pack(std::vector<Entry> entries) {
 template void decode_block(const BlockHeader&, ByteView, std::vector<Spike>&);
 template void decode_block(const BlockHeader&, ByteView, std::vector<Sample>&);
 template class BlockEncoder<Spike>;
-template Sequence blocks_of<Spike>(const Sequence&);
-template Sequence blocks_of<Sample>(const Sequence&);
+template BlockSequence blocks_of<Spike>(const BlockSequence&);
+template BlockSequence blocks_of<Sample>(const BlockSequence&);
 template Bytes pack(std::vector<Spike>);
 template Bytes pack(std::vector<Sample>);
 

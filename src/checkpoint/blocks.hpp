@@ -47,13 +47,13 @@ struct BlockHeader {
 };
 
 /// A sequence of blocks that lies in several pieces, each of whole blocks.
-using Sequence = std::vector<ByteView>;
+using BlockSequence = std::vector<ByteView>;
 
-/// Those of one kind, each as a piece.
+/// The blocks of one kind, each as a piece.
 template <class Entry>
-Sequence blocks_of(const Sequence& sequence);
-std::size_t bytes_in(const Sequence& sequence);
-Bytes joined(const Sequence& sequence);
+BlockSequence blocks_of(const BlockSequence& sequence);
+std::size_t bytes_in(const BlockSequence& sequence);
+Bytes joined(const BlockSequence& sequence);
 /// Whether all entries of these blocks do.
 bool lies_within(ByteView blocks, StepRange range);
 

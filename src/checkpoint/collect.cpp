@@ -48,12 +48,12 @@ std::vector<StepRange> divide(StepRange range, std::uint64_t count) {
 }
 
 /// Brings some slices to the keepers.
-class Round {
+class CollectingRound {
  public:
   using Merge = Bytes (*)(std::span<const Bytes>, StepRange);
 
   /// `shares` has this process's blocks of each slice.
-  Round(const Context& context, std::vector<Bytes> shares)
+  CollectingRound(const Context& context, std::vector<Bytes> shares)
       : context_(context), communicator_(context.communicator), shares_(std::move(shares)) {}
 
   /// `segment` is null except on the keepers.
@@ -119,7 +119,8 @@ void collect_spikes(const Context& context, StepRange range, std::span<const Byt
   const auto slices_a_round =
       std::min<std::uint64_t>((slices + rounds - 1) / rounds, context.communicator.size());
   for (const StepRange steps : divide(range, rounds))
-    Round(context, slice_blocks(own, divide(steps, slices_a_round))).run(merge_blocks, steps, segment);
+    CollectingRound(context, slice_blocks(own, divide(steps, slices_a_round)))
+        .run(merge_blocks, steps, segment);
 }
 
 /// Sorts after every sample.
@@ -141,8 +142,8 @@ std::vector<Sample> agree_on_ends(Communicator& communicator, std::span<const Sa
 }
 
 /// `own_share` is this process's part of all samples, from 0 to 1.
-void collect_samples(const Context& context, StepRange range, std::span<const Sequence> own, double own_share,
-                     SegmentWriter* segment) {
+void collect_samples(const Context& context, StepRange range, std::span<const BlockSequence> own,
+                     double own_share, SegmentWriter* segment) {
   const std::size_t slices = std::min(most_slices, context.communicator.size());
   const std::size_t quota = 1 + static_cast<std::size_t>(own_share * round_samples) / slices;
   SampleStream stream(own, range);
@@ -161,12 +162,12 @@ void collect_samples(const Context& context, StepRange range, std::span<const Se
       is_last = last == beyond_all;
     }
     waiting.erase(waiting.begin(), first);
-    Round(context, std::move(shares)).run(merge_samples, range, segment);
+    CollectingRound(context, std::move(shares)).run(merge_samples, range, segment);
   }
 }
 
 /// A process that is alone has nothing to merge.
-bool can_store_as_they_are(const Context& context, StepRange range, std::span<const Sequence> own) {
+bool can_store_as_they_are(const Context& context, StepRange range, std::span<const BlockSequence> own) {
   return context.communicator.size() == 1 && own.size() == 1 &&
          std::ranges::all_of(own[0], [&](ByteView block) { return lies_within(block, range); });
 }
@@ -174,11 +175,11 @@ bool can_store_as_they_are(const Context& context, StepRange range, std::span<co
 }  // namespace
 
 Step collect_record(const Context& context, const Archive& archive, StepRange offered,
-                    std::span<const Sequence> own) {
+                    std::span<const BlockSequence> own) {
   std::vector<Bytes> spikes;
-  std::vector<Sequence> samples;
+  std::vector<BlockSequence> samples;
   Offer own_offer{offered.last};
-  for (const Sequence& sequence : own) {
+  for (const BlockSequence& sequence : own) {
     own_offer.spike_bytes += spikes.emplace_back(joined(blocks_of<Spike>(sequence))).size();
     own_offer.sample_bytes += bytes_in(samples.emplace_back(blocks_of<Sample>(sequence)));
   }

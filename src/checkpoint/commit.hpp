@@ -18,7 +18,7 @@ PartHeader header_of(const Context& context, StepRange tail_range);
 void store_base(const Context& context, PartWriter& part, Step step);
 
 struct Copying {
-  Window window = Window::full_speed;
+  ChunkWindow window = ChunkWindow::full_speed;
   /// Set on all processes or on none. It is asked before each chunk, and a yes makes all give the checkpoint
   /// up.
   std::function<bool()> is_obsolete = {};

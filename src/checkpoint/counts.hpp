@@ -7,7 +7,7 @@
 
 namespace spikemux::checkpoint {
 
-/// One process's share, or the sum of several.
+/// One process's counts, or the sum of several processes'.
 struct Counts {
   std::uint64_t recorded_spikes = 0;
   Digest record_digest = 0;

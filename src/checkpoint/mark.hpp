@@ -16,7 +16,7 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::v
 /// Durable on return. Removes the marks that it outdates.
 void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance = {});
 
-/// That of the newest mark or probe that has one, unchecked. Empty if there is none.
+/// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.
 Bytes last_attendance_in(Disk& disk, const Path& run_folder);
 
 /// Comes before a folder's first segment or checkpoint, so that a reader can take those without a mark for

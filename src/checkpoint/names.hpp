@@ -87,7 +87,7 @@ struct Probe {
   static std::optional<Probe> parse(std::string_view name);
 };
 
-/// Those of `names` that are names of a T.
+/// The `names` that are names of a T, parsed.
 template <class T>
 std::vector<T> parse_all(const std::vector<std::string>& names) {
   std::vector<T> parsed;

@@ -84,7 +84,7 @@ class RecordReader::Impl {
 
   SegmentReader open_piece(Position& position) const {
     const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
-    const std::vector<Piece> pieces = cover(segments, {position.given, last_step_});
+    const std::vector<SegmentPiece> pieces = cover(segments, {position.given, last_step_});
     if (pieces.empty()) throw_gap(position.given);
     position.piece_end = pieces.front().range.last;
     return {disk_, folder_, segments[pieces.front().segment]};

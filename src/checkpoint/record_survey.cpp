@@ -58,7 +58,7 @@ void RecordSurvey::restore(const Archive& archive, Step through) const {
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
   for (Machine site = 0; site < context_.keeper_sites(); ++site) {
     for (const StepRange gap : gaps_on(site, through)) {
-      for (const Piece& piece : cover(ids_, gap)) copy_piece(archive, piece, context_.leader_of(site));
+      for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, context_.leader_of(site));
     }
   }
 }
@@ -75,10 +75,10 @@ std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
   return gaps;
 }
 
-void RecordSurvey::copy_piece(const Archive& archive, const Piece& piece, Rank keeper) const {
+void RecordSurvey::copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const {
   const Found& source = found_[piece.segment];
   const Rank supplier = context_.leader_of(source.site);
-  std::optional<PieceReader> reader;
+  std::optional<SegmentPieceReader> reader;
   if (context_.rank() == supplier) {
     reader.emplace(context_.disk, record_folder(source.run_folder), source.id, piece.range);
   }

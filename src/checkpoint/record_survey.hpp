@@ -34,7 +34,7 @@ class RecordSurvey {
   void examine_folder(std::uint32_t run_folder, RunObserver& observer);
   void examine(const Found& segment);
   std::vector<StepRange> gaps_on(Machine site, Step through) const;
-  void copy_piece(const Archive& archive, const Piece& piece, Rank keeper) const;
+  void copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const;
 
   const Context& context_;
   SearchPath folders_;

@@ -120,8 +120,8 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());
-    std::vector<Sequence> sequences(tails.size());
-    std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return Sequence{tail}; });
+    std::vector<BlockSequence> sequences(tails.size());
+    std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return BlockSequence{tail}; });
     collect_record(context, archive, only_in_tails, sequences);
   }
   if (!context.keeps_record()) return;

@@ -6,8 +6,8 @@
 
 namespace spikemux::checkpoint {
 
-SampleStream::SampleStream(std::span<const Sequence> sequences, StepRange range) : range_(range) {
-  for (const Sequence& sequence : sequences) cursors_.push_back({blocks_of<Sample>(sequence)});
+SampleStream::SampleStream(std::span<const BlockSequence> sequences, StepRange range) : range_(range) {
+  for (const BlockSequence& sequence : sequences) cursors_.push_back({blocks_of<Sample>(sequence)});
 }
 
 std::span<const Sample> SampleStream::next() {
@@ -38,7 +38,7 @@ void SampleStream::refill(Cursor& cursor) const {
 }
 
 Bytes merge_samples(std::span<const Bytes> sequences, StepRange range) {
-  std::vector<Sequence> views;
+  std::vector<BlockSequence> views;
   for (const Bytes& blocks : sequences) views.push_back({blocks});
   SampleStream stream(views, range);
   BlockEncoder<Sample> encoder;

@@ -8,14 +8,14 @@ namespace spikemux::checkpoint {
 class SampleStream {
  public:
   /// Keeps the views.
-  SampleStream(std::span<const Sequence> sequences, StepRange range);
+  SampleStream(std::span<const BlockSequence> sequences, StepRange range);
 
   /// Valid until the next call. Empty at the end.
   std::span<const Sample> next();
 
  private:
   struct Cursor {
-    Sequence blocks;
+    BlockSequence blocks;
     std::size_t next_block = 0;
     std::vector<Sample> decoded = {};
     std::span<const Sample> rest = {};

@@ -174,8 +174,8 @@ void Saver::add_to_backlog(SaveJob& job) {
   });
 }
 
-Sequence Saver::Backlog::blocks() const {
-  Sequence all;
+BlockSequence Saver::Backlog::blocks() const {
+  BlockSequence all;
   for (const Batch& batch : batches)
     all.insert(all.end(), batch.entries->pieces.begin(), batch.entries->pieces.end());
   return all;
@@ -227,7 +227,7 @@ void Saver::commit(Commit commit) {
       return (tail = backlog_through(job.step, max_tail_bytes)).bytes < max_tail_bytes;
     };
     if (!await(committer, has_short_tail)) return;
-    Copying copying{job.ends_run ? Window::full_speed : Window::beside_spikes};
+    Copying copying{job.ends_run ? ChunkWindow::full_speed : ChunkWindow::beside_spikes};
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =
         store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);

@@ -68,7 +68,7 @@ class Saver {
     std::vector<Batch> batches = {};
     std::size_t bytes = 0;
 
-    Sequence blocks() const;
+    BlockSequence blocks() const;
   };
 
   struct Commit {

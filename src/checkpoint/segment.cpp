@@ -88,7 +88,7 @@ ByteView SegmentReader::payload_of(const BlockHeader& header) {
   return buffer_;
 }
 
-std::vector<Piece> cover(std::span<const SegmentId> segments, StepRange range) {
+std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range) {
   std::vector<std::size_t> by_start(segments.size());
   std::iota(by_start.begin(), by_start.end(), 0);
   std::sort(by_start.begin(), by_start.end(),
@@ -99,7 +99,7 @@ std::vector<Piece> cover(std::span<const SegmentId> segments, StepRange range) {
   };
   std::priority_queue<std::size_t, std::vector<std::size_t>, decltype(loses)> begun(loses);
 
-  std::vector<Piece> pieces;
+  std::vector<SegmentPiece> pieces;
   auto next = by_start.begin();
   for (Step at = range.after; at < range.last; at = pieces.back().range.last) {
     for (; next != by_start.end() && segments[*next].range.after <= at; ++next) begun.push(*next);
@@ -113,7 +113,7 @@ std::vector<Piece> cover(std::span<const SegmentId> segments, StepRange range) {
 }
 
 Step covered_through(std::span<const SegmentId> segments, StepRange range) {
-  const std::vector<Piece> pieces = cover(segments, range);
+  const std::vector<SegmentPiece> pieces = cover(segments, range);
   return pieces.empty() ? range.after : pieces.back().range.last;
 }
 

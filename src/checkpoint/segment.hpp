@@ -57,14 +57,14 @@ class SegmentReader {
 };
 
 /// Some steps of one segment.
-struct Piece {
+struct SegmentPiece {
   std::size_t segment = 0;  ///< An index into the segments given to cover().
   StepRange range;
 };
 
 /// Pieces that follow each other from the start of `range`, up to its end or the first gap. Of the segments
 /// that hold a step, the latest epoch's wins, then the longest, then the first.
-std::vector<Piece> cover(std::span<const SegmentId> segments, StepRange range);
+std::vector<SegmentPiece> cover(std::span<const SegmentId> segments, StepRange range);
 
 /// The last step of cover().
 Step covered_through(std::span<const SegmentId> segments, StepRange range);

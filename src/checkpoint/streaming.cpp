@@ -73,7 +73,7 @@ class Flows {
 // a whole window ago. So it waits only for what its peers sent half a window earlier. Awaiting a receipt
 // before taking the next chunk would let a ring move by one chunk for each trip over a link.
 void stream(Communicator& communicator, Channel channel, std::optional<Outflow> out, std::vector<Inflow> in) {
-  const auto window = static_cast<std::uint64_t>(out ? out->window : Window::full_speed);
+  const auto window = static_cast<std::uint64_t>(out ? out->window : ChunkWindow::full_speed);
   Flows flows(communicator, channel, std::move(out));
   for (std::uint64_t turn = 0; flows.is_sending() || !in.empty(); ++turn) {
     if (turn >= window) flows.await_receipt();

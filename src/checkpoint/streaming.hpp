@@ -12,12 +12,12 @@ namespace spikemux::checkpoint {
 inline constexpr std::size_t stream_chunk_bytes = 128 << 10;
 
 /// How many chunks may be under way. Spike frames share the link, and queue behind them.
-enum class Window : unsigned { beside_spikes = 2, full_speed = 32 };
+enum class ChunkWindow : unsigned { beside_spikes = 2, full_speed = 32 };
 
 struct Outflow {
   Rank to = 0;
   std::function<void(Bytes&)> next_chunk;  ///< Replaces the bytes; by none at the end.
-  Window window = Window::full_speed;
+  ChunkWindow window = ChunkWindow::full_speed;
 };
 
 struct Inflow {

@@ -165,7 +165,8 @@ TEST(Cover, PrefersLaterEpochsThenLongerSegmentsAndStopsAtAGap) {
   const std::vector<SegmentId> segments = {
       {{0, 10}, 1}, {{10, 20}, 1}, {{0, 40}, 1}, {{25, 30}, 2}, {{41, 50}, 2}};
   std::vector<std::pair<std::size_t, Step>> ends;
-  for (const Piece& piece : cover(segments, {0, 50})) ends.emplace_back(piece.segment, piece.range.last);
+  for (const SegmentPiece& piece : cover(segments, {0, 50}))
+    ends.emplace_back(piece.segment, piece.range.last);
   EXPECT_EQ(ends, (decltype(ends){{2, 25}, {3, 30}, {2, 40}}));
 }
 

@@ -48,7 +48,7 @@ struct alignas(8) Post {
   std::uint32_t round : 8;
 };
 
-struct Piece {
+struct LanePiece {
   const std::byte* first;
   const std::byte* end;
 };
@@ -67,7 +67,9 @@ class alignas(64) Handover::Station {
     awaited_.reserve(handover.workers_);
   }
 
-  std::size_t bytes() const { return rooms_.size() * bytes_per_lane + pieces_.capacity() * sizeof(Piece); }
+  std::size_t bytes() const {
+    return rooms_.size() * bytes_per_lane + pieces_.capacity() * sizeof(LanePiece);
+  }
   static constexpr std::size_t bytes_per_lane = 2 * sizeof(Post) + sizeof(Room) + sizeof(Worker);
 
   Room* begin(const Consumer& consumer) {
@@ -220,7 +222,7 @@ class alignas(64) Handover::Station {
   Worker self_;
   LargeArray<Room> rooms_;       // by owner
   std::vector<Worker> awaited_;  // whose posts of this round it has not yet taken
-  std::vector<Piece> pieces_;
+  std::vector<LanePiece> pieces_;
   Consumer consumer_{};
   std::size_t lane_bytes_ = 0;
   std::size_t usable_bytes_ = 0;  // the whole items among them

@@ -40,7 +40,7 @@ struct Claim {
   SharedBlock* shared = nullptr;
 };
 
-class PartBySource final : public Part {
+class PartBySource final : public AdmittedPart {
  public:
   PartBySource(const Tables& tables, const SpikeRouter& router)
       : router_(router),
@@ -140,7 +140,7 @@ class PartBySource final : public Part {
 
 }  // namespace
 
-std::unique_ptr<Part> make_part_by_source(const Tables& tables, const SpikeRouter& router) {
+std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router) {
   return std::make_unique<PartBySource>(tables, router);
 }
 

@@ -59,7 +59,7 @@ struct Buckets {
   std::size_t count = 0;
 };
 
-class PartByTarget final : public Part {
+class PartByTarget final : public AdmittedPart {
  public:
   PartByTarget(const Tables& tables, const SpikeRouter& router, std::uint64_t sources)
       : router_(router), workers_(tables.workers), sources_(sources), order_(order_for(tables)) {}
@@ -89,14 +89,14 @@ class PartByTarget final : public Part {
 
   std::size_t bytes() const override {
     std::size_t bytes = 0;
-    for (const Piece& piece : pieces_)
+    for (const SortedPiece& piece : pieces_)
       bytes += piece.spikes.capacity() * sizeof(Spike) + piece.band_ends.capacity() * sizeof(std::size_t);
     return bytes;
   }
 
  private:
   /// A list or a band.
-  struct alignas(64) Piece {
+  struct alignas(64) SortedPiece {
     std::vector<Spike> spikes;
     std::vector<std::size_t> band_ends;  ///< Of a list. Empty if it could not be made.
   };
@@ -141,15 +141,15 @@ class PartByTarget final : public Part {
   void make_band(std::size_t band, PartReader& reader) {
     await_pieces(lists_);
     const std::span lists(pieces_.data(), lists_);
-    const auto share_of = [band](const Piece& list) -> std::span<const Spike> {
+    const auto share_of = [band](const SortedPiece& list) -> std::span<const Spike> {
       if (list.band_ends.empty()) return {};
       return {list.spikes.data() + (band > 0 ? list.band_ends[band - 1] : 0),
               list.spikes.data() + list.band_ends[band]};
     };
-    for (const Piece& list : lists) prefetch(share_of(list).data());  // from other cores' caches
+    for (const SortedPiece& list : lists) prefetch(share_of(list).data());  // from other cores' caches
     std::vector<Spike>& spikes = pieces_[lists_ + band].spikes;
     spikes.clear();
-    for (const Piece& list : lists) {
+    for (const SortedPiece& list : lists) {
       const std::span<const Spike> share = share_of(list);
       spikes.insert(spikes.end(), share.begin(), share.end());
     }
@@ -174,16 +174,16 @@ class PartByTarget final : public Part {
   SpikeOrder order_;
   alignas(64) Blocks blocks_;
   alignas(64) std::size_t lists_ = 0;
-  Buckets bands_;              // none if there is one list, or no order
-  std::vector<Piece> pieces_;  // the lists, then the bands
+  Buckets bands_;                    // none if there is one list, or no order
+  std::vector<SortedPiece> pieces_;  // the lists, then the bands
   alignas(64) std::atomic<std::size_t> next_piece_ = 0;
   std::atomic<std::size_t> ready_pieces_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Part> make_part_by_target(const Tables& tables, const SpikeRouter& router,
-                                          std::uint64_t sources) {
+std::unique_ptr<AdmittedPart> make_part_by_target(const Tables& tables, const SpikeRouter& router,
+                                                  std::uint64_t sources) {
   return std::make_unique<PartByTarget>(tables, router, sources);
 }
 

@@ -58,7 +58,7 @@ class CompressedInbox final : public Inbox {
     if (spikes == 0) return;
 
     const std::size_t index = admitted_.load(std::memory_order_relaxed);
-    std::unique_ptr<Part>& part = parts_[index];
+    std::unique_ptr<AdmittedPart>& part = parts_[index];
     if (!part)
       part = tables_.hands_over() ? make_part_by_source(tables_, router_)
                                   : make_part_by_target(tables_, router_, sources_);
@@ -136,7 +136,8 @@ class CompressedInbox final : public Inbox {
   std::uint64_t sources_;
   double fewest_early_spikes_;
   Workers& workers_;
-  std::vector<std::unique_ptr<Part>> parts_;  // room for one for each process, so that readers see no move
+  // There is room for one part for each process, so that readers see no move.
+  std::vector<std::unique_ptr<AdmittedPart>> parts_;
 
   alignas(64) std::atomic<std::size_t> admitted_ = 0;  // of `parts_`
   std::atomic<std::size_t> last_spikes_ = 0;           // of the last complete exchange

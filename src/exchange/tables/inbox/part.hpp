@@ -31,7 +31,7 @@ struct alignas(64) PartReader {
   std::array<const void*, 7> first_lines{};
 };
 
-class Part {
+class AdmittedPart {
  public:
   struct Blocks {
     Interval interval;
@@ -40,7 +40,7 @@ class Part {
     std::size_t spikes = 0;               ///< Their sum.
   };
 
-  virtual ~Part() = default;
+  virtual ~AdmittedPart() = default;
   /// Before any worker sees the part.
   virtual void divide(const Blocks& blocks, PartReader& admitter) = 0;
   /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
@@ -49,9 +49,9 @@ class Part {
 };
 
 /// For tables that each worker has for itself: every worker reads all spikes.
-std::unique_ptr<Part> make_part_by_target(const Tables& tables, const SpikeRouter& router,
-                                          std::uint64_t sources);
+std::unique_ptr<AdmittedPart> make_part_by_target(const Tables& tables, const SpikeRouter& router,
+                                                  std::uint64_t sources);
 /// For one table that several workers share: each spike is read by whichever worker is free.
-std::unique_ptr<Part> make_part_by_source(const Tables& tables, const SpikeRouter& router);
+std::unique_ptr<AdmittedPart> make_part_by_source(const Tables& tables, const SpikeRouter& router);
 
 }  // namespace spikemux::tables

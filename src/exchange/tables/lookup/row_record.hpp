@@ -18,12 +18,12 @@ struct RowRecord {
 };
 
 /// Where a record's numbers lie among its bytes.
-class RecordFormat {
+class RowRecordFormat {
  public:
   /// Reading touches up to so many bytes past a record's end.
   static constexpr std::size_t overread_bytes = 8;
 
-  explicit RecordFormat(const RowRecord& largest = {}) {
+  explicit RowRecordFormat(const RowRecord& largest = {}) {
     unsigned bit = 0;
     for (std::size_t i = 0; i < fields_.size(); ++i) {
       const unsigned bits = std::bit_width(numbers_of(largest)[i]);

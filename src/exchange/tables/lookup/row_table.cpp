@@ -21,14 +21,14 @@ struct Survey {
   std::uint64_t outside_dense_blocks = 0;
 };
 
-struct Block {
+struct DenseBlock {
   std::uint32_t number = 0;
   std::uint32_t admitted = 0;
 };
 
 /// Those with rows that may lie in a dense block.
-std::vector<Block> blocks_of(const CountedType& counted, FormRule rule) {
-  std::vector<Block> blocks;
+std::vector<DenseBlock> blocks_of(const CountedType& counted, FormRule rule) {
+  std::vector<DenseBlock> blocks;
   std::uint64_t connections = 0;
   std::uint32_t largest = 0;
   counted.tally->for_each([&](SourceId source, std::uint32_t count) {
@@ -46,13 +46,13 @@ std::vector<Block> blocks_of(const CountedType& counted, FormRule rule) {
 }
 
 Survey survey(const CountedType& counted, FormRule rule) {
-  const std::vector<Block> blocks = blocks_of(counted, rule);
+  const std::vector<DenseBlock> blocks = blocks_of(counted, rule);
   double admitted = 0;
-  for (const Block block : blocks) admitted += block.admitted;
+  for (const DenseBlock block : blocks) admitted += block.admitted;
   const bool dense =
       admitted >= least_fill_for_dense_blocks * dense_block_rows * static_cast<double>(blocks.size());
   Survey result{{}, counted.tally->size()};
-  for (const Block block : blocks) {
+  for (const DenseBlock block : blocks) {
     if (block.admitted < (dense ? fewest_in_dense_block : always_a_dense_block)) continue;
     result.dense_block_numbers.push_back(block.number);
     result.outside_dense_blocks -= block.admitted;

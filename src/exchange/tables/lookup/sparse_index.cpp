@@ -40,8 +40,9 @@ SparseIndex::SparseIndex(const RowTable& table, Workers& workers) {
   const std::uint64_t range = (highest - lowest) / directory_step * directory_step + directory_step;
   by_keys_ = KeyDirectory(lowest, range, rows);
   if (bits_pay(static_cast<double>(rows), static_cast<double>(range))) by_bits_ = BitDirectory(lowest, range);
-  format_ = RecordFormat(largest);
-  records_ = LargeArray<std::byte>(rows * format_.bytes() + RecordFormat::overread_bytes, RaggedEnd::thrifty);
+  format_ = RowRecordFormat(largest);
+  records_ =
+      LargeArray<std::byte>(rows * format_.bytes() + RowRecordFormat::overread_bytes, RaggedEnd::thrifty);
 
   const auto boundary = [&](Worker worker) {
     return lowest + range / directory_step * worker / workers.size() * directory_step;
@@ -99,12 +100,12 @@ void SparseIndex::find(std::span<const Spike> spikes, Batcher& batcher) const {
   const std::span<const Match> matches =
       by_bits_.bytes() > 0 ? by_bits_.find(spikes, room.data()) : by_keys_.find(spikes, room.data());
 
-  const RecordFormat format = format_;  // a copy that the stores below cannot alias
+  const RowRecordFormat format = format_;  // a copy that the stores below cannot alias
   const std::byte* records = records_.data();
   std::size_t rows = 0;
   for (const Match& match : matches) {
     prefetch(records + match.first * format.bytes());
-    prefetch(records + match.end * format.bytes() + RecordFormat::overread_bytes - 1);
+    prefetch(records + match.end * format.bytes() + RowRecordFormat::overread_bytes - 1);
     rows += match.end - match.first;
   }
   Batcher::Appender out(batcher, rows);
@@ -120,7 +121,7 @@ double SparseIndex::bytes_for(double rows, double range, bool one_row_each, cons
   if (rows <= 0) return 0;
   const double directory_bytes = one_row_each && bits_pay(rows, range) ? BitDirectory::bytes_for(range)
                                                                        : KeyDirectory::bytes_for(range, rows);
-  return directory_bytes + rows * static_cast<double>(RecordFormat(largest).bytes());
+  return directory_bytes + rows * static_cast<double>(RowRecordFormat(largest).bytes());
 }
 
 }  // namespace spikemux::tables

@@ -34,7 +34,7 @@ class SparseIndex {
 
   KeyDirectory by_keys_;  // only one of the two is kept
   BitDirectory by_bits_;
-  RecordFormat format_;
+  RowRecordFormat format_;
   LargeArray<std::byte> records_;
 };
 

@@ -142,8 +142,8 @@ void Builder::settle_tallies() {
 
 bool Builder::sharing_by_source_is_cheaper(const ThreadReach& reach) const {
   if (tables_.grouping != Grouping::per_worker || options_.sharing != Sharing::automatic) return false;
-  Shape shape{.workers = static_cast<double>(tables_.workers),
-              .wanted_sources = static_cast<double>(reach.one_or_more.size())};
+  ProcessShape shape{.workers = static_cast<double>(tables_.workers),
+                     .wanted_sources = static_cast<double>(reach.one_or_more.size())};
   for (SynapseType type = 0; type < options_.synapse_types; ++type) {
     // As if the workers drew their sources from the type's range independently.
     double range = 0;

@@ -47,8 +47,8 @@ double tally_bytes(const FanOut& fan_out, double groups) {
   return fan_out.sources * (filled > 0.25 ? 4 : 12 * filled);
 }
 
-Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs) {
-  Shape shape{.workers = static_cast<double>(workers)};
+ProcessShape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs) {
+  ProcessShape shape{.workers = static_cast<double>(workers)};
   const double tables = std::min(workers, options.threads);
   for (const FanOut& fan_out : fan_outs) {
     shape.connections += fan_out.connections;
@@ -59,7 +59,7 @@ Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const F
   return shape;
 }
 
-Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape) {
+Sharing cheaper_sharing(const ExchangeOptions& options, const ProcessShape& shape) {
   const double handed_over = shape.connections * (1 - 1 / shape.workers);
   const double distance = std::cbrt(std::max(1.0, shape.workers / close_workers));
   const double by_target = reading_ns(shape.by_target, shape.wanted_sources, shape.workers);

@@ -19,7 +19,7 @@ struct RowCounts {
 };
 
 /// Sizes of one process, counted or expected.
-struct Shape {
+struct ProcessShape {
   double workers = 1;
   double connections = 0;
   double wanted_sources = 0;
@@ -31,9 +31,9 @@ struct Shape {
 double chance_of_row(const FanOut& fan_out, double groups);
 /// For counting the connections to one such group.
 double tally_bytes(const FanOut& fan_out, double groups);
-Shape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs);
+ProcessShape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs);
 
-Sharing cheaper_sharing(const ExchangeOptions& options, const Shape& shape);
+Sharing cheaper_sharing(const ExchangeOptions& options, const ProcessShape& shape);
 
 /// Whether to count straight into one table for the process, which settles on Sharing::by_source.
 bool counts_per_process(const ExchangeOptions& options, Worker workers);

@@ -64,7 +64,7 @@ double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_o
 }
 
 /// As receiver and as sender: a bitmap of the sources, or a list if that is smaller.
-double subscription_bytes(const ExchangeOptions& options, const Shape& shape) {
+double subscription_bytes(const ExchangeOptions& options, const ProcessShape& shape) {
   const double set_bytes =
       std::min(static_cast<double>(options.placement.sources()) / 8, 4 * shape.wanted_sources);
   return set_bytes * (options.placement.processes() > 1 ? 2 : 1);
@@ -93,7 +93,7 @@ double shared_out_bytes(const ExchangeOptions& options, Worker workers, double e
 ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker workers,
                                    std::span<const FanOut> fan_outs, double firing_share) {
   using namespace tables;
-  const Shape shape = shape_of(options, workers, fan_outs);
+  const ProcessShape shape = shape_of(options, workers, fan_outs);
   const auto sources = static_cast<double>(options.placement.sources());
   const bool off = options.compression == Compression::off;
   const bool sorted = options.storage == Storage::sorted;
