@@ -95,7 +95,7 @@ Digest measure(Network& network, Host* host, double rate_hz, Step steps) {
     network.exchange().for_each_row(0, type, [&](const Row& row) { rows[type].push_back(row); });
   }
   PendingInput input(geometry, network.grid(), network.exchange().workers(),
-                     static_cast<double>(network.synapses()), false);
+                     static_cast<double>(network.synapses()));
   std::mt19937 random(1);
   std::geometric_distribution<std::size_t> gap(rate_hz * model.step_ms / 1000 * model.interval_steps);
   std::vector<RowSpike> spikes;

@@ -77,7 +77,7 @@ class QueueChunks {
   /// Gives the lane a new chunk, and returns its start.
   std::byte* extend(Worker worker, std::uint32_t queue);
   /// Valid until the reader appends or collects again. An empty span follows the last.
-  std::span<const Items> collect(Worker reader, std::uint32_t queue, Take take, std::size_t most_bytes);
+  std::span<const Items> collect(Worker reader, std::uint32_t queue, Take take);
   bool stays_cached() const { return stays_cached_; }
 
  private:
@@ -175,17 +175,17 @@ class SharedQueues : public detail::QueueChunks {
   /// Empties a queue to which nobody is appending. `use` gets each item's address, and must not append.
   template <class Use>
   void drain(Worker reader, std::uint32_t queue, Use use) {
-    read(collect(reader, queue, Take::all, SIZE_MAX), use);
+    read(collect(reader, queue, Take::all), use);
   }
-  /// The same for about `most_bytes` of its full chunks, while others may append.
+  /// The same for its full chunks, while others may append.
   template <class Use>
-  void drain_full(Worker reader, std::uint32_t queue, std::size_t most_bytes, Use use) {
-    read(collect(reader, queue, Take::full_chunks, most_bytes), use);
+  void drain_full(Worker reader, std::uint32_t queue, Use use) {
+    read(collect(reader, queue, Take::full_chunks), use);
   }
   /// As drain(), but leaves the items where they are.
   template <class Use>
   void peek(Worker reader, std::uint32_t queue, Use use) {
-    read(collect(reader, queue, Take::copy_of_all, SIZE_MAX), use);
+    read(collect(reader, queue, Take::copy_of_all), use);
   }
 
  private:

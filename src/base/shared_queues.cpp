@@ -92,8 +92,7 @@ std::size_t QueueChunks::full_bytes(std::uint32_t queue) const {
   return chunks * capacity_;
 }
 
-std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uint32_t queue, Take take,
-                                                         std::size_t most_bytes) {
+std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uint32_t queue, Take take) {
   PerWorker& own = workers_[reader];
   // In a burst, one worker may drain far more than it appends.
   if (take == Take::full_chunks) share_surplus(own, own.used_before);
@@ -104,11 +103,9 @@ std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uin
     if (take != Take::copy_of_all) own.spare.push_back(chunk);
   };
   for (PerWorker& writer : workers_) prefetch(&writer.lanes[queue]);
-  std::size_t chunks_left = most_bytes / capacity_ + 1;
   for (PerWorker& writer : workers_) {
     Lane& lane = writer.lanes[queue];
-    const auto full = static_cast<std::uint32_t>(std::min<std::size_t>(full_chunks_of(lane), chunks_left));
-    chunks_left -= full;
+    const std::uint32_t full = full_chunks_of(lane);
     if (full > 0 || (take != Take::full_chunks && lane.end != nullptr))
       own.walks.push_back({lane.first, full, &lane});
   }
@@ -154,8 +151,7 @@ void QueueChunks::reserve(Worker worker, std::size_t bytes) {
 }
 
 void QueueChunks::clear() {
-  for (std::uint32_t queue = 0; queue < workers_[0].lanes.size(); ++queue)
-    collect(0, queue, Take::all, SIZE_MAX);
+  for (std::uint32_t queue = 0; queue < workers_[0].lanes.size(); ++queue) collect(0, queue, Take::all);
   for (PerWorker& worker : workers_) {
     pool_.give(std::exchange(worker.spare, {}));
     worker.long_queues.clear();

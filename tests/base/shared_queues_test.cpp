@@ -36,7 +36,7 @@ TEST(SharedQueues, GiveEachWritersItemsOnceAndInOrder) {
     queues.peek(1, 1, peeked.use());
     Counter drained{{0, 0, 0}};
     queues.drain(0, 0, drained.use());
-    queues.drain_full(1, 1, 3000, drained.use());
+    queues.drain_full(1, 1, drained.use());
     queues.drain(2, 1, drained.use());
     queues.drain(2, 1, drained.use());
     EXPECT_EQ(peeked.next, all);
@@ -56,7 +56,7 @@ TEST(SharedQueues, StayBoundedIfWritersDrainTheLongOnes) {
       Queues::Writer(queues, worker).append(0, i << 8 | worker);
       for (const std::uint32_t queue : queues.take_long_queues(worker)) {
         const std::lock_guard lock(mutex);
-        queues.drain_full(worker, queue, SIZE_MAX, counter.use());
+        queues.drain_full(worker, queue, counter.use());
       }
     }
   });

@@ -4,7 +4,7 @@
 #include <array>
 
 #include "launch/rank/calibration.hpp"
-#include "simulator/engine/branch_items.hpp"
+#include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"
 
 namespace spikemux::launch {

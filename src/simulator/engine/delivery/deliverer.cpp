@@ -29,7 +29,6 @@ Deliverer::Deliverer(Network& network, Neurons& neurons, PendingInput& input, Wo
       input_(input),
       worker_(worker),
       audit_(options.audit),
-      waits_(network.waits()),
       transmitter_(network, worker, neurons.history(), options.audit),
       late_rows_(options.delivery.late_rows) {}
 
@@ -46,7 +45,10 @@ void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
 
 bool Deliverer::catch_up() {
   if (due_.rows.empty()) due_ = late_rows_.take_due(max_step);
-  if (due_.rows.empty()) return input_.adds_ahead_for_free() && input_.add_ahead(worker_);
+  if (due_.rows.empty()) {
+    input_.add_ahead(worker_);
+    return false;
+  }
   std::size_t rows = 0;
   for (std::size_t synapses = 0; rows < due_.rows.size() && synapses < deliveries_between_relays;)
     synapses += due_.rows[rows++].count;
@@ -54,7 +56,7 @@ bool Deliverer::catch_up() {
   return true;
 }
 
-bool Deliverer::work_ahead() { return neurons_.draw_ahead(worker_) || (waits_ && input_.add_ahead(worker_)); }
+bool Deliverer::work_ahead() { return neurons_.draw_ahead(worker_); }
 
 void Deliverer::clear() {
   late_rows_.clear();

@@ -35,7 +35,6 @@ class alignas(64) Deliverer final : public RowReader {
   PendingInput& input_;
   Worker worker_;
   bool audit_;
-  bool waits_;
   Transmitter transmitter_;
   LaterRows late_rows_;
   LaterRows::Batch due_;  // what is left of the last that was taken

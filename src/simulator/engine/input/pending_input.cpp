@@ -10,7 +10,6 @@ namespace {
 constexpr std::size_t queue_allowance = 6;
 /// The share of all synapses that pass a spike in a step: 6 Hz at 0.1 ms. It only sizes the chunks.
 constexpr double usual_activity = 6e-4;
-constexpr std::size_t bytes_ahead_at_once = 128 << 10;
 
 QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synapses) {
   const Worker writers = geometry.shares_work ? workers : 1;
@@ -56,7 +55,7 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
 }
 
 PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers,
-                           double synapses, bool adds_ahead)
+                           double synapses)
     : geometry_(geometry),
       grid_(grid),
       queues_(shape_for(geometry, workers.size(), synapses)),
@@ -70,9 +69,7 @@ PendingInput::PendingInput(const InputGeometry& geometry, const InputGrid& grid,
   workers.run([&](Worker worker) {
     if (geometry.is_direct) return void(ring_of(worker));
     queues_.reserve(worker, static_cast<std::size_t>(queued) * QueuedDelivery::bytes);
-    std::vector<std::unique_ptr<SumBlock>> blocks(adds_ahead ? geometry.first_tile(1) : 1);
-    for (std::unique_ptr<SumBlock>& block : blocks) block = new_block();
-    for (std::unique_ptr<SumBlock>& block : blocks) keep_spare(worker, std::move(block));
+    keep_spare(worker, zero_block(worker));
   });
 }
 
@@ -87,18 +84,14 @@ void PendingInput::restart_at(Step step) {
   }
 }
 
-std::unique_ptr<SumBlock> PendingInput::new_block() {
-  std::vector<std::byte*> memory;
-  block_memory_.take(1, memory);
-  return std::make_unique<SumBlock>(geometry_, grid_, memory.front());
-}
-
 std::unique_ptr<SumBlock> PendingInput::zero_block(Worker worker) {
   if (workers_[worker].spare) return std::move(workers_[worker].spare);
   std::unique_lock lock(spare_mutex_);
   if (spare_blocks_.empty()) {
     lock.unlock();
-    return new_block();
+    std::vector<std::byte*> memory;
+    block_memory_.take(1, memory);
+    return std::make_unique<SumBlock>(geometry_, grid_, memory.front());
   }
   std::unique_ptr<SumBlock> block = std::move(spare_blocks_.back());
   spare_blocks_.pop_back();
@@ -118,31 +111,15 @@ SumBlock& PendingInput::block_of(Worker worker, std::uint32_t queue) {
   return *block;
 }
 
-void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue, std::size_t most_bytes) {
+void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue) {
   const std::lock_guard lock(tiles_[queue >> geometry_.window_bits].mutex);
-  add_queued(block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, most_bytes, use); });
+  add_queued(block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
 }
 
-bool PendingInput::add_ahead(Worker worker) {
-  if (geometry_.is_direct) return false;
-  PerWorker& own = workers_[worker];
-  for (; own.tile_ahead < geometry_.first_tile(1); ++own.tile_ahead, own.is_adding_ahead = false) {
-    const std::uint32_t queue = geometry_.queue_of(now_ + 1, geometry_.first_tile(worker) + own.tile_ahead);
-    // A block that leaves the cache must save the update more than its own bytes.
-    if (queues_.full_bytes(queue) <=
-        (own.is_adding_ahead || adds_ahead_for_free() ? 0 : SumBlock::bytes_for(geometry_, grid_)))
-      continue;
-    own.is_adding_ahead = true;
-    add_full_chunks(worker, queue, bytes_ahead_at_once);
-    return true;
-  }
-  return false;
-}
-
-void PendingInput::begin_taking(Worker worker) {
-  workers_[worker].tile_ahead = 0;
-  workers_[worker].is_adding_ahead = false;
-  queues_.share_spare_chunks(worker);
+void PendingInput::add_ahead(Worker worker) {
+  if (!geometry_.shares_work || geometry_.first_tile(1) > 1) return;
+  const std::uint32_t queue = geometry_.queue_of(now_ + 1, worker);
+  if (queues_.full_bytes(queue) > 0) add_full_chunks(worker, queue);
 }
 
 InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,

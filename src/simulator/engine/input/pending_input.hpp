@@ -33,9 +33,8 @@ class PendingInput {
   static double predict_bytes(const InputGeometry& geometry, const InputGrid& grid, Worker workers,
                               double synapses, double queued);
 
-  /// `synapses` are the process's. `adds_ahead` says that add_ahead() will be called.
-  PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers, double synapses,
-               bool adds_ahead);
+  /// `synapses` are the process's.
+  PendingInput(const InputGeometry& geometry, const InputGrid& grid, Workers& workers, double synapses);
 
   /// The last step whose input has been taken. All that is added arrives later.
   Step now() const { return now_; }
@@ -50,16 +49,14 @@ class PendingInput {
   /// Off the direct way. Call bound_queues() after every few hundred deliveries.
   Queues::Writer writer(Worker worker) { return {queues_, worker}; }
   void bound_queues(Worker worker) {
-    for (const std::uint32_t queue : queues_.take_long_queues(worker))
-      add_full_chunks(worker, queue, SIZE_MAX);
+    for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_full_chunks(worker, queue);
   }
-  /// Adds up some 50 microseconds' worth of what the worker's tiles need next. False if that would not pay.
-  bool add_ahead(Worker worker);
-  /// With one tile for each worker, its block stays in the cache until the update.
-  bool adds_ahead_for_free() const { return geometry_.shares_work && geometry_.first_tile(1) == 1; }
+  /// If the worker has one tile, whose block stays in its cache: adds most of what is queued for the next
+  /// update. With more tiles that costs more than it takes off the critical path.
+  void add_ahead(Worker worker);
 
   /// Once an interval, before the worker's first take().
-  void begin_taking(Worker worker);
+  void begin_taking(Worker worker) { queues_.share_spare_chunks(worker); }
   /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows ...
   InputRows take(Worker worker, std::uint32_t tile, Interval steps, std::span<const SourceId> neurons);
   /// ... and then calls this.
@@ -80,18 +77,15 @@ class PendingInput {
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
-    std::uint32_t tile_ahead = 0;     // among its own, for add_ahead()
-    bool is_adding_ahead = false;     // to that tile
   };
 
   std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
     return tiles_[queue >> geometry_.window_bits].blocks[queue % geometry_.windows()];
   }
   SumBlock& block_of(Worker worker, std::uint32_t queue);
-  std::unique_ptr<SumBlock> new_block();
   std::unique_ptr<SumBlock> zero_block(Worker worker);
   void keep_spare(Worker worker, std::unique_ptr<SumBlock> block);
-  void add_full_chunks(Worker worker, std::uint32_t queue, std::size_t most_bytes);
+  void add_full_chunks(Worker worker, std::uint32_t queue);
 
   const InputGeometry& geometry_;
   const InputGrid& grid_;

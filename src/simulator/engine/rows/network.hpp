@@ -30,8 +30,6 @@ class Network {
   Exchange& exchange() { return exchange_; }
   const Exchange& exchange() const { return exchange_; }
   const InputGeometry& geometry() const { return *geometry_; }
-  /// Whether exchanges cross a network, and so take long enough to be filled with work.
-  bool waits() const { return waits_; }
   /// In any process, from connect() on.
   Step longest_delay() const { return longest_delay_; }
   const RowTypes& row_types() const { return row_types_; }
@@ -68,7 +66,6 @@ class Network {
   Share share_;
   InputGrid grid_;
   Wiring wiring_;
-  bool waits_;
   RowTypes row_types_;
   std::vector<TypeBounds> bounds_;
   Exchange exchange_;

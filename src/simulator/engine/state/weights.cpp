@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "simulator/engine/branch_items.hpp"
+#include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/stored_neuron.hpp"

@@ -1,6 +1,6 @@
 // An item has a neuron's learned weights, its state and its pending sums. Then come either its spikes in
 // flight, or its traces as a source and its spikes as a target.
-#include "simulator/engine/branch_items.hpp"
+#include "simulator/engine/state/branch_items.hpp"
 
 #include <algorithm>
 

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "simulator/dynamics/saved_neuron.hpp"
-#include "simulator/engine/origin_synapses.hpp"
+#include "simulator/engine/state/origin_synapses.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::sim {

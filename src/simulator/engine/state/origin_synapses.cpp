@@ -1,4 +1,4 @@
-#include "simulator/engine/origin_synapses.hpp"
+#include "simulator/engine/state/origin_synapses.hpp"
 
 #include <algorithm>
 
