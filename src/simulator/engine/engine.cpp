@@ -38,9 +38,11 @@ class Engine::Impl final : public Replayer {
         neurons_(network_, workers, input_),
         items_(network_, workers, neurons_, input_),
         weight_samplers_(network_, workers, neurons_.samples()),
+        late_rows_(workers.size(), network_.geometry().shares_work && network_.row_types().has_late_rows(),
+                   options.delivery.late_rows),
         times_(workers.size()) {
     for (Worker worker = 0; worker < workers.size(); ++worker)
-      deliverers_.emplace_back(network_, neurons_, input_, worker, options);
+      deliverers_.emplace_back(network_, neurons_, input_, late_rows_, worker, audit_);
     neurons_.traces().reset_rows(workers);
   }
 
@@ -147,12 +149,11 @@ class Engine::Impl final : public Replayer {
         std::ranges::max(times_, {}, [](const Times& each) { return each.update + each.deliver; });
     EngineStats stats{.synapses = network_.synapses(),
                       .synapse_bytes = network_.bytes(),
-                      .neuron_bytes = neurons_.bytes() + input_.bytes(),
+                      .neuron_bytes = neurons_.bytes() + input_.bytes() + late_rows_.bytes(),
                       .update = busiest.update,
                       .deliver = busiest.deliver,
                       .sample = sample_time_,
                       .exchange = exchange_stats()};
-    for (const Deliverer& deliverer : deliverers_) stats.neuron_bytes += deliverer.bytes();
     const Duration known =
         stats.update + stats.deliver + stats.sample + stats.exchange.busy + stats.exchange.waiting;
     if (times_.size() > 1) stats.wait_for_workers = std::max(Duration(), advance_time_ - known);
@@ -212,6 +213,7 @@ class Engine::Impl final : public Replayer {
 
   void update(Worker worker) {
     if (undelivered_) deliver(worker);
+    late_rows_.offer(worker);
     const Stopwatch stopwatch(times_[worker].update);
     neurons_.update(worker, interval_);
   }
@@ -240,6 +242,7 @@ class Engine::Impl final : public Replayer {
   /// The late rows too.
   void deliver_all() {
     deliver_last_exchange();
+    workers_.run([&](Worker worker) { late_rows_.offer(worker); });
     workers_.run([&](Worker worker) {
       const Stopwatch stopwatch(times_[worker].deliver);
       while (deliverers_[worker].catch_up()) continue;
@@ -279,6 +282,7 @@ class Engine::Impl final : public Replayer {
   Neurons neurons_;
   NeuronItems items_;
   WeightSamplers weight_samplers_;
+  LateRows late_rows_;
   std::deque<Deliverer> deliverers_;  // by worker
   std::vector<Times> times_;
   std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(workers_.size());

@@ -1,14 +1,11 @@
 #include "simulator/engine/delivery/deliverer.hpp"
 
 #include <algorithm>
-#include <utility>
 
 #include "simulator/engine/input/input_writer.hpp"
 
 namespace spikemux::sim {
 namespace {
-
-constexpr std::size_t deliveries_between_relays = 32768;
 
 /// Turns the deliveries that have arrived by step `now` into ones that add nothing.
 void drop_arrived(DeliveryBatch& batch, Step now) {
@@ -22,19 +19,18 @@ void drop_arrived(DeliveryBatch& batch, Step now) {
 
 }  // namespace
 
-Deliverer::Deliverer(Network& network, Neurons& neurons, PendingInput& input, Worker worker,
-                     const EngineOptions& options)
+Deliverer::Deliverer(Network& network, Neurons& neurons, PendingInput& input, LateRows& late_rows,
+                     Worker worker, bool audit)
     : network_(network),
       neurons_(neurons),
       input_(input),
       worker_(worker),
-      audit_(options.audit),
-      transmitter_(network, worker, neurons.history(), options.audit),
-      late_rows_(options.delivery.late_rows) {}
+      audit_(audit),
+      transmitter_(network, worker, neurons.history(), audit),
+      late_rows_(late_rows) {}
 
 void Deliverer::read(SynapseType type, std::span<const RowSpike> rows) {
-  if (!network_.row_types().is_late(type) || !late_rows_.has_room(rows.size())) return read_now(type, rows);
-  late_rows_.keep({type, input_.now(), rows});
+  if (!network_.row_types().is_late(type) || !late_rows_.keep(worker_, type, rows)) read_now(type, rows);
 }
 
 void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
@@ -44,23 +40,15 @@ void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
 }
 
 bool Deliverer::catch_up() {
-  if (due_.rows.empty()) due_ = late_rows_.take_due(max_step);
-  if (due_.rows.empty()) {
-    input_.add_ahead(worker_);
-    return false;
-  }
-  std::size_t rows = 0;
-  for (std::size_t synapses = 0; rows < due_.rows.size() && synapses < deliveries_between_relays;)
-    synapses += due_.rows[rows++].count;
-  read_now(due_.type, std::exchange(due_.rows, due_.rows.subspan(rows)).first(rows));
-  return true;
+  const LateRows::Piece due = late_rows_.claim(worker_);
+  due.rows.empty() ? input_.add_ahead(worker_) : read_now(due.type, due.rows);
+  return !due.rows.empty();
 }
 
 bool Deliverer::work_ahead() { return neurons_.draw_ahead(worker_); }
 
 void Deliverer::clear() {
-  late_rows_.clear();
-  due_ = {};
+  late_rows_.clear(worker_);
   transmitter_.set_digest(0);
 }
 

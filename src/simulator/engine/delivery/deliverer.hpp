@@ -1,17 +1,17 @@
 // Takes the rows that the exchange gives one worker through their synapses into the pending input.
 #pragma once
 
+#include "simulator/engine/delivery/late_rows.hpp"
 #include "simulator/engine/delivery/transmitter.hpp"
 #include "simulator/engine/neurons/neurons.hpp"
-#include "spikemux/later_rows.hpp"
 
 namespace spikemux::sim {
 
 /// While frames are under way, it reads the last interval's late rows, and then works ahead for the update.
 class alignas(64) Deliverer final : public RowReader {
  public:
-  Deliverer(Network& network, Neurons& neurons, PendingInput& input, Worker worker,
-            const EngineOptions& options);
+  Deliverer(Network& network, Neurons& neurons, PendingInput& input, LateRows& late_rows, Worker worker,
+            bool audit);
 
   void read(SynapseType type, std::span<const RowSpike> rows) override;
   bool catch_up() override;
@@ -25,7 +25,6 @@ class alignas(64) Deliverer final : public RowReader {
 
   /// The audit's, of all that has been read.
   Digest digest() const { return transmitter_.digest(); }
-  std::size_t bytes() const { return late_rows_.bytes(); }
 
  private:
   void read_now(SynapseType type, std::span<const RowSpike> rows);
@@ -36,8 +35,7 @@ class alignas(64) Deliverer final : public RowReader {
   Worker worker_;
   bool audit_;
   Transmitter transmitter_;
-  LaterRows late_rows_;
-  LaterRows::Batch due_;  // what is left of the last that was taken
+  LateRows& late_rows_;
 };
 
 }  // namespace spikemux::sim

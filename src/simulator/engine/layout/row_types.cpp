@@ -74,11 +74,15 @@ void RowTypes::set_late_synapses_apart(const Model& model, Rank processes, Worke
     const TypeBounds& own = bounds[type];
     if (has_trace(model.synapse_types[type]) || own.max_delay < late_delay(model)) continue;
     kinds_[type].is_late = own.min_delay >= late_delay(model);
+    has_late_rows_ = has_late_rows_ || kinds_[type].is_late;
     if (kinds_[type].is_late || size() == max_synapse_types) continue;
     Kind late = kinds_[type];
     late.is_late = true;
     kinds_.push_back(late);
-    if (own.synapses / processes / workers >= limits.synapses_to_split) kinds_[type].late_part = size() - 1;
+    if (own.synapses / processes / workers >= limits.synapses_to_split) {
+      kinds_[type].late_part = size() - 1;
+      has_late_rows_ = true;
+    }
   }
 }
 

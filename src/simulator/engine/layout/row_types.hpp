@@ -30,6 +30,7 @@ class RowTypes {
   bool has_late_parts() const {
     return std::ranges::any_of(kinds_, [](const Kind& kind) { return kind.late_part.has_value(); });
   }
+  bool has_late_rows() const { return has_late_rows_; }
   /// The first of the model's types in its rows.
   SynapseType model_type(SynapseType row_type) const { return kinds_[row_type].model_type; }
   /// Whether its rows hold synapses of several of the model's types.
@@ -49,6 +50,7 @@ class RowTypes {
 
   std::vector<SynapseType> row_types_;
   std::vector<Kind> kinds_;
+  bool has_late_rows_ = false;
 };
 
 }  // namespace spikemux::sim

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "spikemux/prefetch.hpp"
-
 namespace spikemux::sim {
 namespace {
 
@@ -22,7 +20,8 @@ Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
       input_(input),
       samples_(network.model(), by_worker(network.share())),
       tiles_(geometry_.tiles),
-      claims_(workers.size()),
+      // With one tile each, none is ever left.
+      claims_(workers.size(), geometry_.shares_work && geometry_.first_tile(1) > 1),
       results_(workers.size()),
       traces_(network),
       in_flight_(network.model(), workers.size()) {
@@ -32,8 +31,8 @@ Neurons::Neurons(Network& network, Workers& workers, PendingInput& input)
   workers_.resize(workers.size(), {TraceBatch(model.step_ms)});
   workers.run([&](Worker worker) {
     const std::size_t neurons = network.share().of_worker(worker).size();
-    claims_[worker].tiles = (neurons + geometry_.tile_size() - 1) >> geometry_.tile_bits;
-    for (std::uint32_t nth = 0; nth < claims_[worker].tiles; ++nth) {
+    workers_[worker].tiles = (neurons + geometry_.tile_size() - 1) >> geometry_.tile_bits;
+    for (std::uint32_t nth = 0; nth < workers_[worker].tiles; ++nth) {
       const std::uint32_t tile = geometry_.first_tile(worker) + nth;
       tiles_[tile] = std::make_unique<NeuronGroup>(model, neurons_of(tile), &samples_);
     }
@@ -56,30 +55,19 @@ void Neurons::update(Worker worker, Interval interval) {
   workers_[worker].drawing_tile = 0;
   input_.begin_taking(worker);
 
-  update_tiles_of(worker, worker, interval);
-  // With one tile each, all have been begun.
-  if (geometry_.shares_work && claims_[0].tiles > 1) {
-    for (const Claims& claims : claims_) prefetch(&claims);
-    for (Worker other = 1; other < claims_.size(); ++other)
-      update_tiles_of((worker + other) % claims_.size(), worker, interval);
-  }
+  while (const std::optional<Claims::Claim> claim = claims_.claim(worker))
+    update_tile(worker, geometry_.first_tile(claim->owner) + claim->piece, interval);
   in_flight_.add(worker, results.fired, interval.last);
   if (traces_.any()) remember_spikes(worker);
 }
 
-void Neurons::update_tiles_of(Worker owner, Worker worker, Interval interval) {
-  Claims& claims = claims_[owner];
+void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) {
   Results& results = results_[worker];
-  while (claims.next.load(std::memory_order_relaxed) < claims.tiles) {
-    const std::uint32_t nth = claims.next.fetch_add(1, std::memory_order_relaxed);
-    if (nth >= claims.tiles) return;
-    const std::uint32_t tile = geometry_.first_tile(owner) + nth;
-    for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
-      part = geometry_.part_of_window(part.last + 1, interval.last);
-      const InputRows input = input_.take(worker, tile, part, neurons_of(tile));
-      results.overflow = first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired));
-      input_.end_taking(worker, tile, part);
-    }
+  for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
+    part = geometry_.part_of_window(part.last + 1, interval.last);
+    const InputRows input = input_.take(worker, tile, part, neurons_of(tile));
+    results.overflow = first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired));
+    input_.end_taking(worker, tile, part);
   }
 }
 
@@ -93,14 +81,14 @@ void Neurons::remember_spikes(Worker worker) {
 
 bool Neurons::draw_ahead(Worker worker) {
   PerWorker& own = workers_[worker];
-  if (own.drawing_tile == claims_[worker].tiles) return false;
+  if (own.drawing_tile == workers_[worker].tiles) return false;
   if (!tiles_[geometry_.first_tile(worker) + own.drawing_tile]->draw_ahead(own.next_interval))
     ++own.drawing_tile;
   return true;
 }
 
 void Neurons::reset(Worker worker) {
-  for (std::uint32_t nth = 0; nth < claims_[worker].tiles; ++nth)
+  for (std::uint32_t nth = 0; nth < workers_[worker].tiles; ++nth)
     tiles_[geometry_.first_tile(worker) + nth]->reset();
   for (std::uint32_t index = 0; history_ && index < network_.share().of_worker(worker).size(); ++index)
     history_->clear(network_.share().first_position(worker) + index);

@@ -1,11 +1,11 @@
 // A process's neurons, in tiles that its workers take through the intervals.
 #pragma once
 
-#include <atomic>
 #include <memory>
 
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/engine/input/pending_input.hpp"
+#include "simulator/engine/layout/claims.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 
@@ -25,7 +25,7 @@ class Neurons {
   Neurons(Network& network, Workers& workers, PendingInput& input);
 
   /// Before each update, while no worker is in one.
-  void offer_tiles(Worker worker) { claims_[worker].next.store(0, std::memory_order_relaxed); }
+  void offer_tiles(Worker worker) { claims_.offer(worker, workers_[worker].tiles); }
   /// Called by all workers. Each takes its own tiles, and then, where work is shared, those that are left.
   void update(Worker worker, Interval interval);
   /// For the worker's own tiles, and the interval after the last update. See NeuronGroup::draw_ahead.
@@ -43,18 +43,15 @@ class Neurons {
   std::size_t bytes() const;
 
  private:
-  struct alignas(64) Claims {
-    std::atomic<std::uint32_t> next = 0;  // among a worker's own tiles
-    std::uint32_t tiles = 0;
-  };
   struct alignas(64) PerWorker {
     TraceBatch trace_batch;
+    std::uint32_t tiles = 0;
     Interval next_interval = {};
     std::uint32_t drawing_tile = 0;
   };
 
   std::span<const SourceId> neurons_of(std::uint32_t tile) const;
-  void update_tiles_of(Worker owner, Worker worker, Interval interval);
+  void update_tile(Worker worker, std::uint32_t tile, Interval interval);
   void remember_spikes(Worker worker);
 
   Network& network_;
@@ -62,7 +59,7 @@ class Neurons {
   PendingInput& input_;
   SampleStore samples_;
   std::vector<std::unique_ptr<NeuronGroup>> tiles_;
-  std::vector<Claims> claims_;
+  Claims claims_;
   std::vector<PerWorker> workers_;
   std::vector<Results> results_;
   std::unique_ptr<SpikeHistory> history_;

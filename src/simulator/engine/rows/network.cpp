@@ -82,6 +82,11 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
                          options.audit && row_types_.is_mixed(type), grid_.has_doubles(model_type));
   }
 
+  if (geometry_->shares_work) {
+    workers.run([&](Worker worker) {
+      for (SynapseStore& store : stores_) store.touch(worker, workers.size());
+    });
+  }
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) {
     for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {

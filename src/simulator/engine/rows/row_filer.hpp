@@ -1,6 +1,7 @@
 // Sorts drawn connections into the row types that they are filed under.
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "simulator/engine/layout/row_types.hpp"
@@ -21,17 +22,18 @@ class RowFiler {
     const SynapseType row_type = row_types_.of(batch.type);
     const std::optional<SynapseType> late = row_types_.late_part_of(row_type);
     if (!late) return take(row_type, batch);
-    take(row_type, select(batch, false));
-    take(*late, select(batch, true));
+    const std::array<ConnectionBatch, 2> parts = split(batch);
+    take(row_type, parts[0]);
+    take(*late, parts[1]);
   }
 
  private:
-  /// Valid until the next call.
-  ConnectionBatch select(const ConnectionBatch& batch, bool late);
+  /// The early and the late ones, valid until the next call.
+  std::array<ConnectionBatch, 2> split(const ConnectionBatch& batch);
 
   const RowTypes& row_types_;
   Step late_delay_;
-  std::vector<std::uint32_t> chosen_;
+  std::vector<std::uint32_t> places_;
   std::vector<SourceId> sources_;
   std::vector<std::uint32_t> targets_;
   std::vector<float> weights_;

@@ -20,6 +20,18 @@ void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
 
 }  // namespace
 
+void SynapseStore::touch(Worker part, Worker parts) {
+  const auto touch_part = [&](auto& array) {
+    constexpr std::size_t page = 4096;
+    const std::span bytes = std::as_writable_bytes(std::span(array));
+    const std::size_t pages = bytes.size() / page;
+    for (std::size_t nth = pages * part / parts; nth < pages * (part + 1) / parts; ++nth)
+      bytes[nth * page] = {};
+  };
+  touch_part(records_);
+  touch_part(learned_);
+}
+
 void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
                        std::span<const float> weights, SynapseType model_type,
                        std::vector<std::uint32_t>& scratch) {

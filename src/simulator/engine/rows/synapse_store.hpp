@@ -53,6 +53,9 @@ class SynapseStore {
   /// By slot. Empty unless they are listed.
   std::span<std::uint16_t> model_types() { return model_types_; }
 
+  /// Has one of so many equal parts of its pages mapped. If workers that write at random meet at a fresh huge
+  /// page, each clears one of its own.
+  void touch(Worker part, Worker parts);
   /// Writes only these slots' bytes, so workers may fill neighbouring ones at the same time.
   void put(std::span<const Slot> slots, std::span<const std::uint32_t> addresses,
            std::span<const float> weights, SynapseType model_type, std::vector<std::uint32_t>& scratch);
