@@ -69,10 +69,12 @@ RowTypes::RowTypes(const Model& model, const EngineOptions& options, bool waits,
 // unused.
 void RowTypes::set_late_synapses_apart(const Model& model, Rank processes, Worker workers,
                                        const DeliveryLimits& limits) {
+  const InputGrid grid(model);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, *this);
   for (SynapseType type = 0; type < bounds.size(); ++type) {
     const TypeBounds& own = bounds[type];
-    if (has_trace(model.synapse_types[type]) || own.max_delay < late_delay(model)) continue;
+    if (has_trace(model.synapse_types[type]) || grid.has_doubles(type) || own.max_delay < late_delay(model))
+      continue;
     kinds_[type].is_late = own.min_delay >= late_delay(model);
     has_late_rows_ = has_late_rows_ || kinds_[type].is_late;
     if (kinds_[type].is_late || size() == max_synapse_types) continue;

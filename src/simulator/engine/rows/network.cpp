@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "simulator/engine/rows/row_filer.hpp"
 #include "simulator/engine/rows/row_sorter.hpp"
 
 namespace spikemux::sim {
@@ -89,8 +88,9 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   }
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) {
+    RowFiler filer = make_filer(options.audit);
     for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
-      digest += place_connections(thread);
+      digest += place_connections(thread, filer);
     }
   });
   digest_ = digest;
@@ -104,28 +104,34 @@ void Network::connect(Communicator& communicator) {
       static_cast<Step>(all_reduce(communicator, Channel::main, {geometry_->max_delay}, Reduction::max)[0]);
 }
 
+RowFiler Network::make_filer(bool keeps_types) const {
+  const double share = static_cast<double>(share_.size()) / static_cast<double>(model_.neurons());
+  return {model_, grid_, row_types_, bounds_, share, keeps_types};
+}
+
 Step Network::count_connections(Workers& workers) {
   const Step bound = delay_bound(model_);
   const bool measure = bound > trusted_delay_bound;
   const Detail detail = measure || row_types_.has_late_parts() ? Detail::sources_and_delays : Detail::sources;
   std::vector<Step> longest(workers.size(), measure ? 0 : bound);
   workers.run([&](Worker worker) {
-    RowFiler filer(model_, row_types_);
+    RowFiler filer = make_filer(false);
     for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
+      const RowFiler::Take count = [&](SynapseType row_type, const ConnectionBatch& batch) {
+        exchange_.count(thread, row_type, batch.sources);
+      };
       wiring_.draw(share_.of_thread(thread), detail, [&](const ConnectionBatch& batch) {
-        filer.file({batch.type, batch.sources, {}, {}, batch.delays},
-                   [&](SynapseType row_type, const ConnectionBatch& some) {
-                     exchange_.count(thread, row_type, some.sources);
-                   });
+        filer.file(batch, count);
         if (measure && !batch.delays.empty())
           longest[worker] = std::max(longest[worker], std::ranges::max(batch.delays));
       });
+      filer.finish(count);
     }
   });
   return std::ranges::max(longest);
 }
 
-Digest Network::place_connections(Thread thread) {
+Digest Network::place_connections(Thread thread, RowFiler& filer) {
   const std::vector<SourceId> neurons = share_.of_thread(thread);
   const Worker worker = thread % share_.workers();
   const auto position_of = [stride = share_.threads_of(worker),
@@ -137,7 +143,7 @@ Digest Network::place_connections(Thread thread) {
   std::vector<float> rounded;
   std::vector<std::uint32_t> codes;
 
-  const auto place = [&](SynapseType row_type, const ConnectionBatch& batch) {
+  const RowFiler::Take place = [&](SynapseType row_type, const ConnectionBatch& batch) {
     const std::size_t size = batch.sources.size();
     SynapseStore& store = stores_[row_type];
     slots.resize(size);
@@ -159,12 +165,12 @@ Digest Network::place_connections(Thread thread) {
     for (const std::uint32_t nth : batch.targets) ++learning_onto_[position_of(nth)];
   };
 
-  RowFiler filer(model_, row_types_);
   Digest digest = 0;
   wiring_.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
     filer.file(batch, place);
     digest += digest_of(batch, neurons);
   });
+  filer.finish(place);
   return digest;
 }
 

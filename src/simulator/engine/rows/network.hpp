@@ -6,7 +6,7 @@
 
 #include "simulator/engine/layout/share.hpp"
 #include "simulator/engine/rows/delivery_batch.hpp"
-#include "simulator/wiring/wiring.hpp"
+#include "simulator/engine/rows/row_filer.hpp"
 
 namespace spikemux::sim {
 
@@ -55,10 +55,11 @@ class Network {
   std::uint64_t bytes() const;
 
  private:
+  RowFiler make_filer(bool keeps_types) const;
   /// Returns the longest delay.
   Step count_connections(Workers& workers);
   /// Returns the thread's term of the digest.
-  Digest place_connections(Thread thread);
+  Digest place_connections(Thread thread, RowFiler& filer);
   void sort_long_rows(Workers& workers, const DeliveryLimits& limits);
 
   const Model& model_;
