@@ -1,5 +1,6 @@
 #include "simulator/reference/stdp.hpp"
 
+#include <numeric>
 #include <random>
 
 #include "dynamics/models.hpp"
@@ -19,8 +20,9 @@ constexpr Step last_step = 12000;
 /// The history is up to so far ahead of the spike that passes: two of the model's intervals.
 constexpr Step interval_steps = 16;
 
-Model target_model() {
-  return model_of(population("a", 30, "iaf_psc_exp", "tau_minus = " + uniform(5, 40)) +
+/// A parrot's tau_minus is 20 ms.
+Model target_model(const std::string& tau_minus = uniform(5, 40)) {
+  return model_of(population("a", 30, "iaf_psc_exp", "tau_minus = " + tau_minus) +
                   population("b", 30, "parrot_neuron") + synapse_type("plastic", "stdp_pl_synapse_hom") +
                   all_to_all("a", "b", "1", "synapse_type = 'plastic'\ndelay = " + uniform(0.8, 8)));
 }
@@ -130,6 +132,9 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
   std::vector<Source> sources = make_sources(type, shared_delay);
   SpikeHistory history(model, all_neurons(model));
   StdpRule rule(model.step_ms, history);
+  std::vector<std::uint32_t> positions(targets);
+  std::iota(positions.begin(), positions.end(), 0);
+  rule.expect_many(positions);
   for (Step step = 1; step <= last_step; ++step) {
     for (Step ahead = step; step % interval_steps == 1 && ahead < step + interval_steps; ++ahead) {
       for (SourceId target = 0; target < targets; ++target) {
@@ -150,11 +155,11 @@ std::vector<Source> learn_in_batches(const Model& model, const SynapseTypeSpec& 
   return sources;
 }
 
-/// With a delay for all synapses, or 0.
-class StdpParameters : public testing::TestWithParam<std::tuple<StdpSynapse, Step>> {};
+/// With a delay for all synapses, or 0, and whether all targets have one tau_minus.
+class StdpParameters : public testing::TestWithParam<std::tuple<StdpSynapse, Step, bool>> {};
 
 TEST_P(StdpParameters, GiveTheReferencesBits) {
-  const Model model = target_model();
+  const Model model = std::get<bool>(GetParam()) ? target_model("20.0") : target_model();
   const SynapseTypeSpec type = {"plastic", std::get<StdpSynapse>(GetParam())};
   const Step shared_delay = std::get<Step>(GetParam());
   const std::vector<Source> expected = learn_plainly(model, type, shared_delay);
@@ -174,7 +179,9 @@ INSTANTIATE_TEST_SUITE_P(
                                      StdpSynapse{
                                          .lambda = 0.1, .alpha = 1, .mu = 0, .tau_plus = 2, .Kplus = 3},
                                      StdpSynapse{.lambda = 1e-3, .alpha = 0.5, .mu = 1, .tau_plus = 5}),
-                     testing::Values(0, 23)));
+                     testing::Values(0, 23), testing::Values(false)));
+INSTANTIATE_TEST_SUITE_P(NewestSpikes, StdpParameters,
+                         testing::Values(std::tuple(StdpSynapse{.lambda = 0.01, .alpha = 0.1}, 0, true)));
 
 /// One synapse with a delay of 1 ms, onto a target with tau_minus = 20 ms.
 double weight_after(const StdpSynapse& parameters, double weight, SourceTrace trace,

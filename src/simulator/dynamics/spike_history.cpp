@@ -45,11 +45,17 @@ Step longest_learning_delay(const Model& model) {
   return longest;
 }
 
+void SpikeHistory::Impl::copy_newest(std::uint32_t index) {
+  newest[index].traces = recent[index].traces;
+  std::copy_n(recent[index].steps.begin(), NewestSpikes::size, newest[index].steps.begin());
+}
+
 void SpikeHistory::Impl::append(std::uint32_t index, std::int32_t step, double trace) {
   RecentSpikes& last = recent[index];
   std::shift_right(last.steps.begin(), last.steps.end(), 1);
   last.steps.front() = step;
   last.traces = {trace, last.traces[0]};
+  copy_newest(index);
 
   PastSpikes& all = past[index];
   all.steps.push_back(step);
@@ -71,6 +77,8 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   impl_->recent = LargeArray<RecentSpikes>(neurons.size());
   std::ranges::transform(trace_exponents(model, neurons), impl_->recent.begin(),
                          [](double exponent) { return RecentSpikes{.trace_exponent = exponent}; });
+  impl_->newest = LargeArray<NewestSpikes>(neurons.size());
+  for (std::uint32_t index = 0; index < neurons.size(); ++index) impl_->copy_newest(index);
 }
 
 SpikeHistory::~SpikeHistory() = default;
@@ -95,6 +103,7 @@ void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> rang
   auto& recent = impl_->recent[index].steps;
   recent.fill(RecentSpikes::none);
   std::copy_n(past.steps.rbegin(), std::min(past.steps.size(), recent.size()), recent.begin());
+  impl_->copy_newest(index);
 }
 
 /// The number of spikes, how many of them have a trace, the first such trace, and the gaps between the steps.
@@ -144,11 +153,13 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
 
 void SpikeHistory::clear(std::uint32_t index) {
   impl_->recent[index] = {.trace_exponent = impl_->recent[index].trace_exponent};
+  impl_->copy_newest(index);
   impl_->past[index] = {};
 }
 
 std::size_t SpikeHistory::bytes() const {
-  std::size_t bytes = impl_->recent.size() * (sizeof(RecentSpikes) + sizeof(PastSpikes));
+  std::size_t bytes =
+      impl_->recent.size() * (sizeof(RecentSpikes) + sizeof(NewestSpikes) + sizeof(PastSpikes));
   for (const PastSpikes& past : impl_->past) {
     bytes += past.steps.capacity() * sizeof(std::int32_t) + past.traces.capacity() * sizeof(double);
   }

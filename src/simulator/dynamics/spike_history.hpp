@@ -23,6 +23,15 @@ struct alignas(64) RecentSpikes {
 };
 static_assert(sizeof(RecentSpikes) == 64);
 
+/// A copy of what most synapses need of RecentSpikes, of which a cache holds twice as many.
+struct alignas(32) NewestSpikes {
+  static constexpr std::size_t size = 4;
+
+  std::array<double, 2> traces;
+  std::array<std::int32_t, size> steps;
+};
+static_assert(sizeof(NewestSpikes) == 32);
+
 /// All that are not forgotten, of which the recent ones are the last.
 struct PastSpikes {
   std::vector<std::int32_t> steps;
@@ -52,6 +61,7 @@ class SpikeHistory::Impl {
       (std::size_t{1} << 31) * sizeof(std::int32_t) / sizeof(RecentSpikes);
 
   LargeArray<RecentSpikes> recent;  ///< On huge pages, since every delivery reads another line.
+  LargeArray<NewestSpikes> newest;
   std::vector<PastSpikes> past;
   bool is_branch = false;
   std::vector<double> origin_exponents;  ///< In a branch: each trace_exponent before it began.
@@ -59,6 +69,8 @@ class SpikeHistory::Impl {
   std::int64_t reach = 0;  ///< How far before a neuron's newest spike a synapse may ask for its trace.
 
   void append(std::uint32_t index, std::int32_t step, double trace);
+  /// Must follow every change of `recent`.
+  void copy_newest(std::uint32_t index);
 };
 
 }  // namespace spikemux::sim

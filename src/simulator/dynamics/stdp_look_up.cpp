@@ -27,29 +27,54 @@ struct Seen {
       unknown;  ///< The lanes whose targets have fired twice or more since. Nothing else holds for them.
 };
 
-/// Reads the recent spikes of target(lane), and stores the trace with the exponent by which it is still to
-/// decay. `now` is in the high half.
+/// What the look-up needs of a vector's targets.
+struct Targets {
+  Numbers positions;
+  V newest_trace = hn::Zero(d);
+  V older_trace = hn::Zero(d);
+  V trace_exponent = hn::Zero(d);
+  V two_steps = hn::Zero(d);  ///< Bits, with the newest in the low half.
+};
+
+/// Lane i is from recent[target(i)].
 template <class Target>
-HWY_INLINE Seen see(const RecentSpikes* recent, Target target, Numbers targets, Numbers now, double* traces,
-                    double* exponents) {
-  V newest_trace, older_trace, trace_exponent, two_steps;
+HWY_INLINE Targets load_targets(const RecentSpikes* recent, Target target, Numbers positions) {
+  Targets targets{positions};
   load_scattered_pairs(
-      d, [&](std::size_t lane) { return recent[target(lane)].traces.data(); }, newest_trace, older_trace);
+      d, [&](std::size_t lane) { return recent[target(lane)].traces.data(); }, targets.newest_trace,
+      targets.older_trace);
   static_assert(offsetof(RecentSpikes, steps) == offsetof(RecentSpikes, trace_exponent) + sizeof(double));
   load_scattered_pairs(
-      d, [&](std::size_t lane) { return &recent[target(lane)].trace_exponent; }, trace_exponent, two_steps);
-  const Numbers older = hn::BitCast(d64, two_steps);  // Steps are compared in the high half.
+      d, [&](std::size_t lane) { return &recent[target(lane)].trace_exponent; }, targets.trace_exponent,
+      targets.two_steps);
+  return targets;
+}
+
+HWY_INLINE Targets load_targets(const NewestSpikes* newest, const std::uint32_t* positions,
+                                V trace_exponent) {
+  Targets targets{.positions = load_numbers(positions), .trace_exponent = trace_exponent};
+  load_scattered_pairs(
+      d, [&](std::size_t lane) { return newest[positions[lane]].traces.data(); }, targets.newest_trace,
+      targets.older_trace);
+  targets.two_steps =
+      load_scattered(d, [&](std::size_t lane) { return newest[positions[lane]].steps.data(); });
+  return targets;
+}
+
+/// Stores the trace that is seen, with the exponent by which it is still to decay. `now` is in the high half.
+HWY_INLINE Seen see(const Targets& targets, Numbers now, double* traces, double* exponents) {
+  const Numbers older = hn::BitCast(d64, targets.two_steps);  // Steps are compared in the high half.
   const Numbers newest = hn::ShiftLeft<32>(older);
 
   // A spike in the very step potentiates, but is not yet in the trace.
   const auto traced = hn::Lt(newest, now);
-  hn::Store(hn::IfThenElse(hn::RebindMask(d, traced), newest_trace, older_trace), d, traces);
+  hn::Store(hn::IfThenElse(hn::RebindMask(d, traced), targets.newest_trace, targets.older_trace), d, traces);
   const Numbers age =
       high_halves(hn::Or(now, hn::Set(d64, 0xffffffff)) - hn::IfThenElse(traced, newest, older));
-  hn::Store(to_doubles(age) * trace_exponent, d, exponents);
+  hn::Store(to_doubles(age) * targets.trace_exponent, d, exponents);
   const auto unseen = hn::Gt(newest, now);
   static_assert(sizeof(RecentSpikes) == sizeof(std::int32_t) << 4);
-  const Numbers newest_place = hn::ShiftLeft<4>(targets) +
+  const Numbers newest_place = hn::ShiftLeft<4>(targets.positions) +
                                hn::Set(d64, walk_bit + offsetof(RecentSpikes, steps) / sizeof(std::int32_t));
   return {hn::IfThenElse(unseen, older, newest), newest_place - hn::VecFromMask(d64, unseen),
           bits_of(d64, hn::Lt(older, now), lanes) ^ ((1U << lanes) - 1)};
@@ -126,25 +151,39 @@ HWY_INLINE void look_up(StdpWork& work, std::size_t rows, const std::uint32_t* t
   position = {position.row + rows, position.lane + lane, round.size};
 }
 
-}  // namespace
-
-void look_up_each(StdpWork& work, std::size_t rows, const std::uint32_t* targets, const Step* delays) {
-  const RecentSpikes* recent = work.history.recent.data();
+/// load(i) gives the Targets from the i-th synapse on, out of `table`.
+template <class Spikes, class Load>
+HWY_INLINE void look_up_in(const Spikes* table, StdpWork& work, std::size_t rows,
+                           const std::uint32_t* targets, const Step* delays, Load load) {
   const std::size_t first_lane = work.looked_up.lane;
   double* traces = &work.traces[first_lane];
   double* exponents = work.exponents.data();
-  // Where workers read each other's targets, those are too many for one core's cache.
   constexpr std::size_t ahead = StdpRule::slack - max_doubles;
-  for (std::size_t i = 0; i < ahead; ++i) prefetch(recent + targets[i]);
+  for (std::size_t i = 0; i < ahead; ++i) prefetch(table + targets[i]);
   look_up(
       work, rows, targets, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA { return load_numbers(delays + i); },
       [=](std::size_t i, Numbers now, std::size_t lane) SPIKEMUX_INLINE_LAMBDA {
-        for (std::size_t nth = 0; nth < lanes; ++nth) prefetch(recent + targets[i + ahead + nth]);
-        return see(
-            recent, [=](std::size_t nth) { return targets[i + nth]; }, load_numbers(targets + i), now,
-            traces + lane, exponents + lane);
+        for (std::size_t nth = 0; nth < lanes; ++nth) prefetch(table + targets[i + ahead + nth]);
+        return see(load(i), now, traces + lane, exponents + lane);
       });
   decay_traces(traces, exponents, work.looked_up.lane - first_lane);
+}
+
+}  // namespace
+
+void look_up_each(StdpWork& work, std::size_t rows, const std::uint32_t* targets, const Step* delays) {
+  if (work.common_exponent) {
+    const NewestSpikes* newest = work.history.newest.data();
+    const V exponent = hn::Set(d, *work.common_exponent);
+    return look_up_in(newest, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+      return load_targets(newest, targets + i, exponent);
+    });
+  }
+  const RecentSpikes* recent = work.history.recent.data();
+  look_up_in(recent, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    return load_targets(
+        recent, [=](std::size_t nth) { return targets[i + nth]; }, load_numbers(targets + i));
+  });
 }
 
 void share_targets(StdpWork& work, Positions possible) {
@@ -158,9 +197,10 @@ void share_targets(StdpWork& work, Positions possible) {
     Walk* walks = &work.shared.walks[first];
     for_each_vector(size, [&](std::size_t i, std::size_t used) SPIKEMUX_INLINE_LAMBDA {
       const std::size_t target = possible.first + first + i;
-      const Seen seen = see(
+      const Targets targets = load_targets(
           recent + target, [=](std::size_t nth) { return std::min(nth, used - 1); },
-          hn::Set(d64, target) + hn::Iota(d64, 0), now, traces + i, &exponents[i]);
+          hn::Set(d64, target) + hn::Iota(d64, 0));
+      const Seen seen = see(targets, now, traces + i, &exponents[i]);
       const Numbers walk = hn::Or(seen.step - low_halves(seen.step), seen.place);
       hn::Store(hn::Or(walk, ones_in(d64, seen.unknown)), d64, walks + i);
     });

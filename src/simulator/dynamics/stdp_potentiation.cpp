@@ -22,7 +22,34 @@ namespace {
 constexpr std::size_t pairings_per_fetch = 128;
 constexpr std::size_t lines_per_fetch = 8;
 
+constexpr std::size_t words_per_target = sizeof(RecentSpikes) / sizeof(std::int32_t);
+constexpr std::size_t first_step_word = offsetof(RecentSpikes, steps) / sizeof(std::int32_t);
+/// As Rounds::most, for NewestSpikes.
+constexpr std::size_t newest_rounds = NewestSpikes::size - 2;
+
+/// Leads from the low half of a Walk to its spike's step, which the step before follows.
+class StepFinder {
+ public:
+  explicit StepFinder(const SpikeHistory::Impl& history)
+      : recent_(reinterpret_cast<std::uintptr_t>(history.recent.data()) - 4 * walk_bit),
+        newest_(reinterpret_cast<std::uintptr_t>(history.newest.data()) + offsetof(NewestSpikes, steps) -
+                offsetof(RecentSpikes, steps) - 2 * walk_bit) {}
+
+  const void* in_recent(std::uintptr_t word) const {
+    return reinterpret_cast<const void*>(recent_ + 4 * word);
+  }
+  /// A target takes half as many bytes there, but a step as many.
+  const void* in_newest(std::uintptr_t word) const {
+    return reinterpret_cast<const void*>(newest_ + 2 * (word + word % words_per_target));
+  }
+
+ private:
+  std::uintptr_t recent_;
+  std::uintptr_t newest_;
+};
+
 /// Makes the round that follows the one of `size` pairings at `start`, and returns its size. Sets the ages.
+template <auto find_steps>
 HWY_NOINLINE std::size_t walk_back(StdpWork& work, std::size_t start, std::size_t size) {
   Rounds& rounds = work.rounds;
   rounds.make_room_for(start + 2 * whole_vectors(size) + lanes);
@@ -36,14 +63,12 @@ HWY_NOINLINE std::size_t walk_back(StdpWork& work, std::size_t start, std::size_
   hn::StoreU(hn::Set(d64, Walk{max_step} << 32 | static_cast<std::uint32_t>(walks[0])), d64, walks + size);
   size = whole_vectors(size);
   RoundWriter next{&rounds.weights[start + size], &rounds.gains[start + size], walks, 0};
-  const std::uintptr_t words =
-      reinterpret_cast<std::uintptr_t>(work.history.recent.data()) - walk_bit * sizeof(std::int32_t);
+  const StepFinder finder(work.history);
   for (std::size_t i = 0; i < size; i += lanes) {
     // The pairing's own spike in the low half, and the one before in the high half.
     const Numbers steps =
         hn::BitCast(d64, load_scattered(d, [&](std::size_t lane) {
-                      return reinterpret_cast<const void*>(
-                          words + static_cast<std::uint32_t>(walks[i + lane]) * sizeof(std::int32_t));
+                      return (finder.*find_steps)(static_cast<std::uint32_t>(walks[i + lane]));
                     }));
     const Numbers walk = hn::Load(d64, walks + i);
     hn::Store(steps - high_halves(walk), d64, ages + i);
@@ -54,14 +79,25 @@ HWY_NOINLINE std::size_t walk_back(StdpWork& work, std::size_t start, std::size_
   return next.size;
 }
 
+/// walk_back() with the smallest table that has the steps. `round` counts from 0.
+std::size_t make_next_round(StdpWork& work, std::size_t round, std::size_t start, std::size_t size) {
+  if (work.common_exponent && round < newest_rounds)
+    return walk_back<&StepFinder::in_newest>(work, start, size);
+  if (work.common_exponent && round == newest_rounds) {  // the first to need these targets' lines
+    const StepFinder finder(work.history);
+    for (const Walk walk : std::span(work.rounds.walks.data(), size))
+      prefetch(finder.in_recent(static_cast<std::uint32_t>(walk)));
+  }
+  return walk_back<&StepFinder::in_recent>(work, start, size);
+}
+
 /// Makes chains of the round that the recent spikes no longer cover.
 void leave_recent_spikes(StdpWork& work, std::size_t start, std::size_t size) {
-  constexpr std::size_t words = sizeof(RecentSpikes) / sizeof(std::int32_t);
   for (std::size_t i = 0; i < size; ++i) {
     const Walk walk = work.rounds.walks[i];
     const std::size_t word = walk & (walk_bit - 1);
-    const PastSpikes& past = work.history.past[word / words];
-    const std::size_t newer = word % words - offsetof(RecentSpikes, steps) / sizeof(std::int32_t);
+    const PastSpikes& past = work.history.past[word / words_per_target];
+    const std::size_t newer = word % words_per_target - first_step_word;
     work.add_chain(&work.rounds.weights[start + i], work.rounds.gains[start + i], walk >> 32, past,
                    past.steps.data() + past.steps.size() - newer);
   }
@@ -142,7 +178,7 @@ void potentiate_all(StdpWork& work) {
   std::size_t size = work.looked_up.pairing;
   for (; size > 0 && rounds < Rounds::most; ++rounds) {
     starts[rounds + 1] = starts[rounds] + whole_vectors(size);
-    size = walk_back(work, starts[rounds], size);
+    size = make_next_round(work, rounds, starts[rounds], size);
   }
   leave_recent_spikes(work, starts[rounds], size);
   if (!work.chains.empty()) potentiate_chains(work);

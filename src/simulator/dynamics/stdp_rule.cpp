@@ -50,6 +50,13 @@ StdpRule::StdpRule(double step_ms, const SpikeHistory& history)
     : step_ms_(step_ms), work_(new StdpWork{history.impl()}) {}
 StdpRule::~StdpRule() = default;
 
+void StdpRule::expect_many(std::span<const std::uint32_t> targets) {
+  const auto exponent_of = [&](std::uint32_t target) { return work_->history.recent[target].trace_exponent; };
+  if (!targets.empty() &&
+      std::ranges::adjacent_find(targets, std::not_equal_to(), exponent_of) == targets.end())
+    work_->common_exponent = exponent_of(targets.front());
+}
+
 void StdpRule::start(const StdpSynapse& parameters, std::span<const StdpRow> rows) {
   StdpWork& work = *work_;
   work.parameters = parameters;

@@ -35,6 +35,10 @@ class StdpRule {
   StdpRule(double step_ms, const SpikeHistory& history);
   ~StdpRule();
 
+  /// Names all targets, where they are too many for a core's cache. If they have one tau_minus, the rule then
+  /// reads half as many bytes of most.
+  void expect_many(std::span<const std::uint32_t> targets);
+
   /// The history holds all spikes before step - delay + 1, and may hold later ones up to two intervals after
   /// the step. No synapse may be in two of the rows, which must stay until the last depress().
   void start(const StdpSynapse& parameters, std::span<const StdpRow> rows);

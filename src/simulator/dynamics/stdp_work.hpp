@@ -4,6 +4,8 @@
 // *origin*. Each pairing potentiates once. Steps are the target's here: the source's less the delay.
 #pragma once
 
+#include <optional>
+
 #include "simulator/dynamics/spike_history.hpp"
 #include "simulator/dynamics/stdp_rule.hpp"
 #include "spikemux/large_array.hpp"
@@ -64,6 +66,8 @@ struct SharedTargets {
 
 struct StdpWork {
   const SpikeHistory::Impl& history;
+  /// The trace_exponent of all targets. It is set only where their NewestSpikes are to be read.
+  std::optional<double> common_exponent = {};
   StdpSynapse parameters = {};
   double source_exponent = 0;  ///< trace_exponent() of tau_plus.
   Step horizon = 0;

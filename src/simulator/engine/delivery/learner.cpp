@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bitset>
 
+#include "simulator/dynamics/subgroup_values.hpp"
+
 namespace spikemux::sim {
 namespace {
 
@@ -17,6 +19,16 @@ constexpr std::size_t lead_lines = 48;
 constexpr std::size_t lines_between_steps = 32;
 /// Sharing pays from so many synapses of one step for each possible target.
 constexpr std::size_t synapses_per_shared_target = 2;
+/// So many targets' RecentSpikes fill a second-level cache of 1 MB.
+constexpr std::size_t most_cached_targets = 16384;
+
+std::vector<std::uint32_t> learning_targets(const Network& network) {
+  std::vector<std::uint32_t> positions;
+  for (std::uint32_t position = 0; position < network.share().neurons().size(); ++position) {
+    if (network.learning_onto(position) > 0) positions.push_back(position);
+  }
+  return positions;
+}
 
 }  // namespace
 
@@ -26,7 +38,11 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history)
       common_(network.stores().size()),
       rule_(network.model().step_ms, history),
       traces_(network.model().step_ms) {
-  if (network.geometry().shares_work) return;
+  if (network.geometry().shares_work) {
+    const std::vector<std::uint32_t> targets = learning_targets(network);
+    if (targets.size() > most_cached_targets) rule_.expect_many(targets);
+    return;
+  }
   const std::span<const SourceId> neurons = network.share().of_worker(worker);
   const auto position_from = [&](SourceId neuron) {
     return network.share().first_position(worker) +
@@ -115,7 +131,8 @@ void Learner::plan_batch(SynapseStore& store, std::span<const RowSpike>& rows, s
       if (synapses >= piece_synapses || !is_new(row) || (shares && row.step != rows.front().step)) break;
       seen[row.id % seen.size()] = true;
       prefetcher.add(store.record(row.first), row.count * store.record_bytes());
-      prefetcher.add(store.learned(row.first), row.count * sizeof(double));
+      // A masked load waits for all lines of its vector.
+      prefetcher.add(store.learned(row.first), padded(row.count) * sizeof(double));
       synapses += row.count;
       ++taken;
     }
