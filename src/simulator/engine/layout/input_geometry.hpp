@@ -46,6 +46,7 @@ struct InputGeometry {
 
   /// Any worker reads any row and updates any tile. Otherwise each has rows and tiles of its own.
   bool shares_work;
+  bool has_rings;
   bool is_direct;
   Step min_delay;
   Step max_delay;
@@ -67,7 +68,7 @@ struct InputGeometry {
 
   /// From `first` to the end of its window, or to `last` if that is earlier.
   Interval part_of_window(Step first, Step last) const {
-    return {first, is_direct ? last : std::min(last, ((first - 1) / window_steps + 1) * window_steps)};
+    return {first, has_rings ? last : std::min(last, ((first - 1) / window_steps + 1) * window_steps)};
   }
   std::uint32_t queue_of(Step arrival, std::uint32_t tile) const {
     return tile << window_bits | (arrival - 1) / window_steps % windows();
