@@ -16,8 +16,7 @@ QueueShape shape_for(const InputGeometry& geometry, Worker workers, double synap
   const double per_step = usual_activity * synapses;
   return {.workers = workers,
           .queues = geometry.is_direct ? 0 : geometry.queues(),
-          .items_per_lane = per_step * (geometry.has_rings ? geometry.min_delay : geometry.window_steps) /
-                            geometry.tiles / writers,
+          .items_per_lane = per_step * geometry.window_steps / geometry.tiles / writers,
           .items_per_worker = per_step * geometry.min_delay / workers,
           .long_lane_bytes = queue_allowance * geometry.block_cells() * sizeof(double) / writers};
 }
@@ -80,7 +79,7 @@ void PendingInput::restart_at(Step step) {
   for (Tile& tile : tiles_) {
     for (std::unique_ptr<SumBlock>& block : tile.blocks) {
       if (block) block->clear();
-      if (block && !geometry_.has_rings) spare_blocks_.push_back(std::move(block));
+      if (block && !geometry_.is_direct) spare_blocks_.push_back(std::move(block));
     }
   }
 }
@@ -118,7 +117,7 @@ void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue) {
 }
 
 void PendingInput::add_ahead(Worker worker) {
-  if (geometry_.has_rings || !geometry_.shares_work || geometry_.first_tile(1) > 1) return;
+  if (!geometry_.shares_work || geometry_.first_tile(1) > 1) return;
   const std::uint32_t queue = geometry_.queue_of(now_ + 1, worker);
   if (queues_.full_bytes(queue) > 0) add_full_chunks(worker, queue);
 }
@@ -132,7 +131,7 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
 }
 
 void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps) {
-  if (geometry_.has_rings || steps.last % geometry_.window_steps != 0) return;
+  if (geometry_.is_direct || steps.last % geometry_.window_steps != 0) return;
   keep_spare(worker, std::move(slot_of(geometry_.queue_of(steps.last, tile))));
 }
 

@@ -55,19 +55,15 @@ bool InputGeometry::Process::may_share_rows() const {
 InputGeometry::InputGeometry(const Process& process, Sharing sharing, const InputGrid& grid,
                              const DeliveryLimits& limits)
     : shares_work(sharing == Sharing::by_source && process.workers > 1),
-      has_rings(process.ring_fits(
-          grid, shares_work ? DeliveryLimits{.ring_bytes = std::min({limits.ring_bytes, limits.block_bytes,
-                                                                     largest_block_bytes})}
-                            : limits)),
-      is_direct(has_rings && !shares_work),
+      is_direct(!shares_work && process.ring_fits(grid, limits)),
       min_delay(process.interval_steps),
       max_delay(std::max(process.longest_delay, min_delay)),
-      window_steps(has_rings ? max_delay : window_for(min_delay)),
+      window_steps(is_direct ? max_delay : window_for(min_delay)),
       // The present step may lie anywhere in its window.
-      window_bits(has_rings ? 0 : bits_for(divide_up(max_delay + window_steps - 1, window_steps))),
+      window_bits(is_direct ? 0 : bits_for(divide_up(max_delay + window_steps - 1, window_steps))),
       index_bits(bits_for(process.neurons_per_worker)),
       target_bits(index_bits + (shares_work ? bits_for(process.workers) : 0)),
-      tile_bits(has_rings ? index_bits
+      tile_bits(is_direct ? index_bits
                           : std::min(index_bits, tile_bits_for(window_steps, grid, limits.block_bytes))),
       tiles(first_tile(process.workers)),
       sign_cells(padded_row(std::min(process.neurons_per_worker, tile_size()))) {

@@ -46,7 +46,6 @@ struct InputGeometry {
 
   /// Any worker reads any row and updates any tile. Otherwise each has rows and tiles of its own.
   bool shares_work;
-  bool has_rings;
   bool is_direct;
   Step min_delay;
   Step max_delay;
@@ -68,7 +67,7 @@ struct InputGeometry {
 
   /// From `first` to the end of its window, or to `last` if that is earlier.
   Interval part_of_window(Step first, Step last) const {
-    return {first, has_rings ? last : std::min(last, ((first - 1) / window_steps + 1) * window_steps)};
+    return {first, is_direct ? last : std::min(last, ((first - 1) / window_steps + 1) * window_steps)};
   }
   std::uint32_t queue_of(Step arrival, std::uint32_t tile) const {
     return tile << window_bits | (arrival - 1) / window_steps % windows();
