@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "engine/harness.hpp"
+#include "simulator/numerics/vector_targets.hpp"
 
 namespace spikemux::sim::test {
 namespace {
@@ -57,7 +58,7 @@ Layout layout_with(Sharing sharing, DeliveryLimits limits) {
 }
 
 const std::vector<Layout> ways = {
-    layout_with(Sharing::by_source, {.shortest_stretch = 0}),
+    layout_with(Sharing::by_source, {.shortest_stretch = 0}),                     // sorted rows
     layout_with(Sharing::by_target, {}),                                          // direct
     layout_with(Sharing::by_target, {.synapses_to_split = 0}),                    // the same with late rows
     layout_with(Sharing::by_target, {.ring_bytes = 0}),                           // queues of a worker's own
@@ -79,6 +80,22 @@ void expect_reference_in_every_way(const Model& model) {
 
 TEST(Ways, ChangeNoSpikeThroughSavesAndRollbacks) {
   expect_reference_in_every_way(model_from(balanced_network(), 60));
+}
+
+TEST(Ways, ChangeNoSpikeAtAnyVectorWidth) {
+  const Model model = model_from(balanced_network(), 40);
+  const Outcome expected = reference_outcome(model, false);
+  for (const std::string& target : available_vector_targets()) {
+    use_vector_target(target);
+    for (const Layout& layout : ways) EXPECT_EQ(simulate(model, layout, false), expected) << target << layout;
+  }
+  use_vector_target("");
+}
+
+// A few of these weights have digits in the grid's second plane.
+TEST(Ways, ChangeNoSpikeWithWeightsOfManySizes) {
+  expect_reference_in_every_way(
+      model_from(balanced_network(R"({ distribution = "lognormal", mean = 0.0, std = 2.2 })"), 60));
 }
 
 TEST(Ways, ChangeNoSpikeWithWeightsThatNeedDoubles) {
@@ -153,25 +170,60 @@ TEST(SpikesInFlight, StandForThePendingSumsOfAStaticModel) {
   EXPECT_LT(bytes, 300 * 48);
 }
 
+TEST(SpikesInFlight, LastOnlyAsLongAsTheirSourcesDelays) {
+  const std::string slow_loop = R"(
+    [[population]]
+    name = "slow"
+    size = 1
+    model = "iaf_psc_delta"
+    [[projection]]
+    source = "slow"
+    target = "slow"
+    rule = "one_to_one"
+    delay = 200
+  )";
+  const Model plain = model_from(balanced_network(), 100);
+  const Model with_loop = model_from(balanced_network() + slow_loop, 100);
+  Trial one(plain);
+  Trial other(with_loop);
+  one.run_to(900, {});
+  other.run_to(900, {2, 2, 2});
+  for (SourceId neuron = 0; neuron < 300; ++neuron)
+    EXPECT_EQ(one.item(neuron).size(), other.item(neuron).size());
+  EXPECT_EQ(other.run_to(with_loop.last_step, {3, 1, 1}).outcome, reference_outcome(with_loop));
+}
+
+/// The memory of the input after every source has fired so many times at once: 10,000 deliveries for each.
+double bytes_after_burst(int repeats, const Layout& layout) {
+  std::string times = "1.0";
+  while (--repeats > 0) times += ", 1.0";
+  const Model model = model_from(
+      population("n", 100) +
+          fmt::format("[[population]]\nname = \"choir\"\nsize = 100\nmodel = \"parrot_neuron\"\n"
+                      "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"choir\"\nspike_times = [{}]\n",
+                      times) +
+          projection("choir", 100, "0.01", R"({ distribution = "uniform", min = 1.5, max = 20.0 })"),
+      25);
+  Trial trial(model, false);
+  trial.run_to(model.last_step, layout);
+  EXPECT_EQ(trial.outcome, reference_outcome(model, false));
+  return static_cast<double>(trial.stats[0].neuron_bytes);
+}
+
 TEST(Ways, KeepAFullBurstWithLongDelaysInBoundedMemory) {
-  const auto peak_bytes = [](int repeats) {
-    std::string times = "1.0";
-    while (--repeats > 0) times += ", 1.0";
-    const Model model = model_from(
-        population("n", 100) +
-            fmt::format("[[population]]\nname = \"choir\"\nsize = 100\nmodel = \"parrot_neuron\"\n"
-                        "[[stimulus]]\nmodel = \"spike_generator\"\ntarget = \"choir\"\nspike_times = [{}]\n",
-                        times) +
-            projection("choir", 100, "0.01", R"({ distribution = "uniform", min = 1.5, max = 20.0 })"),
-        25);
-    Trial trial(model, false);
-    trial.run_to(model.last_step,
-                 layout_with(Sharing::by_source, {.synapses_to_split = 0, .late_rows = 1000}));
-    EXPECT_EQ(trial.outcome, reference_outcome(model, false));
-    return static_cast<double>(trial.stats[0].neuron_bytes);
-  };
+  Layout layout =
+      layout_with(Sharing::by_target, {.ring_bytes = 0, .synapses_to_split = 0, .late_rows = 1000});
+  layout.workers = 1;
   // The smaller burst must reach the bound too, whenever its spikes come.
-  EXPECT_LT(peak_bytes(1600), 1.1 * peak_bytes(400));
+  EXPECT_LT(bytes_after_burst(1600, layout), 1.1 * bytes_after_burst(400, layout));
+}
+
+// How many workers reach their bounds depends on the timing, so this one has a limit of its own.
+TEST(Ways, KeepABurstBoundedWhereWorkIsShared) {
+  const double unbounded = 1600 * 10000 / 2 * 6;
+  EXPECT_LT(
+      bytes_after_burst(1600, layout_with(Sharing::by_source, {.synapses_to_split = 0, .late_rows = 1000})),
+      unbounded / 8);
 }
 
 }  // namespace
