@@ -1,5 +1,7 @@
 # Delivery by deadline, and what a delivery costs
 
+> Replaced in 0.4.0: see [rows-for-the-process.md](rows-for-the-process.md).
+
 ## The problem
 
 On real machines the full model waited for 40 to 70% of its time, while only a quarter of its deliveries arrive in the

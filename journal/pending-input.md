@@ -1,5 +1,7 @@
 # Where pending input lives
 
+> Replaced in 0.4.0: see [rows-for-the-process.md](rows-for-the-process.md).
+
 This is the choice of 0.2.1. `delivery-by-deadline.md` has the later one, which keeps the queues and replaces the ring.
 
 ## The problem

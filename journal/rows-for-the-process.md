@@ -1,0 +1,97 @@
+# Rows for the process, and no work tied to a core
+
+## The problem
+
+On 32 machines of eight cores, 0.3.0 was exactly as fast as 0.2.1. An interval lasted as long as the slowest of 256 cores needed for its
+fixed neurons. Each of a machine's eight workers looked up every spike, walked the page tables twice for its 43 synapses, and added them
+into a ring that did not fit its cache. Two probes outside the project showed what one row for each source and process allows.
+
+Times are core-ns a delivery, with the update and all waiting, from `spikemux rehearse` unless they are said to be of a cluster. Its first
+commit, `df52cea`, is the baseline. *The node* is a virtual machine of eight Zen 5 cores. Whole runs there differ by 15% from one to the next,
+so most single changes were measured within one run: each interval drew its variant, and the medians were compared.
+
+## The roofline
+
+A rank of `cortex_4m` on 32 × 8 makes 12.4M deliveries an interval. Each reads 6 bytes of its row, and its 6 queued bytes are fetched
+for writing, written back and read again: 24 bytes, or 300 MB an interval. The queues hold 150 MB, so no cache helps. The best probe
+takes 2.5 to 2.85 on a quiet node, which is about 70 GB/s for the eight cores. That is taken as the limit. On 32 workers the same
+traffic meets the machine's bandwidth at about twice that time.
+
+## The steps, each by itself
+
+| Change | Measured | Gain |
+| --- | --- | --- |
+| The simplest form (`a8e12c4`): one by one into doubles, tiles of 2,048, three passes over a batch | Cluster, 24.8 → 14.3 ms an interval | 1.7× |
+| Opening, locating and packing in one pass | 6.9 → 8.6 on a loaded machine, so within its noise | Not shown alone |
+| A row's partly used vector first, so that no load passes its prefetched end | Short rows, reading: 9.7 → 7.1 | 2.6 ns |
+| Chunks leave a worker only as a real surplus, and the pool is asked for eight at once | Short rows with adding ahead: 24 (Zen 3) → as without it | 7 ns |
+| Eight places taken before their eight stores | Reading 5,390 → 5,150 µs, and 5,800 → 5,460 | 5% of reading |
+| 32-bit counts | Rings: `microcircuit` from 1.2 times the baseline's time to equal. Queues: 5.2 → 5.3, none alone | Allows the next |
+| Rows sorted by tile and delay, and copied in stretches, with tiles of 4,096 | Reading 5,390 → 4,490 µs. Against the best one by one, with tiles of 2,048: 7.4 → 6.9 ms in all | 6% |
+| Queues read 3 KB ahead, not 1.5 | Update 3,570 → 3,390 µs | 5% of it |
+| Writing asks 192 bytes ahead for a stretch, not 128; 64 for single items | 4,880 → 4,790 µs | 2% of reading |
+| The first and last lines of 16 rows back to back, not of 2 | 6,250 → 5,540 µs | 11% of reading |
+| Late synapses in rows of their own | Reading 4,950 → 4,490 µs, since fewer queues are open at once. On the cluster, before the next row's mend: none | 9% of reading |
+| Any worker reads late rows (`59c80ba`) | Multi-area model, waiting for workers: 3.1 → 0.6 | 2.5 ns |
+| Further planes only for the cells that have digits there | No pass of `SumGrid::add_up` is left in the profile of lognormal weights | Not timed alone |
+| A ring's cells asked for ahead, only if it is over 1 MB | `microcircuit` 22 → 19 µs a step; `hpc_56k` would lose 6% | 14% |
+
+## Designs that lost
+
+- **Adding ahead for all tiles** (`e68a1ee` has it). An idle worker added the next window's queues into blocks that stayed in memory, which took three
+  quarters of the adding off the critical path. On the cluster it cost 1.7 ms of computing, and the interval was 14.3 ms with it and 13.8 without. The slowest
+  machine never waits, so only the total work counts. It also hid the machines' speeds from the balancing. It stays where a worker has one tile, whose
+  block is in its cache anyway: 12.0 → 11.3 on short rows.
+- **A ring behind one queue for each worker** (`73052b0`), as in the probe for short rows: 13.7, 13.0, 13.0 against 13.9, 13.4, 12.4 with windows. A tie, and
+  it cannot work during an exchange.
+- **Pieces by deadline,** as in 0.3.0, would hide 74% of the reading where late rows hide 52%. They need sorted delays, an estimate of each piece and a
+  kernel of their own, and do not go with stretches by tile. Not built again.
+- **Half intervals** were not built: no process may start an interval before it has all spikes of the one before, and the critical path is 11.6 ms of work
+  beside 2.6 of network.
+- **Stretches in two passes,** places first and copies second: 5,220 µs against 4,490.
+- **Queues for every model.** `microcircuit` takes 32 with them and 16 without, on 4 × 8. For `cortex_62k`, 9.1 against 6.7. So both ways stay.
+- Other hints for the queues' or rows' prefetches (T0, T1, for writing), chunks of 64 KB, other batch sizes and leads: all within 3%.
+
+## Where the time goes, beside the probes
+
+| Long rows, on the node | Probe | Engine |
+| --- | ---: | ---: |
+| Unpacking spikes and finding rows | | 0.2 |
+| Asking for rows, opening records, finding cells | | 1.3 |
+| Copying to the queues | 1.55, with all above | 1.5 |
+| Adding | 1.05, with its update | 1.25 |
+| Update, with Poisson draws | | 0.3 |
+| Waiting for other workers | 0.15 | 0.2 |
+| All | 2.7 to 2.85 | 4.5 to 4.9 |
+
+The engine's shares are from a profile, scaled to its total. The gap is the opening. The probe has one format, whose record is the queued item, and
+never decodes a weight; the engine's records are 2 to 8 bytes of any model, and take about 55 vector instructions for 16, in one long chain, during which
+memory is idle. Storing counted models' sorted rows as queued items would close about half of it, at the price of a second record format. That was not built.
+
+| Short rows, 24 workers of a busy Zen 5 | Probe | Baseline | Engine |
+| --- | ---: | ---: | ---: |
+| Reading rows and handing over | 3.0 to 4.5 | 8.7 to 10.2, with adding | 6.2 |
+| Adding and update | 1.7 to 2.3 | 0.3 | 2.9 |
+| The exchange's serial work, and waiting | 1.1 to 2.3 | 2.2 to 3.0 | 2.3 to 3.8 |
+| All | 6.0 to 9.1 | 11.3 to 13.7 | 11.3 to 13.9 |
+
+**The users' shape gained nothing on that machine.** The target of 2× came from `bench_exchange process`, at 19 to 24. The real engine of 0.3.0 was already
+at 12, so twice its speed is the probe's own, which has no frames, no exchange and no look-up by type. Sorting the spikes by source, as the probe has them, is
+not the difference: with them shuffled, the probe is as fast.
+
+## The build
+
+One table for all workers made placing slower: its writes go anywhere in 8 GB, and workers that met at a fresh huge page each cleared one. With the sorting
+and the late rows, the slowest machine took 19 to 21 s against the release's 13. Pages are now touched first, by ranges, and connections wait in bins by
+range of sources (`51628d4`). Neither could be shown to gain by itself here, since a page that the virtual machine has not had before costs more than all else:
+the baseline took 7.5 to 16.7 s on one machine.
+
+## Wrong guesses
+
+- **Each worker keeps its own late rows.** With more late than early synapses that is an unstable loop: a worker with few claims many new spikes, and has the
+  most in the next interval. The totals of all workers were equal, so only the regions' times showed it.
+- **A wide load past a row's end is free.** It waits for a line that nobody asked for. 0.3.0 had a comment that said so.
+- **A lock for every few kilobytes is free.** Among 24 workers it doubled the interval.
+- **Hiding work behind the exchange always pays.** See the first design that lost.
+- **Stretches and 32-bit sums give what they give in the probe,** a quarter. They gave 6%, since the opening stays.
+- The first intervals were slow because of page faults in the blocks and queues, which are now mapped during the build.
