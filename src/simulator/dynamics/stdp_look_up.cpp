@@ -151,14 +151,15 @@ HWY_INLINE void look_up(StdpWork& work, std::size_t rows, const std::uint32_t* t
   position = {position.row + rows, position.lane + lane, round.size};
 }
 
-/// load(i) gives the Targets from the i-th synapse on, out of `table`.
-template <class Spikes, class Load>
+/// load(i) gives the Targets from the i-th synapse on, out of `table`, whose lines are asked for so many
+/// synapses ahead.
+template <std::size_t ahead, class Spikes, class Load>
 HWY_INLINE void look_up_in(const Spikes* table, StdpWork& work, std::size_t rows,
                            const std::uint32_t* targets, const Step* delays, Load load) {
   const std::size_t first_lane = work.looked_up.lane;
   double* traces = &work.traces[first_lane];
   double* exponents = work.exponents.data();
-  constexpr std::size_t ahead = StdpRule::slack - max_doubles;
+  static_assert(ahead + max_doubles <= StdpRule::slack);
   for (std::size_t i = 0; i < ahead; ++i) prefetch(table + targets[i]);
   look_up(
       work, rows, targets, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA { return load_numbers(delays + i); },
@@ -175,12 +176,13 @@ void look_up_each(StdpWork& work, std::size_t rows, const std::uint32_t* targets
   if (work.common_exponent) {
     const NewestSpikes* newest = work.history.newest.data();
     const V exponent = hn::Set(d, *work.common_exponent);
-    return look_up_in(newest, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+    // Some of so many targets come from memory, which takes as long as a hundred synapses.
+    return look_up_in<128>(newest, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
       return load_targets(newest, targets + i, exponent);
     });
   }
   const RecentSpikes* recent = work.history.recent.data();
-  look_up_in(recent, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
+  look_up_in<32>(recent, work, rows, targets, delays, [=](std::size_t i) SPIKEMUX_INLINE_LAMBDA {
     return load_targets(
         recent, [=](std::size_t nth) { return targets[i + nth]; }, load_numbers(targets + i));
   });

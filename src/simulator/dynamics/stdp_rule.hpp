@@ -30,7 +30,7 @@ class StdpRule {
  public:
   /// look_up() reads so many targets and delays past the last, and those must be possible ones. depress()
   /// writes as far past its copy.
-  static constexpr std::size_t slack = 40;
+  static constexpr std::size_t slack = 136;
 
   StdpRule(double step_ms, const SpikeHistory& history);
   ~StdpRule();

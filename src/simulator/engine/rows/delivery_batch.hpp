@@ -10,7 +10,7 @@ namespace spikemux::sim {
 
 struct DeliveryBatch {
   /// The arrays go on for so many elements past `size`, with any values.
-  static constexpr std::size_t slack = 64;
+  static constexpr std::size_t slack = 136;
 
   /// Fills `positions`, `delays`, `sent` and, unless they learn, `weights`. See InputGeometry::first_target.
   void unpack(const SynapseStore& store, std::span<const RowSpike> rows, std::uint32_t first_target);
