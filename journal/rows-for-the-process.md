@@ -33,6 +33,7 @@ traffic meets the machine's bandwidth at about twice that time.
 | The first and last lines of 16 rows back to back, not of 2 | 6,250 → 5,540 µs | 11% of reading |
 | Late synapses in rows of their own | Reading 4,950 → 4,490 µs, since fewer queues are open at once. On the cluster, before the next row's mend: none | 9% of reading |
 | Any worker reads late rows (`59c80ba`) | Multi-area model, waiting for workers: 3.1 → 0.6 | 2.5 ns |
+| Two instructions for a weight of one sign, in place of eight | Opening, over the adding's time in one profile each: 0.77 → 0.52 | About 0.4 ns |
 | Further planes only for the cells that have digits there | No pass of `SumGrid::add_up` is left in the profile of lognormal weights | Not timed alone |
 | A ring's cells asked for ahead, only if it is over 1 MB | `microcircuit` 22 → 19 µs a step; `hpc_56k` would lose 6% | 14% |
 

@@ -6,6 +6,7 @@
 #define SPIKEMUX_RECORDS_INL
 #endif
 
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -129,6 +130,14 @@ HWY_INLINE void for_each_vector(const SynapseStore& store, std::span<const RowSp
       const auto positions = hn::BitCast(ints, hn::ShiftRightSame(code, shift));
       return hn::TableLookupLanes(hn::LoadU(floats, table), hn::IndicesFromVec(floats, positions));
     });
+  }
+  // Mostly a type has one sign and no tiny weights. The shorter chain then saves a third of the opening.
+  if (format.sign_mask == 0 &&
+      format.magnitude_offset >= std::bit_cast<std::uint32_t>(format.smallest_whole)) {
+    return for_each(load_any,
+                    [shift, least = format.magnitude_offset | format.common_sign](WordVector code) HWY_ATTR {
+                      return hn::BitCast(floats, hn::ShiftRightSame(code, shift) + hn::Set(words, least));
+                    });
   }
   for_each(load_any,
            [shift, sign_mask = format.sign_mask, offset = format.magnitude_offset,
