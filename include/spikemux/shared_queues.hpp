@@ -76,6 +76,8 @@ class QueueChunks {
   Lane* lanes_of(Worker worker) { return workers_[worker].lanes.data(); }
   /// Gives the lane a new chunk, and returns its start.
   std::byte* extend(Worker worker, std::uint32_t queue);
+  /// Lets others drain the chunks that extend() has left behind. All their items must have been written.
+  void publish(Worker worker);
   /// Valid until the reader appends or collects again. An empty span follows the last.
   std::span<const Items> collect(Worker reader, std::uint32_t queue, Take take);
   bool stays_cached() const { return stays_cached_; }
@@ -91,6 +93,7 @@ class QueueChunks {
     std::vector<std::byte*> spare;
     std::size_t used = 0;  // chunks, in this interval and the one before
     std::size_t used_before = 0;
+    std::vector<std::uint32_t> unpublished;  // a queue for each such chunk
     std::vector<std::uint32_t> long_queues;
     std::vector<Walk> walks;
     std::vector<Items> collected;
@@ -122,7 +125,7 @@ class SharedQueues : public detail::QueueChunks {
     /// Appends the first `item_bytes` of `item`. Six bytes in eight take one store in place of two.
     template <Plain Item>
     void append(std::uint32_t queue, const Item& item) const {
-      write(take_place(queue), item);
+      write(take_place(queue, true), item);
     }
     /// The same for many, each to its element of `queues`.
     template <Plain Item>
@@ -132,11 +135,12 @@ class SharedQueues : public detail::QueueChunks {
       std::size_t first = 0;
       for (; first + places.size() <= items.size(); first += places.size()) {
 #pragma GCC unroll 8
-        for (std::size_t i = 0; i < places.size(); ++i) places[i] = take_place(queues[first + i]);
+        for (std::size_t i = 0; i < places.size(); ++i) places[i] = take_place(queues[first + i], false);
 #pragma GCC unroll 8
         for (std::size_t i = 0; i < places.size(); ++i) write(places[i], items[first + i]);
       }
       for (; first < items.size(); ++first) append(queues[first], items[first]);
+      queues_.publish(worker_);
     }
 
     /// Room for so many items in a row, and for a cache line of any bytes after them. Null if the lane's
@@ -152,11 +156,13 @@ class SharedQueues : public detail::QueueChunks {
     }
 
    private:
-    std::byte* take_place(std::uint32_t queue) const {
+    std::byte* take_place(std::uint32_t queue, bool all_are_written) const {
       Lane& lane = lanes_[queue];
       std::byte* at = lane.next;
-      if (at == lane.end) [[unlikely]]
+      if (at == lane.end) [[unlikely]] {
         at = queues_.extend(worker_, queue);
+        if (all_are_written) queues_.publish(worker_);
+      }
       lane.next = at + item_bytes;
       return at;
     }

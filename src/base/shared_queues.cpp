@@ -73,11 +73,20 @@ std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
     lane.first = chunk;
   } else {
     std::memcpy(lane.end + link_gap, &chunk, sizeof chunk);
-    std::atomic_ref(lane.filled).store(lane.filled + 1, std::memory_order_release);
-    if (full_chunks_of(lane) % long_lane_chunks_ == 0) own.long_queues.push_back(queue);
+    own.unpublished.push_back(queue);
   }
   lane.end = chunk + capacity_;
   return chunk;
+}
+
+void QueueChunks::publish(Worker worker) {
+  PerWorker& own = workers_[worker];
+  for (const std::uint32_t queue : own.unpublished) {
+    Lane& lane = own.lanes[queue];
+    std::atomic_ref(lane.filled).store(lane.filled + 1, std::memory_order_release);
+    if (full_chunks_of(lane) % long_lane_chunks_ == 0) own.long_queues.push_back(queue);
+  }
+  own.unpublished.clear();
 }
 
 bool QueueChunks::is_empty(std::uint32_t queue) const {
@@ -154,6 +163,7 @@ void QueueChunks::clear() {
   for (std::uint32_t queue = 0; queue < workers_[0].lanes.size(); ++queue) collect(0, queue, Take::all);
   for (PerWorker& worker : workers_) {
     pool_.give(std::exchange(worker.spare, {}));
+    worker.unpublished.clear();
     worker.long_queues.clear();
   }
 }

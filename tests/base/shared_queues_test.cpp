@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "spikemux/workers.hpp"
@@ -64,6 +65,29 @@ TEST(SharedQueues, StayBoundedIfWritersDrainTheLongOnes) {
   EXPECT_EQ(counter.next, std::vector(writers, items));
   EXPECT_EQ(counter.wrong, 0);
   EXPECT_LT(queues.bytes(), 500 << 10);
+}
+
+// A batch takes several places before it writes any, so a chunk is full a moment before it may be read.
+TEST(SharedQueues, ShowAFullChunkOnlyOnceItsItemsAreWritten) {
+  constexpr std::size_t batch_size = 67;
+  constexpr std::uint64_t items = 30000 * batch_size;
+  Queues queues({.workers = 2, .queues = 1});
+  Counter counter{{0}};
+  std::atomic<bool> is_written = false;
+  make_thread_pool(2)->run([&](Worker worker) {
+    while (worker == 1 && !is_written) queues.drain_full(worker, 0, counter.use());
+    if (worker == 1) return;
+    std::vector<std::uint64_t> batch(batch_size);
+    const std::vector<std::uint32_t> first_queue(batch_size);
+    for (std::uint64_t next = 0; next < items;) {
+      for (std::uint64_t& item : batch) item = next++ << 8;
+      Queues::Writer(queues, worker).append(first_queue.data(), std::span<const std::uint64_t>(batch));
+    }
+    is_written = true;
+  });
+  queues.drain(0, 0, counter.use());
+  EXPECT_EQ(counter.next[0], items);
+  EXPECT_EQ(counter.wrong, 0);
 }
 
 TEST(SharedQueues, ReturnChunksFromAReaderThatNeverWrites) {
