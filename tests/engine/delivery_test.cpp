@@ -193,6 +193,29 @@ TEST(SpikesInFlight, LastOnlyAsLongAsTheirSourcesDelays) {
   EXPECT_EQ(other.run_to(with_loop.last_step, {3, 1, 1}).outcome, reference_outcome(with_loop));
 }
 
+// 16 bits of delay, 15 of a worker's neurons and one of the worker.
+TEST(Ways, UseAll32BitsOfAnAddress) {
+  const Model model = model_from(R"(
+    [[population]]
+    name = "n"
+    size = 33000
+    model = "iaf_psc_delta"
+    params = { V_m = { distribution = "uniform", min = -70.0, max = -54.0 } }
+    [[projection]]
+    source = "n"
+    target = "n"
+    rule = "fixed_indegree"
+    indegree = 4
+    weight = 20
+    delay = { distribution = "lognormal", mean = 0.0, std = 4.0, min = 0.1, max = 6500.0 }
+  )",
+                                 2);
+  const Outcome expected =
+      simulate(model, {.threads = 2, .workers = 2, .sharing = Sharing::by_target}, false);
+  ASSERT_GT(expected.record.back().step, 10);
+  EXPECT_EQ(simulate(model, {.threads = 2, .workers = 2, .sharing = Sharing::by_source}, false), expected);
+}
+
 /// The memory of the input after every source has fired so many times at once: 10,000 deliveries for each.
 double bytes_after_burst(int repeats, const Layout& layout) {
   std::string times = "1.0";

@@ -24,6 +24,10 @@ unsigned delay_bits(const InputGeometry::Process& process) {
   return bits_for(std::max(process.longest_delay, process.interval_steps) - process.interval_steps + 1);
 }
 
+bool fits_address(unsigned target_bits, const InputGeometry::Process& process) {
+  return target_bits < 32 && target_bits + delay_bits(process) <= 32;
+}
+
 /// Short windows would make many short queues of long delays, and long ones many small tiles.
 Step window_for(Step interval_steps) {
   constexpr Step best = 15;
@@ -49,7 +53,7 @@ bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimi
 }
 
 bool InputGeometry::Process::may_share_rows() const {
-  return bits_for(workers) + bits_for(neurons_per_worker) + delay_bits(*this) < 32;
+  return fits_address(bits_for(workers) + bits_for(neurons_per_worker), *this);
 }
 
 InputGeometry::InputGeometry(const Process& process, Sharing sharing, const InputGrid& grid,
@@ -67,7 +71,7 @@ InputGeometry::InputGeometry(const Process& process, Sharing sharing, const Inpu
                           : std::min(index_bits, tile_bits_for(window_steps, grid, limits.block_bytes))),
       tiles(first_tile(process.workers)),
       sign_cells(padded_row(std::min(process.neurons_per_worker, tile_size()))) {
-  if (target_bits + delay_bits(process) >= 32) {
+  if (!fits_address(target_bits, process)) {
     throw InputError(
         fmt::format("{} neurons for each worker with delays of up to {} steps are too many: "
                     "use more processes",
