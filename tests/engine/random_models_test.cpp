@@ -41,8 +41,9 @@ class Generator {
   }
 
   Model model() {
-    shortest_ms_ = one_of({0.1, 0.4, 1.5, 6.7, 12.8});
-    only_static_ = between(0, 2) == 0;
+    shortest_ms_ = one_of({0.1, 0.4, 1.5, 1.7, 3.1, 6.7, 12.8});
+    only_static_ = between(0, 1) == 0;
+    has_alike_weights_ = only_static_ && between(0, 2) > 0;
     std::string text = R"(
       [[synapse_type]]
       name = "copy"
@@ -115,7 +116,8 @@ class Generator {
         only_static_ ? one_of({"static_synapse", "copy"})
                      : one_of({"static_synapse", "copy", "depressing", "twin", "learning", "primed"});
     const bool may_inhibit = type != "learning" && type != "primed";
-    const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, 1e-6}) : 1.0);
+    const double odd_factor = has_alike_weights_ ? one_of({0.3, -0.7}) : one_of({1e-6, 1e-6, 0.0, -1e-30});
+    const double unit = to.unit() * (may_inhibit ? one_of({1.0, 1.0, -2.0, odd_factor}) : 1.0);
     return fmt::format(
         "[[projection]]\nsource = \"p{}\"\ntarget = \"p{}\"\nsynapse_type = \"{}\"\n{}\n{}\n{}\n", source,
         target, type, rule(groups_[source], to), weight(unit, may_inhibit), delay());
@@ -153,10 +155,17 @@ class Generator {
   }
 
   std::string weight(double unit, bool may_change_sign) {
-    switch (between(0, 2)) {
+    if (unit == 0) return "weight = 0";
+    switch (between(0, has_alike_weights_ ? 2 : 4)) {
       case 0:
         return fmt::format("weight = {:e}", unit);
       case 1:
+        return fmt::format("weight = {{ distribution = \"uniform\", min = 0.5, max = 2, scale = {:e} }}",
+                           unit);
+      case 2:  // Many draws lie near the bounds.
+        return fmt::format(
+            "weight = {{ distribution = \"uniform\", min = 0.999999, max = 1.000001, scale = {:e} }}", unit);
+      case 3:
         return fmt::format(
             "weight = {{ distribution = \"lognormal\", mean = -0.5, std = 0.8, scale = {:e} }}", unit);
       default:
@@ -182,6 +191,7 @@ class Generator {
   std::mt19937_64 random_;
   double shortest_ms_ = 0;
   bool only_static_ = false;
+  bool has_alike_weights_ = false;  // so that their sums are mostly counted in 32 bits
   std::vector<Group> groups_;
 };
 
@@ -217,11 +227,14 @@ TEST(RandomModels, EqualTheReferenceAtEveryVectorWidth) {
   for_random_seeds([](Generator& generator) {
     const Model model = generator.model();
     use_vector_target("");
-    const Outcome expected = reference_outcome(model);
+    const Layout layout = {
+        .threads = 2, .workers = 2, .sharing = generator.one_of({Sharing::by_target, Sharing::by_source})};
+    const bool audit = generator.between(0, 1) == 0;
+    const Outcome expected = reference_outcome(model, audit);
     for (const std::string& target : available_vector_targets()) {
-      RC_LOG() << target << '\n';
+      RC_LOG() << target << ' ' << layout << '\n';
       use_vector_target(target);
-      RC_ASSERT(simulate(model, {.threads = 2}) == expected);
+      RC_ASSERT(simulate(model, layout, audit) == expected);
     }
   });
   use_vector_target("");
@@ -233,14 +246,15 @@ TEST(RandomModels, GoOnFromAnyStepOnAnotherLayoutAndAfterARollback) {
     const Step first_stop = generator.between(1, static_cast<int>(model.last_step) - 2);
     const Step second_stop =
         generator.between(static_cast<int>(first_stop) + 1, static_cast<int>(model.last_step) - 1);
-    Trial trial(model);
+    const bool audit = generator.between(0, 1) == 0;
+    Trial trial(model, audit);
     std::vector<Digest> fingerprints;
     for (const Step stop : {first_stop, second_stop, model.last_step}) {
       const Layout layout = generator.layout();
       RC_LOG() << layout << " to step " << stop << '\n';
       fingerprints.push_back(trial.run_to(stop, layout, generator.one_of<Step>({0, 200})).fingerprint);
     }
-    RC_ASSERT(trial.outcome == reference_outcome(model));
+    RC_ASSERT(trial.outcome == reference_outcome(model, audit));
     RC_ASSERT(fingerprints == std::vector(3, trial.fingerprint));
   });
 }
