@@ -243,7 +243,7 @@ TEST(Ways, KeepAFullBurstWithLongDelaysInBoundedMemory) {
 
 // How many workers reach their bounds depends on the timing, so this one has a limit of its own.
 TEST(Ways, KeepABurstBoundedWhereWorkIsShared) {
-  const double unbounded = 1600 * 10000 / 2 * 6;
+  const double unbounded = 1600 * 10000 / 2.0 * 6;
   EXPECT_LT(
       bytes_after_burst(1600, layout_with(Sharing::by_source, {.synapses_to_split = 0, .late_rows = 1000})),
       unbounded / 8);
