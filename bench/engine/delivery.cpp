@@ -42,14 +42,9 @@ Digest term(double sum, Step step, bool inhibitory, std::size_t neuron) {
 Digest consume(const InputRows& rows, Interval steps, std::size_t first, std::size_t neurons) {
   Digest sum = 0;
   for (Step step = steps.first; step <= steps.last; ++step) {
-    const InputRows row = rows.from(rows.offset_of(step));
-    for (std::size_t i = 0; i < neurons; ++i) {
-      const bool counts = rows.unit > 0;
-      const double excitatory = counts ? rows.unit * std::exchange(row.excitatory_units[i], 0)
-                                       : std::exchange(row.excitatory[i], 0);
-      const double inhibitory = counts ? 0.0 - rows.unit * std::exchange(row.inhibitory_units[i], 0)
-                                       : std::exchange(row.inhibitory[i], 0);
-      sum += term(excitatory, step, false, first + i) + term(inhibitory, step, true, first + i);
+    for (std::size_t i = 0, row = rows.offset_of(step); i < neurons; ++i) {
+      sum += term(rows.take(row + i, false), step, false, first + i) +
+             term(rows.take(row + i, true), step, true, first + i);
     }
   }
   return sum;

@@ -20,16 +20,16 @@ InputRows InheritedInput::add_to(const InputRows& sums, Interval interval) {
   cells_.assign(2 * width * interval.steps(), 0);
   // The limit is for the new spikes alone, so a sum that has reached it becomes infinite here.
   const InputRows rows = {cells_.data(), cells_.data() + width, 2 * width, interval.steps(), infinity};
-  const auto take = [&](double& cell) {
-    const double sum = std::exchange(cell, 0);
+  const auto take = [&](std::size_t cell, bool is_inhibitory) {
+    const double sum = sums.take(cell, is_inhibitory);
     return std::abs(sum) < sums.limit ? sum : std::copysign(infinity, sum);
   };
   for (Step step = interval.first; step <= interval.last; ++step) {
     const std::size_t from = sums.offset_of(step);
     const std::size_t to = rows.offset_of(step);
     for (std::size_t i = 0; i < neurons_; ++i) {
-      rows.excitatory[to + i] = take(sums.excitatory[from + i]);
-      rows.inhibitory[to + i] = take(sums.inhibitory[from + i]);
+      rows.excitatory[to + i] = take(from + i, false);
+      rows.inhibitory[to + i] = take(from + i, true);
     }
   }
   for (std::size_t i = 0; i < neurons_; ++i) {

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "spikemux/types.hpp"
 
@@ -23,6 +24,12 @@ struct InputRows {
   double unit = 0;
 
   std::size_t offset_of(Step step) const { return (step - 1) % rows * stride; }
+  /// Reads and zeroes one sum, however it is kept.
+  double take(std::size_t cell, bool is_inhibitory) const {
+    if (excitatory_units == nullptr) return std::exchange((is_inhibitory ? inhibitory : excitatory)[cell], 0);
+    const double size = unit * std::exchange((is_inhibitory ? inhibitory_units : excitatory_units)[cell], 0);
+    return is_inhibitory ? 0 - size : size;
+  }
   /// The same rows from a later neuron on.
   InputRows from(std::size_t neuron) const {
     InputRows later = *this;
