@@ -304,5 +304,28 @@ TEST(Plan, PredictsEntriesAndSynapseMemory) {
   }
 }
 
+// With shared rows, the workers would begin 48 * 48 * 660 chunks: 2 GB beside 40 MB of synapses.
+TEST(Plan, SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues) {
+  const Model model = model_from(R"(
+    [[population]]
+    name = "n"
+    size = 30000
+    model = "iaf_psc_delta"
+    [[projection]]
+    source = "n"
+    target = "n"
+    rule = "fixed_indegree"
+    indegree = 200
+    weight = { distribution = "uniform", min = 0.001, max = 0.002 }
+    delay = { distribution = "uniform", min = 1.5, max = 1000.0 }
+  )",
+                                 100);
+  const auto bytes = [&](Sharing sharing) {
+    return plan(model, 1, 48, {.threads = 48, .sharing = sharing}, 20).neuron_bytes;
+  };
+  EXPECT_GT(bytes(Sharing::by_source), 2e9);
+  EXPECT_EQ(bytes(Sharing::automatic), bytes(Sharing::by_target));
+}
+
 }  // namespace
 }  // namespace spikemux::sim::test

@@ -69,18 +69,6 @@ double entries_of_all_sources(const Model& model, Rank processes, const EngineOp
   return entries;
 }
 
-double mean_delay_steps(const Model& model, const Projection& projection) {
-  const Distribution& delay = projection.delay_ms;
-  const ProjectionBounds bounds = bounds_of(model, projection);
-  if (projection.rule == Rule::from_file || delay.kind == Distribution::Kind::uniform) {
-    return (bounds.min_delay + bounds.max_delay) / 2.0;
-  }
-  const double ms = delay.kind == Distribution::Kind::lognormal
-                        ? std::exp(delay.mean + delay.std * delay.std / 2)
-                        : delay.mean;
-  return std::clamp<double>(ms * delay.scale / model.step_ms, bounds.min_delay, bounds.max_delay);
-}
-
 /// What one process's synapses add up to.
 struct Census {
   std::vector<FanOut> fan_outs;

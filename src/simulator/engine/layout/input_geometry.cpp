@@ -56,6 +56,15 @@ bool InputGeometry::Process::may_share_rows() const {
   return fits_address(bits_for(workers) + bits_for(neurons_per_worker), *this);
 }
 
+bool InputGeometry::Process::affords_shared_queues(double synapses, double mean_delay_steps) const {
+  constexpr double chunk_bytes = 1300;  // the smallest
+  constexpr double synapse_bytes = 6;
+  constexpr double negligible_bytes = 256e6;
+  const double windows = 2 * mean_delay_steps / window_for(interval_steps);
+  const double tiles = workers;  // at least
+  return workers * tiles * windows * chunk_bytes <= std::max(negligible_bytes, synapses * synapse_bytes);
+}
+
 InputGeometry::InputGeometry(const Process& process, Sharing sharing, const InputGrid& grid,
                              const DeliveryLimits& limits)
     : shares_work(sharing == Sharing::by_source && process.workers > 1),

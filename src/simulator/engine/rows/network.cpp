@@ -1,6 +1,7 @@
 #include "simulator/engine/rows/network.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "simulator/engine/rows/row_sorter.hpp"
 
@@ -28,14 +29,20 @@ Digest digest_of(const ConnectionBatch& batch, std::span<const SourceId> targets
 ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
                                  const RowTypes& row_types, const EngineOptions& options) {
   double connections = 0;
+  double delay_steps = 0;  // summed over connections
   for (const Projection& projection : model.projections) {
-    connections += bounds_of(model, projection).expected_connections;
+    const double own = bounds_of(model, projection).expected_connections;
+    connections += own;
+    if (own > 0) delay_steps += own * mean_delay_steps(model, projection);
   }
   const InputGeometry::Process process = {Share::largest(placement.largest_count(), options.threads, workers),
                                           workers, model.interval_steps, delay_bound(model)};
+  const bool may_share =
+      process.may_share_rows() && process.affords_shared_queues(connections / placement.processes(),
+                                                                delay_steps / std::max(1.0, connections));
   // The processes must name the same sharing, whatever their cores, so the cost of a hand-over steers it.
   // Where no ring fits, every delivery is queued anyway.
-  const double handover_cost = !process.may_share_rows()                               ? 1e9
+  const double handover_cost = !may_share                                              ? 1e9
                                : process.ring_fits(InputGrid(model), options.delivery) ? 1
                                                                                        : 0;
   return {.placement = placement,
@@ -47,6 +54,18 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
           .fewest_early_deliveries = options.fewest_early_deliveries,
           .handover_cost = handover_cost,
           .hubs = options.hubs};
+}
+
+double mean_delay_steps(const Model& model, const Projection& projection) {
+  const Distribution& delay = projection.delay_ms;
+  const ProjectionBounds bounds = bounds_of(model, projection);
+  if (projection.rule == Rule::from_file || delay.kind == Distribution::Kind::uniform) {
+    return (bounds.min_delay + bounds.max_delay) / 2.0;
+  }
+  const double ms = delay.kind == Distribution::Kind::lognormal
+                        ? std::exp(delay.mean + delay.std * delay.std / 2)
+                        : delay.mean;
+  return std::clamp<double>(ms * delay.scale / model.step_ms, bounds.min_delay, bounds.max_delay);
 }
 
 Step delay_bound(const Model& model) {

@@ -12,6 +12,8 @@ namespace spikemux::sim {
 
 /// No connection has a longer delay.
 Step delay_bound(const Model& model);
+/// An estimate.
+double mean_delay_steps(const Model& model, const Projection& projection);
 ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
                                  const RowTypes& row_types, const EngineOptions& options);
 
