@@ -114,6 +114,24 @@ def signal_while_a_rank_is_missing(client: Client) -> Claims:
     yield from finish_a_little_later(client, "run")
 
 
+def waiting_rank_that_loses_its_core(client: Client) -> Claims:
+    """A rank that has named a missing one is itself held for a while, as on an overloaded machine."""
+    commands = client.start_everywhere(f"{RUN} --out run{{}} {FAR_END}", 2)
+    waiting, missing = (client.wait_for("running", f"run{machine}") for machine in range(2))
+    send(missing, signal.SIGSTOP)
+    client.wait_for("waiting", "run0")
+    send(waiting, signal.SIGSTOP)
+    time.sleep(0.6)
+    send(waiting, signal.SIGCONT)
+    states, deadline = set(), time.monotonic() + 1.5
+    while time.monotonic() < deadline:
+        states.add(client.status("run0")["state"])
+    yield Claim("it goes on waiting", sorted(states), ["waiting"])
+    yield Claim("and does not say otherwise", commands[0].words_so_far().count("wait is over"), 0)
+    send(missing, signal.SIGCONT)
+    client.wait_for("running", "run0")
+
+
 def second_interrupt(client: Client) -> Claims:
     command = client.start(f"{RUN} --out run --processes 2 --checkpoint-every 3 {FAR_END}")
     send(client.wait_for("running", "run")[:1], signal.SIGSTOP)
@@ -281,6 +299,7 @@ CASES = (
     rank_that_keeps_dying,
     signal_during_a_long_build,
     signal_while_a_rank_is_missing,
+    waiting_rank_that_loses_its_core,
     second_interrupt,
     slow_peer,
     restart_while_a_rank_is_missing,

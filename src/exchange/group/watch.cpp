@@ -149,13 +149,15 @@ void Watch::renew_signs() {
 
 void Watch::read_signs() {
   const Duration limit = with_slack(missing_after);
-  silent_ = signs_.in_state(RankState::cut, limit);
+  const std::vector<Rank> named = std::exchange(silent_, signs_.in_state(RankState::cut, limit));
   if (silent_.empty() && signs_.in_state(RankState::alarmed, limit).empty()) {
     alarmed_since_.reset();
   } else if (!alarmed_since_) {
     alarmed_since_ = clock_;
-  } else if (clock_ - *alarmed_since_ >= limit) {
-    const std::vector<Rank> missing = signs_.older_than(limit);
+  } else if (const bool is_ripe = clock_ - *alarmed_since_ >= limit; is_ripe || !named.empty()) {
+    std::vector<Rank> missing = signs_.older_than(limit);
+    // This process's own pause begins the alarm anew. That names nobody new, but those named before stay so.
+    if (!is_ripe) std::erase_if(missing, [&](Rank rank) { return !std::ranges::binary_search(named, rank); });
     for (const Rank rank : needed_) {
       if (std::ranges::binary_search(missing, rank)) peers_[rank].missed = clock_;
     }
