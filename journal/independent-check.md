@@ -54,6 +54,61 @@ each machine's. And in several cuts every machine named every rank: the packet f
 tracking, which can keep an old caller when a port is used again, so one link probably survived. With a filter that notes
 the caller at each SYN, the same program no longer did so in 16 cuts.
 
+## The check of version 0.4.0
+
+Each run counted as it fell. Every record, trace, delivery digest and learned weight that was compared was the reference's, and no
+saved step was lost. Two promises on waiting were broken, both already in 0.3.0.
+
+| Finding | Outcome |
+| --- | --- |
+| After a run of under 0.25 s, `resume --evict-after` waited out its timeout. A machine gets its vote when a helper process sees its ranks joined, and that looks four times a second. | Fixed: the launcher looks once more at the end. `evicting_after_a_short_run` shows it. A crash within those 0.25 s still leaves no vote. |
+| A waiting rank that got no core for 0.4 s said that the wait was over, and showed `running` for 0.8 s. Its own pause begins the alarm anew, since all signs of life are old then. | Fixed: ranks that it had named stay named. `waiting_rank_that_loses_its_core` shows it. |
+| Such a pause before the first naming still puts that off by 0.8 s, which can pass the 2 s of promise 4. | Open. The alternative is to name healthy ranks. |
+| A resume that times out before all machines have come leaves the earlier state, `stopped`. | Left: the folder is as the stop left it. |
+
+The second finding came from `faults_among_hubs`, which had once failed under load. With 65 machines on four cores, the witnesses last
+showed `running` 1.2 to 1.3 s after a pause in five tries of six, and at 4.2 s in the sixth. With busy loops on those cores, threads queued for 2 to
+3.8 s, and five tries of six took over 2 s. The wrong first guess was that a slow disk held up the status file. A `delays` scenario that ran
+beside the experiment then failed two timed checks, and its history had the cause: `status` itself took 0.5 s on all three
+machines, and one said "the wait is over" in the middle of a cut. The first failure kept no history, so that it had this cause is likely, not proven.
+
+### Choices
+
+- **Holding one thread.** SIGSTOP holds a whole process, and a busy loop beside a worker delays it only by chance. `ptrace` holds one
+  thread at any instruction, while the other workers take its tiles and rows.
+- **A plan in place of a conductor.** Each separate machine draws the same list of faults, and causes its own when `status` shows
+  their steps as saved. The machines need no channel but the run.
+
+### Sixteen virtual machines of four cores
+
+They had local disks, a timeout of 20 s and recorders, and the time limits were judged. The program had both fixes. Cuts and power
+losses came from outside, each after `status` had shown a new save.
+
+| | `wide.toml`, doubled | `delays.toml`, four times | `tiles.toml`, five times |
+| --- | --- | --- | --- |
+| Checkpoints | Brief, every 1.5 ms; audit | Every 6 ms | Brief, every 6 ms |
+| Processes, and workers in each | 16 of 4, 19 of 3, 32 of 2 | 16 of 4, 32 of 2 | 16 of 3 |
+| Steps, status samples, reads | 69,310; 44,285; 20,843 | 59,190; 11,354; 5,123 | 6,960; 5,477; 2,483 |
+| Kills, crashes, pauses, spells of held threads | 6, 6, 2, 2 | 4, 1, 2, 2 | 2, 2, 1, 1 |
+| Empty or damaged disks | 6 | 3 | 2 |
+| Cuts, evictions, power losses of all | 2, 1, 1 | 2, 1, 1 | 0, 0, 0 |
+| Verdict | Passed | Passed | Passed |
+
+Two more runs were to show a rebalancing, and failed to: no neurons moved, in the second although a machine was slowed for 70 s. Presumably
+so small a model waits for the network nearly all the time. The slowed machines went on waiting for a move and never resumed, so
+neither run finished. What was read of their records was right. Moves were thus checked on one computer only.
+
+### On one computer
+
+Ten scenarios ran at a load of 15 to 180 on 32 cores, with the first fix only: eight with time limits, four privileged, and three begun by 0.2.1 or 0.3.0.
+They had 47 kills, 83 crashes, 40 pauses, 18 cuts, 7 power losses, 24 empty, old or damaged disks, 3 evictions, 4 moves and 19 stops, and gave
+15,688 status samples and 4,428 reads. Eight passed, and one failed as told above. The other alarm was the check's own: it compared a
+migrated run's weights with those of today's model, and their export equals that of 0.2.1's own run. Of the cases' 6,191 claims, 6,188 held; the three others lacked their model file in a copy of the
+check, and held in the tree.
+
+Of the expectations that were replaced in other tests since 0.3.0, two had become weaker, and were made as strict again: the keys of a
+rehearsal's report, and the bases that a simulated run without replays may leave.
+
 ## The check of version 0.3.0
 
 Each run counted as it fell. Every record, trace and delivery digest was the reference's, and no saved step was lost.

@@ -13,7 +13,7 @@ import record_checks
 import waiting_checks
 from evidence import HARMLESS, Evidence
 from history import Fault, History, Line, Read, Sample
-from reference import Reference
+from reference import UNKNOWN, Reference
 from timeline import witnessed
 
 CHECKS = (*record_checks.CHECKS, *command_checks.CHECKS, *waiting_checks.CHECKS)
@@ -70,10 +70,11 @@ def judge_files(
     # A run that got stuck is still judged as far as it came.
     finished = any(sample.state == "finished" for sample in history.of(Sample))
     duration_ms = asked_ms if finished and asked_ms < math.inf else last_step * step_ms
-    reference = Reference.compute(program, model, duration_ms)
-    if earlier:  # Its report lacks the weights' digest.
-        old = Reference.compute(earlier, model, duration_ms)
-        reference = Reference(reference.report | old.report, old.texts)
+    reference = Reference.compute(earlier or program, model, duration_ms)
+    if earlier:  # It knows no digest of weights. This version's holds unless the run needed a migration.
+        own = Reference.compute(program, model, duration_ms).report
+        is_same = own["delivery_digest"] == reference.report["delivery_digest"]
+        reference.report["weights_digest"] = own.get("weights_digest") if is_same else UNKNOWN
     evidence = Evidence(history, reference)
     summarise(evidence)
     violations = judge(evidence, timed)

@@ -8,6 +8,7 @@ from collections.abc import Callable
 
 from evidence import Evidence, Violations
 from history import Exit, Fault, Line, Read, Refusal, Sample, Start
+from reference import UNKNOWN
 
 COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
 # The clocks of two machines differ, and each machine hears of a save at its own time.
@@ -41,7 +42,7 @@ def final_report(evidence: Evidence) -> Violations:
     for ending in evidence.history.of(Exit):
         if ending.status == 0:
             for key, value in expected.items():
-                if (found := (ending.report or {}).get(key)) != value:
+                if (found := (ending.report or {}).get(key)) != value and value != UNKNOWN:
                     yield ending, f"{key} is {found}, not {value}"
 
 

@@ -10,6 +10,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+UNKNOWN = "unknown"  # In place of a value of the report that no program at hand can compute.
+
 
 def readings(model: Path) -> dict[str | None, list[str]]:
     """The commands that print the parts of a record: the spikes, under None, and each recorder's samples."""
