@@ -80,6 +80,67 @@ ring and the static synapses' path.
 
 Both targets are missed on this machine. In the last model, the 3.2 million sources' update empties the caches in every interval.
 
+## Workers that share rows
+
+Where any worker reads any row, each sees all of the process's targets. In a rank of `hpc_4m` on 32 processes those are 100,000,
+with 6.4 MB of histories, and the look-up had 30% of the time. On 256 processes they are 12,500, and a row has 35 synapses.
+
+**The roofline.** On the loaded Zen 5, a probe's prefetched random lines cost 2.3 to 2.6 ns up to 3.2 MB, most of that its own
+arithmetic, 5.5 ns at 6.4 MB, and 9 to 13 ns beyond. So a core keeps about 4 MB of the shared cache. A learning synapse needs 0.18
+to 0.25 lines of its row and 0.1 of a queue, which is 3 ns, and the kernel 4.5 to 7.8. That gives 5 to 8 ns if they overlapped
+wholly. It takes 10.6 with long rows and 15 to 19 with short ones.
+
+Leaving parts out shows where the short rows' time goes, in ns a learning synapse on 24 workers:
+
+| All | Without queueing | With the rows in the cache | With both |
+| ---: | ---: | ---: | ---: |
+| 14.7 | 10.7 | 12.2 | 7.8 |
+
+**The options.** All workers changed variant every two intervals of one rehearsal, and timed their calls, queueing included and the
+slowest 3 or 10% left out. The same variant twice differed by up to 2%. Each figure is against the design without that change.
+
+| Change | 32 processes, 8 workers | 256 processes, 24 workers |
+| --- | ---: | ---: |
+| A copy of 32 bytes for each target, with two traces and four steps, for the look-up and two rounds | −10% | +3% |
+| With that, the third round's lines asked for all at once | −5% | 0 |
+| With that, targets asked for 128 synapses ahead, not 32 | −5%, −8% | 0 |
+| **These three are chosen above 16,384 targets**, if those have one `tau_minus` | | |
+| A row's weights asked for up to a whole vector, since a masked load waits for both its lines: **chosen** | +1% | −2% |
+| Not taken: a copy of 16 bytes, and targets that have just fired read from their lines at once | −9% | −1% |
+| Not taken: that, with those targets mended later from a list | −14%, where 32 bytes alone gave −12% | +1% |
+| Not taken: a further 16 bytes for the second and third rounds | 0, +3% | +2% |
+| Not taken: the third round from the 32 bytes where they reach | 0 | 0 to −2% |
+| Not taken: 256 ahead; asking on into the next piece; `prefetcht1` | 0; −3%; +3% | |
+| Not taken: rows asked for with `prefetchnta` | +4 to +8% | +1% |
+| Not taken: asking for what the records' wide loads touch, and for a trace's second line | 0 | −1% |
+| Not taken: the rows' first lines not back to back; one array after the other | +9%; +3% | +5%; +1% |
+| Not taken: batches of 1,024; of 4,096; pieces of 1,024 | not run; 0 to +4%; +1% | +1%; 0; 0 |
+| Not taken: rows sorted by tile and queued in stretches (one whole run each) | +2% | |
+
+The 16 bytes need two lists and a pass of their own for their 2%. Workers with few targets of their own lose 3 to 4% by the 32 bytes
+(`hpc_56k`, `cortex_62k_stdp`), so they keep the whole line.
+
+**Whole rehearsals** of `hpc_4m`, in turns on that machine while others used it, in core-ns a delivery. They include all changes
+to the engine, and its sharing of work hides some of the others' load.
+
+| | Rows and neurons tied to workers | Now | Gain | Wanted |
+| --- | ---: | ---: | ---: | ---: |
+| 32 processes, 8 workers | 13.0, 17.1 | 10.2, 10.3 | 1.27×, 1.66× | 1.4× |
+| That with AVX2 | 18.3 | 10.8 | 1.7× | |
+| 256 processes, 24 workers | 20.9, 22.8, 23.8 | 22.8, 22.4, 18.7 | 0.92× to 1.27× | 1.4× |
+| That with AVX2 | 22.2 | 26.3 | 0.84× | |
+
+The first is met only under load, and the second is missed.
+
+**Wrong guesses.** Targets that have just fired were to be few enough to stay cached, but their lines had 45% of the 16-byte
+look-up where neurons fire at 20 Hz. Smaller histories were to help short rows too, but 800 kB already fit. Stretches were to make
+queueing cheap, and only moved its time to their copying.
+
+**Not built.** With one delay, all spikes of a step arrive in one step. A worker that claimed spikes by step could add into 125 kB of
+its own with no queue, and use the shared table of targets. Queues take about 5 of the short rows' 20 ns, but the claims would have
+to wait for the whole exchange. A row's trace, records and weights side by side would save two page walks of three; all of the rows'
+memory takes 1.6 ns a delivery, which bounds that gain.
+
 ## Learning rows are not read by deadline
 
 Pieces would touch fewer rows of the ring, but visit each row of synapses twice. Two changes of `cortex_62k_stdp` bound what that
