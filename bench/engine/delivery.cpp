@@ -26,7 +26,7 @@ struct Way {
   bool by_host = false;
 };
 
-constexpr std::array ways = {
+const std::array ways = {
     Way{"default", {}},
     Way{"host", {}, true},
     Way{"direct", {.ring_bytes = std::size_t{1} << 30}},

@@ -16,20 +16,30 @@ constexpr int double_digits = 53;
 
 int exponent_above(double value) { return std::ilogb(value) + 1; }
 
-/// Adds a plane's parts to the totals, and what that rounds away to `lost`. The parts have their sum's sign,
-/// so here, too, the last value shows whether they stayed exact.
-void add_plane(double* parts, double limit, std::size_t count, double* totals, double* lost) {
+/// The parts have their sum's sign, so here, too, the last value shows whether they stayed exact. It works on
+/// the bits, since a compiler does not vectorise a choice between doubles that may trap.
+inline double if_exact(double total, double part, double limit) {
   constexpr auto nan = std::bit_cast<std::uint64_t>(std::numeric_limits<double>::quiet_NaN());
+  const bool is_exact = std::bit_cast<std::int64_t>(std::abs(part)) < std::bit_cast<std::int64_t>(limit);
+  return std::bit_cast<double>(std::bit_cast<std::uint64_t>(total) | (is_exact ? 0 : nan));
+}
+
+/// Adds a plane's parts to the totals, and what that rounds away to `lost`.
+void add_plane(double* parts, double limit, std::size_t count, double* totals, double* lost) {
   for (std::size_t i = 0; i < count; ++i) {
     const double part = parts[i];
     const double sum = totals[i] + part;
     const double taken = sum - totals[i];
     lost[i] += (totals[i] - (sum - taken)) + (part - taken);
-    // On the bits, since a compiler does not vectorise a choice between doubles that may trap.
-    const bool is_exact = std::bit_cast<std::int64_t>(std::abs(part)) < std::bit_cast<std::int64_t>(limit);
-    totals[i] = std::bit_cast<double>(std::bit_cast<std::uint64_t>(sum) | (is_exact ? 0 : nan));
+    totals[i] = if_exact(sum, part, limit);
     parts[i] = 0;
   }
+}
+
+/// The same for the only further plane: what one addition rounds away cannot change its result.
+void add_second_plane(double* parts, double limit, std::size_t count, double* totals) {
+  for (std::size_t i = 0; i < count; ++i) totals[i] = if_exact(totals[i] + parts[i], parts[i], limit);
+  std::fill_n(parts, count, 0);
 }
 
 }  // namespace
@@ -61,6 +71,9 @@ void SumGrid::make_planes(int first, int last) {
 
 void SumGrid::add_up(double* sums, std::size_t count, std::size_t stride) const {
   if (planes() == 1) return;
+  if (planes() == 2)
+    return with_wide_vectors(
+        [=, limit = quanta_[1] * 0x1p53] { add_second_plane(sums + stride, limit, count, sums); });
   with_wide_vectors([=, quanta = quanta()] {
     std::array<double, 256> lost;  // so that a total is rounded only at the end
     for (std::size_t first = 0; first < count; first += lost.size()) {

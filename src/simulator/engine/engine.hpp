@@ -9,13 +9,16 @@
 
 namespace spikemux::sim {
 
+/// 512 KiB if the system does not say.
+std::size_t half_of_second_level_cache();
+
 /// What decides between the ways to deliver. Only speed and memory depend on it: tests lower the limits to
 /// reach every way with small models. journal/rows-for-the-process.md has the measurements.
 struct DeliveryLimits {
   /// A worker adds directly into a ring of up to this size, which stays in a core's share of the caches.
   std::size_t ring_bytes = 3 << 20;
   /// The sums of one tile and window.
-  std::size_t block_bytes = 512 << 10;
+  std::size_t block_bytes = half_of_second_level_cache();
   /// Where a row's deliveries to one queue would be more than so many, they are copied there together.
   double shortest_stretch = 2;
   /// Reading late synapses apart costs a second visit to each row. That pays with so many for each worker.

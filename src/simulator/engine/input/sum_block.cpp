@@ -5,7 +5,10 @@
 namespace spikemux::sim {
 
 SumBlock::SumBlock(const InputGeometry& geometry, const InputGrid& grid, std::byte* memory)
-    : geometry_(geometry), grid_(grid), plane_cells_(geometry.block_cells()) {
+    : geometry_(geometry),
+      grid_(grid),
+      plane_cells_(geometry.block_cells()),
+      adds_up_all_(grid.adds_up_all()) {
   if (grid.unit() > 0) {
     counts_ = {reinterpret_cast<std::uint32_t*>(memory), plane_cells_};
   } else {
@@ -42,16 +45,20 @@ void SumBlock::list_if_new(Cell cell) {
     if (doubles_[plane * plane_cells_ + cell] != 0) return;
   }
   fine_cells_.push_back(cell);
+  // Adding up one cell by itself takes as long as so many in a row.
+  constexpr std::size_t cells_per_listed = 64;
+  adds_up_all_ = fine_cells_.size() > plane_cells_ / cells_per_listed;
+  if (adds_up_all_) fine_cells_.clear();
 }
 
 void SumBlock::add_fine(Cell cell, float weight) {
-  if (!grid_.adds_up_all() && grid_.has_fine_digits(weight)) list_if_new(cell);
+  if (!adds_up_all_ && grid_.has_fine_digits(weight)) list_if_new(cell);
   grid_.add(weight, &doubles_[cell], plane_cells_);
 }
 
 void SumBlock::add_sum(Cell cell, std::size_t plane, double sum) {
   use_doubles(row_at(cell));
-  if (!grid_.adds_up_all() && plane > 0) list_if_new(cell);
+  if (!adds_up_all_ && plane > 0) list_if_new(cell);
   doubles_[plane * plane_cells_ + cell] += sum;
 }
 
@@ -74,7 +81,7 @@ InputRows SumBlock::take(Interval steps, std::span<const SourceId> neurons) {
 
   for (Step step = steps.first; step <= steps.last; ++step) {
     move_counts(step);
-    if (!grid_.adds_up_all()) continue;
+    if (!adds_up_all_) continue;
     grid_.add_up(neurons, &doubles_[geometry_.row_of(step, false)], &doubles_[geometry_.row_of(step, true)],
                  plane_cells_);
   }
@@ -98,6 +105,7 @@ void SumBlock::copy_from(const SumBlock& other) {
   std::ranges::copy(other.counts_, counts_.begin());
   if (!doubles_.empty()) std::ranges::copy(other.doubles_, doubles_.begin());
   fine_cells_ = other.fine_cells_;
+  adds_up_all_ = other.adds_up_all_;
 }
 
 void SumBlock::clear() {

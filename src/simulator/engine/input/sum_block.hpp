@@ -73,11 +73,12 @@ class SumBlock {
   const InputGeometry& geometry_;
   const InputGrid& grid_;
   std::size_t plane_cells_;
+  bool adds_up_all_;
   std::span<std::uint32_t> counts_;
   std::span<double> doubles_;                // plane by plane
   std::vector<double> carried_;              // holds those if there are counts, once it is needed
   std::vector<std::uint32_t> carried_rows_;  // that may not be zero there
-  std::vector<Cell> fine_cells_;             // with digits in a further plane, unless the grid adds up all
+  std::vector<Cell> fine_cells_;             // with digits in a further plane, unless all are added up
 };
 
 }  // namespace spikemux::sim

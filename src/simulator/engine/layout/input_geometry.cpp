@@ -1,6 +1,7 @@
 #include "simulator/engine/layout/input_geometry.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <bit>
 
@@ -45,11 +46,18 @@ unsigned tile_bits_for(Step window_steps, const InputGrid& grid, std::size_t blo
 
 }  // namespace
 
+std::size_t half_of_second_level_cache() {
+  static const long bytes = sysconf(_SC_LEVEL2_CACHE_SIZE);
+  return bytes > 0 ? static_cast<std::size_t>(bytes) / 2 : InputGeometry::largest_block_bytes;
+}
+
 bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const {
-  const std::size_t used_planes = grid.has_doubles() ? grid.planes() : 1;
-  return used_planes * 2 * cell_bytes(grid) * padded_row(neurons_per_worker) *
-             std::max(longest_delay, interval_steps) <=
-         limits.ring_bytes;
+  // Through a queue a double travels as three parts, so a ring far beyond the caches still beats that.
+  constexpr std::size_t allowance_for_doubles = 20;
+  const std::size_t plane_bytes =
+      2 * cell_bytes(grid) * padded_row(neurons_per_worker) * std::max(longest_delay, interval_steps);
+  if (grid.has_doubles()) return grid.planes() * plane_bytes <= allowance_for_doubles * limits.ring_bytes;
+  return plane_bytes <= limits.ring_bytes;
 }
 
 bool InputGeometry::Process::may_share_rows() const {
