@@ -26,7 +26,6 @@ void FrameHead::read(Rank from, ByteReader& reader) {
 
 Frames::Frames(const group::Layout& layout, Rank rank, Placement placement)
     : layout_(layout),
-      rank_(rank),
       own_(layout.position_of(rank)),
       placement_(std::move(placement)),
       round_robin_(placement_.digest() ==

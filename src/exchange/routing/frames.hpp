@@ -60,7 +60,6 @@ class Frames {
   Key limit_at(group::Position origin) const { return coder_.limit(sources_at_[origin]); }
 
   const group::Layout& layout_;
-  Rank rank_;
   group::Position own_;
   Placement placement_;
   bool round_robin_;

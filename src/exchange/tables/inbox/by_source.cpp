@@ -16,6 +16,15 @@ constexpr double fewest_claimed_rows_per_type = 32;
 /// Bounds what a worker unpacks for itself.
 constexpr std::size_t most_claimed_spikes = 2048;
 
+std::size_t fewest_claimed_spikes(const Tables& tables) {
+  const double types_per_row =
+      static_cast<double>(tables.rows[0].sections().size()) / tables.rows_per_source();
+  const double for_batches = types_per_row * fewest_claimed_rows_per_type * tables.synapses_per_source();
+  // Long rows make long batches by themselves.
+  const double deliveries = std::clamp(for_batches, fewest_claimed_deliveries, 4 * fewest_claimed_deliveries);
+  return static_cast<std::size_t>(deliveries / tables.synapses_per_source());
+}
+
 /// A block that is divided among several claims. The first to need it unpacks it for all.
 struct alignas(64) SharedBlock {
   enum class State { packed, unpacking, ready };
@@ -43,13 +52,7 @@ struct Claim {
 class PartBySource final : public AdmittedPart {
  public:
   PartBySource(const Tables& tables, const SpikeRouter& router)
-      : router_(router),
-        workers_(tables.workers),
-        fewest_claimed_spikes_(
-            static_cast<std::size_t>(std::max(fewest_claimed_deliveries / tables.synapses_per_source(),
-                                              static_cast<double>(tables.rows[0].sections().size()) /
-                                                  tables.rows_per_source() * fewest_claimed_rows_per_type))) {
-  }
+      : router_(router), workers_(tables.workers), fewest_claimed_spikes_(fewest_claimed_spikes(tables)) {}
 
   void divide(const Blocks& blocks, PartReader& /*admitter*/) override {
     const std::size_t shortest = std::min(fewest_claimed_spikes_, blocks.spikes / workers_) + 1;

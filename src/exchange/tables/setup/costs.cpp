@@ -21,8 +21,10 @@ constexpr double close_workers = 8;
 constexpr double meeting_ns = 12000;
 constexpr double intervals_per_spike = 100;  // of one source: 7 Hz at 1.5 ms
 
-/// Counting per worker leaves the choice open until all is known. It may take this much memory.
+/// Counting per worker leaves the choice open until all is known, and needs no atomic instruction. It may
+/// take the larger of these.
 constexpr double open_counting_bytes = 32e6;
+constexpr double open_counting_bytes_per_connection = 0.125;
 
 /// For finding and starting on the rows of `tables` tables, if every source fires once.
 double reading_ns(const RowCounts& rows, double wanted_sources, double tables) {
@@ -74,7 +76,8 @@ bool counts_per_process(const ExchangeOptions& options, Worker workers) {
   if (options.sharing != Sharing::automatic) return options.sharing == Sharing::by_source;
   const FanOut all{static_cast<double>(options.placement.sources()),
                    static_cast<double>(options.expected_connections)};
-  return workers * tally_bytes(all, workers) > open_counting_bytes &&
+  return workers * tally_bytes(all, workers) >
+             std::max(open_counting_bytes, open_counting_bytes_per_connection * all.connections) &&
          cheaper_sharing(options, shape_of(options, workers, {&all, 1})) == Sharing::by_source;
 }
 
