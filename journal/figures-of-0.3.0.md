@@ -172,3 +172,6 @@ at `8ce3378` only, and the rehearsals at `68544c7`.
 
 A bare probe of the first row's shape took 8.2, 8.0 and 8.4 in the same turns. Its scattering took 4.4 of that, where the engine's
 `deliver` phase takes 11.4.
+
+One sitting was void, since the host took the cores away for hundreds of core-seconds. There a rehearsal's `compute_s` was 0.33 to 0.45 of
+the real microcircuit's and 0.85 to 0.95 of the other two models', and the forecast for 256 × 48 was 0.78 to 1.24. Repeated on a quiet host, it was 0.69.
