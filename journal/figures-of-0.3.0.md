@@ -148,9 +148,9 @@ same cores, the worst point took 2.7 times as long as the fastest setting.
 
 The method is that of today's page: an idle Zen 3 with 32 vCPUs, seed 90210, three turns, equal records. Cells are real-time factors.
 The new engine had been tuned on a busy Zen 5, and this first measurement elsewhere found two slow paths, for lognormal weights and
-for doubles. Commit `784b516` mended them.
+for doubles. Commit `b088e98` mended them.
 
-| Model | 0.3.0 | `8ce3378` | 0.3.0, again | `784b516` |
+| Model | 0.3.0 | `8ce3378` | 0.3.0, again | `b088e98` |
 | --- | --- | --- | --- | --- |
 | `lognormal_learning`, 1×32 | 1.32, 1.23, 1.18 | 3.50, 3.49, 3.64 | 1.18, 1.15, 1.16 | 1.56, 1.53, 1.52 |
 | 4×8 | 1.10, 1.09, 1.12 | 3.11, 3.12, 3.08 | 1.08, 1.07, 1.05 | 1.18, 1.17, 1.17 |
@@ -160,7 +160,7 @@ for doubles. Commit `784b516` mended them.
 | `cortex_500k_fanout`, 1×32 | 2.64, 2.60, 2.70 | 2.77, 2.83, 3.20 | 2.49, 2.44, 2.48 | 2.35, 2.37, 2.35 |
 | 4×8 | 3.50, 3.08, 2.66 | 2.71, 2.45, 2.43 | 2.42, 2.41, 2.39 | 1.81, 1.75, 1.84 |
 
-At `784b516`, the multi-area model at 1×32 spends 43% of its time waiting for other workers, and 13% at 4×8. The other models were timed
+At `b088e98`, the multi-area model at 1×32 spends 43% of its time waiting for other workers, and 13% at 4×8. The other models were timed
 at `8ce3378` only, and the rehearsals at `68544c7`.
 
 | Rehearsed, core-ns a delivery | `df52cea`, with 0.3.0's engine | `68544c7` |
@@ -175,3 +175,5 @@ A bare probe of the first row's shape took 8.2, 8.0 and 8.4 in the same turns. I
 
 One sitting was void, since the host took the cores away for hundreds of core-seconds. There a rehearsal's `compute_s` was 0.33 to 0.45 of
 the real microcircuit's and 0.85 to 0.95 of the other two models', and the forecast for 256 × 48 was 0.78 to 1.24. Repeated on a quiet host, it was 0.69.
+
+All of these runs came before `58d46a0`, which changes the claims of dense rows and the counting of connections.
