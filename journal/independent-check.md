@@ -109,6 +109,27 @@ check, and held in the tree.
 Of the expectations that were replaced in other tests since 0.3.0, two had become weaker, and were made as strict again: the keys of a
 rehearsal's report, and the bases that a simulated run without replays may leave.
 
+### The last check, on commit 58d46a0
+
+Each run was made once, and no check failed.
+
+On one computer, the scenarios `replaying` (privileged), `tiles` and `evicting` (with brief checkpoints) passed with a new seed. The short cases
+and those on mixed delays, branches, brief checkpoints and folders of 0.2.1 and 0.3.0 held all 423 claims. `faults_among_hubs` then held all 16.
+
+Two of the three runs on sixteen virtual machines of four cores were repeated, with the time limits judged.
+
+| | `delays.toml`, four times | `tiles.toml`, five times |
+| --- | --- | --- |
+| Steps, status samples, reads | 80,400; 11,818; 5,324 | 6,960; 4,563; 2,037 |
+| Kills, crashes, pauses, spells of held threads | 4, 1, 2, 2 | 2, 2, 1, 1 |
+| Empty or damaged disks | 3 | 2 |
+| Cuts, evictions, power losses of all | 2, 1, 1 | 0, 0, 0 |
+| Verdict | Passed | Passed |
+
+For lack of time, the run of `wide.toml` was not repeated. So on separate machines this commit had no audit of deliveries, no one-way cut, and no
+cut, eviction or power loss with brief checkpoints. Nor were 13 of the 22 jobs on one computer repeated: the other scenarios, with MPI and
+rebalancing among them, and the long cases on harm to each disk, failing ranks and full disks, evictions, waking machines and faulty links.
+
 ## The check of version 0.3.0
 
 Each run counted as it fell. Every record, trace and delivery digest was the reference's, and no saved step was lost.
