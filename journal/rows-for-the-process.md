@@ -53,6 +53,24 @@ traffic meets the machine's bandwidth at about twice that time.
 - **Queues for every model.** `microcircuit` takes 32 with them and 16 without, on 4 × 8. For `cortex_62k`, 9.1 against 6.7. So both ways stay.
 - Other hints for the queues' or rows' prefetches (T0, T1, for writing), chunks of 64 KB, other batch sizes and leads: all within 3%.
 
+## What untuned models showed
+
+The first measurement on models that no step had been tuned on, on a quiet Zen 3 at 1 × 32, found losses against 0.3.0. Gains are over it.
+
+| Model | Before | Cause and mend | After |
+| --- | ---: | --- | ---: |
+| Lognormal weights, some learning | 0.35 | Nearly every cell has fine digits, and each was added up by itself. Such a block is now added up in one pass. | 0.76 |
+| Brunel with three given weights, one worker | 0.32 | Its doubles went through queues and large blocks. They now stay in a ring of up to 60 MB. | 1.22 |
+| Multi-area | 0.69, then 0.57 | A claim of spikes could hold very long rows, and the others waited for it: 1.19 s of waiting, and 0.57 s with claims of at most 16k deliveries (a busy Zen 5). | see `docs/performance.md` |
+
+- Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
+- A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
+  `cortex_500k_fanout`, on a machine too busy to tell.
+- Switched within one run on 32 × 8 cores, so under the same conditions, the median interval was 12.0 ms as built, 12.4 to 12.5 with adding ahead, 13.4
+  without late rows and 12.6 with rarer polls of the network.
+- An independent review found a race that could give wrong sums: a batch published a full chunk before its last items were written. Only the thread
+  sanitizer's build showed it. Chunks are now published after the batch.
+
 ## Where the time goes, beside the probes
 
 | Long rows, on the node | Probe | Engine |
