@@ -177,3 +177,14 @@ One sitting was void, since the host took the cores away for hundreds of core-se
 the real microcircuit's and 0.85 to 0.95 of the other two models', and the forecast for 256 × 48 was 0.78 to 1.24. Repeated on a quiet host, it was 0.69.
 
 All of these runs came before `58d46a0`, which changes the claims of dense rows and the counting of connections.
+
+The final code, `58d46a0`, in turns with 0.3.0 on the same kind of machine:
+
+| Model | 0.3.0, 1×32 | `58d46a0` | 0.3.0, 4×8 | `58d46a0` |
+| --- | --- | --- | --- | --- |
+| `cortex_500k_fanout` | 2.79, 2.49, 2.72 | 2.62, 2.56, 2.65 | 2.81, 2.44, 2.51 | 2.08, 2.14, 2.05 |
+| `lognormal_learning` | 1.16, 1.13, 1.11 | 1.54, 1.43, 1.51 | 1.16, 1.08, 1.11 | 1.12, 1.10, 1.09 |
+| Multi-area | 4.50, 4.24, 4.40 | 6.88, 6.45, 6.78 | 4.19, 4.01, 4.29 | 3.99, 4.06, 3.95 |
+
+Of the four pairs of `cortex_4m` on 32 × 8 cores, the three of 3 s ran `4f4f2a5`, and the fourth and the unpaired run `58d46a0`. `hpc_4m` ran
+`68544c7` there, but for the run on 64 processes. All runs on 256 machines are of `58d46a0`.

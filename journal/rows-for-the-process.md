@@ -61,11 +61,14 @@ The first measurement on models that no step had been tuned on, on a quiet Zen 3
 | --- | ---: | --- | ---: |
 | Lognormal weights, some learning | 0.35 | Nearly every cell has fine digits, and each was added up by itself. Such a block is now added up in one pass. | 0.76 |
 | Brunel with three given weights, one worker | 0.32 | Its doubles went through queues and large blocks. They now stay in a ring of up to 60 MB. | 1.22 |
-| Multi-area | 0.69, then 0.57 | A claim of spikes could hold very long rows, and the others waited for it: 1.19 s of waiting, and 0.57 s with claims of at most 16k deliveries (a busy Zen 5). | see `docs/performance.md` |
+| Multi-area | 0.69, then 0.57 | A claim of spikes could hold very long rows, and the others waited for it: 1.19 s of waiting, and 0.57 s with claims of at most 16k deliveries (a busy Zen 5). | 0.65 |
+
+Both losses at 1 × 32 remain, and are gone at 4 × 8. Letting `auto` keep rows with one worker there was not tried, and is the next step.
 
 - Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
 - A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
-  `cortex_500k_fanout`, on a machine too busy to tell.
+  `cortex_500k_fanout`, on a machine too busy to tell. On a quiet one the builds of multi-area, fanout and lognormal went from 0.64, 0.71 and 0.58 of
+  0.3.0's speed to 0.74, 0.86 and 0.69.
 - Switched within one run on 32 × 8 cores, so under the same conditions, the median interval was 12.0 ms as built, 12.4 to 12.5 with adding ahead, 13.4
   without late rows and 12.6 with rarer polls of the network.
 - An independent review found a race that could give wrong sums: a batch published a full chunk before its last items were written. Only the thread
