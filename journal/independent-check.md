@@ -127,8 +127,11 @@ Two of the three runs on sixteen virtual machines of four cores were repeated, w
 | Verdict | Passed | Passed |
 
 For lack of time, the run of `wide.toml` was not repeated. So on separate machines this commit had no audit of deliveries, no one-way cut, and no
-cut, eviction or power loss with brief checkpoints. Nor were 13 of the 22 jobs on one computer repeated: the other scenarios, with MPI and
-rebalancing among them, and the long cases on harm to each disk, failing ranks and full disks, evictions, waking machines and faulty links.
+cut, eviction or power loss with brief checkpoints.
+
+The other 13 of the 22 jobs on one computer ran once on the same program, started by the engine's author with the checker's unchanged scripts and a
+new seed. All passed: the other scenarios, with MPI and rebalancing among them, and the long cases on harm to each disk, failing ranks and full disks,
+evictions, waking machines and faulty links.
 
 ## The check of version 0.3.0
 
