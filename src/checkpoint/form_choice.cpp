@@ -26,6 +26,9 @@ constexpr std::uint64_t least_long_log_bytes = 1 << 20;
 /// Bases take about 2% of the time.
 constexpr int base_period_per_cost = 50;
 
+/// A recovery may have replayed a brief checkpoint and stored it as a whole one.
+bool is_whole(const std::optional<Saved>& checkpoint) { return checkpoint && !checkpoint->anchor; }
+
 }  // namespace
 
 bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host) {
@@ -42,8 +45,8 @@ FormChoice::FormChoice(const Context& context, const CheckpointPolicy& policy, c
       replayable_bytes_(host.replayable_bytes()),
       whole_cost_(replayable_bytes_ * cost_per_byte),
       whole_save_time_(replayable_bytes_ * save_time_per_byte),
-      replay_time_(start.replay),
-      whole_step_(start.step - start.replayed_steps),
+      replay_time_(is_whole(start.checkpoint) ? Duration() : start.replay),
+      whole_step_(start.step - (is_whole(start.checkpoint) ? 0 : start.replayed_steps)),
       whole_time_(context.communicator.scheduler().now()),
       base_(start.checkpoint ? start.checkpoint->base : std::nullopt) {}
 
@@ -59,10 +62,11 @@ FormChoice::Form FormChoice::choose(Step step, const SpikeLog& log, bool ends_ru
     form = votes.is_copy_slow || context_.sites.count() == 1 ? Form::brief_and_base : Form::whole;
   }
 
-  if (form == Form::whole) {
-    base_.reset();
-  } else if (unfinished_base_ && !votes.is_storing_base) {
+  // Even a base that is no longer of use is named once, since Retention removes only those that it knows.
+  if (unfinished_base_ && !votes.is_storing_base) {
     base_ = std::exchange(unfinished_base_, {});
+  } else if (form == Form::whole || (base_ && base_->step < log.anchor())) {
+    base_.reset();
   }
   if (form == Form::brief) return form;
   if (form == Form::brief_and_base) unfinished_base_ = context_.id_at(step);

@@ -79,6 +79,47 @@ TEST_F(Forms, CountABaseOnlyOnceItIsStored) {
   EXPECT_EQ(choice->base(), context.id_at(1));
 }
 
+// Retention removes a base once a later checkpoint names another one, or none.
+TEST_F(Forms, NameABaseOnceAlsoIfOnlyWholeCheckpointsFollow) {
+  begin(7000, 60s);
+  EXPECT_EQ(after(9s), brief_and_base);
+  choice->on_base(100ms);
+  EXPECT_EQ(after(9s, false, true), whole);
+  EXPECT_EQ(choice->base(), std::nullopt);
+  EXPECT_EQ(after(9s), whole);
+  EXPECT_EQ(choice->base(), context.id_at(1));
+  EXPECT_EQ(after(9s), whole);
+  EXPECT_EQ(choice->base(), std::nullopt);
+}
+
+TEST_F(Forms, DropABaseFromBeforeTheAnchor) {
+  begin(7000, 60s);
+  EXPECT_EQ(after(9s), brief_and_base);
+  EXPECT_EQ(after(9s), brief);
+  EXPECT_EQ(choice->base(), context.id_at(1));
+  log = checkpoint::SpikeLog(context.placement, 0, step);
+  EXPECT_EQ(after(9s), brief);
+  EXPECT_EQ(choice->base(), std::nullopt);
+}
+
+TEST_F(Forms, NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint) {
+  host.bytes = 7'000'000'000;
+  const auto first_form = [&](std::optional<Step> anchor) {
+    step = 1000;
+    choice.emplace(context, policy, host,
+                   checkpoint::StartingPoint{.step = step,
+                                             .checkpoint = checkpoint::Saved{context.id_at(step), anchor},
+                                             .replayed_steps = step,
+                                             .replay = 60s});
+    return after(9s);
+  };
+  for (const Step base_period : {0, 600}) {
+    policy.base_period = base_period;
+    EXPECT_EQ(first_form(0), brief_and_base);
+    EXPECT_EQ(first_form(std::nullopt), brief);
+  }
+}
+
 TEST_F(Forms, BeginALongLogAnewButNotAtTheEnd) {
   policy.replayable = CheckpointPolicy::Replayable::replayed;
   policy.base_period = max_step;
