@@ -2,6 +2,10 @@
 #include "launch/folder.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
+
+#include <future>
+#include <thread>
 
 #include "checkpoint/mark.hpp"
 #include "launch/folder/checked_json.hpp"
@@ -139,6 +143,20 @@ TEST_F(Status, TheSavedStepIsTheMarksAndSurvivesRestartsAndOtherLayouts) {
   launcher()->supersede_others();
   EXPECT_EQ(read_process_statuses(folder_.path()).size(), 1);
   EXPECT_EQ(read().last_saved_step, 30);
+}
+
+TEST_F(Status, ASlowDiskMakesNoRankLookPaused) {
+  using namespace std::chrono_literals;
+  auto rank = process({.index = 0, .state = State::running, .epoch = 1});
+  const Path slow_file = folder_.path() / "report.json";
+  ASSERT_EQ(mkfifo(slow_file.c_str(), 0600), 0);  // opening it waits for a writer
+  auto status = std::async(std::launch::async, [&] { return read(); });
+  for (int tick = 0; tick < 25; ++tick) {
+    rank->publish();
+    std::this_thread::sleep_for(100ms);
+  }
+  std::ofstream(slow_file).close();
+  EXPECT_THAT(status.get().waiting_for, IsEmpty());
 }
 
 TEST_F(Status, DamagedFilesAreIgnored) {

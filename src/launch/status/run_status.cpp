@@ -13,7 +13,11 @@ namespace spikemux::launch {
 namespace {
 
 using namespace std::chrono_literals;
-using Statuses = std::vector<ProcessStatus>;
+
+struct ObservedStatus : ProcessStatus {
+  bool is_absent = false;  ///< The process is dead or paused, and has not ended.
+};
+using Statuses = std::vector<ObservedStatus>;
 
 bool is_stopped(int pid) {
   const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
@@ -22,27 +26,33 @@ bool is_stopped(int pid) {
 }
 
 /// A rank writes ten times a second. Another machine's writes arrive later, and by another clock.
-bool is_paused(const ProcessStatus& rank, Digest boot) {
-  const Duration silence = calendar_time() - rank.written;
+bool is_paused(const ProcessStatus& rank, Digest boot, Duration now) {
+  const Duration silence = now - rank.written;
   if (rank.boot != boot) return silence > 15s;
   return silence > 2s || (silence > 250ms && is_stopped(rank.pid));
 }
 
-bool is_absent(const ProcessStatus& rank, Digest boot) {
-  return !has_ended(rank.state) && (!rank.alive || is_paused(rank, boot));
+Statuses observe_processes(const Path& folder) {
+  if (!make_system_disk()->is_folder(folder)) return {};
+  const Digest boot = this_boot();
+  const Duration now = calendar_time();  // first, lest this reader's own delays count as the ranks' silence
+  Statuses statuses;
+  for (ProcessStatus& status : read_process_statuses(folder)) {
+    const bool is_absent = !has_ended(status.state) && (!status.alive || is_paused(status, boot, now));
+    statuses.push_back({std::move(status), is_absent});
+  }
+  return statuses;
 }
 
 /// An absent rank may have missed a recovery, so its step no longer counts once another rank has written.
 Step newest_done_step(const Statuses& statuses) {
-  const Digest boot = this_boot();
   Duration last_written{};
-  for (const ProcessStatus& status : statuses) {
-    if (status.role == Role::rank && !is_absent(status, boot))
-      last_written = std::max(last_written, status.written);
+  for (const ObservedStatus& status : statuses) {
+    if (status.role == Role::rank && !status.is_absent) last_written = std::max(last_written, status.written);
   }
   std::pair<Epoch, Step> newest;
-  for (const ProcessStatus& status : statuses) {
-    if (status.written >= last_written || !is_absent(status, boot))
+  for (const ObservedStatus& status : statuses) {
+    if (status.written >= last_written || !status.is_absent)
       newest = std::max(newest, {status.epoch, status.done_step});
   }
   return newest.second;
@@ -93,11 +103,11 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
   std::set<Rank> awaited;
   std::set<Rank> builders;
   bool started = false;
-  for (const ProcessStatus& status : current) {
+  for (const ObservedStatus& status : current) {
     const bool is_rank = status.role == Role::rank;
     if (is_rank && status.boot == boot) run.pids.push_back(status.pid);
     if (has_ended(status.state)) continue;
-    if (is_rank && (is_absent(status, boot) || is_rebuilding(status, current))) {
+    if (is_rank && (status.is_absent || is_rebuilding(status, current))) {
       awaited.insert(status.index);
       continue;
     }
@@ -120,8 +130,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
 }  // namespace
 
 RunStatus read_run_status(const Path& folder) {
-  const bool is_folder = make_system_disk()->is_folder(folder);
-  const Statuses all = is_folder ? read_process_statuses(folder) : Statuses();
+  const Statuses all = observe_processes(folder);
   if (all.empty() && !has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
   const std::optional<Ending> ending = read_ending(folder);
 
