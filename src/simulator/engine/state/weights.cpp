@@ -1,12 +1,12 @@
 #include "simulator/engine/state/weights.hpp"
 
 #include <algorithm>
-#include <thread>
 
 #include "simulator/engine/state/branch_items.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/replay/row_replayer.hpp"
 #include "simulator/replay/stored_neuron.hpp"
+#include "spikemux/core_set.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 
 namespace spikemux::sim {
@@ -122,7 +122,7 @@ Step read_weights(const Model& model, const Path& folder, SynapseType type, cons
       model, [&](SourceId target) { return is_target[target]; },
       [&](SynapseType each) { return each == type; });
 
-  const Worker cores = std::clamp<Worker>(std::thread::hardware_concurrency(), 1, most_replaying_workers);
+  const Worker cores = std::min<Worker>(CoreSet::for_new_threads().cores().size(), most_replaying_workers);
   const std::unique_ptr<Workers> workers = make_thread_pool(stored && stored->replays() ? cores : 1);
   std::vector<std::vector<SourceId>> targets(workers->size());
   std::vector<Lists> lists(workers->size());
