@@ -227,3 +227,14 @@ def test_progress_stays_in_place_on_a_terminal(lab):
     until(lambda: seen.extend(os.read(terminal, 4096)) or seen.count(b"real-time factor") >= 3)
     assert b"\n" not in seen
     run.stop()
+
+
+def test_reading_and_branching_need_no_temporary_folder(lab):
+    lab.call("run", MODEL, "--out", "warm", "--duration", 20, "--audit")
+    missing = lab.path / "removed-with-an-earlier-job"
+    environment = {**os.environ, "TMPDIR": str(missing)}
+    weights = ("weights", "warm", "--synapse-type", "learning")
+    assert lab.call(*weights, env=environment).stdout == lab.call(*weights).stdout
+    lab.call("branch", "warm", "--out", "run", "--duration", 40, env=environment)
+    lab.check()
+    assert not missing.exists()

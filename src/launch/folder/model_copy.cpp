@@ -5,6 +5,7 @@
 #include "launch/system/secret.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/migration.hpp"
+#include "simulator/model/temporary_folder.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -126,7 +127,7 @@ bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model)
 }
 
 StoredModel::StoredModel(const Path& folder, const Manifest& manifest)
-    : scratch_(std::filesystem::temp_directory_path() / ("spikemux-" + hex(random_id()))) {
+    : scratch_(sim::temporary_folder() / ("spikemux-" + hex(random_id()))) {
   try {
     model_ = with_origin(load_or_migrate(folder, manifest, {}, scratch_), folder, manifest);
   } catch (...) {

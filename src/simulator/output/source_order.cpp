@@ -8,25 +8,21 @@
 #include <cstring>
 #include <queue>
 
+#include "simulator/model/temporary_folder.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-std::string temporary_folder() {
-  const char* chosen = std::getenv("TMPDIR");
-  return chosen != nullptr && *chosen != '\0' ? chosen : "/tmp";
-}
-
 void check(bool succeeded) {
   if (succeeded) return;
   const std::string cause = std::strerror(errno);
   throw Error(fmt::format("cannot sort the weights in {}: {}; set TMPDIR to another folder",
-                          temporary_folder(), cause));
+                          temporary_folder().string(), cause));
 }
 
 std::FILE* open_nameless_file() {
-  std::string name = temporary_folder() + "/spikemux-XXXXXX";
+  std::string name = temporary_folder() / "spikemux-XXXXXX";
   const int descriptor = mkstemp(name.data());
   check(descriptor >= 0);
   unlink(name.c_str());
