@@ -76,3 +76,10 @@ A third turn of the first column gave 24.1, 33.1 and 40.5. A machine began to be
 
 On tiles, a machine with time to spare works ahead, and that counted as computing: 26 of 32 machines reported 9.4 to 10.6 ms of
 delivering. So `balanced_shares` understated the differences, and offered 0.86 to the machine that held all others up.
+
+## The rules of 0.4.0
+
+| When | What happens |
+| --- | --- |
+| Before the build | All machines time a stand-in for delivering spikes, at once, for under 1% of the expected run and 1 s at most. A run of less than about 12 s skips this. |
+| While it runs | The machines compare their computing times. Once a lasting difference has cost as much as a move would, and the rest of the run repays that too, they save, build their new shares and go on. |

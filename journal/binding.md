@@ -20,3 +20,10 @@ socket that held its memory. This was found by reading the code. No machine with
 
 Huge pages were checked in `/proc/PID/smaps` on 6 workers: they hold 99% of the resident memory of `microcircuit` and of `cortex_500k_fanout`. The rest is mostly the
 neurons' state, which is read in order and prefetched.
+
+## The rules of 0.4.0
+
+A run that needs more than half of the physical cores binds each worker to one, neighbours in the cache side by side, unless
+another run has reserved them. Workers share a core's hardware threads only if they outnumber the cores. The run lets go
+whenever a worker has to queue for its core, and binds again after 2 s of calm. A bound worker's memory stays on its NUMA
+node, unless you set a policy with `numactl` or `srun --mem-bind`.

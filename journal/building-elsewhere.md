@@ -45,3 +45,13 @@ CPU seconds to compile one file, on a loaded machine:
 - The sanitizers now compile with `-O2`. `-O1` would save more, but the tests are the critical path and compiling no longer is.
 - The second `pip install` takes its objects from ccache.
 - The longest tests start first. A cold clone has no times to sort by, so they had started last.
+
+## Spack
+
+The recipe's only test is a copy adapted to Spack 0.23, with all variants and Debian 12's libraries as externals. Its program passed
+`tests/portability/same_results.sh`.
+
+## How `scripts/test` shares the cores
+
+One stage's tests run at a time, with three cores for each test, and Python's beside the first. Meanwhile the later stages compile in Linux's idle
+scheduling class, so they get only the cores that the tests leave.

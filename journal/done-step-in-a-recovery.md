@@ -68,3 +68,7 @@ the check drew ports without reserving them. With reserved ports, 0 of 1,200 did
 The new test twice waited for a line that is not always printed. "The wait is over" needs a wait that was long enough to be
 announced, and a restarted rank that begins at step 0 takes that for a first start and does not say "going on from step". It
 now asks each machine's `status` whether the run has passed the agreed step.
+
+## What `status` shows in 0.4.0
+
+In a recovery, `done_step` goes back for a moment to the last save that this machine knows of, and then to the one that all go on from.

@@ -24,3 +24,5 @@ BMTK 1.0.6 and libsonata (its source of November 2024) were run on the files; Pe
   tolerance. One does for 110 s at 0.2 ms, but none of those tried for 100 s at 0.1 ms.
 - Perfetto drops an arrow whose end comes before its start, and leads the others from the slice that begins first. So a frame's coming is
   delayed to its sending where the clocks disagree, and both ends have a slice of 2 ns.
+
+So the step in `mapping/time` of a very long report can differ from the recorder's interval in about the eleventh digit.

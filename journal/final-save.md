@@ -49,3 +49,9 @@ to fresh pages. Rounds of 4 MB in place of 16 gave 7.2 to 8.4 s, which is no cle
 
 The wall time of that benchmark with 256 ranks as threads shows no gain: 0.4 s before and 0.6 s after, with a spread of 0.3 to
 0.9 s. Its thousand threads share a few cores and it has no latency, so it measures the sum of all work, which grew.
+
+## The rules of 0.4.0
+
+- Under `--checkpoint-every auto`, a checkpoint's cost is the time that the last one took from the simulation, on the process that lost
+  most. One that is still being copied when the run ends is given up for the final one.
+- If the first two disks fall 32 MB a process behind in storing the record, the simulation waits for them. A checkpoint waits from 8 MB.

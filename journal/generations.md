@@ -65,3 +65,8 @@ said that they were going on. The leader now leaves a host out only while all ot
 that timing.
 
 The code now calls the roll call `Agreement`, and a card `MemberState`: a rank's join has a roll call of its own.
+
+## When a machine counts for a majority
+
+A machine counts once its ranks have joined all others, unless it crashed within 0.25 s of that. After the loss of its disk they must
+do so again.

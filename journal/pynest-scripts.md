@@ -55,3 +55,19 @@ Spikes/s over seeds, as median and range; for the Brunel networks with 2,500 rec
 
 Three scares came from too few seeds. With five or six, `hpc_benchmark.py` gave 15.3 against NEST's 12.9, but both run away now and then. The
 inhibitory rates of 50 Brunel neurons were 0.1 too high, and those of 2,500 agree within 0.02. `coba.py` died out in 3 of NEST's first 8 seeds and in none of ours.
+
+## NEST's examples
+
+Of the 96 example programs of NEST 3.10, 18 run unchanged: `hpc_benchmark`, `brunel_alpha_nest`, `brunel_delta_nest`, `brunel_alpha_evolution_strategies`,
+`coba`, `cuba`, `cuba_ps`, `EI_clustered_network`, `sudoku_solver`, `balancedneuron`, `CampbellSiegert`, `one_neuron`, `one_neuron_with_noise`, `twoneurons`,
+`testiaf`, `plot_weight_matrices`, `recording_demo` and `sensitivity_to_perturbation`. So does the microcircuit, both NEST 3.8's and that of `INM-6/microcircuit-PD14-model`.
+
+| The others stop first at | Examples |
+| --- | ---: |
+| Another neuron model, as `brunel_exp_multisynapse_nest` and `brunel_siegert_nest` do | 43 |
+| `nest.spatial` | 14 |
+| Another device, such as `ac_generator` | 7 |
+| Another synapse model, such as `stdp_synapse` | 5 |
+| `nest.visualization` or `build_info`, in the two for CSA | 2 |
+| SONATA, structural plasticity, `tics_per_ms`, `ignore_and_spike`, recording a generator, single new weights after `Simulate` | 1 each |
+| Not tried, since it downloads its data: an e-prop example | 1 |

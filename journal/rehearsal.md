@@ -72,3 +72,9 @@ instead of at the same time, the ratio was 0.63 to 1.05, and as low as 0.33 on 8
 `phase_s` held each phase's maximum over the processes, which cannot add up. It now has the phases of the process that computed
 longest. The first rehearsal on 24 workers then showed 38% of `wait`, without any peer: a worker that had contributed waited for the
 last one inside the exchange. That time now goes to `wait_for_workers`.
+
+## The rates of 0.4.0
+
+Without a given rate, the warm-up lets each population's made-up spikes follow the rank's own neurons until they settle. So it finds
+the ratios between the populations under `--rate` too, and the rates of those that the run of `--rates-from` did not record. Within a
+population, rates are lognormal.

@@ -101,3 +101,18 @@ next checkpoint is whole too. Otherwise its log would start from items that a br
 At first two of six planted bugs were missed in 3,000 seeds. Faults rarely struck during a replay, because none was armed so soon after
 the last. And an anchor that stayed on one disk needed two lost disks in a row to show. Now a replay draws faults, and each recovery is checked
 for its anchor.
+
+## The rules of 0.4.0
+
+[The manual](../docs/promises.md#learned-weights) has their outline.
+
+| `--weights-every` | Checkpoints | Bases |
+| --- | --- | --- |
+| `auto` | Whole if no process has 16 MB of learned weights, or while a whole one costs at most 0.27 s. Until that is measured, it counts as 2 s a GB. Otherwise brief. | So that they take about 2% of the time, and after a replay that took longer than two of them. On several disks, a whole checkpoint takes a base's place while it is saved within 10 s. Until that is measured, it counts as 10 s a GB. |
+| a model time | Brief | With the first periodic checkpoint at or after each multiple of it at which the base before is synced |
+| `checkpoint` | Whole | None |
+
+Whatever the option says, these are whole: a stop with `--checkpoint-every never`; a branch's checkpoint of its first step,
+and the next; and a periodic one when the logged spikes have grown to a sixteenth of the weights and to 1 MB a process. If
+an anchor is not on two disks, or is of another layout, the recovery stores the brief checkpoint anew as a whole one.
+A run that ends while a base or a later anchor is being stored waits for it.

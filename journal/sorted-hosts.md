@@ -54,7 +54,21 @@ the work and hides it only behind a real wait, so the host must ask for it by gi
 
 ## In NEST
 
-The figures are in [the guide](../docs/embedding.md#what-a-kernel-of-nests-kind-has-to-change).
+[The guide](../docs/embedding.md#what-a-kernel-of-nests-kind-has-to-change) lists the changes. NEST's synapse and neuron models
+computed as before. Twelve small networks with static, depressing and
+STDP synapses gave stock NEST's spikes on 1 × 1, 1 × 4, 2 × 3 and 3 × 2 processes × threads, half of those runs by
+deadline. So did the first two networks below, for 100 ms.
+
+| Network, on 2 × 4 | Tables, s | Exchange and delivery, s | Factor | Delivery, CPU s | Peak memory, GB |
+| --- | --- | --- | --- | --- | --- |
+| `cortex_500k_fanout` with 62,500 neurons | 0.50 → 0.34 | 3.38 → 1.66 | 2.0, 2.2, 2.7 | 1.98 → 1.00 | 3.93 → 3.89 |
+| `hpc_56k` with 11,250 neurons | 0.42 → 0.38 | 5.68 → 3.77 | 1.1, 1.3, 1.5 | 4.15 → 3.38 | 6.65 → 6.65 |
+| Eight threads' share of `cortex_500k_fanout`, fed by 500,000 parrots | 0.68 → 0.02 | 0.72 → 0.60 | 0.8, 1.2, 1.3 | 0.25 → 0.22 | 1.63 → 1.29 |
+
+Each cell is NEST's own exchange → the library's in version 0.3.0, from NEST's timers in one build that has both. They are medians of three
+seeds of 300 ms, run in turns, with indegrees unchanged and no deadlines; the factors are each seed's. **The machine had 32
+cores and a load of 35 to 55**, so wall times include waiting for threads that were not running, and the last row's are
+little else. With STDP, NEST's own learning rule takes most of a delivery. Nothing here crossed a network.
 
 - With only the connection and its target prefetched, delivery took as long as NEST's own: 1.12 against 1.10 CPU s. A delivery
   there is a chain of three misses, and the last is in the neuron's input buffer. Prefetching that too halved it.

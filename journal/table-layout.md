@@ -97,3 +97,36 @@ a host took 43 ns on one worker before the adapter prefetched for it, and 18 aft
 
 The example host's spikes were the same on every layout even without the canonical order, so comparing records proved
 nothing. Its test now compares the neurons' bits, which do differ without it.
+
+## The tables of 0.4.0, in detail
+
+[The manual](../docs/architecture.md#the-receivers-tables) has the outline. The folders of `src/exchange/tables` follow a spike.
+`setup` builds the tables. A spike comes into the `inbox`, `lookup` finds its rows, and `delivery` batches them.
+
+A dense row is found by a search among a few ranges of sources, and then an index by source. For any other, a directory leads to
+the source's records, one for each type, side by side.
+In `lookup/row_table.hpp`, sparse and plain rows are *packed*, and the rows of `off` are *listed*.
+A record has as few bytes as the table's largest numbers need. The directory has a bit for each source, or small buckets
+of keys if that would be large or a source has several rows. A look-up takes time for the rows that it finds, however many types there are.
+
+With `Compression::off`, every worker scans all entries.
+
+### Sharing
+
+By target, the workers unpack and sort the spikes together. By source, each unpacks the spikes that it claims, and claims get shorter
+towards the end, down to about 4,096 deliveries.
+
+With `by_source`, `read_rows` leaves the rest to the host, and `deliver` hands each delivery to its target's worker. For that, each
+worker has a lane to each other. In a round, all fill their lanes, post how far they got, and apply what the others have posted. The
+lanes then swap their direction, so a worker writes where it has just read. A worker's lanes take at most about 400 KiB: a burst takes
+more rounds, but no more memory.
+
+### Building
+
+1. `count` tallies each type's sources: in a sorted list while they are few, in an array once they are many. Workers
+   count on their own, so that the sharing can be chosen from exact numbers. If that would take much memory and
+   `expected_connections` points to `by_source`, they count into one tally with atomic additions.
+2. `assign_slots` turns the tallies into rows by a running sum. Rows depend on the connections alone, not on timing.
+3. `place` uses each tally's cell as its row's cursor; workers that counted on their own each fill a part of a shared row. `finish` checks that every cursor reached its end.
+4. `connect` compares the processes' options, and subscribes to the sources that have rows. With `off` it announces
+   every row to its sender instead, in about 3 bytes. Both ends compare a digest.
