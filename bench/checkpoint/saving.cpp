@@ -1,4 +1,4 @@
-// What run() costs around a host that computes nothing: a run, a resume, and reading the record.
+// What run() costs around a host that computes nothing: a run, resumes, a branch, and reading the record.
 // Ranks are threads of this process, and each machine has a folder of its own.
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -41,11 +41,17 @@ class IdleHost final : public Simulation {
   void close() override { communicator_.barrier(Channel::main); }
 
   void load(Step, ItemReader& items) override {
-    for_each_source([&](SourceId id, Bytes& item) { items.read(id, item); });
+    for_each_source([&](SourceId id, Bytes& item) {
+      items.read(id, item);
+      if (item.size() != settings_.item_bytes || item.back() != tag_of(id)) throw Error("an item is wrong");
+    });
   }
 
   void save(ItemWriter& items) override {
-    for_each_source([&](SourceId id, Bytes& item) { items.add(id, item); });
+    for_each_source([&](SourceId id, Bytes& item) {
+      item.back() = tag_of(id);
+      items.add(id, item);
+    });
   }
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
@@ -63,6 +69,8 @@ class IdleHost final : public Simulation {
   }
 
  private:
+  static std::byte tag_of(SourceId id) { return static_cast<std::byte>(mix(id)); }
+
   template <class Visit>
   void for_each_source(const Visit& visit) {
     workers_->run([&](Worker worker) {
@@ -80,7 +88,7 @@ class IdleHost final : public Simulation {
   std::uint64_t drawn_ = 0;
 };
 
-RunResult time_run(const char* label, const Settings& settings, const Path& folder) {
+RunResult time_run(const char* label, const Settings& settings, const Path& folder, const Path& origin = {}) {
   const auto disk = make_system_disk();
   const auto scheduler = make_system_scheduler();
   RunResult result;
@@ -92,19 +100,20 @@ RunResult time_run(const char* label, const Settings& settings, const Path& fold
                                                      std::chrono::milliseconds(settings.delay_ms));
     }
     Communicator communicator(*transport, *scheduler, {});
-    RunOptions options{folder / std::to_string(communicator.machines().of(communicator.rank())),
-                       Placement::round_robin(settings.sources, settings.processes), interval_steps,
-                       settings.intervals * interval_steps};
+    const std::string machine = std::to_string(communicator.machines().of(communicator.rank()));
+    RunOptions options{folder / machine, Placement::round_robin(settings.sources, settings.processes),
+                       interval_steps, settings.intervals * interval_steps};
     if (settings.save_every > 0) {
       options.checkpoints = {CheckpointPolicy::When::periodic, settings.save_every * interval_steps};
     }
+    if (!origin.empty()) options.origin = origin_in(*disk, origin / machine);
     IdleHost host(settings, options.placement, communicator);
     RunObserver observer;
     const RunResult own = run(host, communicator, *disk, options, observer);
     if (communicator.rank() == 0) result = own;
     communicator.leave();
   });
-  fmt::print("{:<22} start {:.3f} s, {:.3f} us an interval, held up {:.3f} s, final save {:.3f} s\n", label,
+  fmt::print("{:<22} start {:.3g} s, {:.3f} us an interval, held up {:.3g} s, final save {:.3g} s\n", label,
              to_seconds(result.start), 1e6 * to_seconds(result.simulate) / settings.intervals,
              to_seconds(result.checkpoint), to_seconds(result.final_save));
   return result;
@@ -122,7 +131,7 @@ bool time_reading(const Path& folder, const RunResult& result) {
   const std::vector<Path> files = test::files_in(folder, ".spikes");
   std::uint64_t bytes = 0;
   for (const Path& file : files) bytes += std::filesystem::file_size(file);
-  fmt::print("read {} spikes in {:.3f} s from {} files of {} bytes in all\n", result.recorded_spikes,
+  fmt::print("read {} spikes in {:.3g} s from {} files of {} bytes in all\n", result.recorded_spikes,
              to_seconds(took), files.size(), bytes);
   return digest == result.record_digest;
 }
@@ -139,7 +148,7 @@ int main(int argc, char** argv) {
   app.add_option("--machines", settings.machines);
   app.add_option("--workers", settings.workers);
   app.add_option("--sources", settings.sources);
-  app.add_option("--item-bytes", settings.item_bytes);
+  app.add_option("--item-bytes", settings.item_bytes)->check(CLI::PositiveNumber);
   app.add_option("--spikes", settings.spikes, "For each process and interval");
   app.add_option("--intervals", settings.intervals);
   app.add_option("--save-every", settings.save_every, "In intervals; 0 for automatic");
@@ -151,7 +160,8 @@ int main(int argc, char** argv) {
   bench::time_run("resume", settings, scratch.path());
   ++settings.processes;
   bench::time_run("resume on one more", settings, scratch.path());
-  const bool right = bench::time_reading(scratch.path() / "0", result);
+  bench::time_run("branch", settings, scratch.path() / "branch", scratch.path());
+  const bool right = bench::time_reading(scratch.path() / "branch" / "0", result);
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   fmt::print("peak RSS {} MB; the record is {}\n", usage.ru_maxrss / 1024, right ? "right" : "WRONG");

@@ -19,7 +19,8 @@ const std::map<std::string, Sharing> sharings{
 const std::map<std::string, Host> hosts{{"visitor", Host::visitor},       {"masks", Host::masked_rows},
                                         {"dispatcher", Host::dispatcher}, {"split", Host::split},
                                         {"canonical", Host::canonical},   {"own-order", Host::own_order},
-                                        {"sorted", Host::sorted},         {"deadline", Host::by_deadline}};
+                                        {"sorted", Host::sorted},         {"deadline", Host::by_deadline},
+                                        {"queues", Host::queues},         {"sums", Host::input_sums}};
 
 ExchangeForecast forecast_for(const Workload& workload, const Setting& setting) {
   const double firing_share = static_cast<double>(workload.spikes(0).size()) / workload.sources;
@@ -47,7 +48,7 @@ void run_process(const Workload& workload, const Setting& setting) {
   fmt::print("MB predicted: tables {:.1f}, buffers {:.1f}, peak of the build {:.0f}\n",
              forecast.table_bytes / megabyte, forecast.buffer_bytes / megabyte,
              (forecast.table_bytes + forecast.setup_bytes) / megabyte);
-  fmt::print("sources: {} plain, {} sparse, {} dense; core-ns to build a connection: {:.1f}\n",
+  fmt::print("sources: {} plain, {} sparse, {} dense; core-ns to build a connection: {:.2f}\n",
              stats.plain_sources, stats.sparse_sources, stats.dense_sources, result.build_ns);
   const auto ms = [](Duration time) { return std::chrono::duration<double, std::milli>(time).count(); };
   fmt::print("build, ms: count {:.0f}, assign_slots {:.0f}, place {:.0f}, finish {:.0f}\n",

@@ -7,9 +7,22 @@
 namespace spikemux::bench {
 
 /// How the host takes its deliveries.
-enum class Host { visitor, masked_rows, dispatcher, split, canonical, own_order, sorted, by_deadline };
+enum class Host {
+  visitor,
+  masked_rows,
+  queues,
+  dispatcher,
+  split,
+  canonical,
+  own_order,
+  sorted,
+  by_deadline,
+  input_sums
+};
 
-inline bool is_sorted(Host host) { return host == Host::sorted || host == Host::by_deadline; }
+inline bool is_sorted(Host host) {
+  return host == Host::sorted || host == Host::by_deadline || host == Host::input_sums;
+}
 
 /// Wall time inside the library.
 struct BuildTimes {

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <cstring>
 #include <numeric>
 #include <utility>
 
@@ -28,7 +29,28 @@ struct Visitor {
   Ring ring;
 };
 
-struct RowReader {
+class QueueFiller final : public RowReader {
+ public:
+  using Writer = SharedQueues<sizeof(Input)>::Writer;
+
+  QueueFiller(const std::vector<LargeArray<Synapse>>& synapses, Ring shape, Writer out)
+      : synapses_(synapses), shape_(shape), out_(out) {}
+
+  void read(SynapseType type, std::span<const RowSpike> rows) override {
+    stream_rows(synapses_[type].data(), rows,
+                [shape = shape_, out = out_](const RowSpike row, std::span<const Synapse> part) {
+                  for (const Synapse synapse : part)
+                    out.append(synapse.owner, shape.input_of(synapse, row.step));
+                });
+  }
+
+ private:
+  const std::vector<LargeArray<Synapse>>& synapses_;
+  Ring shape_;
+  Writer out_;
+};
+
+struct IdleVisitor {
   using Item = Input;
 
   template <class Out>
@@ -76,6 +98,7 @@ ExchangeOptions options_for(const Workload& workload, const Setting& setting) {
           .compression = setting.compression,
           .sharing = setting.host == Host::masked_rows ? Sharing::by_source : setting.sharing,
           .expected_connections = workload.connections(),
+          .handover_cost = setting.host == Host::queues ? 0.0 : 1.0,
           .storage = is_sorted(setting.host) ? Storage::sorted : Storage::by_slot};
 }
 
@@ -118,6 +141,9 @@ Synapse Process::synapse_of(Thread thread, std::uint64_t connection) const {
 Duration Process::build_sorted() {
   sorted_.emplace(exchange_, interval_steps);
   synapses_.resize(std::size_t{setting_.workers} * workload_.types);
+  const WeightBounds bounds{.small = largest_weight / 32.0, .large = largest_weight};
+  while (setting_.host == Host::input_sums && sums_.size() < setting_.workers)
+    sums_.emplace_back(ring_width_, ring_steps, bounds);
   std::vector<Duration> times(setting_.workers);
   workers_->run([&](Worker worker) {
     using Entry = std::pair<SourceId, Synapse>;
@@ -148,6 +174,15 @@ Duration Process::build_sorted() {
 SortedDispatcher::Receive Process::receiver_of(Worker worker) {
   return [this, worker](SynapseType type, std::span<const RowSpike> rows) {
     const Synapse* synapses = synapses_[worker * workload_.types + type].data();
+    if (!sums_.empty()) {
+      return stream_rows(synapses, rows,
+                         [&sums = sums_[worker]](const RowSpike row, std::span<const Synapse> part) {
+                           sums.add(part, [=](Synapse synapse) {
+                             return InputSums::Input{synapse.target, row.step + synapse.delay,
+                                                     static_cast<double>(synapse.weight)};
+                           });
+                         });
+    }
     for_each_prefetched(
         rows, [=](Slot slot) { return synapses + slot; },
         [synapses, ring = ring_of(worker)](const RowSpike row) {
@@ -188,6 +223,12 @@ void Process::allocate() {
     return;
   }
   if (setting_.host == Host::dispatcher || setting_.host == Host::split) dispatcher_.emplace(exchange_);
+  if (setting_.host == Host::queues) {
+    const double deliveries =
+        static_cast<double>(workload_.spikes(0).size()) * workload_.fan_out * workload_.threads;
+    const double of_worker = deliveries / setting_.workers;
+    queues_.emplace(QueueShape{setting_.workers, setting_.workers, of_worker / setting_.workers, of_worker});
+  }
   if (setting_.host == Host::canonical) dispatcher_.emplace(exchange_, Order::canonical);
   for (SynapseType type = 0; type < workload_.types; ++type) {
     synapses_.emplace_back(exchange_.slot_count(type));
@@ -211,7 +252,23 @@ void Process::store(const Batch& batch, std::span<Slot> slots) {
   }
 }
 
+void Process::deliver_through_queues() {
+  workers_->run([&](Worker worker) {
+    QueueFiller filler(synapses_, ring_of(worker), {*queues_, worker});
+    exchange_.read_rows(worker, filler);
+  });
+  workers_->run([&](Worker worker) {
+    queues_->share_spare_chunks(worker);
+    queues_->drain(worker, worker, [ring = ring_of(worker)](const std::byte* item) {
+      Input input{};
+      std::memcpy(&input, item, sizeof input);
+      ring.add(input);
+    });
+  });
+}
+
 void Process::deliver(std::span<const Spike> spikes) {
+  if (queues_) return deliver_through_queues();
   workers_->run([&](Worker worker) {
     const Ring ring = ring_of(worker);
     const LargeArray<Synapse>* synapses = synapses_.data();
@@ -243,14 +300,25 @@ void Process::deliver(std::span<const Spike> spikes) {
 
 void Process::read_only() {
   workers_->run([&](Worker worker) {
-    RowReader reader{synapses_};
-    exchange_.deliver(worker, reader);
+    IdleVisitor visitor{synapses_};
+    exchange_.deliver(worker, visitor);
+  });
+}
+
+void Process::move_sums_to_ring(Worker worker, Interval interval) {
+  sums_[worker].take(interval, [&](std::span<const InputSums::Arrived> steps) {
+    for (Step lag = 0; lag < steps.size(); ++lag) {
+      std::int64_t* cells = &rings_[worker][(interval.first + lag) % ring_steps * ring_width_];
+      for (std::size_t target = 0; target < ring_width_; ++target)
+        cells[target] = static_cast<std::int64_t>(steps[lag].excitatory(target));
+    }
   });
 }
 
 Digest Process::consume(Interval interval) {
   std::atomic<Digest> digest{0};
   workers_->run([&](Worker worker) {
+    if (!sums_.empty()) move_sums_to_ring(worker, interval);
     Digest sum = 0;
     for (Step step = interval.first; step <= interval.last; ++step) {
       std::int64_t* cell = &rings_[worker][step % ring_steps * ring_width_];

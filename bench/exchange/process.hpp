@@ -6,6 +6,8 @@
 #include "masked_rows.hpp"
 #include "measure.hpp"
 #include "spikemux/dispatcher.hpp"
+#include "spikemux/input_sums.hpp"
+#include "spikemux/shared_queues.hpp"
 #include "spikemux/sorted_dispatcher.hpp"
 
 namespace spikemux::bench {
@@ -36,6 +38,8 @@ class Process {
   Duration build_sorted();
   Synapse synapse_of(Thread thread, std::uint64_t connection) const;
   SortedDispatcher::Receive receiver_of(Worker worker);
+  void deliver_through_queues();
+  void move_sums_to_ring(Worker worker, Interval interval);
   void allocate();
   void place(const Batch& batch, std::span<Slot> slots);
   void store(const Batch& batch, std::span<Slot> slots);
@@ -52,6 +56,8 @@ class Process {
   std::optional<OwnOrderDispatcher<>> own_order_;
   std::optional<SortedDispatcher> sorted_;  // `synapses_` is then by worker and type
   std::optional<MaskedRows> masked_rows_;
+  std::optional<SharedQueues<sizeof(Input)>> queues_;  // one for each ring
+  std::vector<InputSums> sums_;                        // by worker
 };
 
 }  // namespace spikemux::bench

@@ -12,6 +12,7 @@ namespace spikemux::bench {
 
 inline constexpr Step interval_steps = 15;
 inline constexpr Step longest_delay = 40;
+inline constexpr std::int32_t largest_weight = 0x10000;
 
 /// Parallel arrays. The connections are numbered from `first` on, through the whole process.
 struct Batch {
@@ -52,7 +53,7 @@ struct Workload {
     const std::uint64_t bits = mix(~connection);
     return {static_cast<std::uint32_t>((bits >> 32) * targets_per_thread >> 32),
             static_cast<Step>(interval_steps + (bits >> 16 & 0xffff) % (longest_delay - interval_steps + 1)),
-            static_cast<std::int32_t>(bits & 0xffff) + 1};
+            static_cast<std::int32_t>(bits % largest_weight) + 1};
   }
 
   static Interval interval(std::uint32_t index) {

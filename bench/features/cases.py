@@ -1,4 +1,4 @@
-"""The features. Each takes a size, which is 1 for its large input, and checks its answer."""
+"""The command line's features. Each checks its answer."""
 
 import json
 import os
@@ -11,10 +11,9 @@ from functools import partial
 from pathlib import Path
 
 import networks
-from harness import Cost, Figure, Harness, Run, expect
+from harness import Case, Cost, Figure, Harness, Run, expect
 from networks import INDEGREE, model, population, uniform
 
-Case = Callable[[Harness, float], list[Figure]]
 Network = Callable[[int], str]
 
 NEURONS = 40_000
@@ -65,14 +64,26 @@ def reference(harness: Harness, size: float) -> list[Figure]:
     return [building(run), delivering(run)]
 
 
-def resume(harness: Harness, size: float, network: Network) -> list[Figure]:
+def resume(harness: Harness, size: float, network: Network, saving: tuple[object, ...] = ()) -> list[Figure]:
     """Loads a checkpoint, simulates 3 ms and saves again."""
     file = harness.write(network(round(NEURONS * size)))
-    folder = harness.run(file, "--duration", 297).folder
+    folder = harness.run(file, "--duration", 297, *saving).folder
     cost = harness.execute(harness.spikemux, "resume", folder, "--duration", 300)
     run = Run(file, folder, cost, json.loads((folder / "report.json").read_text()))
     harness.check(run)
     return [figure("synapse", run.report["synapses"], cost)]
+
+
+def branch(harness: Harness, size: float) -> list[Figure]:
+    """As `resume`, onto two processes."""
+    file = harness.write(plastic(round(NEURONS * size)))
+    origin = harness.run(file, "--duration", 297).folder
+    layout = ("--processes", 2, "--threads", max(1, harness.threads // 2))
+    run = replace(
+        harness.simulate(harness.spikemux, "branch", origin, "--duration", 300, *layout), model=file
+    )
+    harness.check(run)
+    return [figure("synapse", run.report["synapses"], run.cost)]
 
 
 def start_up(harness: Harness, size: float) -> list[Figure]:
@@ -163,16 +174,35 @@ def compare(harness: Harness, size: float) -> list[Figure]:
     ]
 
 
-def python_spikes(harness: Harness, size: float) -> list[Figure]:
-    run = record(harness, size)
-    cost = harness.best(sys.executable, USER, "read_spikes", run.folder)
-    return [Figure("spike", run.report["spikes"], float(cost.output), cost.peak_bytes)]
+def sampled_run(harness: Harness, size: float) -> Run:
+    return harness.run(harness.write(networks.sampled(round(10_000 * size))))
 
 
-def python_edges(harness: Harness, size: float) -> list[Figure]:
-    rows = round(1e7 * size)
-    cost = harness.execute(sys.executable, USER, "run_edges", harness.new_path(), rows, harness.threads)
-    return [Figure("synapse", rows, float(cost.output), cost.peak_bytes)]
+def multimeter(harness: Harness, size: float) -> list[Figure]:
+    run = sampled_run(harness, size)
+    expected = harness.simulate(harness.yardstick, "reference", run.model)
+    harness.execute(harness.spikemux, "compare", run.folder, expected.folder)
+    return [figure("sample", run.report["neurons"] * run.report["last_step"], run.cost)]
+
+
+def traces(harness: Harness, size: float, form: str, header_lines: int) -> list[Figure]:
+    run = sampled_run(harness, size)
+    command = ("traces", run.folder, "--recorder", "V", "--format", form)
+    cost = harness.best(harness.spikemux, *command, "--output", os.devnull)
+    samples = read_export(harness.spikemux, header_lines, *command)[2]
+    expect(samples == run.report["neurons"] * run.report["last_step"], "samples are missing")
+    return [figure("sample", samples, cost)]
+
+
+def forecast(harness: Harness, size: float, verb: str) -> list[Figure]:
+    """Of a run on 16 processes. `plan` counts all synapses, and `rehearse` those of its rank."""
+    neurons = 16 * max(1, round(NEURONS * size))
+    file = harness.write(networks.recurrent(neurons))
+    layout = ("--processes", 16, "--threads", harness.threads, "--workers", harness.threads)
+    cost = harness.best(harness.spikemux, verb, file, *layout, "--json")
+    synapses = json.loads(cost.output[cost.output.index("{") :])["synapses"]
+    expect(synapses == neurons * INDEGREE // (1 if verb == "plan" else 16), "synapses are missing")
+    return [figure("synapse", synapses, cost)]
 
 
 def rule(name: str, keys: Callable[[int], dict[str, object]], neurons: int = NEURONS) -> Case:
@@ -212,6 +242,13 @@ def sparse_total_number(neurons: int) -> str:
 
 DISTINCT: dict[str, object] = {"allow_multapses": False, "allow_autapses": False}
 LOGNORMAL = {"distribution": "lognormal", "mean": 0, "std": 1, "min": 1.5, "max": 10}
+TIMES_MS = list(range(1, 300))
+GENERATORS: dict[str, dict[str, object]] = {
+    "inhomogeneous_poisson_generator": {"rate_times": TIMES_MS, "rate_values": TIMES_MS},
+    "dc_generator": {"amplitude": 5},
+    "step_current_generator": {"amplitude_times": TIMES_MS, "amplitude_values": TIMES_MS, "weight": 0.01},
+    "noise_generator": {"std": 50},
+}
 plastic = partial(networks.typed, synapse=STDP, types=1)
 
 CASES: dict[str, Case] = {
@@ -235,12 +272,14 @@ CASES: dict[str, Case] = {
     "iaf_psc_exp": neuron("iaf_psc_exp"),
     "iaf_psc_alpha": neuron("iaf_psc_alpha"),
     "iaf_psc_delta": neuron("iaf_psc_delta"),
+    "iaf_cond_exp": neuron("iaf_cond_exp"),
     "iaf_psc_alpha, own time constants": neuron(
         "iaf_psc_alpha", tau_m=uniform(10, 11), tau_syn_ex=uniform(1, 3)
     ),
     "poisson_generator, 10 Hz": neuron("iaf_psc_exp", networks.poisson(10)),
     "poisson_generator, 8 kHz": neuron("iaf_psc_exp", networks.poisson(8000, weight=0.1)),
     "poisson_generator, 1 MHz": neuron("iaf_psc_exp", networks.poisson(1e6, weight=0.001)),
+    **{name: neuron("iaf_psc_exp", networks.stimulus(name, **keys)) for name, keys in GENERATORS.items()},
     "spike_generator": simulation(networks.spike_generators, NEURONS, updating),
     "parrot_neuron": simulation(relay, NEURONS, delivering),
     "static_synapse": synapse("static_synapse", 1),
@@ -267,10 +306,12 @@ CASES: dict[str, Case] = {
     "start-up": start_up,
     "reference": reference,
     "resume, static": partial(resume, network=networks.recurrent),
-    "resume, STDP": partial(resume, network=plastic),
+    "resume, STDP, whole": partial(resume, network=plastic, saving=("--weights-every", "checkpoint")),
+    "resume, STDP, brief": partial(resume, network=plastic, saving=("--weights-every", 1000)),
     "resume, 100 tsodyks2 types": partial(
         resume, network=partial(networks.typed, synapse="tsodyks2_synapse", types=100)
     ),
+    "branch, STDP": branch,
     "weights, static": partial(weights, network=by_total_number, synapse_type="static_synapse", types=1),
     "weights, STDP": partial(weights, network=plastic, synapse_type="t0", types=1),
     "weights, one of 100 types": partial(
@@ -282,6 +323,9 @@ CASES: dict[str, Case] = {
     "plot, SVG": partial(plot, ending=".svg", start=b"<svg"),
     "plot, PNG": partial(plot, ending=".png", start=b"PNG"),
     "compare": compare,
-    "Python, spike arrays": python_spikes,
-    "Python, run from edge arrays": python_edges,
+    "multimeter": multimeter,
+    "traces, csv": partial(traces, form="csv", header_lines=1),
+    "traces, nest": partial(traces, form="nest", header_lines=3),
+    "plan": partial(forecast, verb="plan"),
+    "rehearse": partial(forecast, verb="rehearse"),
 }

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Time every feature through the command line, at one size and at ten times that, and check the answers.
+"""Time every feature of the command line, Python and the library at two sizes, and check the answers.
 
-Times are wall time for a unit of work. Growth is the large input's time or peak memory for a unit over the
-small one's, so 1 means in proportion to the work. The exit status is 1 after a wrong answer.
+The large input is ten times the small one. Times are wall time for a unit of work. Growth is the large
+input's time or peak memory for a unit over the small one's, so 1 means in proportion to the work. The exit
+status is 1 after a wrong answer.
 """
 
 import argparse
@@ -12,9 +13,16 @@ import tempfile
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from cases import CASES
+import cases
+import library_cases
+import python_cases
 from harness import TOP, Figure, Harness, WrongAnswer
 
+CASES = {
+    **cases.CASES,
+    **{f"Python, {name}": case for name, case in python_cases.CASES.items()},
+    **{f"Library, {name}": case for name, case in library_cases.CASES.items()},
+}
 COLUMNS = ["Feature", "Unit", "Units, large", "Small", "Large", "Growth", "Peak MB, small", "Large", "Growth"]
 
 

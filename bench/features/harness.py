@@ -5,6 +5,7 @@ import os
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import count
 from pathlib import Path
@@ -20,6 +21,16 @@ class WrongAnswer(Exception):
 def expect(holds: bool, otherwise: str) -> None:
     if not holds:
         raise WrongAnswer(otherwise)
+
+
+class Stopwatch:
+    """For a script that times a part of itself."""
+
+    def __init__(self) -> None:
+        self._start = time.perf_counter()
+
+    def report(self, work: int) -> None:
+        print(work, time.perf_counter() - self._start)
 
 
 @dataclass(frozen=True)
@@ -60,10 +71,16 @@ class Harness:
     def new_path(self, ending: str = "") -> Path:
         return self.scratch / f"{next(self._numbers)}{ending}"
 
+    def bench(self, name: str) -> Path:
+        program = self.spikemux.with_name(f"bench_{name}")
+        expect(program.exists(), f"there is no {program}: build with -DSPIKEMUX_BENCHMARKS=ON")
+        return program
+
     def execute(self, *command: object) -> Cost:
         """A child starts with its parent's peak memory, so this script must stay small."""
         words = [str(word) for word in command]
         environment = os.environ | {"SPIKEMUX_PROGRAM": str(self.spikemux), "PYTHONPATH": str(TOP / "python")}
+        environment["TMPDIR"] = str(self.scratch)
         with tempfile.TemporaryFile("w+") as output:
             start = time.perf_counter()
             child = subprocess.Popen(words, stdout=output, stderr=output, env=environment)
@@ -106,3 +123,6 @@ class Harness:
         run = min((self.run(model) for _ in range(self.repeats)), key=lambda each: each.cost.seconds)
         self.check(run)
         return run
+
+
+Case = Callable[[Harness, float], list[Figure]]  # The size is 1 for the large input.

@@ -44,8 +44,12 @@ def projection(rule: str = "fixed_indegree", /, **keys: object) -> str:
     return section("projection", rule=rule, **(usual | keys))
 
 
+def stimulus(generator: str, /, **keys: object) -> str:
+    return section("stimulus", model=generator, **({"target": "n"} | keys))
+
+
 def poisson(rate_hz: float, target: str = "n", **keys: object) -> str:
-    return section("stimulus", model="poisson_generator", target=target, rate=rate_hz, **keys)
+    return stimulus("poisson_generator", target=target, rate=rate_hz, **keys)
 
 
 def wired(neurons: int, rule: str, **keys: object) -> str:
@@ -93,7 +97,7 @@ def spike_generators(neurons: int) -> str:
     for _ in range(100):
         times = sorted(draw.randrange(1, 3000) / 10 for _ in range(100))
         keys = {"spike_times": times, "weight": uniform(-3, 3), "delay": uniform(0.1, 3)}
-        sections.append(section("stimulus", model="spike_generator", target="n", **keys))
+        sections.append(stimulus("spike_generator", **keys))
     return model(300, *sections)
 
 
@@ -104,7 +108,7 @@ def inputs(count: int) -> str:
     for index in range(count):
         times = sorted(draw.randrange(1, 3000) / 10 for _ in range(10))
         sections.append(parrots(1, f"in{index}"))
-        sections.append(section("stimulus", model="spike_generator", target=f"in{index}", spike_times=times))
+        sections.append(stimulus("spike_generator", target=f"in{index}", spike_times=times))
         sections.append(projection("pairwise_bernoulli", source=f"in{index}", p=0.1))
     return model(300, *sections)
 
@@ -130,6 +134,12 @@ def from_file(rows: int, file: Path) -> str:
             columns = (draw.choices(column, k=neurons) for column in (ids, ids, values))
             out.writelines(map(",".join, zip(*columns, strict=True)))
     return model(20, population(neurons), section("projection", rule="from_file", file=str(file)))
+
+
+def sampled(neurons: int) -> str:
+    """Every potential in each of 1,000 steps."""
+    keys = {"name": "V", "model": "multimeter", "target": "n", "record_from": ["V_m"], "interval": STEP_MS}
+    return model(100, population(neurons), section("recorder", **keys))
 
 
 def many_spikes(spikes: int) -> str:

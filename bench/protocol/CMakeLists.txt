@@ -4,7 +4,8 @@ foreach(name bare_exchange bursts overlap)
   add_executable(bench_${name} ${name}.cpp processes.cpp)
   spikemux_set_flags(bench_${name})
   target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(bench_${name} PRIVATE spikemux::exchange spikemux::transport CLI11::CLI11 fmt::fmt)
+  target_link_libraries(bench_${name} PRIVATE spikemux::exchange spikemux::transport CLI11::CLI11 fmt::fmt
+                        $<TARGET_NAME_IF_EXISTS:spikemux::mpi>)
 endforeach()
 
 add_executable(bench_blocks blocks.cpp)

@@ -11,6 +11,9 @@
 #include "delayed_transport.hpp"
 #include "support/local_network.hpp"
 #include "support/loopback.hpp"
+#ifdef SPIKEMUX_HAVE_MPI
+#include "spikemux/mpi_session.hpp"
+#endif
 
 namespace spikemux::bench {
 namespace {
@@ -33,10 +36,10 @@ TcpOptions options_from_hosts(const Setup& setup) {
   return options;
 }
 
-int run_rank(const Setup& setup, TcpOptions options, const std::function<void(Communicator&)>& body) {
-  const Rank rank = options.rank;
+int run_rank(const Setup& setup, Rank rank, const std::function<std::unique_ptr<Transport>()>& make_transport,
+             const std::function<void(Communicator&)>& body) {
   try {
-    std::unique_ptr<Transport> transport = make_tcp_transport(std::move(options));
+    std::unique_ptr<Transport> transport = make_transport();
     if (setup.delay_us > 0)
       transport =
           std::make_unique<DelayedTransport>(std::move(transport), std::chrono::microseconds(setup.delay_us));
@@ -67,7 +70,8 @@ int fork_ranks(const Setup& setup, TcpOptions options, const std::vector<Rank>& 
     if (child < 0) throw Error("cannot start a process");
     if (child > 0) continue;
     options.rank = rank;
-    const int status = run_rank(setup, std::move(options), body);
+    const int status = run_rank(
+        setup, rank, [&] { return make_tcp_transport(options); }, body);
     std::fflush(stdout);
     _exit(status);
   }
@@ -90,6 +94,9 @@ void Setup::add_options(CLI::App& app) {
   app.add_option("--machines", pretended_machines, "Without --hosts: route as if on so many machines");
   app.add_option("--processes", processes, "On all hosts together");
   app.add_flag("--tcp-only", tcp_only, "Use no shared memory");
+#ifdef SPIKEMUX_HAVE_MPI
+  app.add_flag("--mpi", mpi, "Under mpirun, which must start as many as --processes says");
+#endif
   app.add_option("--routing", routing)->transform(CLI::CheckedTransformer(routings));
   app.add_option("--delay-us", delay_us, "Added to every message's way");
   app.add_option("--timeout", timeout_s, "Seconds");
@@ -116,6 +123,15 @@ std::vector<std::uint64_t> Setup::all_sources() const {
 }
 
 int run_processes(const Setup& setup, const std::function<void(Communicator&)>& body) {
+#ifdef SPIKEMUX_HAVE_MPI
+  if (setup.mpi) {
+    const MpiSession session;
+    if (session.size() != setup.processes)
+      throw InputError("--processes is not the number that mpirun started");
+    return run_rank(
+        setup, session.rank(), [&] { return session.make_transport(); }, body);
+  }
+#endif
   if (setup.hosts.empty()) {
     const test::Loopback loopback(test::make_machines(setup.processes, setup.pretended_machines));
     std::vector<Rank> ranks(setup.processes);

@@ -21,6 +21,7 @@ struct Setup {
   Rank processes = 4;
   std::string secret_file;
   bool tcp_only = false;
+  bool mpi = false;
   Routing routing = Routing::automatic;
   unsigned delay_us = 0;
   double timeout_s = 120;
