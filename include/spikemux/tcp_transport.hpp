@@ -14,6 +14,9 @@ namespace spikemux {
 struct Endpoint {
   std::string host;
   std::uint16_t port = 0;
+
+  /// Whether `host` is "localhost" or a loopback address. It looks up no name.
+  bool is_loopback() const;
 };
 
 struct TcpOptions {

@@ -1,14 +1,12 @@
 #include "checkpoint/blocks.hpp"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <cstring>
 #include <limits>
-#include <numeric>
 #include <utility>
 
 #include "checkpoint/sample_sort.hpp"
+#include "checkpoint/spike_sort.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -142,57 +140,7 @@ void decode_tagged(ByteReader& input, std::span<Sample> samples) {
 }
 
 void sort_entries(std::vector<Sample>& samples) { sort_samples(samples); }
-
-std::uint64_t key_of(Spike spike) { return std::uint64_t{spike.step} << 32 | spike.source; }
-
-/// A radix sort that skips the digits in which all spikes agree.
-void sort_entries(std::vector<Spike>& spikes) {
-  constexpr unsigned digit_bits = 11;
-  constexpr std::size_t digits = std::size_t{1} << digit_bits;
-  if (spikes.size() < digits) return std::sort(spikes.begin(), spikes.end());
-  std::uint64_t varying = 0;
-  for (const Spike spike : spikes) varying |= key_of(spike) ^ key_of(spikes.front());
-  std::vector<Spike> sorted(spikes.size());
-  while (varying != 0) {
-    const int shift = std::countr_zero(varying);
-    varying &= ~(std::uint64_t{digits - 1} << shift);
-    std::vector<std::size_t> next(digits);
-    for (const Spike spike : spikes) ++next[(key_of(spike) >> shift) % digits];
-    std::exclusive_scan(next.begin(), next.end(), next.begin(), std::size_t{0});
-    for (const Spike spike : spikes) sorted[next[(key_of(spike) >> shift) % digits]++] = spike;
-    spikes.swap(sorted);
-  }
-}
-
-/// Walks through the spikes of a sequence of blocks, one decoded block at a time.
-class BlockCursor {
- public:
-  BlockCursor(ByteView blocks, Step skip_through) : input_(blocks), skip_through_(skip_through) {}
-
-  /// The last step that is decoded, after decoding more if all was taken. The largest step at the end.
-  Step decoded_through() {
-    while (rest_.empty() && !input_.empty()) {
-      const BlockHeader header = read_block_header(input_);
-      const ByteView payload = input_.raw(header.payload_bytes);
-      if (header.has_samples() || header.last_step <= skip_through_) continue;
-      decode_block(header, payload, entries_);
-      rest_ = entries_;
-    }
-    return rest_.empty() ? std::numeric_limits<Step>::max() : rest_.back().step;
-  }
-
-  std::span<const Spike> take_through(Step step) {
-    const std::span<const Spike> taken = within(rest_, {0, step});
-    rest_ = rest_.subspan(taken.size());
-    return taken;
-  }
-
- private:
-  ByteReader input_;
-  Step skip_through_;
-  std::vector<Spike> entries_;
-  std::span<const Spike> rest_;
-};
+void sort_entries(std::vector<Spike>& spikes) { sort_spikes(spikes); }
 
 }  // namespace
 
@@ -327,36 +275,5 @@ template BlockSequence blocks_of<Spike>(const BlockSequence&);
 template BlockSequence blocks_of<Sample>(const BlockSequence&);
 template Bytes pack(std::vector<Spike>);
 template Bytes pack(std::vector<Sample>);
-
-std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices) {
-  if (sequences.size() == 1 && slices.size() == 1 && lies_within(sequences[0], slices[0]))
-    return {joined(blocks_of<Spike>({sequences[0]}))};
-  std::vector<BlockCursor> cursors;
-  cursors.reserve(sequences.size());
-  for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, slices.front().after);
-  BlockEncoder<Spike> encoder;
-  std::vector<Spike> spikes;
-  std::vector<Bytes> sliced;
-  for (const StepRange slice : slices) {
-    for (Step through = slice.after; through < slice.last;) {
-      through = slice.last;
-      for (auto& cursor : cursors) through = std::min(through, cursor.decoded_through());
-      spikes.clear();
-      for (auto& cursor : cursors) {
-        const std::span<const Spike> run = within(cursor.take_through(through), slice);
-        spikes.insert(spikes.end(), run.begin(), run.end());
-      }
-      if (cursors.size() > 1) sort_entries(spikes);
-      encoder.add(spikes);
-    }
-    encoder.flush();
-    sliced.push_back(encoder.take());
-  }
-  return sliced;
-}
-
-Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range) {
-  return std::move(slice_blocks(sequences, {&range, 1}).front());
-}
 
 }  // namespace spikemux::checkpoint

@@ -108,9 +108,4 @@ std::span<const Entry> within(std::span<const Entry> sorted, StepRange range) {
 template <class Entry>
 Bytes pack(std::vector<Entry> entries);
 
-/// The spikes of several sequences of blocks, as one sequence for each of some consecutive `slices`.
-std::vector<Bytes> slice_blocks(std::span<const Bytes> sequences, std::span<const StepRange> slices);
-/// The same for one slice.
-Bytes merge_blocks(std::span<const Bytes> sequences, StepRange range);
-
 }  // namespace spikemux::checkpoint

@@ -9,6 +9,7 @@
 
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/sample_stream.hpp"
+#include "checkpoint/spike_merge.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -119,8 +120,8 @@ void collect_spikes(const Context& context, StepRange range, std::span<const Byt
   const auto slices_a_round =
       std::min<std::uint64_t>((slices + rounds - 1) / rounds, context.communicator.size());
   for (const StepRange steps : divide(range, rounds))
-    CollectingRound(context, slice_blocks(own, divide(steps, slices_a_round)))
-        .run(merge_blocks, steps, segment);
+    CollectingRound(context, slice_spikes(own, divide(steps, slices_a_round)))
+        .run(merge_spikes, steps, segment);
 }
 
 /// Sorts after every sample.

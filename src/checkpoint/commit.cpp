@@ -21,10 +21,8 @@ Outflow outflow_of(File& file, Rank to, const Copying& copying, bool& is_cut_sho
 }
 
 Inflow inflow_to(File& file, Rank from) {
-  constexpr std::uint64_t sync_stride = 8 << 20;
   return {from, [&file, offset = std::uint64_t{0}](ByteView chunk) mutable {
-            file.write(offset, chunk);
-            if ((offset + chunk.size()) / sync_stride > offset / sync_stride) file.begin_sync();
+            write_and_sync_early(file, offset, chunk);
             offset += chunk.size();
           }};
 }

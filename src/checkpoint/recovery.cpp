@@ -1,20 +1,17 @@
 #include "checkpoint/recovery.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 
+#include "checkpoint/checkpoint_search.hpp"
 #include "checkpoint/collect.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
-#include "checkpoint/part_survey.hpp"
-#include "checkpoint/record_survey.hpp"
 #include "checkpoint/replaying.hpp"
 #include "checkpoint/rewrite.hpp"
-#include "checkpoint/summary.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -61,49 +58,7 @@ void doubt_single_witness(const Context& context, const Mark& stored, const Mark
       "may hold a later step");
 }
 
-std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts) {
-  constexpr std::size_t most_named = 8;
-  return fmt::format("no disk holds an intact state of rank{} {}{} of {}", parts.size() > 1 ? "s" : "",
-                     fmt::join(parts.first(std::min(parts.size(), most_named)), ", "),
-                     parts.size() > most_named ? fmt::format(" and {} more", parts.size() - most_named) : "",
-                     id.parts);
-}
-
-struct Choice {
-  std::optional<CheckpointId> id;
-  PartSurvey parts;
-  ReplayStart replay;                     ///< If it is brief.
-  std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
-
-  Step step() const { return id ? id->step : 0; }
-};
-
-Choice choose_checkpoint(const Context& context, const SearchPath& folders, const RecoveryOptions& options,
-                         Step saved, Step record_end, RunObserver& observer) {
-  Choice choice;
-  for (const CheckpointId& id : list_checkpoints(context, folders)) {
-    if (id.step > options.last_step || id.step < context.origin_step()) continue;
-    PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
-    std::string loss;
-    if (!parts.missing.empty()) {
-      loss = describe_missing(id, parts.missing);
-    } else if (parts.needs_record_through > record_end) {
-      loss = fmt::format("no disk holds the intact record after step {}", record_end);
-    } else if (!parts.anchor) {
-      return {id, std::move(parts), {}, choice.loss};
-    } else if (auto start = find_replay_start(context, folders, {*parts.anchor, id.step}, options.distrusted,
-                                              observer)) {
-      return {id, std::move(parts), std::move(*start), choice.loss};
-    } else {
-      loss =
-          fmt::format("it builds on that of step {}, of which a part is missing or damaged", *parts.anchor);
-    }
-    if (id.step == std::max(saved, context.origin_step())) choice.loss = loss;
-  }
-  return choice;
-}
-
-std::string describe_loss(const Choice& choice, Step saved, bool has_finished) {
+std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_finished) {
   return fmt::format("the checkpoint of step {} is lost: {}; {} from {}", saved, choice.loss,
                      has_finished ? "a longer run would recompute" : "recomputing",
                      choice.id ? fmt::format("step {}", choice.step()) : "the start");
@@ -138,7 +93,8 @@ Replayer& replayer_of(Simulation& simulation) {
 
 /// Has `replay` run, and notes what that took.
 template <class Replay>
-void time_replay(const Context& context, const Choice& choice, StartingPoint& start, const Replay& replay) {
+void time_replay(const Context& context, const CheckpointChoice& choice, StartingPoint& start,
+                 const Replay& replay) {
   const TimePoint began = context.communicator.scheduler().now();
   replay();
   start.replay = context.communicator.scheduler().now() - began;
@@ -147,7 +103,7 @@ void time_replay(const Context& context, const Choice& choice, StartingPoint& st
 
 /// Sets `start.checkpoint` to the chosen one as it then is: in this layout, and with all that it needs on two
 /// sites if there are two.
-void restore_checkpoint(const Context& context, Simulation& simulation, const Choice& choice,
+void restore_checkpoint(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
                         StartingPoint& start) {
   const PartSurvey& parts = choice.parts;
   // A branch's first checkpoint must stand alone, and so must one whose anchor has lost its second copy.
@@ -166,7 +122,8 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   if (choice.replay.shelf == Shelf::bases) saved.base = choice.replay.id;
 }
 
-void load(const Context& context, Simulation& simulation, const Choice& choice, StartingPoint& start) {
+void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
+          StartingPoint& start) {
   const CheckpointId id = start.checkpoint.value().id;
   PartReader part(context.disk, id == choice.id ? choice.parts.supplied.at(0)
                                                 : context.folder_of(id) / PartName{context.rank()}.name());
@@ -178,42 +135,9 @@ void load(const Context& context, Simulation& simulation, const Choice& choice, 
   host.load_brief(id.step, items);
 }
 
-/// What the folders hold.
-struct Findings {
-  RecordSurvey record;
-  std::optional<Counts> summary;  ///< If the run has finished without a checkpoint.
-  Choice choice;
-};
-
-Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, Step saved,
-                RunObserver& observer) {
-  const SearchPath folders = search_path(context, with_origin);
-  RecordSurvey record(context, folders, observer);
-  const bool may_have_finished = options.checkpoints.when == CheckpointPolicy::When::never &&
-                                 record.whole_through() >= options.last_step;
-  std::optional<Counts> summary = may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
-  Choice choice = choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
-  return {std::move(record), std::move(summary), std::move(choice)};
-}
-
-/// A branch turns to its origin only for what its own folders lack.
-Findings search_as_needed(const Context& context, const RecoveryOptions& options, Step saved,
-                          RunObserver& observer) {
-  Findings own = search(context, false, options, saved, observer);
-  if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
-  Findings all = search(context, true, options, saved, observer);
-  if (all.summary || all.choice.step() >= context.origin->step) return all;
-  throw InputError(
-      fmt::format("the checkpoint of step {} cannot be loaded: {}; this run is a branch, and cannot compute "
-                  "the steps up to "
-                  "{} without {}",
-                  std::max(saved, context.origin->step), all.choice.loss, context.origin->step,
-                  context.origin->folder.string()));
-}
-
 StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
                          Step saved, Step held, RunObserver& observer) {
-  const auto [record, summary, choice] = search_as_needed(context, options, saved, observer);
+  const auto [record, summary, choice] = search_folders(context, options, saved, observer);
   if (choice.step() < saved && !summary && !options.may_recompute) {
     throw Fault(
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",

@@ -48,6 +48,12 @@ void make_durable_folder(Disk& disk, const Path& folder) {
   }
 }
 
+void write_and_sync_early(File& file, std::uint64_t offset, ByteView bytes) {
+  constexpr std::uint64_t sync_stride = 8 << 20;
+  if (!bytes.empty()) file.write(offset, bytes);
+  if ((offset + bytes.size()) / sync_stride > offset / sync_stride) file.begin_sync();
+}
+
 void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description) {
   Prefix prefix{.kind = kind};
   prefix.check = prefix.expected_check();

@@ -39,6 +39,10 @@ auto naming_damage(const Path& file, const Read& read) {
 /// Makes a folder and its missing parents, so that they survive a power loss.
 void make_durable_folder(Disk& disk, const Path& folder);
 
+/// For a file that grows in order. Every few megabytes it begins a sync, so that the disk works while the
+/// rest comes.
+void write_and_sync_early(File& file, std::uint64_t offset, ByteView bytes);
+
 /// Writes the prefix, and the description after a body that ends at `body_end`.
 void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView description);
 

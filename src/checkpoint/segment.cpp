@@ -20,9 +20,7 @@ SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Diges
     : disk_(disk), folder_(folder), id_(id), model_(model), file_(disk, folder / id.name()) {}
 
 void SegmentWriter::append(ByteView blocks) {
-  if (!blocks.empty()) file_.file().write(end_, blocks);
-  constexpr std::uint64_t sync_stride = 8 << 20;  // so that the disk works while a large segment comes
-  if ((end_ + blocks.size()) / sync_stride > end_ / sync_stride) file_.file().begin_sync();
+  write_and_sync_early(file_.file(), end_, blocks);
   end_ += blocks.size();
 }
 

@@ -1,20 +1,16 @@
-// The commands that read a run's folder.
+// The commands that read a run's record and weights.
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <array>
-#include <nlohmann/json.hpp>
 
 #include "cli/commands.hpp"
+#include "cli/synapse_finder.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
-#include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/weights.hpp"
-#include "simulator/model/lineage.hpp"
 #include "simulator/model/names.hpp"
-#include "simulator/output/trace_reader.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::cli {
@@ -74,45 +70,6 @@ class Recorded {
   bool lacks_report_ = false;
 };
 
-/// A sim::FindSynapses. It loads the wiring only when asked, since that may be in long edge files.
-class SynapseFinder {
- public:
-  SynapseFinder(Path folder, std::string recorder)
-      : folder_(std::move(folder)), recorder_(std::move(recorder)) {}
-
-  sim::FoundSynapses operator()(SynapseType type, std::span<const SourceId> targets, Step step) {
-    if (!stored_) stored_.emplace(folder_, launch::read_manifest(folder_).value());
-    const sim::NeuronSet& sampled = sim::recorder_named(stored_->model(), recorder_).neurons;
-    const auto is_wanted = [&](SourceId target) { return wants_all_ || sampled.contains(target); };
-    if (!std::ranges::all_of(targets, is_wanted)) {  // a branch's origin sampled them
-      wants_all_ = true;
-      wiring_.reset();
-    }
-    if (!wiring_ || step > until()) {
-      wiring_.reset();
-      past_ = sim::with_gains_of(step, stored_->model());
-      wiring_.emplace(past_ ? *past_ : stored_->model(), is_wanted,
-                      [&](SynapseType each) { return each == type; });
-    }
-    std::vector<std::vector<sim::SampledSynapse>> lists;
-    for (const std::vector<sim::Connection>& connections : sim::connections_onto(*wiring_, targets)) {
-      lists.emplace_back().reserve(connections.size());
-      for (const sim::Connection& each : connections) lists.back().push_back({each.source, each.weight});
-    }
-    return {std::move(lists), until()};
-  }
-
- private:
-  Step until() const { return past_ ? past_->last_step : max_step; }
-
-  Path folder_;
-  std::string recorder_;
-  std::optional<launch::StoredModel> stored_;
-  std::optional<sim::Model> past_;  // with the gains of a step before this branch
-  std::optional<sim::Wiring> wiring_;
-  bool wants_all_ = false;
-};
-
 }  // namespace
 
 int compare(const Arguments& arguments) {
@@ -161,24 +118,6 @@ int weights(const Arguments& arguments) {
   if (step > 0 && step < model.last_step) {
     launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));
   }
-  return launch::exit_finished;
-}
-
-int status(const Arguments& arguments) {
-  const launch::RunStatus run = launch::read_run_status(arguments.request.folder);
-  if (arguments.json) {
-    const nlohmann::ordered_json json = {{"state", name_of(run.state)},
-                                         {"done_step", run.done_step},
-                                         {"last_saved_step", run.last_saved_step},
-                                         {"waiting_for", run.waiting_for},
-                                         {"pids", run.pids}};
-    fmt::print("{}\n", json.dump());
-    return launch::exit_finished;
-  }
-  fmt::print("state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
-             run.done_step, run.last_saved_step);
-  if (!run.waiting_for.empty()) fmt::print("waiting for      {}\n", launch::name_ranks(run.waiting_for));
-  if (!run.pids.empty()) fmt::print("pids             {}\n", fmt::join(run.pids, " "));
   return launch::exit_finished;
 }
 

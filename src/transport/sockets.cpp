@@ -97,7 +97,7 @@ std::vector<Address> parse_host(const std::string& host) {
 
 std::vector<Address> look_up_host(const std::string& host) { return addresses_of(host, 0); }
 
-bool is_loopback(const std::string& host) {
+bool Endpoint::is_loopback() const {
   return !parse_host(host).empty() && (host == "localhost" || host == "::1" || host.starts_with("127."));
 }
 
@@ -111,7 +111,7 @@ Descriptor listen_at(const Address& address) {
 
 Descriptor listen_at(const Endpoint& endpoint) {
   const char* everywhere = open_socket(AF_INET6) ? "::" : "0.0.0.0";
-  Address address = parse_host(is_loopback(endpoint.host) ? endpoint.host : everywhere).at(0);
+  Address address = parse_host(endpoint.is_loopback() ? endpoint.host : everywhere).at(0);
   address.set_port(endpoint.port);
   Descriptor listener = listen_at(address);
   if (listener) return listener;

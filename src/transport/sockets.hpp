@@ -26,7 +26,6 @@ struct Address {
 std::vector<Address> parse_host(const std::string& host);
 /// Asks the system's resolver, and so may block.
 std::vector<Address> look_up_host(const std::string& host);
-bool is_loopback(const std::string& host);
 
 /// On loopback if the endpoint names it, else on every interface. Throws Fault.
 Descriptor listen_at(const Endpoint& endpoint);

@@ -303,7 +303,7 @@ std::unique_ptr<Transport> make_tcp_transport(TcpOptions options) {
   validate(options);
   if (options.machines.count() == 1 && !listener) {  // nothing outside the machine needs to reach it
     for (Endpoint& endpoint : options.endpoints) {
-      if (!is_loopback(endpoint.host)) endpoint.host = "127.0.0.1";
+      if (!endpoint.is_loopback()) endpoint.host = "127.0.0.1";
     }
   }
   return std::make_unique<TcpTransport>(std::move(options), std::move(listener));

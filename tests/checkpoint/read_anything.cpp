@@ -6,6 +6,7 @@
 #include "checkpoint/part.hpp"
 #include "checkpoint/sample_stream.hpp"
 #include "checkpoint/segment.hpp"
+#include "checkpoint/spike_merge.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -113,7 +114,7 @@ std::optional<Bytes> read_as_part(ByteView file) {
     part.verify();
     content.put(part.header());
     content.raw(part.counts().to_bytes());
-    content.raw(merge_blocks(std::array{part.tail(), Bytes()}, {0, max_step}));
+    content.raw(merge_spikes(std::array{part.tail(), Bytes()}, {0, max_step}));
     content.raw(merge_samples(std::array{part.tail()}, {0, max_step}));
     Bytes item;
     for (const ItemEntry& entry : part.index()) {

@@ -6,6 +6,7 @@
 
 #include "checkpoint/scratch.hpp"
 #include "checkpoint/segment.hpp"
+#include "checkpoint/spike_merge.hpp"
 
 namespace spikemux::test {
 namespace {
@@ -151,10 +152,10 @@ TEST_F(Record, MergesSequencesWithinARange) {
     sequences.push_back(pack<Spike>(spikes));
   }
   const auto expected = within<Spike>(all = sorted(all), {100, 2900});
-  EXPECT_EQ(merge_blocks(sequences, {100, 2900}), pack<Spike>({expected.begin(), expected.end()}));
+  EXPECT_EQ(merge_spikes(sequences, {100, 2900}), pack<Spike>({expected.begin(), expected.end()}));
 
   const std::vector<StepRange> slices = {{100, 101}, {101, 1500}, {1500, 2900}};
-  const std::vector<Bytes> sliced = slice_blocks(sequences, slices);
+  const std::vector<Bytes> sliced = slice_spikes(sequences, slices);
   for (std::size_t i = 0; i < slices.size(); ++i) {
     const auto share = within<Spike>(all, slices[i]);
     EXPECT_EQ(sliced.at(i), pack<Spike>({share.begin(), share.end()}));

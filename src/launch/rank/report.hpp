@@ -2,21 +2,10 @@
 #pragma once
 
 #include "launch/rank/balanced_engine.hpp"
-#include "launch/rank/histogram.hpp"
+#include "launch/rank/figures.hpp"
 #include "launch/status/report_file.hpp"
 
 namespace spikemux::launch {
-
-/// One process's.
-struct Measurements {
-  RunResult result;
-  sim::EngineStats engine;
-  Duration build{};
-  Traffic traffic;
-  const Histogram& interval_times;
-  Worker workers = 1;
-  bool bound = false;
-};
 
 /// Collective.
 Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,

@@ -1,5 +1,7 @@
 #include "launch/rehearsal/lone_rank.hpp"
 
+#include "simulator/engine/state/weight_samplers.hpp"
+
 namespace spikemux::launch {
 
 LoneRank::LoneRank(const sim::Model& model, const Settings& settings, const Machines& machines, Rank rank,
@@ -25,19 +27,10 @@ std::vector<SourceId> LoneRank::neurons() const {
 
 void LoneRank::prepare(Interval interval, const Activity& activity) {
   for (Interval exchange{0, interval.first - 1}; exchange.last < interval.last;) {
-    exchange = {exchange.last + 1, end_of_exchange({exchange.last + 1, interval.last})};
+    exchange = {exchange.last + 1, interval.last};
+    exchange.last = sim::first_weight_sample(model_, exchange).value_or(interval.last);
     others_.prepare(exchange, maker_.make(exchange, activity));
   }
-}
-
-Step LoneRank::end_of_exchange(Interval steps) const {
-  std::uint64_t end = steps.last;
-  for (const sim::Recorder& recorder : model_.recorders) {
-    const auto* sampler = std::get_if<sim::WeightSampler>(&recorder.model);
-    if (sampler != nullptr && sim::learns(model_.synapse_types[sampler->type]))
-      end = std::min(end, recorder.next_sample(steps.first));
-  }
-  return static_cast<Step>(end);
 }
 
 std::span<const Spike> LoneRank::advance(Interval interval) {

@@ -32,9 +32,6 @@ class LoneRank {
   void restart();
 
  private:
-  /// The engine ends an exchange early at a step in which it samples weights.
-  Step end_of_exchange(Interval steps) const;
-
   const sim::Model& model_;
   Workers& workers_;
   Placement placement_;

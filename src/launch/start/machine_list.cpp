@@ -34,10 +34,6 @@ std::string trimmed(std::string text) {
   return text.erase(0, text.find_first_not_of(" \t\r\n"));
 }
 
-bool is_loopback(const std::string& host) {
-  return host == "localhost" || host == "::1" || host.starts_with("127.");
-}
-
 }  // namespace
 
 MachineList::MachineList(std::string_view list) {
@@ -85,12 +81,12 @@ std::vector<Endpoint> MachineList::rank_endpoints(const Machines& machines) cons
 
 CoreSharers MachineList::sharers(Machine own, Rank processes) const {
   const Machines layout = machines(processes);
-  const std::string& here = launchers_[own].host;
+  const Endpoint& here = launchers_[own];
   CoreSharers sharers{0, static_cast<Rank>(layout.ranks_on(own).size()), 0};
   for (Machine machine = 0; machine < count(); ++machine) {
-    const std::string& host = launchers_[machine].host;
+    const Endpoint& there = launchers_[machine];
     if (machine == own) sharers.first = sharers.total;
-    if (host == here || (is_loopback(host) && is_loopback(here)))
+    if (there.host == here.host || (there.is_loopback() && here.is_loopback()))
       sharers.total += layout.ranks_on(machine).size();
   }
   return sharers;

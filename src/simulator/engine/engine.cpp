@@ -104,7 +104,7 @@ class Engine::Impl final : public Replayer {
     neurons_.samples().begin(interval);
     fired_in_interval_.clear();
     for (;;) {
-      const std::optional<Step> sampled = weight_samplers_.first_sample(interval);
+      const std::optional<Step> sampled = first_weight_sample(model_, interval);
       const Step last = sampled.value_or(interval.last);
       const Ballot tally = advance_to_exchange({interval.first, last}, ballot, record);
       if (learns()) fired_in_interval_.insert(fired_in_interval_.end(), fired_.begin(), fired_.end());

@@ -9,7 +9,16 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr const char* ignored_by_parrots = "that has no effect, since a parrot fires whatever the weight";
+/// Why a change is refused. Without a text it is not.
+struct Objection {
+  std::string text = {};
+  bool is_of_no_effect = false;  ///< The only kind that the user can overrule.
+};
+
+Objection no_effect_since(std::string_view reason) {
+  return {fmt::format("that has no effect, since {}", reason), true};
+}
+Objection ignored_by_parrots() { return no_effect_since("a parrot fires whatever the weight"); }
 
 /// What a stimulus sends in the steps from `first` on, as numbers to compare. Empty if that is nothing.
 std::vector<double> signal_from(const Stimulus& stimulus, std::int64_t first) {
@@ -41,19 +50,18 @@ bool draws(const Stimulus& stimulus) {
          stimulus.delay_ms.kind != Distribution::Kind::constant;
 }
 
-/// Each function says why a change is refused, and is empty if it is not.
-class Limits {
+class BranchLimits {
  public:
-  Limits(const Model& origin, const Model& branch, Step step, std::span<const Change> changes)
+  BranchLimits(const Model& origin, const Model& branch, Step step, std::span<const Change> changes)
       : origin_(origin), branch_(branch), step_(step), changes_(changes) {}
 
-  std::string objection_to(const Change& change) const {
+  Objection objection_to(const Change& change) const {
     if (!change.now || change.key == "name") return {};
     if (change.kind == "synapse_type") return of_synapse_type(change);
     if (change.kind == "population") return of_population(change);
     if (change.kind == "projection") return of_gain(change);
     if (change.kind == "stimulus") return of_stimulus(change);
-    return change.kind == "recorder" ? of_recorder(change) : "";
+    return change.kind == "recorder" ? of_recorder(change) : Objection();
   }
 
  private:
@@ -61,40 +69,39 @@ class Limits {
     return std::ranges::count(branch_.projections, type, &Projection::type) > 0;
   }
 
-  std::string of_synapse_type(const Change& change) const {
+  Objection of_synapse_type(const Change& change) const {
     if (!is_used(*change.now)) {
       const auto reaches_a_copy = [&](const Change& other) {
         return other.kind == change.kind && other.key == change.key && is_used(*other.now);
       };
-      return std::ranges::any_of(changes_, reaches_a_copy)
-                 ? ""
-                 : "that has no effect, since no projection has this type";
+      return std::ranges::any_of(changes_, reaches_a_copy) ? Objection()
+                                                           : no_effect_since("no projection has this type");
     }
     if (change.key == "params.Kplus")
-      return "that initial value would pair with spikes that the origin may have forgotten";
+      return {"that initial value would pair with spikes that the origin may have forgotten"};
     if (change.key != "params.tau_plus") return {};
     const auto horizon_in = [&](const Model& model) {
       return stdp_horizon(std::get<StdpSynapse>(model.synapse_types[*change.now].model), model.step_ms);
     };
     if (horizon_in(branch_) <= horizon_in(origin_) || step_ <= horizon_in(origin_)) return {};
-    return fmt::format(
+    return {fmt::format(
         "a longer tau_plus needs spikes that the origin has forgotten, since it keeps them for only {:.10g} "
         "ms "
         "after a source's last one; warm up with the longest tau_plus, and shorten it in the branches",
-        horizon_in(origin_) * origin_.step_ms);
+        horizon_in(origin_) * origin_.step_ms)};
   }
 
-  std::string of_population(const Change& change) const {
+  Objection of_population(const Change& change) const {
     const Population& population = branch_.populations[*change.now];
     const auto learns_onto_it = [&](const Projection& each) {
       return learns(branch_.synapse_types[each.type]) && overlap(each.targets, population.neurons) > 0;
     };
     if (change.key == "params.tau_minus" && std::ranges::none_of(branch_.projections, learns_onto_it))
-      return "that has no effect, since no learning synapse ends on this population";
+      return no_effect_since("no learning synapse ends on this population");
     return {};
   }
 
-  std::string of_gain(const Change& change) const {
+  Objection of_gain(const Change& change) const {
     const Projection& now = branch_.projections[*change.now];
     const double before = origin_.projections[*change.now].gain;
     const auto takes_weights = [&](const Population& each) {
@@ -102,8 +109,10 @@ class Limits {
     };
     if (before == now.gain) return {};
     if (learns(branch_.synapse_types[now.type]))
-      return before == 0 ? "a gain of 0 has erased the learned weights; branch from a run before that" : "";
-    return std::ranges::any_of(branch_.populations, takes_weights) ? "" : ignored_by_parrots;
+      return before == 0
+                 ? Objection{"a gain of 0 has erased the learned weights; branch from a run before that"}
+                 : Objection();
+    return std::ranges::any_of(branch_.populations, takes_weights) ? Objection() : ignored_by_parrots();
   }
 
   /// What can still act on a neuron after the branch's step.
@@ -115,35 +124,34 @@ class Limits {
   }
 
   /// A stimulus that never sends anything is allowed: it is the control among others that do.
-  std::string of_stimulus(const Change& change) const {
+  Objection of_stimulus(const Change& change) const {
     const Stimulus& now = branch_.stimuli[*change.now];
     const Stimulus& before = change.before ? origin_.stimuli[*change.before] : now;
     const std::vector<double> whole = signal_from(now, 0);
-    if (rest_of(now).empty() && rest_of(before).empty()) return whole.empty() ? "" : is_over();
-    if (change.key == "stream" && !draws(now)) return "that has no effect, since this stimulus draws nothing";
+    if (rest_of(now).empty() && rest_of(before).empty()) return whole.empty() ? Objection() : already_over();
+    if (change.key == "stream" && !draws(now)) return no_effect_since("this stimulus draws nothing");
     if (change.key == "weight" && population_of(branch_, now.targets.range.first).model->counts_spikes)
-      return ignored_by_parrots;
+      return ignored_by_parrots();
     const bool is_of_signal =
         change.key == "start" || change.key == "stop" ||
         std::ranges::count(now.model->parameters, change.key, &StimulusParameter::name) > 0;
-    return is_of_signal && rest_of(now) == rest_of(before) && whole != signal_from(before, 0) ? is_over()
-                                                                                              : "";
+    return is_of_signal && rest_of(now) == rest_of(before) && whole != signal_from(before, 0) ? already_over()
+                                                                                              : Objection();
   }
 
-  std::string of_recorder(const Change& change) const {
+  Objection of_recorder(const Change& change) const {
     const auto goes_on = [&](const Recorder& recorder) {
       return recorder.next_sample(step_ + 1) <= max_step;
     };
     return goes_on(branch_.recorders[*change.now]) ||
                    (change.before && goes_on(origin_.recorders[*change.before]))
-               ? ""
-               : is_over();
+               ? Objection()
+               : already_over();
   }
 
-  std::string is_over() const {
-    return fmt::format(
-        "that has no effect, since it is over when the branch begins at {:.10g} ms; times count from 0",
-        step_ * branch_.step_ms);
+  Objection already_over() const {
+    return no_effect_since(fmt::format("it is over when the branch begins at {:.10g} ms; times count from 0",
+                                       step_ * branch_.step_ms));
   }
 
   const Model& origin_;
@@ -156,11 +164,11 @@ class Limits {
 
 void check_changes(const Model& origin, const Model& branch, Step step, std::span<const Change> changes,
                    bool allows_no_effect) {
-  const Limits limits(origin, branch, step, changes);
+  const BranchLimits limits(origin, branch, step, changes);
   for (const Change& change : changes) {
-    const std::string objection = limits.objection_to(change);
-    if (!objection.empty() && !(allows_no_effect && objection.starts_with("that has no effect")))
-      throw InputError(fmt::format("{}; {}", change.text, objection));
+    const Objection objection = limits.objection_to(change);
+    if (!objection.text.empty() && !(allows_no_effect && objection.is_of_no_effect))
+      throw InputError(fmt::format("{}; {}", change.text, objection.text));
   }
 }
 

@@ -30,8 +30,8 @@ WallTime read_wall_time(const Path& file) {
   std::ifstream stream(file);
   if (!stream) return time;
   try {
-    const auto report = nlohmann::json::parse(stream);
-    const auto seconds = [](const nlohmann::json& object, const char* key) {
+    const auto report = nlohmann::ordered_json::parse(stream);
+    const auto seconds = [](const nlohmann::ordered_json& object, const std::string& key) {
       return object.contains(key) && object[key].is_number() ? object[key].get<double>() : 0.0;
     };
     time.real_time_factor = seconds(report, "real_time_factor");
@@ -40,10 +40,8 @@ WallTime read_wall_time(const Path& file) {
       time.phases_s.emplace_back("simulate", seconds(report, "simulate_s"));
       return time;
     }
-    for (const char* phase :
-         {"update", "exchange", "wait", "deliver", "checkpoint", "sample", "wait_for_workers", "other"}) {
-      time.phases_s.emplace_back(phase, seconds(report.at("phase_s"), phase));
-    }
+    for (const auto& phase : report.at("phase_s").items())
+      time.phases_s.emplace_back(phase.key(), seconds(report.at("phase_s"), phase.key()));
     time.phases_s.emplace_back("final save", seconds(report, "final_save_s"));
   } catch (const nlohmann::json::exception& error) {
     throw FormatError(fmt::format("{} is damaged: {}", file.string(), error.what()));

@@ -18,7 +18,7 @@ TraceTable::TraceTable(const Selection& selection, const Recorder& recorder,
       names_(value_names(recorder)),
       steps_left_(selection.steps()) {
   if (const auto* sampler = std::get_if<WeightSampler>(&recorder.model))
-    is_constant_ = !std::holds_alternative<StdpSynapse>(selection.model().synapse_types[sampler->type].model);
+    is_constant_ = !learns(selection.model().synapse_types[sampler->type]);
   if (is_constant_)
     weights_.first = std::min<std::uint64_t>(recorder.next_sample(steps_left_.first), max_step);
 }

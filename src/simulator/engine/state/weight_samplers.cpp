@@ -72,6 +72,17 @@ struct SampledSlots {
 
 }  // namespace
 
+std::optional<Step> first_weight_sample(const Model& model, Interval steps) {
+  std::optional<Step> first;
+  for (const Recorder& recorder : model.recorders) {
+    const auto* sampler = std::get_if<WeightSampler>(&recorder.model);
+    if (sampler == nullptr || !learns(model.synapse_types[sampler->type])) continue;
+    const std::uint64_t next = recorder.next_sample(steps.first);
+    if (next <= first.value_or(steps.last)) first = next;
+  }
+  return first;
+}
+
 WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& store) : workers_(workers) {
   for (const Recorder& recorder : network.model().recorders) {
     const auto add = [&](const WeightSampler& sampler) {
@@ -83,15 +94,6 @@ WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& 
     };
     std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);
   }
-}
-
-std::optional<Step> WeightSamplers::first_sample(Interval steps) const {
-  std::optional<Step> first;
-  for (const Sampler& sampler : samplers_) {
-    const std::uint64_t next = sampler.recorder->next_sample(steps.first);
-    if (next <= first.value_or(steps.last)) first = next;
-  }
-  return first;
 }
 
 void WeightSamplers::sample(Step step) {

@@ -6,13 +6,14 @@
 
 namespace spikemux::sim {
 
+/// The first of `steps` in which some weight_sampler samples weights that learn. An exchange ends there.
+std::optional<Step> first_weight_sample(const Model& model, Interval steps);
+
 class WeightSamplers {
  public:
   /// Finds their synapses, in one pass over each sampled type's rows. Keeps all three references.
   WeightSamplers(Network& network, Workers& workers, SampleStore& store);
 
-  /// The first of `steps` in which one samples, in any process.
-  std::optional<Step> first_sample(Interval steps) const;
   /// Fills their frames. All spikes up to `step` must have been delivered, and none of a later one.
   void sample(Step step);
 

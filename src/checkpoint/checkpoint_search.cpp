@@ -1,0 +1,74 @@
+#include "checkpoint/checkpoint_search.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "checkpoint/summary.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+std::string describe_missing(const CheckpointId& id, std::span<const Rank> parts) {
+  constexpr std::size_t most_named = 8;
+  return fmt::format("no disk holds an intact state of rank{} {}{} of {}", parts.size() > 1 ? "s" : "",
+                     fmt::join(parts.first(std::min(parts.size(), most_named)), ", "),
+                     parts.size() > most_named ? fmt::format(" and {} more", parts.size() - most_named) : "",
+                     id.parts);
+}
+
+CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& folders,
+                                   const RecoveryOptions& options, Step saved, Step record_end,
+                                   RunObserver& observer) {
+  CheckpointChoice choice;
+  for (const CheckpointId& id : list_checkpoints(context, folders)) {
+    if (id.step > options.last_step || id.step < context.origin_step()) continue;
+    PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
+    std::string loss;
+    if (!parts.missing.empty()) {
+      loss = describe_missing(id, parts.missing);
+    } else if (parts.needs_record_through > record_end) {
+      loss = fmt::format("no disk holds the intact record after step {}", record_end);
+    } else if (!parts.anchor) {
+      return {id, std::move(parts), {}, choice.loss};
+    } else if (auto start = find_replay_start(context, folders, {*parts.anchor, id.step}, options.distrusted,
+                                              observer)) {
+      return {id, std::move(parts), std::move(*start), choice.loss};
+    } else {
+      loss =
+          fmt::format("it builds on that of step {}, of which a part is missing or damaged", *parts.anchor);
+    }
+    if (id.step == std::max(saved, context.origin_step())) choice.loss = loss;
+  }
+  return choice;
+}
+
+Findings search(const Context& context, bool with_origin, const RecoveryOptions& options, Step saved,
+                RunObserver& observer) {
+  const SearchPath folders = search_path(context, with_origin);
+  RecordSurvey record(context, folders, observer);
+  const bool may_have_finished = options.checkpoints.when == CheckpointPolicy::When::never &&
+                                 record.whole_through() >= options.last_step;
+  std::optional<Counts> summary = may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
+  CheckpointChoice choice =
+      choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
+  return {std::move(record), std::move(summary), std::move(choice)};
+}
+
+}  // namespace
+
+Findings search_folders(const Context& context, const RecoveryOptions& options, Step saved,
+                        RunObserver& observer) {
+  Findings own = search(context, false, options, saved, observer);
+  if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
+  Findings all = search(context, true, options, saved, observer);
+  if (all.summary || all.choice.step() >= context.origin->step) return all;
+  throw InputError(
+      fmt::format("the checkpoint of step {} cannot be loaded: {}; this run is a branch, and cannot compute "
+                  "the steps up to {} without {}",
+                  std::max(saved, context.origin->step), all.choice.loss, context.origin->step,
+                  context.origin->folder.string()));
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,31 @@
+// Finds the newest checkpoint that a recovery can load, and what is left of the record. It changes nothing.
+#pragma once
+
+#include "checkpoint/base_survey.hpp"
+#include "checkpoint/record_survey.hpp"
+#include "checkpoint/recovery.hpp"
+
+namespace spikemux::checkpoint {
+
+struct CheckpointChoice {
+  std::optional<CheckpointId> id;
+  PartSurvey parts;
+  ReplayStart replay;                     ///< If it is brief.
+  std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
+
+  Step step() const { return id ? id->step : 0; }
+};
+
+/// What the folders hold.
+struct Findings {
+  RecordSurvey record;
+  std::optional<Counts> summary;  ///< If the run has finished without a checkpoint.
+  CheckpointChoice choice;
+};
+
+/// Collective. `saved` is the last step that was reported as saved. A branch turns to its origin only for
+/// what its own folders lack.
+Findings search_folders(const Context& context, const RecoveryOptions& options, Step saved,
+                        RunObserver& observer);
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,32 @@
+// The command that shows a run's state.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/outcome.hpp"
+#include "launch/status/run_status.hpp"
+
+namespace spikemux::cli {
+
+int status(const Arguments& arguments) {
+  const launch::RunStatus run = launch::read_run_status(arguments.request.folder);
+  if (arguments.json) {
+    const nlohmann::ordered_json json = {{"state", name_of(run.state)},
+                                         {"done_step", run.done_step},
+                                         {"last_saved_step", run.last_saved_step},
+                                         {"waiting_for", run.waiting_for},
+                                         {"pids", run.pids}};
+    fmt::print("{}\n", json.dump());
+    return launch::exit_finished;
+  }
+  fmt::print("state            {}\ndone step        {}\nlast saved step  {}\n", name_of(run.state),
+             run.done_step, run.last_saved_step);
+  if (!run.waiting_for.empty()) fmt::print("waiting for      {}\n", launch::name_ranks(run.waiting_for));
+  if (!run.pids.empty()) fmt::print("pids             {}\n", fmt::join(run.pids, " "));
+  return launch::exit_finished;
+}
+
+}  // namespace spikemux::cli

@@ -1,0 +1,196 @@
+// Session::agree(): settles the run's manifest with the other members, and makes the job from it.
+#include <fmt/format.h>
+
+#include "launch/folder/finish.hpp"
+#include "launch/folder/history_file.hpp"
+#include "launch/start/fit.hpp"
+#include "launch/start/session.hpp"
+#include "launch/start/terms.hpp"
+#include "launch/system/secret.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+
+std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
+  if (group_.members > 1) return start_with_others(*connect());
+  if (!damage_.empty())
+    throw InputError(damage_ + "; a run goes on only with the model that it started with");
+  adopt(decide(*stored_));
+  return {};
+} catch (const InputError&) {
+  if (new_run_) take_back_new_run();
+  throw;
+}
+
+/// Removes the manifest of a run that never began, so that the corrected command finds the folder free.
+void Session::take_back_new_run() {
+  lock_->exclusively([&] {
+    const auto stored = readable_manifest(job_.folder);
+    if (lock_->alone() && stored && stored->run == 0) remove_manifest(job_.folder);
+  });
+}
+
+/// The run's ending, if this launcher's folder holds all that the command asks for. Without --duration it
+/// cannot know that: the disk may be an old one, and the others may have extended the run.
+std::optional<Ending> Session::own_finish() const {
+  if (group_.role != Role::launcher || !damage_.empty()) return {};
+  if (!disagreement(request_.options, stored_->options).empty()) return {};
+  std::optional<Ending> ending = read_ending(job_.folder);
+  if (!ending || ending->state != State::finished) return {};
+  std::string doubt = find_damage_in_record(job_.folder, group_.member == 0 ? ending->last_step : 0);
+  if (doubt.empty() && !request_.options.contains("duration")) {
+    doubt = fmt::format(
+        "this folder has finished, but the others may have gone further; "
+        "--duration {} accepts its end without them",
+        stored_->options.at("duration"));
+  }
+  if (doubt.empty()) return ending;
+  say(doubt);
+  return {};
+}
+
+std::optional<Ending> Session::start_with_others(Transport& transport) {
+  Startup startup(transport, job_.folder, first_state(), own_settings(), callbacks(transport.machines()),
+                  *status_, std::bind_front(&Session::ranks_of, this));
+  try {
+    // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
+    if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
+      say("no other machine answers, and the run in this folder needs none");
+      return ending;
+    }
+    startup.wait_for_terms();
+    lock_probe_.reset();
+    take_terms(startup);
+  } catch (const InputError& error) {
+    startup.leave(error.what());
+    throw;
+  }
+  state_ = startup.state();
+  status_->publish(State::building);
+  return {};
+}
+
+MemberState Session::first_state() const {
+  const Epoch epoch = newest_epoch(*make_system_disk(), job_.folder);
+  const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
+                                 std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
+  const std::uint64_t run = stored_ ? stored_->run : 0;
+  return {read_history(job_.folder, request_.host_options, run).value_or(History::blank(group_.members)), run,
+          folder_state.encode()};
+}
+
+Agreement::Callbacks Session::callbacks(const Machines& machines) const {
+  const auto check = [this, &machines](const RunTerms& terms, bool settled) {
+    if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
+  };
+  Agreement::Callbacks callbacks;
+  callbacks.store = [this](const MemberState& own) {
+    if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
+  };
+  callbacks.draft = [this, check](const auto& states) {
+    RunTerms terms = RunTerms::draft(states, group_.members);
+    check(terms, false);
+    if (terms.manifest) terms.manifest = decide(*terms.manifest);
+    terms.origin = group_.member;
+    return terms.encode();
+  };
+  callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
+  return callbacks;
+}
+
+void Session::take_terms(Startup& startup) {
+  const RunTerms terms = RunTerms::of(startup.state().terms.value());
+  if (!terms.manifest) {
+    startup.leave();
+    throw InputError(damage_ + ", and no other machine has an intact copy of the model");
+  }
+  if (!damage_.empty()) fetch_model(startup, *terms.manifest);
+  adopt(*terms.manifest);
+  if (group_.role == Role::rank) return startup.wait_until_all_hold(terms.manifest->model);
+  job_.launchers = startup.launchers();
+}
+
+Manifest Session::decide(Manifest newest) const {
+  Options options = changed(newest.options, request_.options);
+  if (!request_.options.contains("processes") && settings_from(options).processes < group_.members) {
+    options = changed(options, {{"processes", std::to_string(group_.members)}});
+  }
+  if (common_part(options) != common_part(newest.options)) ++newest.revision;
+  newest.options = std::move(options);
+  if (newest.run == 0) newest.run = random_id();
+  return newest;
+}
+
+void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
+  const std::string folder = job_.folder.string();
+  if (stored_ && stored_->model != theirs.model) {
+    throw InputError(fmt::format("this machine and {} have different models or seeds (digests {} and {})",
+                                 whose, hex(stored_->model), hex(theirs.model)));
+  }
+  if (stored_ && stored_->run != 0 && stored_->run != theirs.run) {
+    throw InputError(fmt::format("{} holds another run than the folder on {}", folder, whose));
+  }
+  if (const std::string difference = disagreement(request_.options, theirs.options);
+      settled && !difference.empty()) {
+    throw InputError(fmt::format("this machine and {} disagree: {}", whose, difference));
+  }
+}
+
+void Session::fetch_model(Startup& startup, const Manifest& agreed) {
+  say(damage_ + "; getting the model and the options from the other machines");
+  ModelCopyDraft draft(job_.folder, group_.member);
+  Manifest manifest = agreed;
+  manifest.files = startup.fetch_model(agreed.model, draft);
+  lock_->exclusively([&] {
+    const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
+    if (shared && find_damage(model_folder(job_.folder), shared->files).empty()) {
+      manifest.files = shared->files;
+      return;
+    }
+    draft.install();
+    write_manifest(job_.folder, manifest);
+  });
+  stored_ = manifest;
+  startup.hold(manifest);
+}
+
+void Session::adopt(Manifest agreed) {
+  const Options own = changed(stored_->options, request_.options);
+  agreed.options = changed(own, common_part(agreed.options));
+  agreed.files = stored_->files;
+  if (agreed.origin && stored_->origin) {
+    agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
+  }
+  job_.manifest = agreed;
+  job_.settings = settings_from(agreed.options);
+  if (requested_model_ != agreed.model) requested_projections_.clear();
+  job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
+  check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
+  job_.largest_share = largest_share(job_.model, job_.settings, group_);
+  const StoredSteps stored = stored_steps(*make_system_disk(), job_.folder);
+  const Step saved = std::max({stored.saved, stored.recorded, agreed.origin.value_or(Origin()).step});
+  if (saved > job_.model.last_step) {
+    throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
+                                 agreed.options.at("duration"), saved * job_.model.step_ms));
+  }
+  lock_->exclusively([&] {
+    remove_report(job_.folder);  // first, lest it be taken for that of a longer run
+    write_manifest(job_.folder, agreed);
+    remember_host_options(job_.folder, request_.host_options);
+  });
+}
+
+std::vector<Rank> Session::ranks_of(const MachineSet& members) const {
+  if (group_.role == Role::rank) return members;
+  if (!stored_) return {};
+  const Rank processes = own_settings().processes;
+  const Machines machines =
+      Machines::in_blocks(std::vector<std::string>(group_.members), std::max(processes, group_.members));
+  std::vector<Rank> ranks;
+  for (const Rank member : members) {
+    ranks.insert(ranks.end(), machines.ranks_on(member).begin(), machines.ranks_on(member).end());
+  }
+  return ranks;
+}
+
+}  // namespace spikemux::launch
