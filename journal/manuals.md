@@ -53,6 +53,29 @@ gets a warning rather than a refusal, since permissions do not tell who else can
 - Locks that hold only within one machine make each machine think it is alone in the folder. The manual says so.
 - An NFS client that loses its lease loses its locks, and its status file stops. The run goes on, fenced by epochs.
 
+## What version 0.4.0 newly relies on
+
+Read beside Linux's man pages and the header of UCX, together with the rest of that version's changes to checkpoints,
+launch, transport and outputs. Each test that is named fails on the earlier code.
+
+| The rule, or the oversight | What the code did | Test |
+| --- | --- | --- |
+| `temp_directory_path` throws if `TMPDIR` is missing. | `branch` and `weights` ended with status 1, although only a model of release 0.2 needs that folder. | `reading_and_branching_need_no_temporary_folder` |
+| `hardware_concurrency` counts the machine's cores, not the job's. | `weights` replayed on eight threads inside a job of one core. | None |
+| Any file operation can take seconds. | `status` read the clock after the report and the mark, so a delay of its own of 2 s made every rank look paused. | `ASlowDiskMakesNoRankLookPaused` |
+| The retention removes only bases that a checkpoint has named. | A base that showed whole checkpoints to be cheap stayed for the rest of the run. | `NameABaseOnceAlsoIfOnlyWholeCheckpointsFollow` |
+| A recovery may store its replay as a whole checkpoint. | The replay still made a base due at once. | `NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint` |
+
+Found in order:
+
+- **Binding.** The mask has room for 8,192 cores, and is sized in bytes. A thread's id is what `sched_setaffinity` takes.
+- **Futexes.** A timed wait takes a relative limit, and rechecks its word.
+- **UCX.** The hand-written arguments of `ucp_lib_query` have the header's layout, and its status is one byte.
+- **The file that sorts weights.** It is flushed before it is read, and positioned before it is written again.
+
+Left as it is: `copy_file` keeps the original's permissions. So `model/given.toml` is as private as the user's model file,
+like the copies of edge files.
+
 ## Tests that were changed after they failed
 
 | Change | Verdict |

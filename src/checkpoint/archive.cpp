@@ -19,7 +19,7 @@ Bytes SegmentPieceReader::next(std::size_t bytes) {
   Bytes blocks;
   for_each_kind([&]<class Entry>(Entry) {
     SegmentReader& segment = is_sample<Entry> ? samples_ : spikes_;
-    BlockEncoder<Entry> encoder;
+    RecordEncoder<Entry> encoder;
     while (blocks.size() < bytes) {
       const std::span<const Entry> entries = segment.next<Entry>(range_);
       if (entries.empty()) break;
@@ -55,7 +55,7 @@ void Archive::verify() const {
   }
 }
 
-/// Without a later epoch's: this process may have been paused and replaced.
+/// Leaves out a later epoch's segments: this process may have been paused and replaced.
 std::vector<SegmentId> Archive::list_segments() const {
   std::vector<SegmentId> segments = parse_all<SegmentId>(context_.disk.list(folder_));
   std::erase_if(segments, [&](const SegmentId& id) { return id.epoch > context_.epoch; });
@@ -91,7 +91,7 @@ std::uint64_t Archive::bytes_of(const SegmentId& segment) {
 void Archive::merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const {
   SegmentWriter merged = begin_segment({pieces.front().range.after, pieces.back().range.last});
   for_each_kind([&]<class Entry>(Entry) {
-    BlockEncoder<Entry> encoder;
+    RecordEncoder<Entry> encoder;
     for (const SegmentPiece& piece : pieces) {
       SegmentReader segment(context_.disk, folder_, segments[piece.segment]);
       for (std::span<const Entry> entries; entries = segment.next<Entry>(piece.range), !entries.empty();) {

@@ -8,7 +8,7 @@ namespace spikemux::checkpoint {
 /// Equal on all processes, but for `parts.supplied`.
 struct ReplayStart {
   std::optional<CheckpointId> id;  ///< None for step 0.
-  Shelf shelf = Shelf::checkpoints;
+  StateKind kind = StateKind::checkpoint;
   PartSurvey parts = {};
   /// The anchor is step 0, or in place. Otherwise the next lost disk could take the checkpoint with it.
   bool has_safe_anchor = true;

@@ -14,13 +14,14 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// Merging it holds a process up for about a millisecond.
+/// Merging a slice of this size holds a process up for about a millisecond.
 constexpr std::uint64_t slice_bytes = 128 << 10;
-/// In one round. It bounds a keeper's links.
+/// A round has at most so many slices, which bounds a keeper's links.
 constexpr Rank most_slices = 32;
 /// A keeper asks for so many slices at a time. All at once would crowd the spike frames on its link.
 constexpr std::size_t slices_under_way = 3;
-/// In one round, of all processes. It bounds the memory of a merger and of a keeper.
+/// A round takes about so many samples from all processes, which bounds the memory of a merger and of a
+/// keeper.
 constexpr std::uint64_t round_samples = 1 << 18;
 
 struct Offer {
@@ -143,12 +144,12 @@ std::vector<Sample> agree_on_ends(Communicator& communicator, std::span<const Sa
 }
 
 /// `own_share` is this process's part of all samples, from 0 to 1.
-void collect_samples(const Context& context, StepRange range, std::span<const BlockSequence> own,
+void collect_samples(const Context& context, StepRange range, std::span<const RecordBlocks> own,
                      double own_share, SegmentWriter* segment) {
   const std::size_t slices = std::min(most_slices, context.communicator.size());
   const std::size_t quota = 1 + static_cast<std::size_t>(own_share * round_samples) / slices;
   SampleStream stream(own, range);
-  BlockEncoder<Sample> encoder;
+  RecordEncoder<Sample> encoder;
   std::vector<Sample> waiting;
   for (bool is_last = false; !is_last;) {
     for (std::span<const Sample> more; waiting.size() < slices * quota && !(more = stream.next()).empty();)
@@ -168,7 +169,7 @@ void collect_samples(const Context& context, StepRange range, std::span<const Bl
 }
 
 /// A process that is alone has nothing to merge.
-bool can_store_as_they_are(const Context& context, StepRange range, std::span<const BlockSequence> own) {
+bool can_store_as_they_are(const Context& context, StepRange range, std::span<const RecordBlocks> own) {
   return context.communicator.size() == 1 && own.size() == 1 &&
          std::ranges::all_of(own[0], [&](ByteView block) { return lies_within(block, range); });
 }
@@ -176,11 +177,11 @@ bool can_store_as_they_are(const Context& context, StepRange range, std::span<co
 }  // namespace
 
 Step collect_record(const Context& context, const Archive& archive, StepRange offered,
-                    std::span<const BlockSequence> own) {
+                    std::span<const RecordBlocks> own) {
   std::vector<Bytes> spikes;
-  std::vector<BlockSequence> samples;
+  std::vector<RecordBlocks> samples;
   Offer own_offer{offered.last};
-  for (const BlockSequence& sequence : own) {
+  for (const RecordBlocks& sequence : own) {
     own_offer.spike_bytes += spikes.emplace_back(joined(blocks_of<Spike>(sequence))).size();
     own_offer.sample_bytes += bytes_in(samples.emplace_back(blocks_of<Sample>(sequence)));
   }

@@ -8,6 +8,6 @@ namespace spikemux::checkpoint {
 /// Collective, on Channel::record. `own` holds this process's entries of `offered`, whose start all share.
 /// Returns the last step that all offered, once the keepers have synced every entry up to it.
 Step collect_record(const Context& context, const Archive& archive, StepRange offered,
-                    std::span<const BlockSequence> own);
+                    std::span<const RecordBlocks> own);
 
 }  // namespace spikemux::checkpoint

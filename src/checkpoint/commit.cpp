@@ -61,8 +61,8 @@ std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) 
 }  // namespace
 
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor,
-                                       Shelf shelf) {
-  const Path folder = context.folder_of(context.id_at(step), shelf);
+                                       StateKind kind) {
+  const Path folder = context.folder_of(context.id_at(step), kind);
   context.disk.make_folder(folder);
   return std::make_unique<PartWriter>(context.disk, folder / PartName{context.rank()}.name(),
                                       context.placement, context.rank(), anchor);
@@ -80,7 +80,7 @@ PartHeader header_of(const Context& context, StepRange tail_range) {
 void store_base(const Context& context, PartWriter& part, Step step) {
   part.seal(header_of(context, {step, step}), {}, {});
   part.output().publish();
-  const Path folder = context.folder_of(context.id_at(step), Shelf::bases);
+  const Path folder = context.folder_of(context.id_at(step), StateKind::base);
   for (const Path& each : {folder, folder.parent_path(), checkpoints_in(context.folder)})
     context.disk.sync_folder(each);
 }
@@ -118,19 +118,19 @@ void declare_saved(const Context& context, Mark mark) {
   context.communicator.barrier(Channel::checkpoint);
 }
 
-void remove_own_files(const Context& context, const CheckpointId& id, Shelf shelf) {
-  const Path folder = context.folder_of(id, shelf);
+void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind) {
+  const Path folder = context.folder_of(id, kind);
   context.disk.remove(folder / PartName{context.rank()}.name());
   for (const Rank rank : context.copied_ranks()) context.disk.remove(folder / PartName{rank, true}.name());
   context.disk.remove(folder);  // the last process to get here succeeds
 }
 
 void remove_earlier_checkpoints(const Context& context,
-                                const std::function<bool(const CheckpointId&)>& outdated, Shelf shelf) {
+                                const std::function<bool(const CheckpointId&)>& outdated, StateKind kind) {
   if (!context.leads()) return;
-  for (const auto& id : of_earlier_epochs<CheckpointId>(context, shelf_in(context.folder, shelf))) {
+  for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
     if (!outdated(id)) continue;
-    const Path folder = context.folder_of(id, shelf);
+    const Path folder = context.folder_of(id, kind);
     for (const std::string& name : context.disk.list(folder)) context.disk.remove(folder / name);
     context.disk.remove(folder);
   }
@@ -140,12 +140,12 @@ void remove_unfinished_files(const Context& context) {
   if (!context.leads()) return;
   Disk& disk = context.disk;
   const Path checkpoints = checkpoints_in(context.folder);
-  for (const Probe& probe : of_earlier_epochs<Probe>(context, checkpoints)) {
+  for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, checkpoints)) {
     disk.remove(checkpoints / probe.name());
   }
-  for (const Shelf shelf : {Shelf::checkpoints, Shelf::bases}) {
-    for (const auto& id : of_earlier_epochs<CheckpointId>(context, shelf_in(context.folder, shelf))) {
-      const Path folder = context.folder_of(id, shelf);
+  for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) {
+    for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
+      const Path folder = context.folder_of(id, kind);
       for (const Path name : disk.list(folder)) {
         if (name.extension() == unfinished_suffix) disk.remove(folder / name);
       }

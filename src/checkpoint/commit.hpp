@@ -10,7 +10,7 @@ namespace spikemux::checkpoint {
 
 /// With an `anchor`, for brief items.
 std::unique_ptr<PartWriter> begin_part(const Context& context, Step step, std::optional<Step> anchor = {},
-                                       Shelf shelf = Shelf::checkpoints);
+                                       StateKind kind = StateKind::checkpoint);
 /// For this process's part. `tail_range` ends at the checkpoint's step.
 PartHeader header_of(const Context& context, StepRange tail_range);
 
@@ -30,7 +30,7 @@ std::optional<CheckpointId> store_part(const Context& context, std::unique_ptr<P
                                        StepRange tail_range, ByteView tail, const Counts& counts,
                                        const Copying& copying = {});
 
-/// Its return also shows that all processes have come this far.
+/// The sum's arrival also shows that all processes have come this far.
 Counts sum_over_processes(const Context& context, const Counts& own);
 
 /// Only after a collective that every process entered with its part stored. Returns when every site has the
@@ -38,12 +38,12 @@ Counts sum_over_processes(const Context& context, const Counts& own);
 void declare_saved(const Context& context, Mark mark);
 
 /// Removes this process's files of a checkpoint of this epoch.
-void remove_own_files(const Context& context, const CheckpointId& id, Shelf shelf = Shelf::checkpoints);
+void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind = StateKind::checkpoint);
 
 /// Removes the checkpoints of earlier epochs for which `outdated` is true.
 void remove_earlier_checkpoints(const Context& context,
                                 const std::function<bool(const CheckpointId&)>& outdated,
-                                Shelf shelf = Shelf::checkpoints);
+                                StateKind kind = StateKind::checkpoint);
 
 /// Removes what earlier epochs began to write and never finished.
 void remove_unfinished_files(const Context& context);

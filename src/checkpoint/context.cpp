@@ -13,11 +13,11 @@ struct Sighting {
   Machine of = 0;  ///< The first machine whose probe it sees, if that is not its own.
 };
 
-Machine first_machine_seen(Disk& disk, const Path& folder, const Probe& own) {
+Machine first_machine_seen(Disk& disk, const Path& folder, const FolderProbe& own) {
   // Asking by name spares a thousand machines on one file system from listing a thousand probes each.
-  if (disk.open(folder / Probe{own.epoch, 0}.name())) return 0;
+  if (disk.open(folder / FolderProbe{own.epoch, 0}.name())) return 0;
   Machine first = own.machine;
-  for (const Probe& probe : parse_all<Probe>(disk.list(folder))) {
+  for (const FolderProbe& probe : parse_all<FolderProbe>(disk.list(folder))) {
     if (probe.epoch == own.epoch) first = std::min(first, probe.machine);
   }
   return first;
@@ -52,7 +52,7 @@ bool is_first_on_machine(const Communicator& communicator) {
 
 Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch) {
   const Machines& machines = communicator.machines();
-  const Probe probe{epoch, machines.of(communicator.rank())};
+  const FolderProbe probe{epoch, machines.of(communicator.rank())};
   const bool probes = is_first_on_machine(communicator);
   if (probes) {
     disk.make_folder(checkpoints_in(folder));
@@ -76,7 +76,7 @@ Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, 
 }
 
 void remove_probe(const Context& context) {
-  const Probe probe{context.epoch, context.communicator.machines().of(context.rank())};
+  const FolderProbe probe{context.epoch, context.communicator.machines().of(context.rank())};
   if (is_first_on_machine(context.communicator))
     context.disk.remove(checkpoints_in(context.folder) / probe.name());
 }

@@ -44,10 +44,10 @@ struct Context {
   /// A branch cannot compute the steps up to this one, so it keeps that step's checkpoint for good.
   Step origin_step() const { return origin ? origin->step : 0; }
 
-  /// Of what this epoch writes.
+  /// The id of the checkpoint or base that this epoch writes at `step`.
   CheckpointId id_at(Step step) const { return {step, communicator.size(), epoch}; }
-  Path folder_of(const CheckpointId& id, Shelf shelf = Shelf::checkpoints) const {
-    return shelf_in(folder, shelf) / id.name();
+  Path folder_of(const CheckpointId& id, StateKind kind = StateKind::checkpoint) const {
+    return states_in(folder, kind) / id.name();
   }
 };
 

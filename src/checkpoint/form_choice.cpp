@@ -10,9 +10,9 @@ namespace {
 
 using Replayable = CheckpointPolicy::Replayable;
 
-/// Less than this for each process is copied in a moment, however the machine is loaded.
+/// Less replayable state than this for each process is copied in a moment, however the machine is loaded.
 constexpr std::uint64_t least_replayable_bytes = 16 << 20;
-/// Of a whole checkpoint, until they have been measured.
+/// A whole checkpoint's cost and save time count as these until they have been measured.
 constexpr Duration cost_per_byte = std::chrono::nanoseconds(2);
 constexpr Duration save_time_per_byte = std::chrono::nanoseconds(10);
 /// A base is of no use once a disk is lost, so a whole checkpoint takes its place if it is saved within this
@@ -27,7 +27,7 @@ constexpr std::uint64_t least_long_log_bytes = 1 << 20;
 constexpr int base_period_per_cost = 50;
 
 /// A recovery may have replayed a brief checkpoint and stored it as a whole one.
-bool is_whole(const std::optional<Saved>& checkpoint) { return checkpoint && !checkpoint->anchor; }
+bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) { return checkpoint && !checkpoint->anchor; }
 
 }  // namespace
 

@@ -8,7 +8,7 @@ namespace spikemux::checkpoint {
 /// Collective. Whether any checkpoint of the epoch may be brief, so that the spikes must be logged.
 bool needs_log(const Context& context, const CheckpointPolicy& policy, const Replayer* host);
 
-/// For an epoch that logs.
+/// Only an epoch that logs its spikes has a choice.
 class FormChoice {
  public:
   enum class Form { whole, brief, brief_and_base };
@@ -29,7 +29,7 @@ class FormChoice {
   }
 
  private:
-  /// Of all processes.
+  /// What the processes have found together.
   struct Votes {
     bool is_log_long;
     bool is_whole_dear;

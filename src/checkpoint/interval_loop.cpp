@@ -23,7 +23,8 @@ std::uint64_t period_steps_of(const RunOptions& options) {
   return std::max<std::uint64_t>(1, (options.checkpoints.period + interval - 1) / interval) * interval;
 }
 
-/// Small enough for one process's memory, and in sum for a segment of a few megabytes.
+/// A process hands its recorded spikes on at this number: few enough for its memory, and in sum enough for a
+/// segment of a few megabytes.
 std::size_t spill_spikes_of(Rank processes) {
   return std::clamp<std::size_t>((4 << 20) / processes, 4 << 10, 256 << 10);
 }
@@ -34,7 +35,7 @@ std::uint64_t usual_state_bytes(Simulation& simulation, bool logs) {
   return logs ? bytes - std::min(bytes, simulation.replayer()->replayable_bytes()) : bytes;
 }
 
-/// In sum for a segment that is too large to be merged again.
+/// All processes' samples together then fill a segment that is too large to be merged again.
 std::size_t spill_samples_of(Rank processes) { return std::max<std::size_t>(480'000 / processes, 1 << 10); }
 
 }  // namespace
@@ -123,7 +124,7 @@ Ballot IntervalLoop::cast_ballot() {
   return ballot;
 }
 
-/// Sooner towards the end, so that few spikes are left for the final save to collect.
+/// Spills come sooner towards the end, so that few spikes are left for the final save to collect.
 bool IntervalLoop::is_spill_due() const {
   const bool nears_end = options_.last_step - step_ <= (step_ - cut_step_) / 4;
   const std::size_t divisor = nears_end ? 16 : 1;
@@ -143,7 +144,7 @@ void IntervalLoop::checkpoint() {
 
 void IntervalLoop::write_base() {
   const TimePoint began = scheduler_.now();
-  std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, Shelf::bases);
+  std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, StateKind::base);
   simulation_.save(*part);
   saver_.submit_base(step_, std::move(part));
   const Duration held = scheduler_.now() - began;

@@ -97,7 +97,7 @@ Bytes last_attendance_in(Disk& disk, const Path& run_folder) {
   for (MarkFile& file : read_marks(disk, run_folder, disk.list(record_in(run_folder)))) {
     if (!file.attendance.empty()) found.emplace(file.mark.epoch, std::move(file.attendance));
   }
-  for (const Probe& probe : parse_all<Probe>(disk.list(checkpoints_in(run_folder)))) {
+  for (const FolderProbe& probe : parse_all<FolderProbe>(disk.list(checkpoints_in(run_folder)))) {
     if (!found.empty() && probe.epoch <= found.begin()->first) continue;
     Bytes attendance = content_of(disk, checkpoints_in(run_folder) / probe.name());
     if (!attendance.empty()) found.emplace(probe.epoch, std::move(attendance));

@@ -95,11 +95,11 @@ std::optional<SummaryId> SummaryId::parse(std::string_view name) {
   return if_named(SummaryId{narrow(numbers[0]), numbers[1]}, name);
 }
 
-std::string Probe::name() const { return fmt::format("machine{}-epoch{}.probe", machine, epoch); }
+std::string FolderProbe::name() const { return fmt::format("machine{}-epoch{}.probe", machine, epoch); }
 
-std::optional<Probe> Probe::parse(std::string_view name) {
+std::optional<FolderProbe> FolderProbe::parse(std::string_view name) {
   const auto numbers = numbers_in<2>(name);
-  return if_named(Probe{numbers[1], narrow(numbers[0])}, name);
+  return if_named(FolderProbe{numbers[1], narrow(numbers[0])}, name);
 }
 
 std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder) {
@@ -122,7 +122,7 @@ StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder) {
   StoredEpochs epochs;
   for (const Path& folder : run_folders_in(disk, run_folder)) {
     const std::vector<std::string> checkpoints = disk.list(checkpoints_in(folder));
-    raise_to_newest<Probe>(epochs.named, checkpoints);
+    raise_to_newest<FolderProbe>(epochs.named, checkpoints);
     raise_to_newest<CheckpointId>(epochs.begun, checkpoints);
     const std::vector<std::string> record = disk.list(record_in(folder));
     raise_to_newest<SegmentId>(epochs.begun, record);

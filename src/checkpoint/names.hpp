@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "checkpoint/blocks.hpp"
+#include "checkpoint/record_blocks.hpp"
 #include "spikemux/communicator.hpp"
 #include "spikemux/disk.hpp"
 
@@ -17,9 +17,9 @@ inline Path checkpoints_in(const Path& run_folder) { return run_folder / "checkp
 inline Path record_in(const Path& run_folder) { return run_folder / "record"; }
 
 /// Bases have the names and files of checkpoints, in a folder of their own.
-enum class Shelf { checkpoints, bases };
-inline Path shelf_in(const Path& run_folder, Shelf shelf) {
-  return shelf == Shelf::bases ? checkpoints_in(run_folder) / "bases" : checkpoints_in(run_folder);
+enum class StateKind { checkpoint, base };
+inline Path states_in(const Path& run_folder, StateKind kind) {
+  return kind == StateKind::base ? checkpoints_in(run_folder) / "bases" : checkpoints_in(run_folder);
 }
 
 /// A checkpoint's folder, with one part for each process that wrote it.
@@ -79,12 +79,12 @@ struct SummaryId {
 
 /// A file that lets machines see whether they share a folder. Until the epoch has a mark, it also holds its
 /// attendance, and keeps later starts from choosing an earlier epoch.
-struct Probe {
+struct FolderProbe {
   Epoch epoch = 0;
   Machine machine = 0;
 
   std::string name() const;
-  static std::optional<Probe> parse(std::string_view name);
+  static std::optional<FolderProbe> parse(std::string_view name);
 };
 
 /// The `names` that are names of a T, parsed.

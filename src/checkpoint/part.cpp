@@ -44,7 +44,7 @@ void PartWriter::add(SourceId id, ByteView item) {
   ItemEntry& entry = claim_entry(id);
   entry.size = static_cast<std::uint32_t>(item.size());
   entry.checksum = item_checksum(id, item);
-  Batch* const batch = item.size() < batch_bytes / 2 ? take_batch() : nullptr;
+  ItemBatch* const batch = item.size() < batch_bytes / 2 ? take_batch() : nullptr;
   if (batch == nullptr) {
     entry.offset = append(item);
     return;
@@ -66,16 +66,16 @@ ItemEntry& PartWriter::claim_entry(SourceId id) {
 }
 
 /// Each thread tends to get the same batch, and none ever waits for one.
-PartWriter::Batch* PartWriter::take_batch() {
+PartWriter::ItemBatch* PartWriter::take_batch() {
   const std::size_t home = mix(std::hash<std::thread::id>()(std::this_thread::get_id()));
   for (std::size_t i = 0; i < batches_.size(); ++i) {
-    Batch& batch = batches_[(home + i) % batches_.size()];
+    ItemBatch& batch = batches_[(home + i) % batches_.size()];
     if (!batch.taken.exchange(true, std::memory_order_acquire)) return &batch;
   }
   return nullptr;
 }
 
-void PartWriter::flush(Batch& batch) {
+void PartWriter::flush(ItemBatch& batch) {
   const std::uint64_t offset = append(batch.bytes);
   for (ItemEntry* entry : batch.entries) entry->offset += offset;
   batch.entries.clear();
@@ -93,7 +93,7 @@ void PartWriter::seal(const PartHeader& header, const Counts& counts, ByteView t
     if (index_[i].id != no_source) continue;
     throw UsageError(fmt::format("no item was saved for source {}", placement_.source_at(rank_, i)));
   }
-  for (Batch& batch : batches_) {
+  for (ItemBatch& batch : batches_) {
     flush(batch);
     batch.bytes.shrink_to_fit();
   }

@@ -38,15 +38,15 @@ class PartWriter final : public ItemWriter {
   NewFile& output() { return output_; }
 
  private:
-  struct alignas(64) Batch {
+  struct alignas(64) ItemBatch {
     std::atomic<bool> taken = false;
     Bytes bytes;
     std::vector<ItemEntry*> entries;
   };
 
   ItemEntry& claim_entry(SourceId id);
-  Batch* take_batch();
-  void flush(Batch& batch);
+  ItemBatch* take_batch();
+  void flush(ItemBatch& batch);
   std::uint64_t append(ByteView bytes);
 
   NewFile output_;
@@ -55,7 +55,7 @@ class PartWriter final : public ItemWriter {
   std::optional<Step> anchor_;
   std::vector<ItemEntry> index_;
   std::atomic<std::uint64_t> end_ = body_offset;
-  std::array<Batch, 64> batches_;
+  std::array<ItemBatch, 64> batches_;
 };
 
 /// Throws Damage.

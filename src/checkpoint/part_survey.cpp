@@ -46,12 +46,12 @@ Rank examiner_of(const Context& context, Rank part) {
 }
 
 std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
-                                       const CheckpointId& id, Shelf shelf) {
+                                       const CheckpointId& id, StateKind kind) {
   std::map<Rank, Bytes> lists;
   for (const SearchedFolder& folder : folders) {
     if (folder.of_origin && id.step > context.origin_step()) continue;
     for (const auto& name :
-         parse_all<PartName>(context.disk.list(shelf_in(folder.path(context), shelf) / id.name()))) {
+         parse_all<PartName>(context.disk.list(states_in(folder.path(context), kind) / id.name()))) {
       if (name.part >= id.parts) continue;
       ByteWriter output(lists[examiner_of(context, name.part)]);
       output.put(name.part);
@@ -68,13 +68,13 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
 
 /// One process of each site lists the files, and shares them out.
 std::vector<PartFile> files_to_examine(const Context& context, const SearchPath& folders,
-                                       const CheckpointId& id, Shelf shelf) {
-  std::vector<Parcel> lists = list_for_examiners(context, folders, id, shelf);
+                                       const CheckpointId& id, StateKind kind) {
+  std::vector<Parcel> lists = list_for_examiners(context, folders, id, kind);
   std::vector<PartFile> files;
   for (const Parcel& parcel : context.communicator.all_to_all(Channel::main, std::move(lists))) {
     for (ByteReader input(parcel.bytes); !input.empty();) {
       PartFile file{input.get<Rank>(), {input.text(), input.varint() != 0}};
-      file.path = shelf_in(file.folder.path(context), shelf) / id.name() / input.text();
+      file.path = states_in(file.folder.path(context), kind) / id.name() / input.text();
       files.push_back(std::move(file));
     }
   }
@@ -158,15 +158,16 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
 
 }  // namespace
 
-std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders, Shelf shelf) {
+std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
+                                           StateKind kind) {
   std::vector<CheckpointId> ids;
   for (const SearchedFolder& folder : folders) {
-    for (const auto& id : parse_all<CheckpointId>(context.disk.list(shelf_in(folder.path(context), shelf)))) {
+    for (const auto& id : parse_all<CheckpointId>(context.disk.list(states_in(folder.path(context), kind)))) {
       if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
     }
   }
   sort_newest_first(ids);
-  if (context.leads() && shelf == Shelf::checkpoints)
+  if (context.leads() && kind == StateKind::checkpoint)
     context.disk.sync_folder(checkpoints_in(context.folder));
   return reduce_lists(context.communicator, Channel::main, ids, [](auto& total, const auto& other) {
     total.insert(total.end(), other.begin(), other.end());
@@ -175,8 +176,8 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
 }
 
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
-                        const std::set<Path>& distrusted, RunObserver& observer, Shelf shelf) {
-  std::vector<PartFile> files = files_to_examine(context, folders, id, shelf);
+                        const std::set<Path>& distrusted, RunObserver& observer, StateKind kind) {
+  std::vector<PartFile> files = files_to_examine(context, folders, id, kind);
   // Headers first: a crash often leaves the newest checkpoint incomplete, and reading it all takes seconds.
   keep_passing(files, observer, [&](PartFile& file) {
     return !distrusted.contains(file.path) && read_header(context, id, file);
@@ -187,7 +188,7 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
 }
 
 std::optional<Step> anchor_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
-  std::vector<PartFile> files = files_to_examine(context, folders, id, Shelf::checkpoints);
+  std::vector<PartFile> files = files_to_examine(context, folders, id, StateKind::checkpoint);
   RunObserver unheard;
   keep_passing(files, unheard, [&](PartFile& file) { return read_header(context, id, file); });
   return tally(context, id, files).anchor;

@@ -10,7 +10,7 @@ namespace spikemux::checkpoint {
 
 /// Collective. Those that have a folder on any disk, newest first.
 std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchPath& folders,
-                                           Shelf shelf = Shelf::checkpoints);
+                                           StateKind kind = StateKind::checkpoint);
 
 /// Equal on all processes, but for `supplied`.
 struct PartSurvey {
@@ -26,7 +26,7 @@ struct PartSurvey {
 /// Collective. Reads every file of the checkpoint but the `distrusted`, and changes nothing.
 PartSurvey survey_parts(const Context& context, const SearchPath& folders, const CheckpointId& id,
                         const std::set<Path>& distrusted, RunObserver& observer,
-                        Shelf shelf = Shelf::checkpoints);
+                        StateKind kind = StateKind::checkpoint);
 
 /// Collective. That of a brief checkpoint, from whatever descriptions are left.
 std::optional<Step> anchor_of(const Context& context, const SearchPath& folders, const CheckpointId& id);

@@ -28,13 +28,13 @@ class RecordReader::Impl {
 
   Step last_step() const { return last_step_; }
   void skip_to(Step step) {
-    for (Position& position : positions_)
+    for (ReadPosition& position : positions_)
       position.given = std::max(position.given, std::max<Step>(step, 1) - 1);
   }
 
   template <class Entry>
   std::span<const Entry> next() {
-    Position& position = positions_[is_sample<Entry>];
+    ReadPosition& position = positions_[is_sample<Entry>];
     std::span<const Entry> entries;
     while (entries.empty() && position.given < last_step_) {
       despite_compaction([&] {
@@ -49,8 +49,8 @@ class RecordReader::Impl {
   }
 
  private:
-  /// Of the spikes, or of the samples.
-  struct Position {
+  /// How far the spikes, or the samples, have been read.
+  struct ReadPosition {
     Step given = 0;  ///< All up to here were given or skipped.
     std::optional<SegmentReader> segment;
     Step piece_end = 0;
@@ -82,7 +82,7 @@ class RecordReader::Impl {
     }
   }
 
-  SegmentReader open_piece(Position& position) const {
+  SegmentReader open_piece(ReadPosition& position) const {
     const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
     const std::vector<SegmentPiece> pieces = cover(segments, {position.given, last_step_});
     if (pieces.empty()) throw_gap(position.given);
@@ -98,7 +98,7 @@ class RecordReader::Impl {
   Path folder_;
   std::vector<std::string> names_;
   Step last_step_ = 0;
-  std::array<Position, 2> positions_;
+  std::array<ReadPosition, 2> positions_;
   Sample last_sample_;
 };
 

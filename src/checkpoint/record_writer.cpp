@@ -39,23 +39,23 @@ class RecordWriter::Impl {
   static constexpr std::size_t segment_bytes = 16 << 20;
 
   template <class Entry>
-  struct Kind {
-    BlockEncoder<Entry> encoder;
+  struct Encoding {
+    RecordEncoder<Entry> encoder;
     Entry newest;
   };
 
   Step newest_step() const { return std::max(spikes_.newest.step, samples_.newest.step); }
 
   template <class Entry>
-  void add(std::span<const Entry> entries, Kind<Entry>& kind) {
+  void add(std::span<const Entry> entries, Encoding<Entry>& encoding) {
     if (entries.empty()) return;
-    if (entries.front() < kind.newest || entries.front().step <= written_ ||
+    if (entries.front() < encoding.newest || entries.front().step <= written_ ||
         !std::is_sorted(entries.begin(), entries.end())) {
       throw UsageError("the spikes and samples of a record must be added in order, from step 1");
     }
-    kind.newest = entries.back();
-    kind.encoder.add(entries);
-    ByteWriter(blocks_).raw(kind.encoder.take());
+    encoding.newest = entries.back();
+    encoding.encoder.add(entries);
+    ByteWriter(blocks_).raw(encoding.encoder.take());
   }
 
   void write_through(Step step) {
@@ -72,8 +72,8 @@ class RecordWriter::Impl {
 
   Disk& disk_;
   Path folder_;
-  Kind<Spike> spikes_;
-  Kind<Sample> samples_;
+  Encoding<Spike> spikes_;
+  Encoding<Sample> samples_;
   Bytes blocks_;
   Step written_ = 0;
 };

@@ -75,8 +75,8 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());
-    std::vector<BlockSequence> sequences(tails.size());
-    std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return BlockSequence{tail}; });
+    std::vector<RecordBlocks> sequences(tails.size());
+    std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
     collect_record(context, archive, only_in_tails, sequences);
   }
   if (!context.keeps_record()) return;
@@ -109,7 +109,7 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   // A branch's first checkpoint must stand alone, and so must one whose anchor has lost its second copy.
   const bool must_be_whole =
       parts.anchor && (choice.step() == context.origin_step() || !choice.replay.has_safe_anchor);
-  Saved& saved = start.checkpoint.emplace(Saved{choice.id.value()});
+  SavedCheckpoint& saved = start.checkpoint.emplace(SavedCheckpoint{choice.id.value()});
   if (must_be_whole || !parts.in_place)
     context.communicator.barrier(Channel::main);  // every folder now has a mark
   if (must_be_whole) {
@@ -119,7 +119,7 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
   }
   if (!parts.in_place) saved.id = rewrite_checkpoint(context, choice.step(), parts);
   saved.anchor = parts.anchor;
-  if (choice.replay.shelf == Shelf::bases) saved.base = choice.replay.id;
+  if (choice.replay.kind == StateKind::base) saved.base = choice.replay.id;
 }
 
 void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
@@ -186,14 +186,14 @@ std::optional<CheckpointId> best_of(const Context& context, const SearchPath& fo
 
 /// Keeps one checkpoint before `newest`, and all after it. There are others only if `newest` was rewritten,
 /// or if a crash came between a save and its clean-up.
-void remove_outdated(const Context& context, const Saved& newest, bool may_be_brief,
+void remove_outdated(const Context& context, const SavedCheckpoint& newest, bool may_be_brief,
                      const RecoveryOptions& options, RunObserver& observer) {
   const SearchPath folders = search_path(context, false);
   std::vector<CheckpointId> older = list_checkpoints(context, folders);
   std::erase_if(older, [&](const CheckpointId& id) {
     return id.step >= newest.id.step || id.step <= context.origin_step();
   });
-  std::optional<Saved> kept;
+  std::optional<SavedCheckpoint> kept;
   if (const auto id = best_of(context, folders, older, options, observer)) {
     kept = {*id, may_be_brief ? anchor_of(context, folders, *id) : std::nullopt};
   }

@@ -18,7 +18,7 @@ class OwnItems {
       reader_.emplace(context.disk, parts.supplied.at(0));
       return;
     }
-    const Path folder = context.folder_of(context.id_at(step), Shelf::bases);
+    const Path folder = context.folder_of(context.id_at(step), StateKind::base);
     context.disk.make_folder(folder);
     PartWriter& part = scratch_.emplace(context.disk, folder / fmt::format("{}{}", purpose, context.rank()),
                                         context.placement, context.rank(), parts.anchor);
@@ -40,8 +40,8 @@ SpikeLog replay_log(const Context& context, Replayer& host, PartReader& brief, c
   SpikeLog log(context.placement, context.rank(), brief.anchor().value(), brief);
   std::optional<OwnItems> base;
   if (start.id) base.emplace(context, start.step(), start.parts, "base");
-  LogCourier courier(context, log, {start.step(), step});
-  host.replay({step, start.step(), base ? &base->reader() : nullptr, [&] { return courier.next(); }});
+  LogGatherer gatherer(context, log, {start.step(), step});
+  host.replay({step, start.step(), base ? &base->reader() : nullptr, [&] { return gatherer.next(); }});
   return log;
 }
 

@@ -28,7 +28,7 @@ class Supply {
   }
 
   std::pair<SourceId, ByteView> next() { return scan_->next(); }
-  /// Of the parts opened so far.
+  /// The counts of the parts opened so far.
   const Counts& counts() const { return counts_; }
 
  private:

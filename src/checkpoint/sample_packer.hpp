@@ -1,7 +1,7 @@
 // Packs a host's samples as it gives them, while they are in the cache.
 #pragma once
 
-#include "checkpoint/blocks.hpp"
+#include "checkpoint/record_blocks.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
@@ -29,7 +29,7 @@ class SamplePacker {
   std::vector<Sample> portion_;
   Sample newest_;
   std::size_t count_ = 0;
-  BlockEncoder<Sample> encoder_;
+  RecordEncoder<Sample> encoder_;
   PackedEntries packed_;
 };
 

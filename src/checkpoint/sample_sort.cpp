@@ -9,11 +9,11 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// With more, counting costs as much as comparing.
+/// With more buckets, counting costs as much as comparing.
 constexpr std::uint64_t most_buckets_per_sample = 32;
 
 /// The samples of one step and recorder have a bucket for each source from `lowest` to `highest`.
-struct Buckets {
+struct SourceBuckets {
   SourceId lowest = std::numeric_limits<SourceId>::max();
   SourceId highest = 0;
   std::uint64_t first = 0;
@@ -21,26 +21,26 @@ struct Buckets {
   std::uint64_t of(const Sample& sample) const { return first + (sample.source - lowest); }
 };
 
-struct Run {
+struct SampleGroup {
   std::span<const Sample> samples;
-  const Buckets* buckets;
+  const SourceBuckets* buckets;
 };
 
 /// A stable counting sort by all but the index. It leaves sparse samples as they are.
 void sort_by_counting(std::vector<Sample>& samples) {
   const auto key_of = [](const Sample& sample) { return std::uint64_t{sample.step} << 32 | sample.recorder; };
-  std::map<std::uint64_t, Buckets> by_key;
-  std::vector<Run> runs;
+  std::map<std::uint64_t, SourceBuckets> by_key;
+  std::vector<SampleGroup> groups;
   for (auto end = samples.begin(); end != samples.end();) {
     const auto first = end;
-    Buckets& buckets = by_key[key_of(*first)];
+    SourceBuckets& buckets = by_key[key_of(*first)];
     auto [lowest, highest] = std::pair(buckets.lowest, buckets.highest);
     for (; end != samples.end() && key_of(*end) == key_of(*first); ++end) {
       lowest = std::min(lowest, end->source);
       highest = std::max(highest, end->source);
     }
     buckets = {lowest, highest};
-    runs.push_back({{first, end}, &buckets});
+    groups.push_back({{first, end}, &buckets});
   }
   std::uint64_t count = 0;
   for (auto& [key, buckets] : by_key) {
@@ -52,13 +52,14 @@ void sort_by_counting(std::vector<Sample>& samples) {
     return;
 
   std::vector<std::uint32_t> next(count);
-  for (const Run run : runs) {
-    for (const Buckets buckets = *run.buckets; const Sample& sample : run.samples) ++next[buckets.of(sample)];
+  for (const SampleGroup group : groups) {
+    for (const SourceBuckets buckets = *group.buckets; const Sample& sample : group.samples)
+      ++next[buckets.of(sample)];
   }
   std::exclusive_scan(next.begin(), next.end(), next.begin(), std::uint32_t{0});
   std::vector<Sample> sorted(samples.size());
-  for (const Run run : runs) {
-    for (const Buckets buckets = *run.buckets; const Sample& sample : run.samples)
+  for (const SampleGroup group : groups) {
+    for (const SourceBuckets buckets = *group.buckets; const Sample& sample : group.samples)
       sorted[next[buckets.of(sample)]++] = sample;
   }
   samples.swap(sorted);

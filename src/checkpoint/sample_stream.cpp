@@ -6,19 +6,19 @@
 
 namespace spikemux::checkpoint {
 
-SampleStream::SampleStream(std::span<const BlockSequence> sequences, StepRange range) : range_(range) {
-  for (const BlockSequence& sequence : sequences) cursors_.push_back({blocks_of<Sample>(sequence)});
+SampleStream::SampleStream(std::span<const RecordBlocks> sequences, StepRange range) : range_(range) {
+  for (const RecordBlocks& sequence : sequences) cursors_.push_back({blocks_of<Sample>(sequence)});
 }
 
 std::span<const Sample> SampleStream::next() {
-  for (Cursor& cursor : cursors_) refill(cursor);
-  std::erase_if(cursors_, [](const Cursor& cursor) { return cursor.rest.empty(); });
+  for (SampleCursor& cursor : cursors_) refill(cursor);
+  std::erase_if(cursors_, [](const SampleCursor& cursor) { return cursor.rest.empty(); });
   if (cursors_.empty()) return {};
   if (cursors_.size() == 1) return std::exchange(cursors_[0].rest, {});
   Sample bound = cursors_[0].rest.back();
-  for (const Cursor& cursor : cursors_) bound = std::min(bound, cursor.rest.back());
+  for (const SampleCursor& cursor : cursors_) bound = std::min(bound, cursor.rest.back());
   merged_.clear();
-  for (Cursor& cursor : cursors_) {
+  for (SampleCursor& cursor : cursors_) {
     const auto end = std::upper_bound(cursor.rest.begin(), cursor.rest.end(), bound);
     merged_.insert(merged_.end(), cursor.rest.begin(), end);
     cursor.rest = {end, cursor.rest.end()};
@@ -27,10 +27,10 @@ std::span<const Sample> SampleStream::next() {
   return merged_;
 }
 
-void SampleStream::refill(Cursor& cursor) const {
+void SampleStream::refill(SampleCursor& cursor) const {
   while (cursor.rest.empty() && cursor.next_block < cursor.blocks.size()) {
     ByteReader input(cursor.blocks[cursor.next_block++]);
-    const BlockHeader header = read_block_header(input);
+    const RecordBlockHeader header = read_block_header(input);
     if (header.last_step <= range_.after) continue;
     decode_block(header, input.rest(), cursor.decoded);
     cursor.rest = within<Sample>(cursor.decoded, range_);
@@ -38,10 +38,10 @@ void SampleStream::refill(Cursor& cursor) const {
 }
 
 Bytes merge_samples(std::span<const Bytes> sequences, StepRange range) {
-  std::vector<BlockSequence> views;
+  std::vector<RecordBlocks> views;
   for (const Bytes& blocks : sequences) views.push_back({blocks});
   SampleStream stream(views, range);
-  BlockEncoder<Sample> encoder;
+  RecordEncoder<Sample> encoder;
   for (auto samples = stream.next(); !samples.empty(); samples = stream.next()) encoder.add(samples);
   encoder.flush();
   return encoder.take();

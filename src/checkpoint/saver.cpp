@@ -29,8 +29,8 @@ Bytes pack_checked(std::vector<Spike> spikes, StepRange range) {
 }  // namespace
 
 template <class Ready>
-bool Saver::await(Waiter waiter, const Ready& ready) {
-  for (;; signals_[waiter]->wait(std::chrono::hours(1))) {
+bool Saver::await(TaskName task, const Ready& ready) {
+  for (;; signals_[task]->wait(std::chrono::hours(1))) {
     const std::lock_guard lock(mutex_);
     if (error_) std::rethrow_exception(error_);
     if (stopping_) return false;
@@ -174,9 +174,9 @@ void Saver::add_to_backlog(SaveJob& job) {
   });
 }
 
-BlockSequence Saver::Backlog::blocks() const {
-  BlockSequence all;
-  for (const Batch& batch : batches)
+RecordBlocks Saver::Backlog::blocks() const {
+  RecordBlocks all;
+  for (const PackedSteps& batch : batches)
     all.insert(all.end(), batch.entries->pieces.begin(), batch.entries->pieces.end());
   return all;
 }
@@ -184,7 +184,7 @@ BlockSequence Saver::Backlog::blocks() const {
 Saver::Backlog Saver::backlog_through(Step last, std::size_t enough_bytes) const {
   const Step collected = std::min(collected_step_, last);
   Backlog backlog{{collected, collected}};
-  for (const Batch& batch : backlog_) {
+  for (const PackedSteps& batch : backlog_) {
     if (batch.last > last || backlog.bytes >= enough_bytes) break;
     backlog.batches.push_back(batch);
     backlog.bytes += batch.entries->bytes;

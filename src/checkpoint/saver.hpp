@@ -56,19 +56,19 @@ class Saver {
   std::exception_ptr fail(const std::exception_ptr& cause);
 
  private:
-  enum Waiter { simulation, packer, committer, collector, base_storer, waiter_count };
+  enum TaskName { simulation, packer, committer, collector, base_storer, task_count };
 
-  struct Batch {
+  struct PackedSteps {
     Step last = 0;
     std::shared_ptr<const PackedEntries> entries;
   };
 
   struct Backlog {
     StepRange range;
-    std::vector<Batch> batches = {};
+    std::vector<PackedSteps> batches = {};
     std::size_t bytes = 0;
 
-    BlockSequence blocks() const;
+    RecordBlocks blocks() const;
   };
 
   struct Commit {
@@ -80,7 +80,7 @@ class Saver {
   void stop_tasks();
   /// False if the tasks are told to stop.
   template <class Ready>
-  bool await(Waiter waiter, const Ready& ready);
+  bool await(TaskName task, const Ready& ready);
   template <class Change>
   void update(const Change& change);
 
@@ -101,7 +101,7 @@ class Saver {
   const std::uint64_t recoveries_;
   const Step held_at_start_;
   std::atomic<Step> saved_step_;
-  std::array<std::unique_ptr<Signal>, waiter_count> signals_;
+  std::array<std::unique_ptr<Signal>, task_count> signals_;
 
   Counts packed_counts_;          // the packer's; without this epoch's totals
   Step packed_step_;              // the packer's
@@ -113,8 +113,8 @@ class Saver {
   std::deque<Commit> commits_;
   std::deque<SaveJob> bases_;
   bool is_storing_base_ = false;
-  std::deque<Batch> backlog_;      // packed, and not yet with the keepers
-  std::size_t backlog_bytes_ = 0;  // with the samples of `jobs_`
+  std::deque<PackedSteps> backlog_;  // packed, and not yet with the keepers
+  std::size_t backlog_bytes_ = 0;    // with the samples of `jobs_`
   Step collected_step_;
   bool is_ending_ = false;
   Step given_up_step_ = 0;

@@ -8,7 +8,8 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// The same in all versions, and checksummed so that damage never looks like a later version.
+/// A file's first bytes have this form in all versions, and are checksummed so that damage never looks like a
+/// later version.
 struct Prefix {
   std::array<char, 8> magic = {'s', 'p', 'i', 'k', 'e', 'm', 'u', 'x'};
   std::uint32_t version = format_version;
@@ -41,7 +42,7 @@ void refuse_other_model(const Path& file) {
 
 void make_durable_folder(Disk& disk, const Path& folder) {
   disk.make_folder(folder);
-  // Also those that were there: a process that died may have made them and never synced them.
+  // Parents that were there are synced too: a process that died may have made them and never synced them.
   for (Path path = folder; path.has_relative_path();) {
     path = path.parent_path();
     disk.sync_folder(path.empty() ? "." : path);

@@ -46,7 +46,7 @@ std::span<const Entry> SegmentReader::next(StepRange range) {
   return naming_damage(file_.path(), [&]() -> std::span<const Entry> {
     while (offset_ < file_.body_end() && passed_[is_sample<Entry>] < range.last) {
       const Step after = passed_[is_sample<Entry>];
-      const BlockHeader header = next_header();
+      const RecordBlockHeader header = next_header();
       if (header.has_samples() != is_sample<Entry> || header.last_step <= range.after) continue;
       decode_block(header, payload_of(header), decoded);
       if (decoded.front().step <= after) throw FormatError("its blocks overlap");
@@ -62,16 +62,16 @@ template std::span<const Sample> SegmentReader::next(StepRange);
 void SegmentReader::verify() {
   naming_damage(file_.path(), [&] {
     while (offset_ < file_.body_end()) {
-      const BlockHeader header = next_header();
+      const RecordBlockHeader header = next_header();
       check_block(header, payload_of(header));
     }
   });
 }
 
-BlockHeader SegmentReader::next_header() {
-  file_.read(offset_, sizeof(BlockHeader), buffer_);
+RecordBlockHeader SegmentReader::next_header() {
+  file_.read(offset_, sizeof(RecordBlockHeader), buffer_);
   ByteReader input(buffer_);
-  const BlockHeader header = read_block_header(input);
+  const RecordBlockHeader header = read_block_header(input);
   Step& passed = passed_[header.has_samples() ? 1 : 0];
   if (header.last_step <= passed || header.last_step > last_step_) {
     throw FormatError("its blocks are out of order");
@@ -81,7 +81,7 @@ BlockHeader SegmentReader::next_header() {
   return header;
 }
 
-ByteView SegmentReader::payload_of(const BlockHeader& header) {
+ByteView SegmentReader::payload_of(const RecordBlockHeader& header) {
   file_.read(offset_ - header.payload_bytes, header.payload_bytes, buffer_);
   return buffer_;
 }

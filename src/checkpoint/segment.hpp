@@ -44,8 +44,8 @@ class SegmentReader {
   void verify();
 
  private:
-  BlockHeader next_header();
-  ByteView payload_of(const BlockHeader& header);
+  RecordBlockHeader next_header();
+  ByteView payload_of(const RecordBlockHeader& header);
 
   SealedFile file_;
   Step last_step_;

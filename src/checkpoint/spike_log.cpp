@@ -22,8 +22,8 @@ void SpikeTrains::add(Bytes list, const std::function<SourceId(std::uint32_t)>& 
 namespace checkpoint {
 namespace {
 
-/// For each source, about a dozen spikes. Fewer would not repay a pass over the host's state, and more would
-/// push what it knows of its own sources out of the cache.
+/// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
+/// host's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
 
 }  // namespace
@@ -100,7 +100,7 @@ void TrainCursor::copy(Interval steps, Bytes& list, Bytes& scratch) {
   ByteWriter(list).array(scratch);
 }
 
-LogCourier::LogCourier(const Context& context, const SpikeLog& log, StepRange range)
+LogGatherer::LogGatherer(const Context& context, const SpikeLog& log, StepRange range)
     : context_(context), rest_(range) {
   const std::uint64_t bytes =
       all_reduce(context.communicator, Channel::main, {log.bytes()}, Reduction::sum)[0];
@@ -112,7 +112,7 @@ LogCourier::LogCourier(const Context& context, const SpikeLog& log, StepRange ra
   }
 }
 
-const SpikeTrains* LogCourier::next() {
+const SpikeTrains* LogGatherer::next() {
   trains_.reset();
   if (rest_.empty()) return nullptr;
   const Interval steps = {rest_.after + 1, rest_.after + std::min(steps_at_once_, rest_.steps())};

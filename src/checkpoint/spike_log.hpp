@@ -62,10 +62,10 @@ class TrainCursor {
 };
 
 /// Brings all processes' logs to each of them, some steps at a time.
-class LogCourier {
+class LogGatherer {
  public:
   /// Collective, as is next().
-  LogCourier(const Context& context, const SpikeLog& log, StepRange range);
+  LogGatherer(const Context& context, const SpikeLog& log, StepRange range);
   /// Null after the last.
   const SpikeTrains* next();
 

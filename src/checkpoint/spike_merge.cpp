@@ -8,14 +8,14 @@ namespace spikemux::checkpoint {
 namespace {
 
 /// Walks through the spikes of a sequence of blocks, one decoded block at a time.
-class BlockCursor {
+class SpikeCursor {
  public:
-  BlockCursor(ByteView blocks, Step skip_through) : input_(blocks), skip_through_(skip_through) {}
+  SpikeCursor(ByteView blocks, Step skip_through) : input_(blocks), skip_through_(skip_through) {}
 
   /// The last step that is decoded, after decoding more if all was taken. The largest step at the end.
   Step decoded_through() {
     while (rest_.empty() && !input_.empty()) {
-      const BlockHeader header = read_block_header(input_);
+      const RecordBlockHeader header = read_block_header(input_);
       const ByteView payload = input_.raw(header.payload_bytes);
       if (header.has_samples() || header.last_step <= skip_through_) continue;
       decode_block(header, payload, entries_);
@@ -42,10 +42,10 @@ class BlockCursor {
 std::vector<Bytes> slice_spikes(std::span<const Bytes> sequences, std::span<const StepRange> slices) {
   if (sequences.size() == 1 && slices.size() == 1 && lies_within(sequences[0], slices[0]))
     return {joined(blocks_of<Spike>({sequences[0]}))};
-  std::vector<BlockCursor> cursors;
+  std::vector<SpikeCursor> cursors;
   cursors.reserve(sequences.size());
   for (const Bytes& blocks : sequences) cursors.emplace_back(blocks, slices.front().after);
-  BlockEncoder<Spike> encoder;
+  RecordEncoder<Spike> encoder;
   std::vector<Spike> spikes;
   std::vector<Bytes> sliced;
   for (const StepRange slice : slices) {

@@ -1,7 +1,7 @@
 // Merges the spikes of several sequences of the record's blocks.
 #pragma once
 
-#include "checkpoint/blocks.hpp"
+#include "checkpoint/record_blocks.hpp"
 
 namespace spikemux::checkpoint {
 

@@ -18,28 +18,29 @@ namespace {
 /// The items of all parts of one checkpoint.
 class AllItems final : public ItemReader {
  public:
-  AllItems(Disk& disk, const Path& run_folder, const CheckpointId& id, Shelf shelf)
+  AllItems(Disk& disk, const Path& run_folder, const CheckpointId& id, StateKind kind)
       : disk_(disk), parts_(id.parts) {
     for (const Path& root : run_folders_in(disk, run_folder)) {
-      const Path folder = shelf_in(root, shelf) / id.name();
+      const Path folder = states_in(root, kind) / id.name();
       for (const PartName& name : parse_all<PartName>(disk.list(folder))) {
         if (name.part < id.parts) add_file(id, name.part, folder / name.name());
       }
     }
     std::sort(items_.begin(), items_.end(),
-              [](const Item& a, const Item& b) { return a.entry.id < b.entry.id; });
+              [](const LocatedItem& a, const LocatedItem& b) { return a.entry.id < b.entry.id; });
   }
 
   Digest model() const { return model_; }
   std::optional<Step> anchor() const { return anchor_; }
   std::uint64_t sources() const { return items_.size(); }
   bool has_all_parts() const {
-    return std::none_of(parts_.begin(), parts_.end(), [](const Part& part) { return part.files.empty(); });
+    return std::none_of(parts_.begin(), parts_.end(),
+                        [](const PartFiles& part) { return part.files.empty(); });
   }
 
   bool is_intact() try {
     Bytes item;
-    for (const Item& each : items_) read(each.entry.id, item);
+    for (const LocatedItem& each : items_) read(each.entry.id, item);
     return true;
   } catch (const Damage&) {
     return false;
@@ -49,7 +50,7 @@ class AllItems final : public ItemReader {
     if (id >= items_.size() || items_[id].entry.id != id) {
       throw UsageError(fmt::format("the checkpoint has no source {}", id));
     }
-    const Part& part = parts_[items_[id].part];
+    const PartFiles& part = parts_[items_[id].part];
     for (std::size_t i = 0;; ++i) {
       try {
         if (i == 0 && part.open) return read_item(*part.open, items_[id].entry, item);
@@ -63,18 +64,18 @@ class AllItems final : public ItemReader {
  private:
   static constexpr Rank most_open_files = 256;
 
-  struct Part {
+  struct PartFiles {
     std::vector<Path> files;  // with equal bytes
     std::optional<SealedFile> open;
   };
 
-  struct Item {
+  struct LocatedItem {
     ItemEntry entry;
     Rank part = 0;
   };
 
   void add_file(const CheckpointId& id, Rank number, const Path& path) {
-    Part& part = parts_[number];
+    PartFiles& part = parts_[number];
     try {
       const PartReader reader(disk_, path);
       if (reader.header().checkpoint != id || reader.header().part != number) return;
@@ -92,22 +93,22 @@ class AllItems final : public ItemReader {
   Disk& disk_;
   Digest model_ = 0;
   std::optional<Step> anchor_;
-  std::vector<Part> parts_;
-  std::vector<Item> items_;
+  std::vector<PartFiles> parts_;
+  std::vector<LocatedItem> items_;
 };
 
-/// Only those that the folder has a share of: a subfolder may hold some other run's.
+/// Lists only the checkpoints that the folder itself has a share of: a subfolder may hold some other run's.
 std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Interval steps,
-                                     Shelf shelf = Shelf::checkpoints) {
-  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk.list(shelf_in(folder, shelf)));
+                                     StateKind kind = StateKind::checkpoint) {
+  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk.list(states_in(folder, kind)));
   std::erase_if(ids, [&](const CheckpointId& id) { return id.step < steps.first || id.step > steps.last; });
   sort_newest_first(ids);
   return ids;
 }
 
 /// A brief checkpoint, with what its replay needs.
-struct Brief {
-  Brief(std::unique_ptr<AllItems> all, Step step) : stored(std::move(all)) {
+struct BriefCheckpoint {
+  BriefCheckpoint(std::unique_ptr<AllItems> all, Step step) : stored(std::move(all)) {
     past.step = step;
     past.next_spikes = [this] { return next_spikes(); };
   }
@@ -115,13 +116,13 @@ struct Brief {
   /// The newest base, or else the anchor. False if neither has all its parts.
   bool find_base(Disk& disk, const Path& folder) {
     const Step anchor = stored->anchor().value();
-    for (const auto& [shelf, last] :
-         {std::pair(Shelf::bases, past.step), std::pair(Shelf::checkpoints, anchor)}) {
-      for (const CheckpointId& id : candidates(disk, folder, {anchor, last}, shelf)) {
-        AllItems& items = base.emplace(disk, folder, id, shelf);
+    for (const auto& [kind, last] :
+         {std::pair(StateKind::base, past.step), std::pair(StateKind::checkpoint, anchor)}) {
+      for (const CheckpointId& id : candidates(disk, folder, {anchor, last}, kind)) {
+        AllItems& items = base.emplace(disk, folder, id, kind);
         if (!items.has_all_parts() || items.anchor() || items.model() != stored->model()) continue;
         // A base has no second copy to turn to, so damage must show before it is relied on.
-        if (shelf == Shelf::bases && !items.is_intact()) continue;
+        if (kind == StateKind::base && !items.is_intact()) continue;
         past.base = &items;
         past.base_step = id.step;
         return true;
@@ -152,19 +153,19 @@ struct Brief {
 
 class BriefItems final : public ItemReader {
  public:
-  explicit BriefItems(std::shared_ptr<Brief> brief) : brief_(std::move(brief)) {}
+  explicit BriefItems(std::shared_ptr<BriefCheckpoint> brief) : brief_(std::move(brief)) {}
   void read(SourceId id, Bytes& item) override { WithoutTrains(*brief_->stored).read(id, item); }
 
  private:
-  std::shared_ptr<Brief> brief_;
+  std::shared_ptr<BriefCheckpoint> brief_;
 };
 
 std::optional<StoredCheckpoint> try_to_open(Disk& disk, const Path& folder, const CheckpointId& id) {
-  auto items = std::make_unique<AllItems>(disk, folder, id, Shelf::checkpoints);
+  auto items = std::make_unique<AllItems>(disk, folder, id, StateKind::checkpoint);
   if (!items->has_all_parts()) return std::nullopt;
   const Digest model = items->model();
   if (!items->anchor()) return StoredCheckpoint{id.step, model, std::move(items)};
-  const auto brief = std::make_shared<Brief>(std::move(items), id.step);
+  const auto brief = std::make_shared<BriefCheckpoint>(std::move(items), id.step);
   if (!brief->find_base(disk, folder)) return std::nullopt;
   return StoredCheckpoint{id.step, model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
 }

@@ -2,7 +2,7 @@
 
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/model/lineage.hpp"
-#include "simulator/output/trace_reader.hpp"
+#include "simulator/output/sample_reader.hpp"
 
 namespace spikemux::cli {
 

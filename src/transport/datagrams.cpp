@@ -7,7 +7,7 @@ namespace spikemux {
 namespace {
 
 constexpr auto lookup_time = std::chrono::milliseconds(30);
-/// So that a flood does not keep the links from being served.
+/// A poll takes at most so many datagrams, so that a flood does not keep the links from being served.
 constexpr int most_in_a_poll = 64;
 
 }  // namespace

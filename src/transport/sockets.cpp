@@ -28,7 +28,8 @@ void set_option(int socket, int level, int name, int value) {
 
 Descriptor open_socket(int family) {
   Descriptor opened(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  // Also for dialling, so that a connection that happens to use a peer's port cannot keep it from listening.
+  // Dialling sockets get the option too, so that a connection that happens to use a peer's port cannot keep
+  // it from listening.
   if (opened && family != AF_UNIX) set_option(opened.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   return opened;
 }

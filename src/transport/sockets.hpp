@@ -46,7 +46,7 @@ std::string remote_name(int socket);
 using BytesMoved = std::optional<std::size_t>;
 BytesMoved send_parts(int socket, std::span<const ByteView> parts);
 BytesMoved receive_into(int socket, std::span<std::byte> buffer);
-/// As above, with up to two descriptors, which only a Unix socket can carry.
+/// These also move up to two descriptors, which only a Unix socket can carry.
 BytesMoved send_with(int socket, ByteView bytes, std::span<const int> descriptors);
 BytesMoved receive_with(int socket, std::span<std::byte> buffer, std::vector<Descriptor>& descriptors);
 

@@ -351,7 +351,7 @@ TEST_F(Faults, AFileThatALaterEpochRemovedEndsOnlyTheEpoch) {
     if (operation != "rename" || path.string().find(".state") == std::string::npos) return;
     if (!is_due.exchange(false)) return;
     const Epoch later = checkpoint::CheckpointId::parse(path.parent_path().filename().string())->epoch + 1;
-    std::ofstream(folder() / "checkpoints" / checkpoint::Probe{later, 0}.name()).flush();
+    std::ofstream(folder() / "checkpoints" / checkpoint::FolderProbe{later, 0}.name()).flush();
     for (const Path& file : files_in(path.parent_path(), ".tmp")) std::filesystem::remove(file);
   };
   EXPECT_EQ(finish(1, 1, 50).result.recoveries, 1U);
@@ -362,7 +362,7 @@ TEST_F(Faults, SegmentsThatALaterEpochRemovedAreNotCalledDamaged) {
   before_disk = [&](std::string_view operation, const Path& path) {
     const auto segment = checkpoint::SegmentId::parse(path.stem().string());
     if (operation != "rename" || !segment || segment->range.after == 0 || !is_due.exchange(false)) return;
-    std::ofstream(folder() / "checkpoints" / checkpoint::Probe{segment->epoch + 1, 0}.name()).flush();
+    std::ofstream(folder() / "checkpoints" / checkpoint::FolderProbe{segment->epoch + 1, 0}.name()).flush();
     for (const std::string& name : disk.list(path.parent_path())) {
       if (name.ends_with(".spikes")) disk.remove(path.parent_path() / name);
     }
@@ -378,7 +378,7 @@ TEST_F(Faults, APartThatALaterEpochRemovedDuringARecoveryIsNotCalledDamaged) {
   std::atomic<bool> is_due = true;
   before_disk = [&](std::string_view operation, const Path& path) {
     if (operation != "sync_folder" || path != newest || !is_due.exchange(false)) return;
-    std::ofstream(folder() / "checkpoints" / checkpoint::Probe{Epoch{1} << 62, 0}.name()).flush();
+    std::ofstream(folder() / "checkpoints" / checkpoint::FolderProbe{Epoch{1} << 62, 0}.name()).flush();
     for (const Path& file : files_in(newest, ".state")) disk.remove(file);
   };
   const Outcome outcome = finish(1, 1, 100);

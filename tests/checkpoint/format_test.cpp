@@ -78,8 +78,8 @@ TEST_F(Formats, EveryFlippedBitAndEveryTruncationIsNoticed) {
 
 TEST_F(Formats, MutatedFilesAreReadOrRefusedEvenWithRightChecksums) {
   const auto bare = [](const Bytes& block) {
-    Bytes bytes(block.begin(), block.begin() + offsetof(BlockHeader, payload_bytes));
-    ByteWriter(bytes).raw(ByteView(block).subspan(sizeof(BlockHeader)));
+    Bytes bytes(block.begin(), block.begin() + offsetof(RecordBlockHeader, payload_bytes));
+    ByteWriter(bytes).raw(ByteView(block).subspan(sizeof(RecordBlockHeader)));
     return bytes;
   };
   const Expected expected = simulate_plainly(model, 40);

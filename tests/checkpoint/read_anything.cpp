@@ -83,9 +83,10 @@ Bytes resealed_part(ByteView input) {
 std::optional<Bytes> read_as_block(ByteView input) {
   return unless_refused([&](ByteWriter content) {
     ByteReader fields(input);
-    BlockHeader header{fields.get<Step>(), fields.get<std::uint32_t>()};
+    RecordBlockHeader header{fields.get<Step>(), fields.get<std::uint32_t>()};
     header.payload_bytes = static_cast<std::uint32_t>(fields.rest().size());
-    header.check = static_cast<std::uint32_t>(checksum(bytes_of(header).first(offsetof(BlockHeader, check))));
+    header.check =
+        static_cast<std::uint32_t>(checksum(bytes_of(header).first(offsetof(RecordBlockHeader, check))));
     header.payload_checksum = checksum(fields.rest());
 
     OneFileDisk disk;
@@ -102,7 +103,7 @@ std::optional<Bytes> read_as_block(ByteView input) {
 bool read_as_name(ByteView input) {
   const std::string_view name(reinterpret_cast<const char*>(input.data()), input.size());
   return CheckpointId::parse(name) || PartName::parse(name) || SegmentId::parse(name) || Mark::parse(name) ||
-         SummaryId::parse(name) || Probe::parse(name);
+         SummaryId::parse(name) || FolderProbe::parse(name);
 }
 
 }  // namespace

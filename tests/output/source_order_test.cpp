@@ -20,8 +20,8 @@ TEST(SourceOrder, IsStableInMemoryAndThroughAFile) {
       expected.emplace_back(source, target, 0.5 * target);
     }
     std::ranges::sort(expected);
-    order.drain([&](std::span<const SourceOrder::Row> rows) {
-      for (const SourceOrder::Row& row : rows) drained.emplace_back(row.source, row.target, row.weight);
+    order.drain([&](std::span<const SourceOrder::Weight> rows) {
+      for (const SourceOrder::Weight& row : rows) drained.emplace_back(row.source, row.target, row.weight);
     });
     EXPECT_EQ(drained, expected);
   }

@@ -39,9 +39,9 @@ Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView atte
       const Epoch epoch = member.enter(floor);
       const group::RollCall roll = group::call_roll(*this, member.remembered(), stored);
       member.consent(roll);
-      // So a launcher can take its number from any epoch, and epochs that all disks have lost stay earlier
-      // ones. Only rank 0 proposes for this, and only now, or each machine that starts late would flood its
-      // own.
+      // Epochs are later than all launchers' numbers. So a launcher can take its number from any epoch, and
+      // epochs that all disks have lost stay earlier ones. Only rank 0 proposes for this, and only now, or
+      // each machine that starts late would flood its own.
       if (rank() == 0 && epoch <= std::ranges::max(roll.launchers)) {
         floor = std::ranges::max(roll.launchers);
         continue;

@@ -29,7 +29,7 @@ class ParcelPost final : Round::Content {
   /// the next call. Every process hears from every other, through relays if need be, even if it has no parcel
   /// for it.
   Round& begin(std::vector<Addressed>& parcels, Preamble& preamble);
-  /// The same, and waits for that.
+  /// Delivers the parcels, and waits until all have arrived.
   void deliver(std::vector<Addressed>& parcels, Preamble& preamble);
   std::size_t buffer_bytes() const { return message_.capacity() + round_.buffer_bytes(); }
 

@@ -11,7 +11,8 @@ namespace {
 constexpr unsigned epoch_random_bits = 24;
 /// A greeting, a challenge, its answer and the confirmation.
 constexpr std::uint64_t handshake_replies = 3;
-/// Above all that streams leave with the transport, so only a peer that has long read nothing reaches it.
+/// This backlog is above all that streams leave with the transport, so only a peer that has long read nothing
+/// reaches it.
 constexpr std::size_t hopeless_backlog_bytes = 4 << 20;
 
 }  // namespace
@@ -107,7 +108,7 @@ bool Roster::is_outdated(Rank from, const Message& message) const {
   const Peer& holder = peers_[from];
   const std::uint64_t newest = std::max(holder.launcher, launchers_[transport_.machines().of(from)]);
   if (message.header.from == holder.incarnation) return holder.launcher < newest;
-  if (outcasts_.contains({from, message.header.from})) return true;
+  if (replaced_.contains({from, message.header.from})) return true;
   return message.header.kind == Kind::hello && ByteReader(message.payload).get<Hello>().launcher < newest;
 }
 
@@ -153,7 +154,7 @@ void Roster::consider(Rank from, const Header& header, const Hello& hello) {
     const bool is_member = holder.joined != 0 && holder.joined == epoch_;
     if (!is_member || (names_holder && hello.joined == 0)) admit(from, header, hello);
   } else if (names_holder) {
-    outcasts_.emplace(from, holder.incarnation);
+    replaced_.emplace(from, holder.incarnation);
     admit(from, header, hello);
     propose(header.epoch);
   }

@@ -104,7 +104,7 @@ class Roster {
   Incarnation incarnation_;
   std::vector<Rank> neighbours_;
   std::vector<Peer> peers_;
-  std::set<std::pair<Rank, Incarnation>> outcasts_;  // neighbours that were replaced
+  std::set<std::pair<Rank, Incarnation>> replaced_;  // neighbours that were replaced
   Epoch epoch_ = 0;
   Epoch entered_ = 0;
   Epoch joined_ = 0;

@@ -25,7 +25,7 @@ struct Arrow {
   const Event* sent = nullptr;
 };
 
-/// By both events of each frame whose sending and coming are in the trace.
+/// Each arrow, under both events of a frame whose sending and coming are in the trace.
 using Arrows = std::map<const Event*, Arrow>;
 
 /// A recovery repeats steps, and a restarted rank knows only their last time. So it pairs from the end.

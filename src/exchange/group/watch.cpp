@@ -19,10 +19,11 @@ constexpr Duration missing_after = 2 * spreads_within;
 constexpr Duration settles_within = 1s;
 /// If nobody is silent or slow by then, processes wait for each other, and name those they wait for.
 constexpr Duration deadlocked_after = 3s;
-/// Longer than a launcher takes to start a rank again.
+/// A vacant rank counts as gone after longer than a launcher takes to start a rank again.
 constexpr Duration departed_after = 2s;
 
-/// Of the peers that a direct exchange waits for. The rest have neighbours to watch them.
+/// A process probes at most so many of the peers that a direct exchange waits for. The rest have neighbours
+/// to watch them.
 constexpr std::size_t max_probed_strangers = 16;
 /// The ranks that hear of each other knock at each other rank once in so many ticks.
 constexpr unsigned knock_turns = spreads_within / Pump::tick;
@@ -154,10 +155,11 @@ void Watch::read_signs() {
     alarmed_since_.reset();
   } else if (!alarmed_since_) {
     alarmed_since_ = clock_;
-  } else if (const bool is_ripe = clock_ - *alarmed_since_ >= limit; is_ripe || !named.empty()) {
+  } else if (const bool has_lasted = clock_ - *alarmed_since_ >= limit; has_lasted || !named.empty()) {
     std::vector<Rank> missing = signs_.older_than(limit);
     // This process's own pause begins the alarm anew. That names nobody new, but those named before stay so.
-    if (!is_ripe) std::erase_if(missing, [&](Rank rank) { return !std::ranges::binary_search(named, rank); });
+    if (!has_lasted)
+      std::erase_if(missing, [&](Rank rank) { return !std::ranges::binary_search(named, rank); });
     for (const Rank rank : needed_) {
       if (std::ranges::binary_search(missing, rank)) peers_[rank].missed = clock_;
     }

@@ -60,7 +60,8 @@ class Watch {
 
   Step done_step() const { return done_step_; }
   void set_done_step(Step step);
-  /// It outlasts its epoch until the next has a done step, as a recovery may have gone back behind it.
+  /// The saved step outlasts its epoch until the next has a done step, as a recovery may have gone back
+  /// behind it.
   Step saved_step() const { return saved_step_; }
   void note_saved_step(Step step);
 

@@ -100,7 +100,7 @@ struct Verdict {
   std::vector<Rank> missing;
   std::string reason;
   Launchers launchers = {};  ///< Those that its origin had started or run with.
-  // Of the process that passes it on.
+  // The rest is of the process that passes the verdict on.
   Epoch joined = 0;
   bool wants_reply = false;
 };

@@ -204,7 +204,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   RouterTimes times_;
   std::size_t buffer_bytes_ = 0;
 
-  // Of the exchange under way.
+  // The state of the exchange under way.
   group::Round* under_way_ = &round_;
   Interval interval_;
   Cursor read_;

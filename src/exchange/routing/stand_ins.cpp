@@ -67,7 +67,7 @@ void StandIns::Impl::prepare(Interval interval, std::span<const Spike> fired) {
 void StandIns::Impl::send(Rank to, std::span<const ByteView> parts) {
   std::memcpy(static_cast<void*>(&heard_), parts.front().data(), group::header_bytes);
   if (heard_.kind > group::Kind::last_fragment || heard_.stream != group::spike_stream) return;
-  Link& link = links_.at(to);
+  PeerStream& link = links_.at(to);
   link.received = heard_.sequence + 1;
   link.owes_ack = true;
 }
@@ -101,7 +101,7 @@ void StandIns::Impl::bring_up(Rank peer, Receiver& receiver) {
 }
 
 void StandIns::Impl::deliver(Rank from, group::Kind kind, Bytes& message, Receiver& receiver) {
-  const Link& link = links_.at(from);
+  const PeerStream& link = links_.at(from);
   group::Header header{.run = heard_.run,
                        .epoch = heard_.epoch,
                        .from = stand_in_incarnation,

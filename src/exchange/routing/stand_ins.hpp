@@ -34,7 +34,7 @@ class StandIns::Impl final : public Transport {
 
  private:
   /// What one stand-in knows of its stream of spike frames.
-  struct Link {
+  struct PeerStream {
     bool is_up = false;
     bool owes_ack = false;
     group::Sequence sent = 0;
@@ -55,7 +55,7 @@ class StandIns::Impl final : public Transport {
   group::Layout layout_;
   std::optional<Placement> placement_;
   std::vector<group::Transfer> receives_;
-  std::map<Rank, Link> links_;
+  std::map<Rank, PeerStream> links_;
   group::Header heard_;  // the rank's last, with its run, epoch and incarnation
   std::deque<Frame> frames_;
   std::size_t prepared_bytes_ = 0;

@@ -22,7 +22,7 @@ std::optional<HostOptions> read_host_options(const Path& file) try {
   return {};
 }
 
-/// Those in `folder`, and in the folders up to `depth` below it.
+/// The machine-N.json files in `folder`, and in the folders up to `depth` below it.
 std::vector<Path> machine_files(const Path& folder, int depth = 0) {
   const auto disk = make_system_disk();
   std::vector<Path> files;

@@ -38,12 +38,11 @@ bool write_count(const Path& path, std::uint64_t count, int flags) {
 
 LockProbe::LockProbe(const Path& folder) : path_(folder / "lock-probe") {
   if (!write_count(path_, 0, O_CREAT | O_EXCL) && keeps_changing(path_)) {
-    throw InputError(fmt::format(
-        "another machine shares {}, but not its locks: the file system keeps fcntl locks on each machine, as "
-        "Lustre's localflock, NFS's nolock and local_lock, and BeeGFS without tuneUseGlobalFileLocks do; "
-        "choose "
-        "a folder on another one, or have that setting changed",
-        folder.string()));
+    throw InputError(
+        fmt::format("another machine shares {}, but not its locks: the file system keeps fcntl locks on each "
+                    "machine, as Lustre's localflock, NFS's nolock and local_lock, and BeeGFS without "
+                    "tuneUseGlobalFileLocks do; choose a folder on another one, or have that setting changed",
+                    folder.string()));
   }
   thread_ = std::thread([this] {
     for (std::uint64_t count = 1; !end_->wait(period); ++count) write_count(path_, count, O_CREAT);

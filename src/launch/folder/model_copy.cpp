@@ -15,9 +15,9 @@ std::optional<StoredFile> describe(const Path& copy, const std::string& name) {
   const auto file = make_system_disk()->open(copy / name);
   if (!file) return {};
   StoredFile stored{name};
-  Bytes block(1 << 16);
-  while (const std::size_t size = file->read(stored.size, block)) {
-    stored.checksum = checksum(std::span(block).first(size), stored.checksum);
+  Bytes buffer(1 << 16);
+  while (const std::size_t size = file->read(stored.size, buffer)) {
+    stored.checksum = checksum(std::span(buffer).first(size), stored.checksum);
     stored.size += size;
   }
   return stored;

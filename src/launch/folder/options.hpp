@@ -52,7 +52,7 @@ Options changed(const Options& base, Options changes);
 /// With the fallback of every option that is missing.
 Options completed(Options options);
 
-/// Those that all machines must agree on.
+/// The options that all machines must agree on.
 Options common_part(Options options);
 
 /// Empty if `wanted` changes nothing in `theirs` that all must agree on. Otherwise, such as "--threads is 4

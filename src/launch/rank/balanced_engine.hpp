@@ -34,7 +34,7 @@ class BalancedEngine final : public Simulation {
   sim::EngineStats stats() const;
   /// The present engine's computing time for one step.
   Duration compute_per_step() const;
-  /// Of the first engine, with the calibration.
+  /// The time that the first engine's build took, with the calibration.
   Duration build_time() const { return first_build_time_; }
   std::uint64_t moves() const { return agreed_.number > 0 ? agreed_.number - 1 : 0; }
 

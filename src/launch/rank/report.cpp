@@ -9,7 +9,7 @@
 namespace spikemux::launch {
 namespace {
 
-/// As multiples of the mean, in the form that --shares takes.
+/// The shares as multiples of their mean, in the form that --shares takes.
 std::string shares_text(Shares shares) {
   const double mean = std::reduce(shares.begin(), shares.end()) / static_cast<double>(shares.size());
   for (double& share : shares) share = std::max(0.01, share / mean);

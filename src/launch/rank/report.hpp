@@ -11,7 +11,7 @@ namespace spikemux::launch {
 Report gather_report(Communicator& communicator, const sim::Model& model, const Options& options,
                      const Measurements& own, const BalancedEngine& engine);
 
-/// The same keys but the shares, for one process of a run on `machines`.
+/// A report without the shares, for one process of a run on `machines`.
 Report report_of_one(const Machines& machines, const sim::Model& model, const Options& options,
                      const Measurements& own);
 

@@ -9,7 +9,7 @@ namespace {
 
 /// The part of an equal share's time that goes to each spike received, however few neurons a rank owns.
 constexpr double fixed_work = 0.2;
-/// So small that most sources have no target on the rank, and their spikes cost it nothing.
+/// This share is so small that most sources have no target on the rank, and their spikes cost it nothing.
 constexpr double smallest_share = 0.02;
 /// A hub computes for a fifth of the others' time.
 constexpr double weight_of_hub = 5;

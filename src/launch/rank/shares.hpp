@@ -9,7 +9,7 @@
 
 namespace spikemux::launch {
 
-/// Of the neurons, by rank, with a mean of 1.
+/// Each rank's part of the neurons, with a mean of 1.
 using Shares = std::vector<double>;
 
 Shares equal_shares(Rank processes);

@@ -15,7 +15,7 @@ namespace {
 constexpr double least_spread = 0.1;
 constexpr double most_spread = 3;
 
-/// By neuron.
+/// Each neuron's spikes in the two halves of the record.
 std::vector<HalfCounts> count_spikes(RecordReader& record, std::uint64_t neurons) {
   std::vector<HalfCounts> counts(neurons);
   const Step middle = record.last_step() / 2;

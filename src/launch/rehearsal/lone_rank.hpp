@@ -14,7 +14,7 @@ class LoneRank {
            Workers& workers);
 
   const sim::Model& model() const { return model_; }
-  /// Its own, ascending.
+  /// The rank's own neurons, ascending.
   std::vector<SourceId> neurons() const;
   sim::Engine& engine() { return engine_; }
   const StandIns& others() const { return others_; }

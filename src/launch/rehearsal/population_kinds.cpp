@@ -9,7 +9,7 @@
 namespace spikemux::launch {
 namespace {
 
-/// Of what one target gets from it, whichever that is.
+/// A digest of what any one target gets from the projection.
 Digest input_digest(const sim::Model& model, const sim::Projection& projection) {
   const sim::SynapseTypeSpec& type = model.synapse_types[projection.type];
   const double indegree = sim::bounds_of(model, projection).expected_connections / projection.targets.size;

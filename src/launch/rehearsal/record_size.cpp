@@ -9,7 +9,7 @@ namespace {
 
 /// A step with entries has its distance from the one before, and their number.
 constexpr double step_bytes = 2;
-/// Three small varints and a double.
+/// A sample is a tag of one byte and a double.
 constexpr double sample_bytes = 9;
 
 /// A spike is the varint of its distance from the step's previous source, which is exponential.

@@ -5,7 +5,7 @@
 
 namespace spikemux::launch {
 
-/// Of all ranks' spikes and samples, over the model's whole duration.
+/// The bytes of all ranks' spikes and samples, over the model's whole duration.
 double record_bytes(const sim::Model& model, const Activity& activity);
 
 }  // namespace spikemux::launch

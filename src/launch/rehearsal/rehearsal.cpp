@@ -50,8 +50,7 @@ void check_memory(const RehearsalRequest& request, const Settings& settings, Ran
   if (needed <= usable) return;
   throw InputError(fmt::format(
       "{}: the model is too large for this machine's memory: {} of {} processes would need about {}, and "
-      "there are {}; `spikemux plan` shows what "
-      "other layouts need",
+      "there are {}; `spikemux plan` shows what other layouts need",
       request.model.file.string(), ranks, settings.processes, size_text(needed), size_text(usable)));
 }
 
@@ -72,9 +71,9 @@ sim::Model with_all_recorded(sim::Model model) {
 }
 
 /// One of the machine's ranks, on its cores. The thread that makes it is its first worker.
-struct Player {
-  Player(const sim::Model& model, const Settings& settings, const AssumedLayout& layout, Rank number,
-         std::span<const unsigned> cores)
+struct RehearsedRank {
+  RehearsedRank(const sim::Model& model, const Settings& settings, const AssumedLayout& layout, Rank number,
+                std::span<const unsigned> cores)
       : binding(cores),
         workers(make_thread_pool(layout.workers, [this](Worker worker) { binding.enrol(worker); })),
         rank(model, settings, layout.machines, number, *workers) {}
@@ -106,42 +105,43 @@ Report traffic_per_interval(const TimedRun& run) {
           {"messages_sent", mean(run.sent.messages_sent)}};
 }
 
-Report forecasts_of(Player& player, const RehearsalRequest& request) {
+Report forecasts_of(RehearsedRank& rehearsed, const RehearsalRequest& request) {
   const sim::Model& model = request.model;
-  const RunResult& result = player.run.result;
+  const RunResult& result = rehearsed.run.result;
   const auto deliveries = static_cast<double>(result.totals.at(sim::total_synaptic_events));
   const auto core_ns = [&](Duration time) {
     return deliveries > 0 ? static_cast<double>(time.count()) * request.layout.workers / deliveries : 0;
   };
-  const auto neurons = static_cast<double>(std::max<std::size_t>(1, player.rank.neurons().size()));
+  const auto neurons = static_cast<double>(std::max<std::size_t>(1, rehearsed.rank.neurons().size()));
   const double span_s = result.last_step * model.step_ms / 1000;
   ItemCounter checkpoint;
-  Replayer* const learning = player.rank.engine().replayer();
-  learning != nullptr ? learning->save_brief(checkpoint) : player.rank.engine().save(checkpoint);
+  Replayer* const learning = rehearsed.rank.engine().replayer();
+  learning != nullptr ? learning->save_brief(checkpoint) : rehearsed.rank.engine().save(checkpoint);
   const std::uint64_t weight_bytes = learning != nullptr ? learning->replayable_bytes() : 0;
 
   Report forecasts = {{"rank", request.rank},
                       {"own_rate_hz", static_cast<double>(result.recorded_spikes) / neurons / span_s},
-                      {"rate_hz", mean_rate_hz(model, player.activity)},
-                      {"delivery_core_ns", core_ns(player.run.stats.deliver)},
+                      {"rate_hz", mean_rate_hz(model, rehearsed.activity)},
+                      {"delivery_core_ns", core_ns(rehearsed.run.stats.deliver)},
                       {"overall_core_ns", core_ns(result.simulate)},
-                      {"per_interval", traffic_per_interval(player.run)},
+                      {"per_interval", traffic_per_interval(rehearsed.run)},
                       {"checkpoint_bytes", checkpoint.bytes + weight_bytes},
                       {"weight_bytes", weight_bytes},
-                      {"record_bytes", std::round(record_bytes(model, player.activity))},
+                      {"record_bytes", std::round(record_bytes(model, rehearsed.activity))},
                       {"record_ms", model.last_step * model.step_ms}};
   for (std::size_t i = 0; i < model.populations.size(); ++i)
-    forecasts["rates_hz"][model.populations[i].name] = player.activity[i].rate_hz;
+    forecasts["rates_hz"][model.populations[i].name] = rehearsed.activity[i].rate_hz;
   return forecasts;
 }
 
 /// The `ranks` of the machine share this process, which had `bare_bytes` without them.
-Report report_on(Player& player, const RehearsalRequest& request, Rank ranks, std::uint64_t bare_bytes) {
-  Report forecasts = forecasts_of(player, request);  // first, since saving takes memory
-  const TimedRun& run = player.run;
+Report report_on(RehearsedRank& rehearsed, const RehearsalRequest& request, Rank ranks,
+                 std::uint64_t bare_bytes) {
+  Report forecasts = forecasts_of(rehearsed, request);  // first, since saving takes memory
+  const TimedRun& run = rehearsed.run;
   Report report = report_of_one(request.layout.machines, request.model, request.options,
-                                {run.result, run.stats, player.build, run.sent, run.interval_times,
-                                 request.layout.workers, player.binding.holds()});
+                                {run.result, run.stats, rehearsed.build, run.sent, run.interval_times,
+                                 request.layout.workers, rehearsed.binding.holds()});
   for (const char* key : {"record_digest", "delivery_digest"}) report.erase(key);
   report["total_peak_rss_bytes"] = report["memory_bytes"]["peak_rss"] =
       bare_bytes + (peak_rss_bytes() - bare_bytes) / ranks;
@@ -168,27 +168,27 @@ Report rehearse(const RehearsalRequest& request) {
   const std::uint64_t bare_bytes = peak_rss_bytes();
   const Cores cores({.count = count, .total = count}, layout.threads, layout.workers);
   const std::unique_ptr<Workers> side_by_side = make_thread_pool(count);
-  std::vector<std::unique_ptr<Player>> players(count);
+  std::vector<std::unique_ptr<RehearsedRank>> rehearsed(count);
   say(fmt::format("building {}", name_ranks(ranks)));
   side_by_side->run([&](Worker i) {
-    players[i] = std::make_unique<Player>(model, settings, layout, ranks[i], cores.of(i));
+    rehearsed[i] = std::make_unique<RehearsedRank>(model, settings, layout, ranks[i], cores.of(i));
   });
 
   say("warming up");
   Activity activity;
   const Worker chosen = request.rank - ranks.front();
   side_by_side->run([&](Worker i) {
-    if (i == chosen) activity = players[i]->warm_up.settle(known);
+    if (i == chosen) activity = rehearsed[i]->warm_up.settle(known);
   });
   if (request.rate_hz) activity = at_mean_rate(model, activity, *request.rate_hz);
   side_by_side->run([&](Worker i) {
-    players[i]->activity = players[i]->warm_up.balance(activity);
-    players[i]->rank.restart();
+    rehearsed[i]->activity = rehearsed[i]->warm_up.balance(activity);
+    rehearsed[i]->rank.restart();
   });
   say(fmt::format("timing {:.10g} ms", last_step * model.step_ms));
   side_by_side->run(
-      [&](Worker i) { players[i]->run = time_run(players[i]->rank, players[i]->activity, last_step); });
-  return report_on(*players[chosen], request, count, bare_bytes);
+      [&](Worker i) { rehearsed[i]->run = time_run(rehearsed[i]->rank, rehearsed[i]->activity, last_step); });
+  return report_on(*rehearsed[chosen], request, count, bare_bytes);
 }
 
 }  // namespace spikemux::launch

@@ -58,28 +58,28 @@ WarmUp::WarmUp(LoneRank& rank)
 Activity WarmUp::settle(const PartialActivity& known) {
   Activity activity;
   for (const auto& population : known) activity.push_back(population.value_or(first_guess));
-  const std::vector<Group> groups = group_alike(known);
+  const std::vector<AlikePopulations> groups = group_alike(known);
   if (groups.empty()) return activity;
   follow(settling_ms, groups, activity);
   return follow(counting_ms, groups, activity);
 }
 
-std::vector<WarmUp::Group> WarmUp::group_alike(const PartialActivity& known) const {
+std::vector<WarmUp::AlikePopulations> WarmUp::group_alike(const PartialActivity& known) const {
   const std::vector<Digest> classes = firing_classes(model_);
-  std::map<Digest, Group> by_class;
+  std::map<Digest, AlikePopulations> by_class;
   for (std::size_t i = 0; i < known.size(); ++i) {
     if (known[i]) continue;
     by_class[classes[i]].populations.push_back(i);
     by_class[classes[i]].neurons += size_of(i);
   }
-  std::vector<Group> groups;
+  std::vector<AlikePopulations> groups;
   for (auto& entry : by_class) {
     if (entry.second.neurons > 0) groups.push_back(std::move(entry.second));
   }
   return groups;
 }
 
-Activity WarmUp::follow(double span_ms, const std::vector<Group>& groups, Activity& activity) {
+Activity WarmUp::follow(double span_ms, const std::vector<AlikePopulations>& groups, Activity& activity) {
   const double pull = -std::expm1(-interval_ms_ / following_ms);
   const Step first_step = step_;
   std::vector<HalfCounts> counts(neurons_.size());
@@ -90,7 +90,7 @@ Activity WarmUp::follow(double span_ms, const std::vector<Group>& groups, Activi
         ++fired[sim::find_population(model_.populations, spike.source)];
         ++counts[std::ranges::lower_bound(neurons_, spike.source) - neurons_.begin()][half];
       }
-      for (const Group& group : groups) {
+      for (const AlikePopulations& group : groups) {
         double rate_hz = 0;
         for (const std::size_t i : group.populations)
           rate_hz += fired[i] / group.neurons / interval_ms_ * 1000;
@@ -101,7 +101,7 @@ Activity WarmUp::follow(double span_ms, const std::vector<Group>& groups, Activi
   }
 
   Activity mean = activity;
-  for (const Group& group : groups) {
+  for (const AlikePopulations& group : groups) {
     std::vector<HalfCounts> sample;
     for (const std::size_t i : group.populations)
       sample.insert(sample.end(), counts.begin() + starts_[i], counts.begin() + starts_[i + 1]);

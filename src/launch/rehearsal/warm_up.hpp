@@ -22,7 +22,7 @@ class WarmUp {
 
  private:
   /// Populations that share one rate.
-  struct Group {
+  struct AlikePopulations {
     std::vector<std::size_t> populations;
     double neurons = 0;  ///< On this rank.
   };
@@ -31,9 +31,9 @@ class WarmUp {
   void play(double span_ms, const Activity& activity, const std::function<void(std::span<const Spike>)>& see);
   /// The populations of unknown rate that have a neuron here. Excitatory and inhibitory ones are often alike,
   /// and a chance difference of 2% between their samples would move all rates by 15%.
-  std::vector<Group> group_alike(const PartialActivity& known) const;
+  std::vector<AlikePopulations> group_alike(const PartialActivity& known) const;
   /// Runs on while each group's rate in `activity` follows its neurons here. Returns their mean.
-  Activity follow(double span_ms, const std::vector<Group>& groups, Activity& activity);
+  Activity follow(double span_ms, const std::vector<AlikePopulations>& groups, Activity& activity);
   /// The number of its neurons on this rank.
   double size_of(std::size_t population) const {
     return static_cast<double>(starts_[population + 1] - starts_[population]);

@@ -179,7 +179,7 @@ class Supervisor {
 
   const Children& children_;
   std::span<const Rank> ranks_;
-  SignalQueue signals_{SignalQueue::Children::reported};
+  SignalQueue signals_{SignalQueue::ChildExits::reported};
   SharedOutcomes outcomes_;
   std::vector<CrashCount> crashes_;
   std::map<pid_t, Rank> positions_;

@@ -38,9 +38,9 @@ void stop_with_parent() {
   if (has_ended_already) raise(SIGTERM);
 }
 
-SignalQueue::SignalQueue(Children children) {
+SignalQueue::SignalQueue(ChildExits child_exits) {
   sigset_t set = stop_signals();
-  if (children == Children::reported) {
+  if (child_exits == ChildExits::reported) {
     std::signal(SIGCHLD, SIG_DFL);  // if the parent left it ignored, children would vanish without a status
     sigaddset(&set, SIGCHLD);
     pthread_sigmask(SIG_BLOCK, &set, nullptr);

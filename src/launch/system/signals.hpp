@@ -8,8 +8,8 @@
 
 namespace spikemux::launch {
 
-/// Keeps SIGINT, SIGTERM and SIGUSR1 for a SignalQueue, here and in the threads and children started later.
-/// A closed pipe or a file past its size limit then fails the write instead of ending the process.
+/// Keeps SIGINT, SIGTERM and SIGUSR1 for a SignalQueue, here and in the threads and children started
+/// later. A closed pipe or a file past its size limit then fails the write instead of ending the process.
 void hold_signals();
 
 /// If SPIKEMUX_PARENT holds the pid of the process that started this one, has SIGTERM sent when that one
@@ -18,8 +18,8 @@ void stop_with_parent();
 
 class SignalQueue {
  public:
-  enum class Children { ignored, reported };
-  explicit SignalQueue(Children children = Children::ignored);
+  enum class ChildExits { ignored, reported };
+  explicit SignalQueue(ChildExits child_exits = ChildExits::ignored);
 
   /// The next signal, or nothing if `limit` passed or wake was called.
   std::optional<int> wait(Duration limit);

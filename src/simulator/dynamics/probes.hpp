@@ -32,7 +32,7 @@ class Probes {
     std::size_t first;       ///< In a frame.
   };
   struct Probe {
-    Frames* frames;
+    SampleFrames* frames;
     const Multimeter* meter;
     std::vector<Neuron> neurons;
   };

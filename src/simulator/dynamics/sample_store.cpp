@@ -7,18 +7,18 @@
 
 namespace spikemux::sim {
 
-Frames::Frames(const Recorder& recorder, std::vector<Place> places, Step interval_steps)
+SampleFrames::SampleFrames(const Recorder& recorder, std::vector<Place> places, Step interval_steps)
     : recorder_(recorder), places_(std::move(places)), depth_(depth(recorder, interval_steps)) {
   std::ranges::sort(places_, {}, &Place::neuron);
   for (const Place& place : places_) width_ = std::max(width_, place.first + place.count);
   values_ = LargeArray<double>(depth_ * width_);
 }
 
-const Frames::Place& Frames::place_of(SourceId neuron) const {
+const SampleFrames::Place& SampleFrames::place_of(SourceId neuron) const {
   return *std::ranges::lower_bound(places_, neuron, {}, &Place::neuron);
 }
 
-Step Frames::depth(const Recorder& recorder, Step interval_steps) {
+Step SampleFrames::depth(const Recorder& recorder, Step interval_steps) {
   const Step steps = std::min(interval_steps, recorder.stop - std::min(recorder.start, recorder.stop));
   return (std::max<Step>(steps, 1) - 1) / recorder.interval + 1;
 }
@@ -29,7 +29,7 @@ SampleStore::SampleStore(const Model& model, std::span<const SourceId> neurons)
     const auto* meter = std::get_if<Multimeter>(&recorder.model);
     if (meter == nullptr) continue;
     const auto count = static_cast<std::uint32_t>(meter->recordables.size());
-    std::vector<Frames::Place> places;
+    std::vector<SampleFrames::Place> places;
     for (const SourceId neuron : neurons) {
       if (recorder.neurons.contains(neuron)) places.push_back({neuron, count, places.size() * count});
     }
@@ -37,8 +37,9 @@ SampleStore::SampleStore(const Model& model, std::span<const SourceId> neurons)
   }
 }
 
-Frames& SampleStore::add(const Recorder& recorder, std::vector<Frames::Place> places) {
-  return frames_.emplace(recorder.id, Frames(recorder, std::move(places), interval_steps_)).first->second;
+SampleFrames& SampleStore::add(const Recorder& recorder, std::vector<SampleFrames::Place> places) {
+  return frames_.emplace(recorder.id, SampleFrames(recorder, std::move(places), interval_steps_))
+      .first->second;
 }
 
 void SampleStore::begin(Interval interval) {
@@ -60,7 +61,7 @@ void SampleStore::take(std::vector<Sample>& samples) {
   for (const std::size_t enough = samples.size() + portion; has_more() && samples.size() < enough;) {
     auto& [id, frames] = *recorder_;
     const auto step = static_cast<Step>(step_);
-    const std::span<const Frames::Place> places =
+    const std::span<const SampleFrames::Place> places =
         frames.recorder().samples_in(step) ? frames.places() : frames.places().first(0);
     const double* values = frames.at(step);
     // The values are in other cores' caches, and asking for them all at once hides most of the wait.
@@ -70,7 +71,7 @@ void SampleStore::take(std::vector<Sample>& samples) {
       prefetch(values + places[end].first);
     samples.resize(samples.size() + count);
     Sample* next = samples.data() + samples.size() - count;
-    for (const Frames::Place place : places.subspan(first, end - first)) {
+    for (const SampleFrames::Place place : places.subspan(first, end - first)) {
       for (std::uint32_t index = 0; index < place.count; ++index)
         *next++ = {step, id, place.neuron, index, values[place.first + index]};
     }

@@ -13,7 +13,7 @@
 namespace spikemux::sim {
 
 /// One recorder's values: a frame for each step of an interval in which it samples.
-class Frames {
+class SampleFrames {
  public:
   /// A neuron's values in a frame.
   struct Place {
@@ -23,7 +23,7 @@ class Frames {
   };
 
   /// `places` come in any order.
-  Frames(const Recorder& recorder, std::vector<Place> places, Step interval_steps);
+  SampleFrames(const Recorder& recorder, std::vector<Place> places, Step interval_steps);
 
   const Recorder& recorder() const { return recorder_; }
   /// By ascending neuron.
@@ -50,9 +50,9 @@ class SampleStore {
   SampleStore(const Model& model, std::span<const SourceId> neurons);
 
   /// For a recorder of another kind.
-  Frames& add(const Recorder& recorder, std::vector<Frames::Place> places);
+  SampleFrames& add(const Recorder& recorder, std::vector<SampleFrames::Place> places);
   /// By the recorders' ids.
-  std::map<std::uint32_t, Frames>& frames() { return frames_; }
+  std::map<std::uint32_t, SampleFrames>& frames() { return frames_; }
 
   /// Before the interval's frames are filled. Samples of an earlier one that were not taken are dropped.
   void begin(Interval interval);
@@ -65,10 +65,10 @@ class SampleStore {
   void go_to(std::uint64_t step);
 
   Step interval_steps_;
-  std::map<std::uint32_t, Frames> frames_;
+  std::map<std::uint32_t, SampleFrames> frames_;
   // What comes next:
   std::uint64_t step_ = 1;
-  std::map<std::uint32_t, Frames>::iterator recorder_;
+  std::map<std::uint32_t, SampleFrames>::iterator recorder_;
   std::size_t place_ = 0;
   Step last_step_ = 0;
 };

@@ -175,10 +175,10 @@ double sample_bytes(const Model& model, double parts) {
       return synapses;
     };
     const double frame = std::visit(Cases{of_meter, of_sampler}, recorder.model);
-    fixed += frame * Frames::depth(recorder, model.interval_steps) * sizeof(double) +
-             neurons * 2 * sizeof(Frames::Place);
+    fixed += frame * SampleFrames::depth(recorder, model.interval_steps) * sizeof(double) +
+             neurons * 2 * sizeof(SampleFrames::Place);
     in_a_batch +=
-        frame * Frames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
+        frame * SampleFrames::depth(recorder, 2 * model.interval_steps);  // A vote on it takes an interval.
     const Step last = std::min(recorder.stop, model.last_step);
     const Step frames = last / recorder.interval - std::min(recorder.start, last) / recorder.interval;
     in_the_run += frame * frames;

@@ -86,8 +86,7 @@ class BranchLimits {
     if (horizon_in(branch_) <= horizon_in(origin_) || step_ <= horizon_in(origin_)) return {};
     return {fmt::format(
         "a longer tau_plus needs spikes that the origin has forgotten, since it keeps them for only {:.10g} "
-        "ms "
-        "after a source's last one; warm up with the longest tau_plus, and shorten it in the branches",
+        "ms after a source's last one; warm up with the longest tau_plus, and shorten it in the branches",
         horizon_in(origin_) * origin_.step_ms)};
   }
 

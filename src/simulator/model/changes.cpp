@@ -15,7 +15,7 @@ std::string describe_change(std::string_view section, std::string_view key, std:
   return fmt::format("{}.{}: {} -> {}", section, key, before, now);
 }
 
-/// As --set names it.
+/// A section's name, as --set spells it.
 std::string name_section(std::string_view kind, const toml::table& section, std::size_t position) {
   return fmt::format("{}.{}", kind, section["name"].value_or(fmt::to_string(position)));
 }

@@ -11,7 +11,7 @@
 namespace spikemux::sim {
 namespace {
 
-/// It is part of the digest's definition.
+/// The batch size is part of the digest's definition.
 constexpr std::size_t rows_per_batch = 4096;
 
 SourceId neuron_of(double id, std::string_view column, double neurons, const EdgeTable& table) {

@@ -17,7 +17,7 @@ class EdgeTable {
 
   /// False at the end of the file. A value may be infinite or NaN.
   bool next(Row& row);
-  /// Of the latest row's header, which a file may repeat in another order.
+  /// The titles in the latest row's header, which a file may repeat in another order.
   const std::vector<std::string>& titles() const { return header_.titles; }
   std::uint64_t header_line() const { return header_.line; }
   /// The latest row's text in a column that is `other`, by its position among the titles.

@@ -120,8 +120,7 @@ void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
             if (!may_change || has_moved || (value != nullptr && is_from_option(*value))) return;
             throw InputError(
                 fmt::format("{}: {} differs from the origin's, which does not say whether --set gave its "
-                            "value; say which you "
-                            "mean with --set {}.{}.{}=VALUE (the origin's is {})",
+                            "value; say which you mean with --set {}.{}.{}=VALUE (the origin's is {})",
                             origin_of(section.source()), key, kind, *pair.now, key, describe_value(before)));
           });
     }

@@ -8,11 +8,12 @@
 
 namespace spikemux::sim {
 
-/// Before the branch's own overrides. A value that the file itself has changed since the origin's stays.
+/// Inheriting comes before the branch's own overrides. A value that the file itself has changed since the
+/// origin's stays.
 void inherit(const Inheritance& inheritance, toml::table& document);
 
-/// After them. A run of release 0.3 or earlier does not say which of its values came from --set, so this
-/// refuses any other value that no option confirms.
+/// This check comes after the overrides. A run of release 0.3 or earlier does not say which of its values
+/// came from --set, so this refuses any other value that no option confirms.
 void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document);
 
 }  // namespace spikemux::sim

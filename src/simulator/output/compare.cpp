@@ -9,9 +9,9 @@ namespace spikemux::sim {
 namespace {
 
 /// One record, read up to a step.
-class Side {
+class ComparedRecord {
  public:
-  explicit Side(const Path& run) : name(run.string()), selection(run, {}) {}
+  explicit ComparedRecord(const Path& run) : name(run.string()), selection(run, {}) {}
 
   /// What has not been consumed of the current batch. Empty at the end.
   std::span<const Spike> peek(Step last_step) {
@@ -27,14 +27,16 @@ class Side {
   std::span<const Spike> rest_;
 };
 
-std::string describe_surplus(Spike spike, std::uint64_t line, const Side& with, const Side& without) {
+std::string describe_surplus(Spike spike, std::uint64_t line, const ComparedRecord& with,
+                             const ComparedRecord& without) {
   return fmt::format(
       "the records differ at spike {}: neuron {} fires at step {} ({} ms) in {}, but not in {}", line,
       spike.source + 1, spike.step, with.selection.time().milliseconds(spike.step), with.name, without.name);
 }
 
 /// The first sample that both have, with different bits. Runs may differ in what they record.
-std::optional<std::string> differing_sample(const Side& a, const Side& b, Step last_step) {
+std::optional<std::string> differing_sample(const ComparedRecord& a, const ComparedRecord& b,
+                                            Step last_step) {
   const std::vector<Recorder>& recorders = a.selection.model().recorders;
   if (recorders.empty() || b.selection.model().recorders.empty()) return std::nullopt;
   const std::array readers = {a.selection.open_record(), b.selection.open_record()};
@@ -59,8 +61,8 @@ std::optional<std::string> differing_sample(const Side& a, const Side& b, Step l
 }  // namespace
 
 Comparison compare_runs(const Path& first, const Path& second) {
-  Side a(first);
-  Side b(second);
+  ComparedRecord a(first);
+  ComparedRecord b(second);
   if (a.selection.model().step_ms != b.selection.model().step_ms) {
     return {false, fmt::format("the records differ: a step is {} ms in {} and {} ms in {}",
                                a.selection.model().step_ms, a.name, b.selection.model().step_ms, b.name)};
@@ -86,7 +88,7 @@ Comparison compare_runs(const Path& first, const Path& second) {
     return {true, fmt::format("the records are equal: {} spikes in {} steps", equal, shared), shared};
   }
   const bool a_is_longer = a.selection.last_step() > shared;
-  Side& longer = a_is_longer ? a : b;
+  ComparedRecord& longer = a_is_longer ? a : b;
   std::string summary = fmt::format(
       "the records differ in length: {} ends at step {} and {} at step {}; up to there all {} spikes are "
       "equal",

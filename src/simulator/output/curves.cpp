@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "simulator/output/trace_reader.hpp"
+#include "simulator/output/sample_reader.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -14,7 +14,7 @@ constexpr std::size_t most_single_curves = 5;
 
 void add_value(Curve& curve, std::size_t column, double value) {
   if (!std::isfinite(value)) return;
-  Curve::Column& range = curve.columns[column];
+  Curve::LowAndHigh& range = curve.columns[column];
   range = {std::min(range.low, value), std::max(range.high, value)};
 }
 
@@ -87,7 +87,7 @@ std::vector<CurvePanel> measure_curves(const Selection& selection, const Plotted
     std::vector<PanelMaker> makers;
     for (std::size_t value = 0; value < names.size(); ++value)
       makers.emplace_back(value, names.size(), meter == nullptr);
-    TraceReader reader(selection, recorder);
+    SampleReader reader(selection, recorder);
     for (auto samples = reader.next(); !samples.empty(); samples = reader.next()) {
       const double share = (selection.time().milliseconds(samples.front().step) - activity.from_ms) /
                            (activity.to_ms - activity.from_ms);

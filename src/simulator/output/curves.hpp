@@ -7,13 +7,13 @@ namespace spikemux::sim {
 
 /// Values over time, by column of the plot.
 struct Curve {
-  struct Column {
+  struct LowAndHigh {
     double low = infinity;
     double high = -infinity;  ///< Below `low` if the column has no value.
   };
 
   std::string name;
-  std::vector<Column> columns = std::vector<Column>(PlottedActivity::columns);
+  std::vector<LowAndHigh> columns = std::vector<LowAndHigh>(PlottedActivity::columns);
 };
 
 /// One measured quantity of one recorder: its first few neurons or synapses, and last the mean of all.

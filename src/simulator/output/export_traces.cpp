@@ -5,13 +5,13 @@
 #include "simulator/output/destination.hpp"
 #include "simulator/output/nest_header.hpp"
 #include "simulator/output/optional/sonata.hpp"
+#include "simulator/output/sample_table.hpp"
 #include "simulator/output/source_order.hpp"
-#include "simulator/output/trace_table.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-std::string header_of(const TraceTable& table, TraceFormat format) {
+std::string header_of(const SampleTable& table, TraceFormat format) {
   if (format == TraceFormat::csv)
     return fmt::format("{},time_ms,{}\n", table.has_synapses() ? "source,target" : "id",
                        fmt::join(table.names(), ","));
@@ -27,7 +27,7 @@ std::string time_field(TimeScale time, Step step, TraceFormat format) {
   return format == TraceFormat::csv ? fmt::format(",{}", ms) : fmt::format("\t{:.3f}", ms);
 }
 
-void write_neurons(TraceTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
+void write_neurons(SampleTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
   const char separator = format == TraceFormat::csv ? ',' : '\t';
   const std::size_t values = table.names().size();
   for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
@@ -44,7 +44,7 @@ void write_neurons(TraceTable& table, TimeScale time, TraceFormat format, Output
 }
 
 /// The record has a step's weights by target, and the text has them by source.
-void write_synapses(TraceTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
+void write_synapses(SampleTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
   SourceOrder order;
   for (auto portion = table.next(); !portion.empty();) {
     const Step step = portion.front().step;
@@ -54,7 +54,7 @@ void write_synapses(TraceTable& table, TimeScale time, TraceFormat format, Outpu
         order.add({sources[i], portion[i].source, portion[i].value});
     }
     const std::string when = time_field(time, step, format);
-    order.drain([&](std::span<const SourceOrder::Row> rows) {
+    order.drain([&](std::span<const SourceOrder::Weight> rows) {
       for (const auto& [source, target, weight] : rows) {
         char* at = out.room(4 * longest_number);
         out.filled_to(
@@ -71,7 +71,7 @@ void write_synapses(TraceTable& table, TimeScale time, TraceFormat format, Outpu
 Step export_traces(const Path& run, const std::string& recorder, TraceFormat format,
                    const SpikeFilter& filter, const FindSynapses& find_synapses, const Path& output) {
   const Selection selection(run, filter);
-  TraceTable table(selection, recorder_named(selection.model(), recorder), find_synapses);
+  SampleTable table(selection, recorder_named(selection.model(), recorder), find_synapses);
   if (format == TraceFormat::sonata) {
     export_sonata(output, [&](const auto& file) { write_sonata_report(selection, table, file); });
   } else {

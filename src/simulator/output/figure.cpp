@@ -106,21 +106,22 @@ class Figure {
     add(Label{"time (ms)", {box.right(), box.bottom() + 34}, Anchor::end});
   }
 
-  /// Neighbouring marks of a row become one box.
-  void add_row_marks(std::size_t row, double row_height, std::vector<Box>& marks) const {
+  /// Neighbouring dots of a row become one box.
+  void add_row_dots(std::size_t row, double row_height, std::vector<Box>& dots) const {
     const double height = std::clamp(row_height * 0.8, 1.5, 14.0);
     const double top = raster_box.top + (static_cast<double>(row) + 0.5) * row_height - height / 2;
-    bool after_mark = false;
+    bool after_dot = false;
     for (std::size_t column = 0; column < PlottedActivity::columns; ++column) {
       const bool fired = activity_.fired[row * PlottedActivity::columns + column];
-      if (fired && after_mark) marks.back().width += 1;
-      if (fired && !after_mark)
-        marks.push_back({raster_box.left + static_cast<double>(column), top, 1.5, height});
-      after_mark = fired;
+      if (fired && after_dot) dots.back().width += 1;
+      if (fired && !after_dot)
+        dots.push_back({raster_box.left + static_cast<double>(column), top, 1.5, height});
+      after_dot = fired;
     }
   }
 
-  /// Beside their rows, moved apart where those are few. Of too many to fit, every so many are named.
+  /// The names stand beside their rows, moved apart where those are few. Of too many to fit, every so many
+  /// are named.
   void name_populations(double row_height) {
     constexpr double pitch = 13;
     constexpr auto most_names = static_cast<std::size_t>(raster_box.height / pitch);
@@ -146,11 +147,11 @@ class Figure {
     for (std::size_t index = 0; index < activity_.populations.size(); ++index) {
       const PlottedPopulation& population = activity_.populations[index];
       recorded += population.recorded;
-      Boxes marks{{}, color_of(index)};
+      Boxes dots{{}, color_of(index)};
       for (std::size_t row = population.first_row; row < population.first_row + population.rows; ++row) {
-        if (row % row_stride == 0) add_row_marks(row, row_height, marks.boxes);
+        if (row % row_stride == 0) add_row_dots(row, row_height, dots.boxes);
       }
-      add(std::move(marks));
+      add(std::move(dots));
     }
     name_populations(row_height);
     draw_time_axis(raster_box);
@@ -205,9 +206,9 @@ class Figure {
   }
 
   void draw_curves(const CurvePanel& panel, const Box& box) {
-    Curve::Column all;
+    Curve::LowAndHigh all;
     for (const Curve& curve : panel.curves) {
-      for (const Curve::Column column : curve.columns)
+      for (const Curve::LowAndHigh column : curve.columns)
         all = {std::min(all.low, column.low), std::max(all.high, column.high)};
     }
     if (!std::isfinite(all.high - all.low)) all = {0, 0};

@@ -9,8 +9,8 @@ namespace {
 constexpr double infinity = std::numeric_limits<double>::infinity();
 constexpr double libsonata_tolerance_ms = 1e-6;
 
-struct Times {
-  Times(double first_ms, double step_ms, std::uint64_t frames)
+struct TimeAxis {
+  TimeAxis(double first_ms, double step_ms, std::uint64_t frames)
       : step(step_ms), stop(first_ms + static_cast<double>(frames) * step), summed_stop(first_ms) {
     while ((stop - first_ms) / step < static_cast<double>(frames)) stop = std::nextafter(stop, infinity);
     for (std::uint64_t frame = 0; frame < frames; ++frame) summed_stop += step;
@@ -26,11 +26,11 @@ struct Times {
 }  // namespace
 
 std::array<double, 3> report_times(double first_ms, double interval_ms, std::uint64_t frames) {
-  const Times exact(first_ms, interval_ms, frames);
-  const auto error = [&](const Times& times) {
+  const TimeAxis exact(first_ms, interval_ms, frames);
+  const auto error = [&](const TimeAxis& times) {
     return times.has_frame_too_many() ? infinity : std::abs(times.summed_stop - exact.stop);
   };
-  Times best = exact;
+  TimeAxis best = exact;
   if (error(exact) > libsonata_tolerance_ms) {
     // Multiples of the stop's last digit add up without error. Of the steps between two of them, take the one
     // that leaves libsonata's last frame nearest to its time.
@@ -38,7 +38,7 @@ std::array<double, 3> report_times(double first_ms, double interval_ms, std::uin
     const double digit = std::nextafter(exact.stop, infinity) - exact.stop;
     const double lowest = std::floor(interval_ms / digit) * digit;
     for (int part = 0; part <= parts; ++part) {
-      const Times other(first_ms, lowest + digit * part / parts, frames);
+      const TimeAxis other(first_ms, lowest + digit * part / parts, frames);
       if (error(other) < error(best)) best = other;
     }
     if (error(best) > libsonata_tolerance_ms && !exact.has_frame_too_many()) best = exact;

@@ -33,63 +33,64 @@ std::FILE* open_nameless_file() {
 
 }  // namespace
 
-void SourceOrder::add(const Row& row) {
+void SourceOrder::add(const Weight& row) {
   if (rows_.size() == rows_in_memory_) spill();
   rows_.push_back(row);
 }
 
-void SourceOrder::drain(const std::function<void(std::span<const Row>)>& take) {
-  if (runs_.empty()) {
+void SourceOrder::drain(const std::function<void(std::span<const Weight>)>& take) {
+  if (ranges_.empty()) {
     sort_rows();
     take(rows_);
   } else {
     spill();
-    merge_runs(take);
+    merge_ranges(take);
   }
   rows_.clear();
-  runs_.clear();
+  ranges_.clear();
 }
 
-void SourceOrder::sort_rows() { std::ranges::stable_sort(rows_, {}, &Row::source); }
+void SourceOrder::sort_rows() { std::ranges::stable_sort(rows_, {}, &Weight::source); }
 
 void SourceOrder::spill() {
   if (!file_) file_.reset(open_nameless_file());
-  if (runs_.empty()) std::rewind(file_.get());
+  if (ranges_.empty()) std::rewind(file_.get());
   sort_rows();
-  check(std::fwrite(rows_.data(), sizeof(Row), rows_.size(), file_.get()) == rows_.size());
+  check(std::fwrite(rows_.data(), sizeof(Weight), rows_.size(), file_.get()) == rows_.size());
   check(std::fflush(file_.get()) == 0);
-  const std::uint64_t first = runs_.empty() ? 0 : runs_.back().end;
-  runs_.push_back({first, first + rows_.size()});
+  const std::uint64_t first = ranges_.empty() ? 0 : ranges_.back().end;
+  ranges_.push_back({first, first + rows_.size()});
   rows_.clear();
 }
 
-std::span<const SourceOrder::Row> SourceOrder::read(Run& run, std::span<Row> room) {
-  room = room.first(std::min<std::uint64_t>(room.size(), run.end - run.next));
-  check(fseeko(file_.get(), static_cast<off_t>(run.next * sizeof(Row)), SEEK_SET) == 0);
-  check(std::fread(room.data(), sizeof(Row), room.size(), file_.get()) == room.size());
-  run.next += room.size();
+std::span<const SourceOrder::Weight> SourceOrder::read(SortedRange& range, std::span<Weight> room) {
+  room = room.first(std::min<std::uint64_t>(room.size(), range.end - range.next));
+  check(fseeko(file_.get(), static_cast<off_t>(range.next * sizeof(Weight)), SEEK_SET) == 0);
+  check(std::fread(room.data(), sizeof(Weight), room.size(), file_.get()) == room.size());
+  range.next += room.size();
   return room;
 }
 
-void SourceOrder::merge_runs(const std::function<void(std::span<const Row>)>& take) {
-  const std::size_t share = std::max<std::size_t>(rows_in_memory_ / runs_.size(), 1);
-  rows_.resize(share * runs_.size());
-  std::vector<std::span<const Row>> rest(runs_.size());
-  using Head = std::pair<SourceId, std::size_t>;  // a run's next source, and the run
+void SourceOrder::merge_ranges(const std::function<void(std::span<const Weight>)>& take) {
+  const std::size_t share = std::max<std::size_t>(rows_in_memory_ / ranges_.size(), 1);
+  rows_.resize(share * ranges_.size());
+  std::vector<std::span<const Weight>> rest(ranges_.size());
+  using Head = std::pair<SourceId, std::size_t>;  // a range's next source, and the range
   std::priority_queue<Head, std::vector<Head>, std::greater<>> heads;
-  const auto queue_up = [&](std::size_t run) {
-    if (rest[run].empty()) rest[run] = read(runs_[run], std::span(rows_).subspan(run * share, share));
-    if (!rest[run].empty()) heads.emplace(rest[run].front().source, run);
+  const auto queue_up = [&](std::size_t range) {
+    if (rest[range].empty())
+      rest[range] = read(ranges_[range], std::span(rows_).subspan(range * share, share));
+    if (!rest[range].empty()) heads.emplace(rest[range].front().source, range);
   };
-  for (std::size_t run = 0; run < runs_.size(); ++run) queue_up(run);
+  for (std::size_t range = 0; range < ranges_.size(); ++range) queue_up(range);
   while (!heads.empty()) {
-    const auto [source, run] = heads.top();
+    const auto [source, range] = heads.top();
     heads.pop();
     std::size_t count = 1;
-    while (count < rest[run].size() && rest[run][count].source == source) ++count;
-    take(rest[run].first(count));
-    rest[run] = rest[run].subspan(count);
-    queue_up(run);
+    while (count < rest[range].size() && rest[range][count].source == source) ++count;
+    take(rest[range].first(count));
+    rest[range] = rest[range].subspan(count);
+    queue_up(range);
   }
 }
 

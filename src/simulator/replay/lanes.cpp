@@ -53,9 +53,9 @@ HWY_INLINE Gaps load_gaps(const Gap* const* gaps, std::ptrdiff_t offset) {
 
 /// The gap that one of the neurons is in, for each lane. A target's steps are those at which the synapse sees
 /// them.
-struct Side {
-  HWY_INLINE Side() = default;
-  HWY_INLINE Side(const Gap* const* gaps, V delay) : start(load_gaps(gaps, -1).end + delay) {
+struct CurrentGaps {
+  HWY_INLINE CurrentGaps() = default;
+  HWY_INLINE CurrentGaps(const Gap* const* gaps, V delay) : start(load_gaps(gaps, -1).end + delay) {
     const Gaps present = load_gaps(gaps, 0);
     end = present.end + delay;
     trace = present.trace;
@@ -102,8 +102,8 @@ HWY_NOINLINE void look_behind_ties(const double* target_exponents, Ties& lanes) 
   }
 }
 
-HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t first, Side& source,
-                          Side& target) {
+HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t first, CurrentGaps& source,
+                          CurrentGaps& target) {
   const V delay = hn::Load(d, &lanes.delays[first]);
   const auto by_source = hn::Gt(target.end, source.end);
   const V now = hn::Min(target.end, source.end);
@@ -161,8 +161,8 @@ void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, L
   const Constants rule{hn::Set(d, trace_exponent(step_ms, synapse.tau_plus)),
                        hn::Set(d, stdp_horizon(synapse, step_ms)), hn::Set(d, synapse.mu),
                        hn::Set(d, synapse.lambda * synapse.alpha)};
-  Side sources[vectors];
-  Side targets[vectors];
+  CurrentGaps sources[vectors];
+  CurrentGaps targets[vectors];
   for (std::size_t i = 0; i < vectors; ++i) {
     sources[i] = {&lanes.sources[i * width], hn::Zero(d)};
     targets[i] = {&lanes.targets[i * width], hn::Load(d, &lanes.delays[i * width])};

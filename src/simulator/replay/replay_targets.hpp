@@ -14,7 +14,7 @@ namespace spikemux::sim {
 class ReplayTargets {
  public:
   /// Leads to one neuron's gaps, which begin with the oldest spike that a synapse may ask about.
-  struct alignas(32) Target {
+  struct alignas(32) TargetGaps {
     const Gap* present = nullptr;  ///< The one in which the spikes that were taken last begin.
     double exponent = 0;
     std::uint32_t spikes = 0;  ///< Of those.
@@ -30,13 +30,13 @@ class ReplayTargets {
   /// Forgets the earlier spikes outside `needed`, and takes the next.
   void take(std::size_t part, std::span<const Interval> needed, const SpikeTrains& spikes);
 
-  const Target& operator[](std::uint32_t position) const { return targets_[position]; }
+  const TargetGaps& operator[](std::uint32_t position) const { return targets_[position]; }
 
  private:
   std::span<const SourceId> neurons_;
   SpikeHistory history_;
   // Synapses read both at random, so small pages would cost a page walk for each.
-  LargeArray<Target> targets_;
+  LargeArray<TargetGaps> targets_;
   std::vector<LargeArray<Gap>> gaps_;  // by part
 };
 

@@ -12,9 +12,9 @@ namespace {
 
 /// When so many are full, all waiting synapses must go, in vectors that are partly empty.
 constexpr std::size_t usual_source_gaps = 1 << 14;
-/// So many synapses ahead, a target is fetched.
+/// A target is prefetched so many synapses ahead.
 constexpr std::size_t lead = 24;
-/// Of each target's gaps. A fixed number takes no branch.
+/// So many cache lines of each target's gaps are prefetched. A fixed number takes no branch.
 constexpr std::ptrdiff_t fetched_lines = 6;
 constexpr std::ptrdiff_t gaps_a_line = 64 / sizeof(Gap);
 
@@ -39,7 +39,7 @@ void RowReplayer::add(const LearningRow& row) {
 
   for (std::size_t i = 0; i < row.targets.size(); ++i) {
     prefetch(&targets_[row.targets[std::min(i + lead, row.targets.size() - 1)]]);
-    const ReplayTargets::Target& target = targets_[row.targets[i]];
+    const ReplayTargets::TargetGaps& target = targets_[row.targets[i]];
     // The target's later spikes have not yet potentiated. Its first gap starts at 0, so the search ends
     // there.
     const Step seen = last_passed - std::min(last_passed, row.delays[i]);
@@ -55,7 +55,7 @@ void RowReplayer::add(const LearningRow& row) {
     }
 
     const std::uint32_t turns = source_spikes + earlier + target.spikes;
-    Group& group = group_for(turns);
+    WaitingSynapses& group = group_for(turns);
     const std::uint32_t lane = group.size++;
     group.turns = std::max(group.turns, turns);
     group.weights[lane] = &row.weights[i];
@@ -88,7 +88,7 @@ const Gap* RowReplayer::add_source_gaps(SourceTrace trace) {
 }
 
 /// Up to 64 turns, each number has a group. Larger ones share it with those within a 32nd.
-RowReplayer::Group& RowReplayer::group_for(std::uint32_t turns) {
+RowReplayer::WaitingSynapses& RowReplayer::group_for(std::uint32_t turns) {
   std::size_t index = turns;
   if (turns >= 64) {
     const unsigned shift = std::bit_width(turns) - 6;
@@ -99,7 +99,7 @@ RowReplayer::Group& RowReplayer::group_for(std::uint32_t turns) {
 }
 
 void RowReplayer::finish() {
-  for (Group& group : groups_) {
+  for (WaitingSynapses& group : groups_) {
     if (group.size == 0) continue;
     Lanes& lanes = group.lanes;
     // The idle lanes keep old numbers, which do no harm, but need gaps to read.
@@ -110,7 +110,7 @@ void RowReplayer::finish() {
   source_gaps_.clear();
 }
 
-void RowReplayer::run(Group& group) const {
+void RowReplayer::run(WaitingSynapses& group) const {
   take_turns(*rule_, model_.step_ms, std::exchange(group.turns, 0), group.lanes);
   for (std::uint32_t lane = 0; lane < group.size; ++lane) *group.weights[lane] = group.lanes.weights[lane];
   group.size = 0;

@@ -33,7 +33,7 @@ class RowReplayer {
 
  private:
   /// Synapses that wait for others with about as many turns.
-  struct Group {
+  struct WaitingSynapses {
     Lanes lanes{};
     std::array<double*, Lanes::size> weights{};
     std::uint32_t size = 0;
@@ -42,8 +42,8 @@ class RowReplayer {
 
   /// Returns the first gap of the source's spikes in steps_.
   const Gap* add_source_gaps(SourceTrace trace);
-  Group& group_for(std::uint32_t turns);
-  void run(Group& group) const;
+  WaitingSynapses& group_for(std::uint32_t turns);
+  void run(WaitingSynapses& group) const;
 
   const Model& model_;
   const ReplaySources& sources_;
@@ -52,7 +52,7 @@ class RowReplayer {
 
   SynapseType type_ = 0;  // of all that wait
   const StdpSynapse* rule_ = nullptr;
-  std::vector<Group> groups_;
+  std::vector<WaitingSynapses> groups_;
   std::vector<Gap> source_gaps_;  // It grows only while no synapse waits.
   std::vector<Step> steps_;
   std::vector<double> decays_;

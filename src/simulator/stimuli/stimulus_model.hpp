@@ -43,7 +43,7 @@ struct StimulusSettings {
 
   Step start = 0;
   Step stop = max_step;
-  /// Only those that are not the default, so a new parameter changes no model's digest.
+  /// Only the values that are not the default, so a new parameter changes no model's digest.
   std::map<std::string_view, std::vector<double>> values;
 };
 

@@ -57,11 +57,11 @@ class MpiTransport final : public Transport {
     std::unique_lock lock(*mpi_mutex_);
     transfers_->progress();
     transfers_->take_arrived(arrived_);
-    for (const Transfers::Message& message : arrived_) note_link(message.from);
+    for (const Transfers::Arrival& message : arrived_) note_link(message.from);
     const std::vector<Rank> links = std::exchange(new_links_, {});
     lock.unlock();
     for (const Rank peer : links) receiver.on_link(peer);
-    for (const Transfers::Message& message : arrived_) receiver.on_message(message.from, message.bytes);
+    for (const Transfers::Arrival& message : arrived_) receiver.on_message(message.from, message.bytes);
   }
 
   /// MPI has no wait with a time limit, so this one looks between naps that grow with the time waited.
@@ -125,7 +125,7 @@ class MpiTransport final : public Transport {
   std::vector<bool> is_linked_ = std::vector<bool>(machines_.processes());
   std::vector<Rank> new_links_;
 
-  std::vector<Transfers::Message> arrived_;
+  std::vector<Transfers::Arrival> arrived_;
   std::atomic<bool> woken_ = false;
   std::unique_ptr<Signal> nap_ = make_system_scheduler()->make_signal();
 };

@@ -52,8 +52,7 @@ std::string mpi_network_warning() {
   if (build == UcxBuild::not_tried || build == UcxBuild::with_threads) return {};
   return fmt::format(
       "{}, Open MPI does not use it at MPI_THREAD_MULTIPLE, and may have fallen back to a slower network "
-      "such as TCP; "
-      "use a UCX that was configured with --enable-mt, or Open MPI 4.1.7, 5.0.4 or later, where "
+      "such as TCP; use a UCX that was configured with --enable-mt, or Open MPI 4.1.7, 5.0.4 or later, where "
       "MPI_THREAD_SERIALIZED is enough",
       build == UcxBuild::without_threads
           ? "since UCX was built without threads"

@@ -25,10 +25,10 @@ Transfers::Peer& Transfers::busy_peer(Rank rank) {
   return peers_[rank];
 }
 
-void Transfers::enqueue(Rank to, Transfer transfer) {
+void Transfers::enqueue(Rank to, Operation operation) {
   Peer& peer = busy_peer(to);
-  peer.backlog_bytes += transfer.bytes.size();
-  peer.waiting.push_back(std::move(transfer));
+  peer.backlog_bytes += operation.bytes.size();
+  peer.waiting.push_back(std::move(operation));
   if (peer.waiting.size() > 1) finish_sends(to);  // in case the caller sends much without polling
   start_sends(to);
 }
@@ -37,7 +37,7 @@ void Transfers::start_sends(Rank to) {
   Peer& peer = peers_[to];
   while (!peer.waiting.empty() && peer.sending.size() < max_open_sends) {
     peer.sending.splice(peer.sending.end(), peer.waiting, peer.waiting.begin());
-    Transfer& next = peer.sending.back();
+    Operation& next = peer.sending.back();
     const auto start = next.tag == farewell_tag ? MPI_Issend : MPI_Isend;
     check_mpi(start(next.bytes.data(), static_cast<int>(next.bytes.size()), MPI_BYTE, static_cast<int>(to),
                     next.tag, communicator_, &next.request),
@@ -56,8 +56,8 @@ void Transfers::start_receives() {
     if (found == 0) return;
     int size = 0;
     check_mpi(MPI_Get_count(&status, MPI_BYTE, &size), "MPI_Get_count");
-    std::list<Transfer>& receiving = busy_peer(status.MPI_SOURCE).receiving;
-    Transfer& next = receiving.emplace_back(Transfer{Bytes(size), static_cast<Tag>(status.MPI_TAG)});
+    std::list<Operation>& receiving = busy_peer(status.MPI_SOURCE).receiving;
+    Operation& next = receiving.emplace_back(Operation{Bytes(size), static_cast<MpiTag>(status.MPI_TAG)});
     check_mpi(MPI_Imrecv(next.bytes.data(), size, MPI_BYTE, &message, &next.request), "MPI_Imrecv");
   }
 }
@@ -72,7 +72,7 @@ bool Transfers::finish_sends(Rank to) {
 }
 
 void Transfers::finish_receives(Rank from) {
-  std::list<Transfer>& receiving = peers_[from].receiving;
+  std::list<Operation>& receiving = peers_[from].receiving;
   for (; !receiving.empty() && has_completed(receiving.front().request); receiving.pop_front()) {
     if (receiving.front().tag == message_tag) arrived_.push_back({from, std::move(receiving.front().bytes)});
   }

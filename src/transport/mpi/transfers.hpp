@@ -16,7 +16,7 @@ bool has_completed(MPI_Request& request);
 
 class Transfers {
  public:
-  struct Message {
+  struct Arrival {
     Rank from;
     Bytes bytes;
   };
@@ -32,29 +32,29 @@ class Transfers {
   /// Returns whether a send has completed or a message is there to take.
   bool progress();
   /// Exchanges the messages that have arrived for an empty list.
-  void take_arrived(std::vector<Message>& messages) { messages.swap(arrived_); }
+  void take_arrived(std::vector<Arrival>& messages) { messages.swap(arrived_); }
 
  private:
-  enum Tag : int { message_tag, farewell_tag };
+  enum MpiTag : int { message_tag, farewell_tag };
 
-  struct Transfer {
+  struct Operation {
     Bytes bytes;
-    Tag tag;
+    MpiTag tag;
     MPI_Request request = MPI_REQUEST_NULL;
   };
 
   /// A peer's transfers are in the order of its messages. They are lists, because an empty deque would cost
   /// 600 bytes for every rank.
   struct Peer {
-    std::list<Transfer> waiting;
-    std::list<Transfer> sending;
-    std::list<Transfer> receiving;
+    std::list<Operation> waiting;
+    std::list<Operation> sending;
+    std::list<Operation> receiving;
     std::size_t backlog_bytes = 0;
     bool is_busy = false;
   };
 
   Peer& busy_peer(Rank rank);
-  void enqueue(Rank to, Transfer transfer);
+  void enqueue(Rank to, Operation operation);
   void start_sends(Rank to);
   void start_receives();
   bool finish_sends(Rank to);
@@ -63,7 +63,7 @@ class Transfers {
   MPI_Comm communicator_;
   std::vector<Peer> peers_;
   std::vector<Rank> busy_peers_;
-  std::vector<Message> arrived_;
+  std::vector<Arrival> arrived_;
 };
 
 }  // namespace spikemux

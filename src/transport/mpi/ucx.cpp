@@ -25,10 +25,10 @@ Library open_libucp_beside_libucs() {
 
 /// The arguments of ucp_lib_query, which UCX has had since 1.10.
 struct LibraryAttributes {
-  enum Field : std::uint64_t { max_thread_level_field = 1 };
+  enum FieldMask : std::uint64_t { max_thread_level_field = 1 };
   enum ThreadLevel : int { single, serialized, multiple };
 
-  Field wanted = max_thread_level_field;
+  FieldMask wanted = max_thread_level_field;
   ThreadLevel max_thread_level = single;
 };
 

@@ -8,7 +8,7 @@ bool is_ucx_loaded();
 
 enum class UcxBuild { not_tried, with_threads, without_threads, too_old_to_tell };
 
-/// Of the UCX that MPI_Init_thread has tried, also if it then dropped it.
+/// How the UCX that MPI_Init_thread has tried was built, also if it then dropped it.
 UcxBuild tried_ucx_build();
 
 }  // namespace spikemux

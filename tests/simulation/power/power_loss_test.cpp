@@ -14,7 +14,7 @@ using namespace checkpoint;
 TEST(PowerLoss, BringsBackNoEpochThatAJoinDidNotSee) {
   const auto volume = std::make_shared<Volume>();
   const auto disk = make_disk(volume, 0, nullptr);
-  const Path probe = checkpoints_in("/run") / Probe{77, 0}.name();
+  const Path probe = checkpoints_in("/run") / FolderProbe{77, 0}.name();
   disk->make_folder(probe.parent_path());
   disk->create(probe);
   for (const char* folder : {"/", "/run", "/run/checkpoints"}) disk->sync_folder(folder);

@@ -45,9 +45,9 @@ constexpr double passes = 8;
 constexpr double always_in_one_pass = 1 << 17;
 
 /// The lists of the neurons with some consecutive indices, on all workers.
-class Lists {
+class WeightLists {
  public:
-  Lists(Network& network, Workers& workers)
+  WeightLists(Network& network, Workers& workers)
       : network_(network),
         share_(network.share()),
         workers_(workers),
@@ -195,7 +195,7 @@ void read_weight_list(ByteReader& in, std::span<double> weights) {
 }
 
 void read_learned_weights(Network& network, Workers& workers, const WeightList& take) {
-  for (Lists lists(network, workers); lists.next();) {
+  for (WeightLists lists(network, workers); lists.next();) {
     lists.for_each_weight([](double in_store, double& in_list) { in_list = in_store; });
     lists.for_each_list(take);
   }
@@ -216,7 +216,7 @@ std::uint64_t learned_weight_bytes(const Network& network) {
 }
 
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill) {
-  for (Lists lists(network, workers); lists.next();) {
+  for (WeightLists lists(network, workers); lists.next();) {
     lists.for_each_list(fill);
     lists.for_each_weight([](double& in_store, double in_list) { in_store = in_list; });
   }

@@ -16,10 +16,10 @@ using WeightList = std::function<void(Worker worker, std::uint32_t index, std::s
 /// Both go through each worker's neurons in order, holding only a fraction of the lists at a time.
 void read_learned_weights(Network& network, Workers& workers, const WeightList& take);
 void write_learned_weights(Network& network, Workers& workers, const WeightList& fill);
-/// The same with empty lists, for brief items.
+/// Visits each neuron with an empty list, for brief items.
 void skip_learned_weights(Network& network, Workers& workers, const WeightList& visit);
 
-/// Of all lists together.
+/// The bytes of all lists together.
 std::uint64_t learned_weight_bytes(const Network& network);
 
 /// The most memory that those take for each worker with so many learning synapses.

@@ -6,7 +6,7 @@
 namespace spikemux::sim {
 namespace {
 
-/// Few enough for their targets to stay in the first-level cache.
+/// So many slots are unpacked at once that their targets just stay in the first-level cache.
 constexpr Slot slots_at_once = 2048;
 /// A reader of shared rows takes 4 bytes for each neuron, so there is one for so many of a neuron's synapses.
 constexpr std::uint64_t synapses_per_reader = 8;
@@ -27,7 +27,7 @@ LearningRuns::LearningRuns(Network& network, std::uint64_t synapses)
 
 void LearningRuns::read(Worker reader, const Visit& visit) {
   DeliveryBatch batch;
-  const auto read_run = [&](const Run& run) {
+  const auto read_run = [&](const SlotRun& run) {
     SynapseStore& store = network_.stores()[run.type];
     for (Slot first = run.first; first < run.end; first += slots_at_once) {
       const RowSpike part{
@@ -36,11 +36,11 @@ void LearningRuns::read(Worker reader, const Visit& visit) {
       visit({batch.positions.data(), batch.size}, store.learned(first));
     }
   };
-  if (std::optional<std::vector<Run>>& kept = kept_[reader]; kept) {
+  if (std::optional<std::vector<SlotRun>>& kept = kept_[reader]; kept) {
     std::ranges::for_each(*kept, read_run);
   } else {
     kept.emplace();
-    find_runs(reader, [&, most = synapses_ / readers() / synapses_per_kept_run](const Run& run) {
+    find_runs(reader, [&, most = synapses_ / readers() / synapses_per_kept_run](const SlotRun& run) {
       read_run(run);
       if (kept && kept->size() == most) kept.reset();
       if (kept) kept->push_back(run);
@@ -48,7 +48,7 @@ void LearningRuns::read(Worker reader, const Visit& visit) {
   }
 }
 
-void LearningRuns::find_runs(Worker reader, const std::function<void(const Run&)>& take) const {
+void LearningRuns::find_runs(Worker reader, const std::function<void(const SlotRun&)>& take) const {
   const bool shared = network_.geometry().shares_work;
   const std::uint64_t first = shared ? synapses_ * reader / readers() : 0;
   const std::uint64_t end = shared ? synapses_ * (reader + 1) / readers() : synapses_;
@@ -57,7 +57,7 @@ void LearningRuns::find_runs(Worker reader, const std::function<void(const Run&)
     if (!learns(network_.stores()[type].type())) continue;
     std::uint64_t at = std::exchange(next_type, next_type + network_.exchange().slot_count(type));
     if (next_type <= first || at >= end) continue;
-    Run run{type, 0, 0};
+    SlotRun run{type, 0, 0};
     network_.exchange().for_each_row(reader, type, [&](const Row& row) {
       if (std::exchange(at, at + row.count) - first >= end - first) return;
       if (row.first != run.end) {

@@ -24,18 +24,18 @@ class LearningRuns {
   void read(Worker reader, const Visit& visit);
 
  private:
-  struct Run {
+  struct SlotRun {
     SynapseType type;
     Slot first;
     Slot end;
   };
 
-  void find_runs(Worker reader, const std::function<void(const Run&)>& take) const;
+  void find_runs(Worker reader, const std::function<void(const SlotRun&)>& take) const;
 
   Network& network_;
   std::uint64_t synapses_;
   /// By reader, so that later passes need not go through the rows. Not kept if that would take much memory.
-  std::vector<std::optional<std::vector<Run>>> kept_;
+  std::vector<std::optional<std::vector<SlotRun>>> kept_;
 };
 
 }  // namespace spikemux::sim

@@ -36,7 +36,7 @@ std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t i
   return network.share().first_position(worker) + index;
 }
 
-/// As the wiring draws it.
+/// The weight that the wiring draws for all of the projection's synapses, if that is one number.
 std::optional<double> common_weight_of(const Projection& projection) {
   const Distribution& weight = projection.weight;
   if (projection.rule == Rule::from_file || weight.kind != Distribution::Kind::constant) return std::nullopt;

@@ -6,7 +6,7 @@
 namespace spikemux::sim {
 namespace {
 
-using Place = Frames::Place;
+using Place = SampleFrames::Place;
 
 std::span<const Place> part_for(Worker worker, Worker workers, std::span<const Place> places) {
   const std::size_t first = places.size() * worker / workers;
@@ -89,7 +89,7 @@ WeightSamplers::WeightSamplers(Network& network, Workers& workers, SampleStore& 
       if (!learns(network.model().synapse_types[sampler.type])) return;
       const SynapseType row_type = network.row_types().of(sampler.type);
       SampledSlots found(network, workers, row_type, recorder.neurons);
-      Frames* frames = found.places.empty() ? nullptr : &store.add(recorder, std::move(found.places));
+      SampleFrames* frames = found.places.empty() ? nullptr : &store.add(recorder, std::move(found.places));
       samplers_.push_back({&recorder, &network.stores()[row_type], frames, std::move(found.slots)});
     };
     std::visit(Cases{add, [](const Multimeter& /*left_to_the_neurons*/) {}}, recorder.model);

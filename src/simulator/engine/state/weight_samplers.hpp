@@ -21,7 +21,7 @@ class WeightSamplers {
   struct Sampler {
     const Recorder* recorder;
     const SynapseStore* synapses;
-    Frames* frames;          ///< Null if this process has none of its synapses.
+    SampleFrames* frames;    ///< Null if this process has none of its synapses.
     LargeArray<Slot> slots;  ///< Of the weight at each place of a frame.
   };
 

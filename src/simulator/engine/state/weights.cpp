@@ -12,12 +12,13 @@
 namespace spikemux::sim {
 namespace {
 
-/// For one worker. Enough to fill the wiring's vectors when each target has few synapses in a projection.
+/// A worker takes so many targets at once: enough to fill the wiring's vectors when each target has few
+/// synapses in a projection.
 constexpr std::size_t targets_at_once = 64;
-/// More would only wait for the one that writes the weights out.
+/// More workers would only wait for the one that writes the weights out.
 constexpr Worker most_replaying_workers = 8;
 
-using Lists = std::vector<std::vector<Connection>>;
+using ConnectionLists = std::vector<std::vector<Connection>>;
 
 /// Finds one type's weights in the targets' stored lists, which hold those of all learning types. For a brief
 /// checkpoint, it replays them from there.
@@ -42,7 +43,7 @@ class StoredWeights {
   bool replays() const { return spikes_ != nullptr; }
 
   /// `lists` come with their first weights. Several threads may call it at once.
-  void fill(std::span<const SourceId> targets, Lists& lists) const {
+  void fill(std::span<const SourceId> targets, ConnectionLists& lists) const {
     std::optional<ReplayTargets> replayed;
     if (replays()) replayed.emplace(model_, targets, 1);
     if (whole_ != nullptr) load_targets(targets, lists, replayed);
@@ -62,7 +63,7 @@ class StoredWeights {
     }
   }
 
-  void load_targets(std::span<const SourceId> targets, Lists& lists,
+  void load_targets(std::span<const SourceId> targets, ConnectionLists& lists,
                     std::optional<ReplayTargets>& replayed) const {
     std::vector<std::size_t> before(targets.size());
     std::vector<std::size_t> after(targets.size());
@@ -83,7 +84,7 @@ class StoredWeights {
     }
   }
 
-  void replay(ReplayTargets& targets, Lists& lists) const {
+  void replay(ReplayTargets& targets, ConnectionLists& lists) const {
     targets.take(0, {}, *spikes_);
     RowReplayer replayer(model_, sources_.value(), targets, *spikes_);
     for (std::uint32_t nth = 0; nth < lists.size(); ++nth) {
@@ -125,7 +126,7 @@ Step read_weights(const Model& model, const Path& folder, SynapseType type, cons
   const Worker cores = std::min<Worker>(CoreSet::for_new_threads().cores().size(), most_replaying_workers);
   const std::unique_ptr<Workers> workers = make_thread_pool(stored && stored->replays() ? cores : 1);
   std::vector<std::vector<SourceId>> targets(workers->size());
-  std::vector<Lists> lists(workers->size());
+  std::vector<ConnectionLists> lists(workers->size());
   for (SourceId next = 0; next < model.neurons();) {
     for (std::vector<SourceId>& some : targets) {
       for (some.clear(); next < model.neurons() && some.size() < targets_at_once; ++next) {

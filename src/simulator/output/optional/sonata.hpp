@@ -2,12 +2,12 @@
 #pragma once
 
 #include "simulator/output/destination.hpp"
-#include "simulator/output/trace_table.hpp"
+#include "simulator/output/sample_table.hpp"
 
 namespace spikemux::sim {
 
 void write_sonata(Selection& selection, const Path& file);
-void write_sonata_report(const Selection& selection, TraceTable& table, const Path& file);
+void write_sonata_report(const Selection& selection, SampleTable& table, const Path& file);
 
 /// Has `write` make the file. Without HDF5, a generic lambda that calls a writer is never instantiated.
 template <class Write>

@@ -58,7 +58,7 @@ class CellWriter {
 
 /// A column of the data is an *element* of a node: one of its recorded values, or a synapse onto it.
 struct Columns {
-  explicit Columns(TraceTable& table) {
+  explicit Columns(SampleTable& table) {
     const auto add = [&](SourceId neuron, std::size_t elements) {
       if (elements == 0) return;
       neurons.push_back(neuron);
@@ -78,7 +78,7 @@ struct Columns {
   std::vector<std::uint64_t> starts = {0};  ///< Each neuron's first column, and then the end.
 };
 
-void write_element_ids(hid_t mapping, TraceTable& table, const Columns& columns) {
+void write_element_ids(hid_t mapping, SampleTable& table, const Columns& columns) {
   const Handle dataset = create_dataset(mapping, "element_ids", H5T_NATIVE_UINT32, columns.count());
   CellWriter<std::uint32_t> ids(dataset, H5T_NATIVE_UINT32, columns.count());
   if (table.has_synapses()) {
@@ -90,7 +90,7 @@ void write_element_ids(hid_t mapping, TraceTable& table, const Columns& columns)
   }
 }
 
-void write_mapping(hid_t report, TraceTable& table, const Columns& columns, SourceId first_neuron,
+void write_mapping(hid_t report, SampleTable& table, const Columns& columns, SourceId first_neuron,
                    const std::array<double, 3>& times_ms) {
   const Handle mapping = create_group(report, "mapping");
   std::vector<std::uint64_t> node_ids(columns.neurons.begin(), columns.neurons.end());
@@ -108,7 +108,7 @@ void write_mapping(hid_t report, TraceTable& table, const Columns& columns, Sour
 }
 
 /// NaN stands where the record lacks a sample. The frames are those of the recorder's steps from `first` on.
-void write_frames(hid_t data, TraceTable& table, const Columns& columns, Step first, hsize_t frames) {
+void write_frames(hid_t data, SampleTable& table, const Columns& columns, Step first, hsize_t frames) {
   CellWriter<float> cells(data, H5T_NATIVE_FLOAT, columns.count());
   const auto skip_to = [&](hsize_t cell) {
     while (cells.size() < cell) cells.add(std::numeric_limits<float>::quiet_NaN());
@@ -142,7 +142,7 @@ std::string units_of(const Recorder& recorder) {
 
 }  // namespace
 
-void write_sonata_report(const Selection& selection, TraceTable& table, const Path& file) {
+void write_sonata_report(const Selection& selection, SampleTable& table, const Path& file) {
   const Recorder& recorder = table.recorder();
   const Population& population = selection.model().populations[recorder.population];
   const Step last = std::min(selection.steps().last, recorder.stop);

@@ -1,4 +1,4 @@
-#include "simulator/output/trace_table.hpp"
+#include "simulator/output/sample_table.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -10,8 +10,8 @@ constexpr std::size_t targets_at_once = 16;
 
 }  // namespace
 
-TraceTable::TraceTable(const Selection& selection, const Recorder& recorder,
-                       const FindSynapses& find_synapses)
+SampleTable::SampleTable(const Selection& selection, const Recorder& recorder,
+                         const FindSynapses& find_synapses)
     : recorder_(recorder),
       find_synapses_(find_synapses),
       reader_(selection, recorder),
@@ -23,13 +23,13 @@ TraceTable::TraceTable(const Selection& selection, const Recorder& recorder,
     weights_.first = std::min<std::uint64_t>(recorder.next_sample(steps_left_.first), max_step);
 }
 
-std::span<const Sample> TraceTable::next() {
+std::span<const Sample> SampleTable::next() {
   const std::span<const Sample> samples = is_constant_ ? next_given_weights() : reader_.next();
   if (samples.size() % names_.size() != 0) refuse_samples();
   return samples;
 }
 
-std::vector<SourceId> TraceTable::sources_of(std::span<const Sample> portion) {
+std::vector<SourceId> SampleTable::sources_of(std::span<const Sample> portion) {
   std::vector<SourceId> targets, sources;
   for (const Sample& sample : portion) {
     if (targets.empty() || targets.back() != sample.source) targets.push_back(sample.source);
@@ -46,14 +46,14 @@ std::vector<SourceId> TraceTable::sources_of(std::span<const Sample> portion) {
   return sources;
 }
 
-void TraceTable::for_each_target(
+void SampleTable::for_each_target(
     const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit) {
   for (std::size_t first = 0; first < recorder_.neurons.size(); first += targets_at_once) {
     for (const SourceId target : load_targets_from(first)) visit(target, synapses_.at(target));
   }
 }
 
-std::span<const Sample> TraceTable::next_given_weights() {
+std::span<const Sample> SampleTable::next_given_weights() {
   given_.clear();
   while (given_.empty()) {
     const std::uint64_t step = recorder_.next_sample(steps_left_.first);
@@ -77,14 +77,14 @@ std::span<const Sample> TraceTable::next_given_weights() {
   return given_;
 }
 
-std::vector<SourceId> TraceTable::load_targets_from(std::size_t first) {
+std::vector<SourceId> SampleTable::load_targets_from(std::size_t first) {
   std::vector<SourceId> targets(std::min(targets_at_once, recorder_.neurons.size() - first));
   for (std::size_t i = 0; i < targets.size(); ++i) targets[i] = recorder_.neurons[first + i];
   load(targets);
   return targets;
 }
 
-void TraceTable::load(std::span<const SourceId> targets) {
+void SampleTable::load(std::span<const SourceId> targets) {
   std::vector<SourceId> lacking(targets.begin(), targets.end());
   std::erase_if(lacking, [&](SourceId target) { return synapses_.contains(target); });
   if (lacking.empty()) return;
@@ -104,7 +104,7 @@ void TraceTable::load(std::span<const SourceId> targets) {
   }
 }
 
-void TraceTable::refuse_samples() const {
+void SampleTable::refuse_samples() const {
   throw FormatError("the samples of " + recorder_.name + " do not fit the run's model");
 }
 

@@ -31,7 +31,7 @@ void for_each_kind(const Visit& visit) {
   visit(Sample());
 }
 
-struct BlockHeader {
+struct RecordBlockHeader {
   static constexpr std::uint32_t of_samples = 1U << 31;
   static constexpr std::uint32_t tagged = 1U << 30;  ///< With of_samples. Format version 2 had no tags.
 
@@ -47,24 +47,24 @@ struct BlockHeader {
 };
 
 /// A sequence of blocks that lies in several pieces, each of whole blocks.
-using BlockSequence = std::vector<ByteView>;
+using RecordBlocks = std::vector<ByteView>;
 
 /// The blocks of one kind, each as a piece.
 template <class Entry>
-BlockSequence blocks_of(const BlockSequence& sequence);
-std::size_t bytes_in(const BlockSequence& sequence);
-Bytes joined(const BlockSequence& sequence);
-/// Whether all entries of these blocks do.
+RecordBlocks blocks_of(const RecordBlocks& sequence);
+std::size_t bytes_in(const RecordBlocks& sequence);
+Bytes joined(const RecordBlocks& sequence);
+/// Whether all entries of these blocks lie within `range`.
 bool lies_within(ByteView blocks, StepRange range);
 
-/// These three throw FormatError.
-BlockHeader read_block_header(ByteReader& input);
-void check_block(const BlockHeader& header, ByteView payload);
+/// The three readers of a block throw FormatError.
+RecordBlockHeader read_block_header(ByteReader& input);
+void check_block(const RecordBlockHeader& header, ByteView payload);
 template <class Entry>
-void decode_block(const BlockHeader& header, ByteView payload, std::vector<Entry>& entries);
+void decode_block(const RecordBlockHeader& header, ByteView payload, std::vector<Entry>& entries);
 
 template <class Entry>
-class BlockEncoder {
+class RecordEncoder {
  public:
   /// Sorted, and none before those added earlier.
   void add(std::span<const Entry> entries);
@@ -79,7 +79,7 @@ class BlockEncoder {
 };
 
 template <>
-class BlockEncoder<Sample> {
+class RecordEncoder<Sample> {
  public:
   /// Sorted, and none before those added earlier.
   void add(std::span<const Sample> samples);

@@ -1,4 +1,4 @@
-#include "simulator/output/trace_reader.hpp"
+#include "simulator/output/sample_reader.hpp"
 
 #include "simulator/model/names.hpp"
 
@@ -24,10 +24,10 @@ std::vector<std::string_view> value_names(const Recorder& recorder) {
   return names;
 }
 
-TraceReader::TraceReader(const Selection& selection, const Recorder& recorder)
+SampleReader::SampleReader(const Selection& selection, const Recorder& recorder)
     : recorder_(recorder), steps_(selection.steps()), reader_(selection.open_record()) {}
 
-std::span<const Sample> TraceReader::next() {
+std::span<const Sample> SampleReader::next() {
   constexpr std::size_t enough = 16384;
   portion_.clear();
   for (;; rest_ = rest_.subspan(1)) {

@@ -3,20 +3,20 @@
 
 #include <map>
 
-#include "simulator/output/trace_reader.hpp"
+#include "simulator/output/sample_reader.hpp"
 
 namespace spikemux::sim {
 
-class TraceTable {
+class SampleTable {
  public:
   /// Keeps all three references.
-  TraceTable(const Selection& selection, const Recorder& recorder, const FindSynapses& find_synapses);
+  SampleTable(const Selection& selection, const Recorder& recorder, const FindSynapses& find_synapses);
 
   bool has_synapses() const { return std::holds_alternative<WeightSampler>(recorder_.model); }
   const Recorder& recorder() const { return recorder_; }
   std::span<const std::string_view> names() const { return names_; }
 
-  /// As TraceReader::next(), and also for weights that do not learn.
+  /// As SampleReader::next(), and also for weights that do not learn.
   std::span<const Sample> next();
   /// The source of each synapse in such a portion.
   std::vector<SourceId> sources_of(std::span<const Sample> portion);
@@ -35,7 +35,7 @@ class TraceTable {
 
   const Recorder& recorder_;
   const FindSynapses& find_synapses_;
-  TraceReader reader_;
+  SampleReader reader_;
   std::vector<std::string_view> names_;
 
   std::map<SourceId, std::vector<SampledSynapse>> synapses_;

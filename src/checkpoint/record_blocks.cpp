@@ -1,4 +1,4 @@
-#include "checkpoint/blocks.hpp"
+#include "checkpoint/record_blocks.hpp"
 
 #include <algorithm>
 #include <cstring>
@@ -15,8 +15,8 @@ constexpr std::size_t entries_per_block = 16384;
 constexpr std::size_t samples_per_block = 8192;
 constexpr std::size_t max_varint_bytes = 5;
 
-std::uint32_t header_check(const BlockHeader& header) {
-  return static_cast<std::uint32_t>(checksum(bytes_of(header).first(offsetof(BlockHeader, check))));
+std::uint32_t header_check(const RecordBlockHeader& header) {
+  return static_cast<std::uint32_t>(checksum(bytes_of(header).first(offsetof(RecordBlockHeader, check))));
 }
 
 std::byte* put_varint(std::byte* out, std::uint32_t value) {
@@ -36,10 +36,10 @@ void add_checked(std::uint64_t difference, std::uint32_t& value) {
 void add_varint(ByteReader& input, std::uint32_t& value) { add_checked(input.varint(), value); }
 
 void append_block(Step last_step, std::uint32_t count_and_kind, ByteView payload, Bytes& blocks) {
-  BlockHeader header{.last_step = last_step,
-                     .count_and_kind = count_and_kind,
-                     .payload_bytes = static_cast<std::uint32_t>(payload.size()),
-                     .payload_checksum = checksum(payload)};
+  RecordBlockHeader header{.last_step = last_step,
+                           .count_and_kind = count_and_kind,
+                           .payload_bytes = static_cast<std::uint32_t>(payload.size()),
+                           .payload_checksum = checksum(payload)};
   header.check = header_check(header);
   ByteWriter(blocks).put(header);
   blocks.insert(blocks.end(), payload.begin(), payload.end());
@@ -60,7 +60,7 @@ void encode_block(std::span<const Spike> spikes, Bytes& blocks) {
       out = put_varint(out, spike.source - std::exchange(before, spike.source));
   }
   payload.resize(out - payload.data());
-  if (payload.size() >= BlockHeader::of_samples)
+  if (payload.size() >= RecordBlockHeader::of_samples)
     throw InputError("the record of one step takes more than 2 GiB");
   append_block(step, static_cast<std::uint32_t>(spikes.size()), payload, blocks);
 }
@@ -94,16 +94,17 @@ void decode_steps(ByteReader& input, std::span<Entry> rest) {
 
 /// How a sample follows from the one before. A larger tag is 1 more than the distance to a later source,
 /// which begins with the index of the last whole key.
-enum Tag : std::uint32_t { whole_key, next_index };
+enum SampleTag : std::uint32_t { whole_key, next_index };
 constexpr std::size_t most_sample_bytes = 1 + 4 * max_varint_bytes + sizeof(double);
 
 std::byte* put_sample(std::byte* out, const Sample& sample, const Sample& before,
                       std::uint32_t& first_index) {
-  const bool same_frame = sample.step == before.step && sample.recorder == before.recorder;
+  const bool same_step_and_recorder = sample.step == before.step && sample.recorder == before.recorder;
   const std::uint32_t source_tag = sample.source - before.source + 1;
-  if (same_frame && sample.source == before.source && sample.index == std::uint64_t{before.index} + 1) {
+  if (same_step_and_recorder && sample.source == before.source &&
+      sample.index == std::uint64_t{before.index} + 1) {
     out = put_varint(out, next_index);
-  } else if (same_frame && source_tag > next_index && sample.index == first_index) {
+  } else if (same_step_and_recorder && source_tag > next_index && sample.index == first_index) {
     out = put_varint(out, source_tag);
   } else {
     first_index = sample.index;
@@ -144,8 +145,8 @@ void sort_entries(std::vector<Spike>& spikes) { sort_spikes(spikes); }
 
 }  // namespace
 
-BlockHeader read_block_header(ByteReader& input) {
-  const auto header = input.get<BlockHeader>();
+RecordBlockHeader read_block_header(ByteReader& input) {
+  const auto header = input.get<RecordBlockHeader>();
   if (header.check != header_check(header) || header.count() == 0 || header.count() > header.payload_bytes) {
     throw FormatError("a block of the record has a wrong header");
   }
@@ -153,12 +154,12 @@ BlockHeader read_block_header(ByteReader& input) {
 }
 
 template <class Entry>
-BlockSequence blocks_of(const BlockSequence& sequence) {
-  BlockSequence blocks;
+RecordBlocks blocks_of(const RecordBlocks& sequence) {
+  RecordBlocks blocks;
   for (const ByteView piece : sequence) {
     for (ByteReader input(piece); !input.empty();) {
       const ByteView start = input.rest();
-      const BlockHeader header = read_block_header(input);
+      const RecordBlockHeader header = read_block_header(input);
       input.raw(header.payload_bytes);
       if (header.has_samples() == is_sample<Entry>)
         blocks.push_back(start.first(sizeof header + header.payload_bytes));
@@ -167,13 +168,13 @@ BlockSequence blocks_of(const BlockSequence& sequence) {
   return blocks;
 }
 
-std::size_t bytes_in(const BlockSequence& sequence) {
+std::size_t bytes_in(const RecordBlocks& sequence) {
   std::size_t bytes = 0;
   for (const ByteView piece : sequence) bytes += piece.size();
   return bytes;
 }
 
-Bytes joined(const BlockSequence& sequence) {
+Bytes joined(const RecordBlocks& sequence) {
   Bytes blocks;
   blocks.reserve(bytes_in(sequence));
   for (const ByteView piece : sequence) blocks.insert(blocks.end(), piece.begin(), piece.end());
@@ -182,7 +183,7 @@ Bytes joined(const BlockSequence& sequence) {
 
 bool lies_within(ByteView blocks, StepRange range) {
   for (ByteReader input(blocks); !input.empty();) {
-    const BlockHeader header = read_block_header(input);
+    const RecordBlockHeader header = read_block_header(input);
     ByteReader payload(input.raw(header.payload_bytes));
     if (header.has_tags()) payload.varint();
     const std::uint64_t first_step = payload.varint();
@@ -191,13 +192,13 @@ bool lies_within(ByteView blocks, StepRange range) {
   return true;
 }
 
-void check_block(const BlockHeader& header, ByteView payload) {
+void check_block(const RecordBlockHeader& header, ByteView payload) {
   if (checksum(payload) != header.payload_checksum)
     throw FormatError("a block of the record has a wrong checksum");
 }
 
 template <class Entry>
-void decode_block(const BlockHeader& header, ByteView payload, std::vector<Entry>& entries) {
+void decode_block(const RecordBlockHeader& header, ByteView payload, std::vector<Entry>& entries) {
   check_block(header, payload);
   entries.resize(header.count());
   ByteReader input(payload);
@@ -211,7 +212,7 @@ void decode_block(const BlockHeader& header, ByteView payload, std::vector<Entry
 }
 
 template <class Entry>
-void BlockEncoder<Entry>::add(std::span<const Entry> entries) {
+void RecordEncoder<Entry>::add(std::span<const Entry> entries) {
   while (!entries.empty()) {
     if (open_.size() >= entries_per_block && entries.front().step != open_.back().step) flush();
     const bool full = open_.size() >= entries_per_block;
@@ -223,17 +224,17 @@ void BlockEncoder<Entry>::add(std::span<const Entry> entries) {
 }
 
 template <class Entry>
-void BlockEncoder<Entry>::flush() {
+void RecordEncoder<Entry>::flush() {
   if (!open_.empty()) encode_block(open_, blocks_);
   open_.clear();
 }
 
 template <class Entry>
-Bytes BlockEncoder<Entry>::take() {
+Bytes RecordEncoder<Entry>::take() {
   return std::exchange(blocks_, {});
 }
 
-void BlockEncoder<Sample>::add(std::span<const Sample> samples) {
+void RecordEncoder<Sample>::add(std::span<const Sample> samples) {
   while (!samples.empty()) {
     const std::size_t count = std::min(samples.size(), samples_per_block - count_);
     room_.resize(std::max(room_.size(), used_ + count * most_sample_bytes));
@@ -249,30 +250,30 @@ void BlockEncoder<Sample>::add(std::span<const Sample> samples) {
   }
 }
 
-void BlockEncoder<Sample>::flush() {
+void RecordEncoder<Sample>::flush() {
   if (count_ == 0) return;
-  append_block(before_.step, count_ | BlockHeader::of_samples | BlockHeader::tagged, {room_.data(), used_},
-               blocks_);
+  append_block(before_.step, count_ | RecordBlockHeader::of_samples | RecordBlockHeader::tagged,
+               {room_.data(), used_}, blocks_);
   used_ = count_ = 0;
   before_ = {};
 }
 
-Bytes BlockEncoder<Sample>::take() { return std::exchange(blocks_, {}); }
+Bytes RecordEncoder<Sample>::take() { return std::exchange(blocks_, {}); }
 
 template <class Entry>
 Bytes pack(std::vector<Entry> entries) {
   sort_entries(entries);
-  BlockEncoder<Entry> encoder;
+  RecordEncoder<Entry> encoder;
   encoder.add(entries);
   encoder.flush();
   return encoder.take();
 }
 
-template void decode_block(const BlockHeader&, ByteView, std::vector<Spike>&);
-template void decode_block(const BlockHeader&, ByteView, std::vector<Sample>&);
-template class BlockEncoder<Spike>;
-template BlockSequence blocks_of<Spike>(const BlockSequence&);
-template BlockSequence blocks_of<Sample>(const BlockSequence&);
+template void decode_block(const RecordBlockHeader&, ByteView, std::vector<Spike>&);
+template void decode_block(const RecordBlockHeader&, ByteView, std::vector<Sample>&);
+template class RecordEncoder<Spike>;
+template RecordBlocks blocks_of<Spike>(const RecordBlocks&);
+template RecordBlocks blocks_of<Sample>(const RecordBlocks&);
 template Bytes pack(std::vector<Spike>);
 template Bytes pack(std::vector<Sample>);
 

@@ -9,10 +9,10 @@ const Recorder& recorder_named(const Model& model, const std::string& name);
 /// What it measures of each neuron or synapse.
 std::vector<std::string_view> value_names(const Recorder& recorder);
 
-class TraceReader {
+class SampleReader {
  public:
   /// Keeps both references.
-  TraceReader(const Selection& selection, const Recorder& recorder);
+  SampleReader(const Selection& selection, const Recorder& recorder);
 
   /// The next of the selection's: all of some neurons in one step, by neuron and index. Empty at the end.
   std::span<const Sample> next();
