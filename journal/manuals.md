@@ -65,6 +65,7 @@ launch, transport and outputs. Each test that is named fails on the earlier code
 | Any file operation can take seconds. | `status` read the clock after the report and the mark, so a delay of its own of 2 s made every rank look paused. | `ASlowDiskMakesNoRankLookPaused` |
 | The retention removes only bases that a checkpoint has named. | A base that showed whole checkpoints to be cheap stayed for the rest of the run. | `NameABaseOnceAlsoIfOnlyWholeCheckpointsFollow` |
 | A recovery may store its replay as a whole checkpoint. | The replay still made a base due at once. | `NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint` |
+| The retention knows an anchor by its step. | An earlier epoch's checkpoint of that step, back from an old disk, stayed as long as the anchor. Seed 506885 of the fault simulation found it. | `an_earlier_attempt_at_the_anchor_is_removed` |
 
 Found in order:
 

@@ -16,6 +16,10 @@ struct ReplayStart {
   Step step() const { return id ? id->step : 0; }
 };
 
+/// Collective. The latest epoch's whole checkpoint of `step` of which no part is missing, if there is one.
+std::optional<ReplayStart> find_anchor(const Context& context, const SearchPath& folders, Step step,
+                                       const std::set<Path>& distrusted, RunObserver& observer);
+
 /// Collective. For a checkpoint with the log of `logged`: the newest base of which no part is missing, or
 /// else the anchor. None if that is lost too.
 std::optional<ReplayStart> find_replay_start(const Context& context, const SearchPath& folders,

@@ -198,6 +198,16 @@ void remove_outdated(const Context& context, const SavedCheckpoint& newest, bool
     kept = {*id, may_be_brief ? anchor_of(context, folders, *id) : std::nullopt};
   }
   remove_leftovers(context, newest, kept);
+
+  // Retention knows an anchor only by its step, and an old disk can bring back another epoch's of that step.
+  for (const Step step : std::set{newest.anchor.value_or(0), kept ? kept->anchor.value_or(0) : 0}) {
+    if (std::ranges::count(older, step, &CheckpointId::step) < 2) continue;
+    const std::optional<ReplayStart> anchor =
+        find_anchor(context, folders, step, options.distrusted, observer);
+    remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+      return anchor && id.step == step && id != anchor->id && id != kept.value().id;
+    });
+  }
 }
 
 }  // namespace

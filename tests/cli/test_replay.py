@@ -89,3 +89,16 @@ def test_a_branch_replays_with_the_parameters_of_its_origin(lab, base_every):
     for key in ("record_digest", "delivery_digest", "weights_digest"):
         assert lab.report("brief350")[key] == lab.report("whole350")[key]
     assert weights(lab, "brief250") == weights(lab, "whole250")
+
+
+def test_an_earlier_attempt_at_the_anchor_is_removed(lab):
+    """An old disk can bring one back."""
+    lab.call("run", MODEL, "--out", "run", "--duration", 60, "--audit")
+    lab.call("resume", "run", "--duration", 120, *BRIEF, 1000)
+    (anchor,) = lab.path.glob("run/checkpoints/step0000000600-*")
+    shutil.copytree(anchor, anchor.with_name("step0000000600-parts2-epoch1"))
+    lab.call("resume", "run", "--duration", 150)
+    assert checkpoint_steps(lab, "run") == [600, 1200, 1500]
+    lab.call("resume", "run", "--duration", 180)
+    assert (lab.report()["first_step"], saving(lab)["replayed_steps"]) == (1500, 900)
+    lab.check()
