@@ -64,10 +64,10 @@ class Kernel:
         if self.nodes.populations and last_step > before:
             self._advance(last_step)
         settings.step = last_step
-        if self._runner.run and last_step > before and self.options.host_index == 0:
-            self.recorders.deal_spikes(self._runner.run, self.connector.links, before, self._slice_steps)
+        if (record := self._runner.record()) and last_step > before and self.options.host_index == 0:
+            self.recorders.deal_spikes(record, self.connector.links, before, self._slice_steps)
             sections, until = self._description.multimeters.sections, self._passed_step(last_step)
-            self.recorders.deal_samples(self._runner.run, sections, until, self._slice_steps)
+            self.recorders.deal_samples(record, sections, until, self._slice_steps)
         self.simulate_s += time.monotonic() - began
 
     def close(self) -> None:

@@ -1,10 +1,12 @@
 """Saves a script's models, and leads the program's messages about them back to the script."""
 
+import hashlib
 import json
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
 from ..errors import InputError, UnsupportedError
 from ..model import EdgeArrays, Model, Table
@@ -42,7 +44,12 @@ class ModelFiles:
 def content(sections: Iterable[Table]) -> str:
     """Equal for sections that say the same. Edge files never change."""
     said = [section | {COMMENT: None, "file": None} for section in sections]
-    return json.dumps(said, default=lambda array: array.tolist())
+    return json.dumps(said, default=_digest)
+
+
+def _digest(array: Any) -> Any:
+    """Printing a long array's numbers would take most of a short Simulate."""
+    return array.tolist() if array.size <= 1 else hashlib.sha256(array.tobytes()).hexdigest()
 
 
 def sections_of(document: Table, kinds: tuple[str, ...]) -> Iterator[Table]:

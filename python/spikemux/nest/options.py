@@ -18,3 +18,9 @@ class Options:
     @property
     def host_index(self) -> int:
         return int(self.run_options.get("host_index") or 0)
+
+    @property
+    def may_run_ahead(self) -> bool:
+        """Kept runs end with the script, hosts must decide alike, and a branch needs a checkpoint."""
+        given = self.run_options
+        return self.out is None and not given.get("hosts") and given.get("checkpoint_every") != "never"

@@ -10,10 +10,10 @@ import numpy as np
 
 from ..model import Table
 from ..nest_rules.sections import window
-from ..runs import Run
 from .devices import Devices
 from .links import Link
 from .nodes import Nodes
+from .record import Record
 from .recording import Events, Recording
 from .settings import Settings
 
@@ -29,7 +29,7 @@ class Recorders:
         for node in range(devices.first_node, devices.first_node + devices.size):
             self.of_node[node] = Recording(node, devices, self._nodes, self._settings)
 
-    def deal_spikes(self, run: Run, links: Iterable[Link], after_step: int, slice_steps: int) -> None:
+    def deal_spikes(self, record: Record, links: Iterable[Link], after_step: int, slice_steps: int) -> None:
         connected = defaultdict(list)
         for link in links:
             if link.roles[1] == "spike_recorder":
@@ -37,9 +37,9 @@ class Recorders:
                     connected[node].append(link.sources[link.targets == node])
         if not connected:
             return
-        spikes = run.spikes(from_ms=self._settings.file_ms(after_step + 1))
-        order = np.argsort(spikes.ids, kind="stable")
-        senders, steps = self._nodes.nest_ids(spikes.ids[order]), spikes.steps[order]
+        steps, ids = record.spikes(after_step + 1, self._settings.step)
+        order = np.argsort(ids, kind="stable")
+        senders, steps = self._nodes.nest_ids(ids[order]), steps[order]
         for node, parts in connected.items():
             neurons = np.concatenate(parts)  # One that is connected twice is recorded twice.
             firsts = senders.searchsorted(neurons)
@@ -50,7 +50,7 @@ class Recorders:
             self._deal(node, {"senders": senders[rows], "steps": steps[rows]}, slice_steps)
 
     def deal_samples(
-        self, run: Run, sections: Iterable[tuple[Hashable, Table]], until: int, slice_steps: int
+        self, record: Record, sections: Iterable[tuple[Hashable, Table]], until: int, slice_steps: int
     ) -> None:
         settings = self._settings
         from_ms, to_ms = settings.file_ms(self._sampled_until + 1), settings.file_ms(until)
@@ -58,10 +58,9 @@ class Recorders:
         for key, section in sections:
             assert isinstance(key, tuple)
             if max(from_ms, section["start"] or 0) <= min(to_ms, section.get("stop", np.inf)):
-                parts[key[0]].append(run.traces(section["name"], from_ms, to_ms))
+                parts[key[0]].append(record.samples(section["name"], self._sampled_until + 1, until))
         for node, own in parts.items():
-            samples = np.concatenate(own)
-            steps = np.rint(samples["time_ms"] / settings.file_ms(1)).astype(int)
+            steps, samples = (np.concatenate(column) for column in zip(*own, strict=True))
             values = {name: samples[name] for name in self.of_node[node].values["record_from"]}
             self._deal(
                 node, {"senders": self._nodes.nest_ids(samples["id"]), "steps": steps, **values}, slice_steps

@@ -1,20 +1,25 @@
 """Carries out a script's Simulates: a run, then a resume while the model is the same, or else a branch.
 
 A result does not depend on where a run stops, so a stage can be repeated when a script needs more of it.
+So a run may also go ahead of a series of short Simulates, and is repeated if the series ends early.
 """
 
 import shutil
 import tempfile
+import time
 import weakref
+from collections.abc import Callable
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
 from numpy.typing import NDArray
 
+from ..errors import RunStopped, SpikemuxError
 from ..model import Model, Table
 from ..runs import Run, branch, resume, run
+from .lookahead import Lookahead
 from .model_files import (
     DEVICES,
     NETWORK,
@@ -26,6 +31,7 @@ from .model_files import (
 )
 from .neurons import STATE, Neurons
 from .options import Options
+from .record import Record
 from .settings import Settings
 
 
@@ -37,6 +43,12 @@ class Stage:
     restarts: list[str]  # The keys of the initial values that the script has set again.
     last_step: int
     run: Run | None = None
+    ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
+
+    @property
+    def run_step(self) -> int:
+        """Where the run ends. Only the latest stage's can be after `last_step`."""
+        return self.ahead.last_step if self.ahead else self.last_step
 
 
 class Runner:
@@ -44,14 +56,20 @@ class Runner:
         self._options = options
         self._settings = settings
         self._files = ModelFiles()
-        self._stages: list[
-            Stage
-        ] = []  # The latest ones. The first is kept only as an origin, or begins at 0.
+        self._lookahead = Lookahead()
+        # The latest ones. The first is kept only as an origin, or begins at 0.
+        self._stages: list[Stage] = []
         self._sampled: list[Neurons] = []  # Their state is recorded at the end of each stage.
 
     @property
     def run(self) -> Run | None:
         return self._stages[-1].run if self._stages else None
+
+    def record(self) -> Record | None:
+        if self.run is None:
+            return None
+        last = self._stages[-1]
+        return last.ahead or Record(self.run, last.last_step, self._settings)
 
     def advance(self, stage: Stage, passed_step: int) -> None:
         """In NEST the spikes after `passed_step` have yet to pass their synapses, so changes reach them."""
@@ -60,16 +78,19 @@ class Runner:
             before, now = (content(sections_of(each.document, kinds)) for each in (self._stages[-1], stage))
             return before != now
 
-        if self._stages and differs(SYNAPSES):
+        changes = self.run is None or bool(stage.restarts or self._sampled) or differs(NETWORK + DEVICES)
+        self._lookahead.note_call(changes)
+        if changes and self._stages and differs(SYNAPSES):
             for position in range(self._split(passed_step), len(self._stages)):
                 old = self._stages[position]
                 synapses = {kind: stage.document[kind] for kind in SYNAPSES}
                 self._replace(position, replace(old, document=old.document | synapses))
-        if self.run is None or stage.restarts or self._sampled or differs(NETWORK + DEVICES):
+        if changes:
+            if self._stages and self._stages[-1].run_step > self._stages[-1].last_step:
+                self._replace(len(self._stages) - 1, self._stages[-1])
             self._stages.append(self._simulated(stage, self.run))
         else:
-            resume(self.run, **self._run_options(stage))
-            self._stages[-1].last_step = stage.last_step
+            self._go_on(stage)
         while len(self._stages) > 2 and self._stages[1].last_step < passed_step:
             self._discard(self._stages.pop(0))
 
@@ -92,6 +113,32 @@ class Runner:
     def close(self) -> None:
         if self._stages:
             self._remove_temporary()
+
+    def _go_on(self, stage: Stage) -> None:
+        """With the latest stage's model."""
+        last = self._stages[-1]
+        assert last.run is not None
+        if stage.last_step <= last.run_step:
+            last.last_step = stage.last_step
+        elif ahead := self._simulated_ahead(stage):
+            self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), ahead]
+        else:
+            self._timed(partial(resume, last.run, **self._run_options(stage)))
+            last.last_step, last.ahead = stage.last_step, None
+
+    def _simulated_ahead(self, stage: Stage) -> Stage | None:
+        """As a branch, so that a repetition begins no earlier than this run did."""
+        beyond = self._lookahead.steps_beyond(stage.last_step - self._stages[-1].last_step)
+        if beyond == 0 or self._shows_progress or not self._options.may_run_ahead:
+            return None
+        try:
+            further = self._simulated(replace(stage, last_step=stage.last_step + beyond), self.run)
+        except RunStopped:
+            raise
+        except SpikemuxError:  # The script may never reach the step that failed.
+            return None
+        assert further.run is not None
+        return replace(stage, run=further.run, ahead=Record(further.run, further.last_step, self._settings))
 
     def _split(self, step: int) -> int:
         """Makes a stage end at this step. Returns the position of the next one."""
@@ -120,14 +167,28 @@ class Runner:
         options = self._run_options(stage)
         with refusals_at_script_lines(file):
             if origin is None:
-                return replace(stage, run=run(file, out, **options))
-            options |= {"restart": stage.restarts or None, "allow_no_effect": True}
-            return replace(stage, run=branch(origin, out, model=file, **options))
+                simulate = partial(run, file, out, **options)
+            else:
+                options |= {"restart": stage.restarts or None, "allow_no_effect": True}
+                simulate = partial(branch, origin, out, model=file, **options)
+            return replace(stage, run=self._timed(simulate), ahead=None)
+
+    def _timed(self, simulate: Callable[[], Run]) -> Run:
+        began = time.monotonic()
+        done = simulate()
+        if self._options.may_run_ahead:
+            report = done.report()
+            steps = report["last_step"] - report["first_step"]
+            self._lookahead.note_run(time.monotonic() - began, report["simulate_s"], steps)
+        return done
+
+    @property
+    def _shows_progress(self) -> bool:
+        return bool(self._options.progress or self._settings.values["print_time"])
 
     def _run_options(self, stage: Stage) -> Table:
-        progress = bool(self._options.progress or self._settings.values["print_time"])
         duration = self._settings.file_ms(stage.last_step)
-        return {"progress": progress, "duration": duration, **self._options.run_options}
+        return {"progress": self._shows_progress, "duration": duration, **self._options.run_options}
 
     def _with_state_recorders(self, stage: Stage) -> Model:
         model, in_ms = Model(), self._settings.file_ms

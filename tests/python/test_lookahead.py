@@ -1,0 +1,139 @@
+"""Runs that go ahead of short Simulates."""
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest as nest
+from spikemux.nest import kernel, runner
+from spikemux.nest.lookahead import Lookahead
+from spikemux.nest.options import Options
+from test_nest_scripts import python, run_text
+
+# Each series of Simulates ends with another kind of change or reading.
+SERIES = """
+import nest
+import numpy as np
+
+nest.verbosity = nest.VerbosityLevel.ERROR
+drivers = nest.Create("iaf_psc_exp", 3, {"I_e": [450.0, 520.0, 610.0]})
+learners = nest.Create("iaf_psc_alpha", 2, {"I_e": [400.0, 430.0]})
+current = nest.Create("dc_generator")
+recorder = nest.Create("spike_recorder")
+meter = nest.Create("voltmeter", params={"interval": 4.0})
+nest.CopyModel("stdp_pl_synapse_hom", "learning", {"lambda": 0.05})
+nest.Connect(drivers, learners, syn_spec={"synapse_model": "learning", "weight": 32.0})
+nest.Connect(learners, drivers, syn_spec={"weight": -64.0, "delay": 2.0})
+nest.Connect(current, learners)
+nest.Connect(drivers + learners, recorder)
+nest.Connect(meter, learners[0])
+plastic = nest.GetConnections(synapse_model="learning")
+
+
+def simulate(calls, duration):
+    for _ in range(calls):
+        nest.Simulate(duration)
+        print(recorder.events["times"].tolist(), np.round(meter.events["V_m"], 3).tolist())
+        recorder.n_events = meter.n_events = 0
+
+
+simulate(4, 7.0)
+current.amplitude = 200.0
+simulate(6, 5.0)
+drivers.V_m = -70.0
+simulate(8, 4.3)
+nest.SetDefaults("learning", {"lambda": 0.01})
+simulate(10, 6.0)
+print(sorted(zip(plastic.source, plastic.target, np.round(plastic.weight, 4).tolist(), strict=True)))
+simulate(2, 6.0)
+simulate(1, 90.0)
+simulate(3, 0.4)
+print(np.round((drivers + learners).V_m, 5))
+simulate(2, 5.0)
+"""
+
+
+@pytest.fixture
+def durations(monkeypatch):
+    """That of each start of the program."""
+    asked = []
+
+    def noting(command):
+        return lambda *arguments, **keys: asked.append(keys["duration"]) or command(*arguments, **keys)
+
+    for name in ("run", "resume", "branch"):
+        monkeypatch.setattr(runner, name, noting(getattr(spikemux, name)))
+    return asked
+
+
+def driven_neuron(**options):
+    kernel.start(Options(**{"run_options": {"threads": 1}} | options))
+    neuron, recorder = nest.Create("iaf_psc_exp", params={"I_e": 600.0}), nest.Create("spike_recorder")
+    nest.Connect(neuron, recorder)
+    return neuron, recorder
+
+
+def test_many_short_simulates_start_the_program_a_few_times(durations):
+    _, recorder = driven_neuron()
+    counts = []
+    for _ in range(100):
+        nest.Simulate(2)
+        counts.append(recorder.n_events)
+    assert len(durations) < 25
+    times = recorder.events["times"]
+    _, recorder = driven_neuron()
+    nest.Simulate(200)
+    assert times.tolist() == recorder.events["times"].tolist()
+    assert counts == times.searchsorted(np.arange(2, 201, 2) + 0.01).tolist()
+    assert counts[-1] > 10
+
+
+@pytest.mark.parametrize("option", ["out", "run_options", "progress"])
+def test_some_options_keep_each_run_to_its_simulate(option, durations, tmp_path):
+    values = {"out": tmp_path, "run_options": {"checkpoint_every": "never"}, "progress": True}
+    driven_neuron(**{option: values[option]})
+    for _ in range(4):
+        nest.Simulate(2)
+    assert durations == [2, 4, 6, 8]
+
+
+def test_a_failure_beyond_the_script_is_not_its_own(durations):
+    neuron, _ = driven_neuron()
+    nest.CopyModel("stdp_pl_synapse_hom", "runaway", {"lambda": 1e30, "mu": 2.0, "alpha": 0.0})
+    nest.Connect(neuron, neuron, syn_spec={"synapse_model": "runaway", "weight": 1.0})
+    for _ in range(11):
+        nest.Simulate(2)
+    assert max(durations) > 23
+    with pytest.raises(spikemux.InputError, match="at 22.8 ms"):
+        nest.Simulate(2)
+
+
+def test_a_script_prints_the_same_as_with_runs_that_stay_behind(tmp_path):
+    ahead, behind = (run_text(SERIES, *options, folder=tmp_path) for options in ([], ["--out", "kept"]))
+    assert (ahead.returncode, ahead.stderr) == (0, "")
+    assert ahead.stdout == behind.stdout
+
+
+def test_a_script_prints_the_same_as_in_nest(tmp_path):
+    pytest.importorskip("nest")
+    assert run_text(SERIES, folder=tmp_path).stdout == python("script.py", folder=tmp_path).stdout != ""
+
+
+def series(lookahead, calls):
+    beyond = []
+    for call in range(calls):
+        lookahead.note_call(changes=call == 0)
+        beyond.append(lookahead.steps_beyond(10))
+    return beyond
+
+
+def test_a_run_goes_as_far_as_the_series_has_come_or_as_the_last_one_came():
+    lookahead = Lookahead()
+    lookahead.note_run(wall_s=1.001, simulate_s=0.001, steps=10)
+    assert series(lookahead, 5) == [0, 0, 30, 40, 50]
+    assert series(lookahead, 6) == [0, 0, 20, 10, 0, 60]
+
+
+def test_simulates_that_take_long_beside_a_start_run_alone():
+    lookahead = Lookahead()
+    lookahead.note_run(wall_s=10, simulate_s=9, steps=10)
+    assert series(lookahead, 5) == [0] * 5
