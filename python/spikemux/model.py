@@ -17,6 +17,7 @@ from .toml_text import format_document, refuse_units
 Table = dict[str, Any]
 
 ROWS_PER_WRITE = 1 << 16
+SAMPLED_ROWS = 256
 
 
 def normal(mean: float, std: float, **keys: float | str) -> Table:
@@ -44,11 +45,15 @@ class EdgeArrays:
             out.write("source,target,weight,delay\n")
             for first in range(0, len(self.columns[0]), ROWS_PER_WRITE):
                 values = [_printable(column[first : first + ROWS_PER_WRITE]) for column in self.columns]
-                out.write("".join(map("{},{},{},{}\n".format, *values)))
+                out.write("".join(map("%s,%s,%s,%s\n".__mod__, zip(*values, strict=True))))
 
 
 def _printable(column: NDArray[Any]) -> list[Any]:
     """In their own precision: a float32 delay of 0.35 must not become 0.3499999940."""
+    if column.dtype == np.float64 and len(np.unique(column[:SAMPLED_ROWS])) < SAMPLED_ROWS // 2:
+        # Delays, and often weights, have few values. Each is printed once, since that is the slow part.
+        bits, places = np.unique(column.view(np.uint64), return_inverse=True)
+        return bits.view(np.float64).astype(str).astype(object)[places].tolist()
     python_prints_alike = column.dtype.kind in "iu" or column.dtype == np.float64  # and is faster
     return (column if python_prints_alike else column.astype(str)).tolist()
 

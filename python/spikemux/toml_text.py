@@ -22,6 +22,8 @@ def format_value(value: Any) -> str:
     refuse_units(value)
     if isinstance(value, np.ndarray | np.generic) and value.dtype in (np.float16, np.float32):
         value = value.astype(str).astype(float)  # by its digits, as in an edge file
+    if type(value) is np.ndarray and value.ndim == 1 and value.dtype.kind in "iuf" and value.itemsize <= 8:
+        return repr(value.tolist())  # Python prints such a list as TOML does, and far faster than the below.
     if hasattr(value, "tolist"):
         value = value.tolist()
     if isinstance(value, bool):

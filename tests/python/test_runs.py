@@ -88,6 +88,19 @@ def test_edges_may_be_arrays(tmp_path):
     assert spikes.times_ms.tolist() == [0.3, 0.7, 2.3]
 
 
+def test_saved_arrays_keep_every_bit(tmp_path):
+    draw = np.random.default_rng(1)
+    many, few = draw.normal(size=1000), draw.choice([0.0, -0.0, 0.1 + 0.2, 1e-7, 1e22], 1000)
+    model = spikemux.Model(5)
+    model.add_population("n", 1000, "iaf_psc_exp", params={"V_m": many, "I_e": few})
+    model.add_edges(1, np.arange(1, 1001), few, many)
+    loaded = spikemux.Model.load(model.save(tmp_path / "model.toml")).document
+    params = loaded["population"][0]["params"]
+    _, _, weights, delays = np.loadtxt(loaded["projection"][0]["file"], delimiter=",", skiprows=1).T
+    for read, given in ((params["V_m"], many), (params["I_e"], few), (weights, few), (delays, many)):
+        assert np.array(read).tobytes() == given.tobytes()
+
+
 def test_a_float32_counts_as_it_prints(tmp_path):
     model = spikemux.Model(5)
     model.add_population("first", 1, "parrot_neuron")

@@ -129,13 +129,13 @@ class Connector:
 
     def _by_role(self, ids: Ids) -> dict[str, Any]:
         """A mask for each role among the nodes, or True if they have only one."""
-        parts = [(creation.model.rules.role, part) for creation, part in self._nodes.group(ids)]
-        roles = dict(parts)
+        distinct = ids if _ascends(ids) else self._nodes.present(ids)
+        roles = dict.fromkeys(creation.model.rules.role for creation, _ in self._nodes.split(distinct))
         if len(roles) <= 1:
             return dict.fromkeys(roles, True)
         masks = {role: np.zeros(len(ids), bool) for role in roles}
-        for role, part in parts:
-            masks[role][part] = True
+        for creation, part in self._nodes.group(ids):
+            masks[creation.model.rules.role][part] = True
         return masks
 
     def _check(self, link: Link) -> None:

@@ -66,6 +66,14 @@ class Nodes:
         for creation, part in self.split(ids[order]):
             yield creation, order[part]
 
+    def present(self, ids: Ids) -> Ids:
+        """Those that occur, ascending. Many ids are marked in a table, which is faster than sorting them."""
+        if len(ids) < self.size:
+            return np.unique(ids)
+        occurs = np.zeros(self.size + 1, bool)
+        occurs[ids] = True
+        return np.flatnonzero(occurs).astype(np.int32)
+
     def model_ids(self, ids: Ids) -> NDArray[Any]:
         first_nodes, first_ids = self._firsts()
         return np.asarray(ids + (first_ids - first_nodes)[first_nodes.searchsorted(ids, "right") - 1])
