@@ -244,8 +244,9 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double stored_input = spikes_give_input(model)
                                   ? neurons * (2 + 2 * spikes_per_step * geometry.max_delay)
                                   : stored_sums * (sizeof(double) + 2);
-  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_input +
-                            census.learning * sizeof(double) + traces * SourceTraces::saved_bytes +
+  result.weight_bytes = census.learning * sizeof(double);
+  result.checkpoint_bytes = neurons * NeuronGroup::saved_bytes + stored_input + result.weight_bytes +
+                            traces * SourceTraces::saved_bytes +
                             histories * SpikeHistory::predict_saved_bytes(rate_hz * history_s);
 
   result.entries = firing_share * entries_of_all_sources(model, processes, options);

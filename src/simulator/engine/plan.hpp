@@ -14,7 +14,8 @@ struct Plan {
   double neuron_bytes = 0;
   double peak_rss = 0;
   double burst_buffer_bytes = 0;  ///< If every neuron fires in one step.
-  double checkpoint_bytes = 0;
+  double checkpoint_bytes = 0;    ///< A whole one.
+  double weight_bytes = 0;        ///< The learned weights in it, which a brief one lacks.
   double entries = 0;
   double entry_bytes = 0;  ///< Without frame headers.
 };
