@@ -14,6 +14,7 @@ enum class RaggedEnd {
   huge_page,
   thrifty,      ///< A huge page only where that adds at most a sixteenth.
   small_pages,  ///< For an array of which parts may never be written.
+  own_pages,    ///< The same, and however small it is, it shares no page: see `page_bytes`.
 };
 
 /// The memory that an array of so many bytes takes once it is filled, with RaggedEnd::huge_page.
@@ -21,7 +22,8 @@ std::size_t large_array_footprint(std::size_t bytes);
 
 namespace detail {
 struct Unmap {
-  std::size_t bytes;
+  std::size_t bytes = 0;
+  RaggedEnd end{};
   void operator()(void* memory) const;
 };
 void* map_zeroed(std::size_t bytes, RaggedEnd end);
@@ -34,7 +36,8 @@ class LargeArray {
  public:
   LargeArray() = default;
   explicit LargeArray(std::size_t size, RaggedEnd end = RaggedEnd::huge_page)
-      : data_(static_cast<T*>(detail::map_zeroed(size * sizeof(T), end)), detail::Unmap{size * sizeof(T)}) {}
+      : data_(static_cast<T*>(detail::map_zeroed(size * sizeof(T), end)),
+              detail::Unmap{size * sizeof(T), end}) {}
 
   std::size_t bytes() const { return data_ ? data_.get_deleter().bytes : 0; }
   std::size_t size() const { return bytes() / sizeof(T); }
@@ -48,7 +51,7 @@ class LargeArray {
   const T* end() const { return data() + size(); }
 
  private:
-  std::unique_ptr<T, detail::Unmap> data_{nullptr, detail::Unmap{0}};
+  std::unique_ptr<T, detail::Unmap> data_{nullptr, detail::Unmap{}};
 };
 
 }  // namespace spikemux

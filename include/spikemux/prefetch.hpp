@@ -1,7 +1,14 @@
 // Hints that memory will be needed soon. Any address is allowed.
 #pragma once
 
+#include <cstddef>
+
 namespace spikemux {
+
+inline constexpr std::size_t line_bytes = 64;
+/// After a miss a processor fetches other lines of that page, and so takes them from any core that is writing
+/// them. What a worker writes for every few deliveries therefore needs a page of its own, not just a line.
+inline constexpr std::size_t page_bytes = 4096;
 
 inline void prefetch(const void* address) {
   __builtin_prefetch(address);

@@ -41,7 +41,6 @@ class SlotArray {
   }
 
  private:
-  static constexpr std::size_t line_bytes = 64;
   static constexpr std::size_t most_bytes = 2048;
 
   static void fetch(std::uintptr_t address) { prefetch(reinterpret_cast<const void*>(address)); }

@@ -73,7 +73,7 @@ class QueueChunks {
 
   QueueChunks(const QueueShape& shape, std::size_t item_bytes);
 
-  Lane* lanes_of(Worker worker) { return workers_[worker].lanes.data(); }
+  Lane* lanes_of(Worker worker) { return lanes_[worker].data(); }
   /// Gives the lane a new chunk, and returns its start.
   std::byte* extend(Worker worker, std::uint32_t queue);
   /// Lets others drain the chunks that extend() has left behind. All their items must have been written.
@@ -88,8 +88,7 @@ class QueueChunks {
     std::uint32_t full_chunks;
     Lane* lane;
   };
-  struct alignas(64) PerWorker {
-    LargeArray<Lane> lanes;  // by queue
+  struct alignas(page_bytes) PerWorker {
     std::vector<std::byte*> spare;
     std::size_t used = 0;  // chunks, in this interval and the one before
     std::size_t used_before = 0;
@@ -104,6 +103,7 @@ class QueueChunks {
   std::size_t capacity_;  // of a chunk, in bytes
   std::uint32_t long_lane_chunks_;
   bool stays_cached_;
+  std::vector<LargeArray<Lane>> lanes_;  // by writer, then queue
   std::vector<PerWorker> workers_;
   alignas(64) BlockPool pool_;
 };

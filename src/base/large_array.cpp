@@ -5,13 +5,21 @@
 #include <cstring>
 #include <new>
 
+#include "spikemux/prefetch.hpp"
+
 namespace spikemux::detail {
 namespace {
 
 constexpr std::size_t huge_page = std::size_t{2} << 20;
 constexpr std::size_t smallest_mapped = 256 << 10;
 constexpr std::size_t smallest_on_huge_pages = huge_page / 2;
-constexpr std::align_val_t vector_alignment{128};
+constexpr std::size_t vector_bytes = 128;
+
+std::size_t small_unit(RaggedEnd end) { return end == RaggedEnd::own_pages ? page_bytes : vector_bytes; }
+
+void* allocate_small(std::size_t bytes, std::size_t unit) {
+  return std::memset(::operator new ((bytes + unit - 1) / unit * unit, std::align_val_t{unit}), 0, bytes);
+}
 
 std::size_t mapped_size(std::size_t bytes) {
   return bytes < smallest_on_huge_pages ? bytes : (bytes + huge_page - 1) / huge_page * huge_page;
@@ -27,7 +35,7 @@ void* map(std::size_t bytes) {
 }  // namespace
 
 void* map_zeroed(std::size_t bytes, RaggedEnd end) {
-  if (bytes < smallest_mapped) return std::memset(::operator new(bytes, vector_alignment), 0, bytes);
+  if (bytes < smallest_mapped) return allocate_small(bytes, small_unit(end));
   if (bytes < smallest_on_huge_pages) return map(bytes);
 
   // A huge page must be aligned, so map one more and trim both ends.
@@ -47,7 +55,7 @@ void* map_zeroed(std::size_t bytes, RaggedEnd end) {
 
 void Unmap::operator()(void* memory) const {
   if (bytes < smallest_mapped) {
-    ::operator delete(memory, vector_alignment);
+    ::operator delete (memory, std::align_val_t{small_unit(end)});
   } else {
     munmap(memory, mapped_size(bytes));
   }

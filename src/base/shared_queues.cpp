@@ -5,7 +5,6 @@
 namespace spikemux::detail {
 namespace {
 
-constexpr std::size_t line_bytes = 64;
 /// From the pool, whose lock all workers share.
 constexpr std::size_t chunks_at_once = 8;
 constexpr double smallest_chunk = 1 << 10;
@@ -47,9 +46,10 @@ QueueChunks::QueueChunks(const QueueShape& shape, std::size_t item_bytes)
       long_lane_chunks_(
           static_cast<std::uint32_t>(std::clamp<std::size_t>(shape.long_lane_bytes / capacity_, 4, 1 << 30))),
       stays_cached_(shape.items_per_worker * static_cast<double>(item_bytes) <= cached_bytes),
+      lanes_(shape.workers),
       workers_(shape.workers),
       pool_(whole_lines(capacity_ + write_lead)) {
-  for (PerWorker& worker : workers_) worker.lanes = LargeArray<Lane>(shape.queues, RaggedEnd::small_pages);
+  for (LargeArray<Lane>& lanes : lanes_) lanes = LargeArray<Lane>(shape.queues, RaggedEnd::own_pages);
 }
 
 double QueueChunks::predict_lane_bytes(const QueueShape& shape, std::size_t item_bytes, double bytes) {
@@ -68,7 +68,7 @@ std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
   for (std::size_t at = 0; !own.spare.empty() && at < write_lead; at += line_bytes)
     prefetch_to_write(own.spare.back() + at);
 
-  Lane& lane = own.lanes[queue];
+  Lane& lane = lanes_[worker][queue];
   if (lane.end == nullptr) {
     lane.first = chunk;
   } else {
@@ -82,7 +82,7 @@ std::byte* QueueChunks::extend(Worker worker, std::uint32_t queue) {
 void QueueChunks::publish(Worker worker) {
   PerWorker& own = workers_[worker];
   for (const std::uint32_t queue : own.unpublished) {
-    Lane& lane = own.lanes[queue];
+    Lane& lane = lanes_[worker][queue];
     std::atomic_ref(lane.filled).store(lane.filled + 1, std::memory_order_release);
     if (full_chunks_of(lane) % long_lane_chunks_ == 0) own.long_queues.push_back(queue);
   }
@@ -90,14 +90,14 @@ void QueueChunks::publish(Worker worker) {
 }
 
 bool QueueChunks::is_empty(std::uint32_t queue) const {
-  return std::ranges::none_of(workers_,
-                              [&](const PerWorker& writer) { return writer.lanes[queue].end != nullptr; });
+  return std::ranges::none_of(lanes_,
+                              [&](const LargeArray<Lane>& lanes) { return lanes[queue].end != nullptr; });
 }
 
 std::size_t QueueChunks::full_bytes(std::uint32_t queue) const {
   std::size_t chunks = 0;
   // C++20 has no atomic_ref to a constant.
-  for (const PerWorker& writer : workers_) chunks += full_chunks_of(const_cast<Lane&>(writer.lanes[queue]));
+  for (const LargeArray<Lane>& lanes : lanes_) chunks += full_chunks_of(const_cast<Lane&>(lanes[queue]));
   return chunks * capacity_;
 }
 
@@ -111,9 +111,9 @@ std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uin
     own.collected.emplace_back(chunk, end);
     if (take != Take::copy_of_all) own.spare.push_back(chunk);
   };
-  for (PerWorker& writer : workers_) prefetch(&writer.lanes[queue]);
-  for (PerWorker& writer : workers_) {
-    Lane& lane = writer.lanes[queue];
+  for (LargeArray<Lane>& lanes : lanes_) prefetch_to_write(&lanes[queue]);
+  for (LargeArray<Lane>& lanes : lanes_) {
+    Lane& lane = lanes[queue];
     const std::uint32_t full = full_chunks_of(lane);
     if (full > 0 || (take != Take::full_chunks && lane.end != nullptr))
       own.walks.push_back({lane.first, full, &lane});
@@ -160,7 +160,7 @@ void QueueChunks::reserve(Worker worker, std::size_t bytes) {
 }
 
 void QueueChunks::clear() {
-  for (std::uint32_t queue = 0; queue < workers_[0].lanes.size(); ++queue) collect(0, queue, Take::all);
+  for (std::uint32_t queue = 0; queue < lanes_[0].size(); ++queue) collect(0, queue, Take::all);
   for (PerWorker& worker : workers_) {
     pool_.give(std::exchange(worker.spare, {}));
     worker.unpublished.clear();

@@ -80,7 +80,7 @@ void compare_options(const ExchangeOptions& options, Communicator& communicator)
 }
 
 /// One worker's share of the exchange. Exchanges are numbered as in the driver.
-struct alignas(64) Reader {
+struct alignas(page_bytes) Reader {
   explicit Reader(const tables::Tables& tables)
       : batcher(static_cast<SynapseType>(tables.slot_counts.size())) {}
 
@@ -408,7 +408,8 @@ Duration Exchange::read_rows(Worker worker, RowReader& reader) {
 
 void Exchange::read_all(Worker worker, RowReader& reader, detail::Handover* handover) {
   Impl& self = *impl_;
-  while (reader.catch_up()) progress(worker);
+  do progress(worker);
+  while (reader.catch_up());
   for (;;) {
     for (tables::RowBatch batch = self.next_batch(worker); !batch.rows.empty();
          batch = self.next_batch(worker))

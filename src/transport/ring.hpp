@@ -10,13 +10,13 @@
 #include <optional>
 
 #include "spikemux/bytes.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux {
 
 /// Both ends' view of the memory: `capacity` bytes of chunks, then the reader's position.
 class RingMemory {
  public:
-  static constexpr std::size_t line_bytes = 64;
   static constexpr std::size_t min_capacity = 1 << 10;
   static constexpr std::size_t max_capacity = 1 << 20;
   static constexpr std::size_t tail_bytes = 2 * line_bytes;  // processors fetch lines in pairs

@@ -117,7 +117,7 @@ TEST_F(KeyedStream, HasKeysThatTheHandshakeDoesNotShow) {
 }
 
 struct SmallRing {
-  alignas(RingMemory::line_bytes) std::array<std::byte, RingMemory::bytes_for(1024)> memory{};
+  alignas(line_bytes) std::array<std::byte, RingMemory::bytes_for(1024)> memory{};
   RingWriter writer{memory};
   RingReader reader{memory};
 

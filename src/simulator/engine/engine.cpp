@@ -1,7 +1,6 @@
 #include "simulator/engine/engine.hpp"
 
 #include <algorithm>
-#include <deque>
 
 #include "simulator/engine/delivery/deliverer.hpp"
 #include "simulator/engine/neurons/history_trim.hpp"
@@ -40,9 +39,13 @@ class Engine::Impl final : public Replayer {
         weight_samplers_(network_, workers, neurons_.samples()),
         late_rows_(workers.size(), network_.geometry().shares_work && network_.row_types().has_late_rows(),
                    options.delivery.late_rows),
+        deliverers_(workers.size()),
         times_(workers.size()) {
-    for (Worker worker = 0; worker < workers.size(); ++worker)
-      deliverers_.emplace_back(network_, neurons_, input_, late_rows_, worker, audit_);
+    // Memory that a worker allocates itself lies on other pages than its neighbours'.
+    workers.run([&](Worker worker) {
+      deliverers_[worker] =
+          std::make_unique<Deliverer>(network_, neurons_, input_, late_rows_, worker, audit_);
+    });
     neurons_.traces().reset_rows(workers);
   }
 
@@ -73,7 +76,7 @@ class Engine::Impl final : public Replayer {
     neurons_.traces().restore_rows(communicator_, workers_);
     if (!spikes_give_input(model_)) return;
     gather_volleys(communicator_, neurons_.in_flight().list(step), [&](std::span<const Volley> volleys) {
-      workers_.run([&](Worker worker) { deliverers_[worker].pass_again(volleys); });
+      workers_.run([&](Worker worker) { deliverers_[worker]->pass_again(volleys); });
     });
   }
 
@@ -133,7 +136,7 @@ class Engine::Impl final : public Replayer {
   Totals totals() const {
     Totals totals(total_count);
     totals[total_synaptic_events] = exchange_stats().deliveries - deliveries_at_start_;
-    for (const Deliverer& deliverer : deliverers_) totals[total_delivery_digest] += deliverer.digest();
+    for (const auto& deliverer : deliverers_) totals[total_delivery_digest] += deliverer->digest();
     if (!audit_ && communicator_.rank() == 0) totals[total_unaudited_steps] = input_.now() - first_step_;
     return totals;
   }
@@ -174,7 +177,7 @@ class Engine::Impl final : public Replayer {
 
   void start_at(Step step) {
     workers_.run([&](Worker worker) {
-      deliverers_[worker].clear();
+      deliverers_[worker]->clear();
       neurons_.offer_tiles(worker);
     });
     input_.restart_at(step);
@@ -190,7 +193,11 @@ class Engine::Impl final : public Replayer {
     interval_ = interval;
     ballot_ = ballot;
     const bool overlaps = network_.geometry().shares_work || exchange.overlap_pays();
-    overlaps ? workers_.run(update_) : workers_.run_and_idle(update_, waits_);
+    if (overlaps) {
+      workers_.run(update_and_contribute_);
+    } else {
+      workers_.run_and_idle(update_, waits_);
+    }
     undelivered_ = false;
     input_.advance_to(interval.last);
     if (learns() && interval.last / steps_between_trims != (interval.first - 1) / steps_between_trims)
@@ -218,20 +225,21 @@ class Engine::Impl final : public Replayer {
     neurons_.update(worker, interval_);
   }
 
-  void exchange_and_deliver(Worker worker) {
+  void contribute(Worker worker) {
     const Neurons::Results& results = neurons_.results(worker);
     if (results.overflow.step == 0) {
       network_.exchange().contribute(worker, interval_, results.fired, ballot_);
     } else {
       network_.exchange().contribute(worker, interval_, {}, {.any = overflow_vote});
     }
-    deliver(worker);
   }
 
+  /// One that fails counts no time, since nothing tells how much of that was waiting.
   void deliver(Worker worker) {
-    const Stopwatch stopwatch(times_[worker].deliver);
+    const TimePoint start = std::chrono::steady_clock::now();
     neurons_.offer_tiles(worker);
-    times_[worker].deliver -= network_.exchange().read_rows(worker, deliverers_[worker]);
+    const Duration in_exchange = network_.exchange().read_rows(worker, *deliverers_[worker]);
+    times_[worker].deliver += std::chrono::steady_clock::now() - start - in_exchange;
   }
 
   void deliver_last_exchange() {
@@ -245,7 +253,7 @@ class Engine::Impl final : public Replayer {
     workers_.run([&](Worker worker) { late_rows_.offer(worker); });
     workers_.run([&](Worker worker) {
       const Stopwatch stopwatch(times_[worker].deliver);
-      while (deliverers_[worker].catch_up()) continue;
+      while (deliverers_[worker]->catch_up()) continue;
     });
   }
 
@@ -283,13 +291,19 @@ class Engine::Impl final : public Replayer {
   NeuronItems items_;
   WeightSamplers weight_samplers_;
   LateRows late_rows_;
-  std::deque<Deliverer> deliverers_;  // by worker
+  std::vector<std::unique_ptr<Deliverer>> deliverers_;  // by worker
   std::vector<Times> times_;
   std::vector<const Spike*> fired_lists_ = std::vector<const Spike*>(workers_.size());
   // Made once: a new one each interval would cost the workers a chain of cache misses.
   const std::function<void(Worker)> update_ = [this](Worker worker) { update(worker); };
+  // Worker 0 contributes last, so it begins every exchange, and keeps the router's state in its cache.
+  const std::function<void(Worker)> update_and_contribute_ = [this](Worker worker) {
+    update(worker);
+    if (worker != 0) contribute(worker);
+  };
   const std::function<void(Worker)> exchange_and_deliver_ = [this](Worker worker) {
-    exchange_and_deliver(worker);
+    if (worker == 0) contribute(worker);
+    deliver(worker);
   };
   const Workers::Waits waits_ = {
       .idle = [this](Worker worker) { return neurons_.draw_ahead(worker); },

@@ -17,7 +17,7 @@ std::size_t enough_rows(SynapseType types) {
 
 }  // namespace
 
-Batcher::Batcher(SynapseType types) : enough_rows_(enough_rows(types)), ends_(types) {}
+Batcher::Batcher(SynapseType types) : enough_rows_(enough_rows(types)), ends_(types, RaggedEnd::own_pages) {}
 
 void Batcher::restart() {
   for (const SynapseType type : types_) ends_[type] = 0;
@@ -72,8 +72,7 @@ RowBatch Batcher::next() {
 
 std::size_t Batcher::bytes() const {
   return (rows_.capacity() + sorted_.capacity()) * sizeof(RowSpike) +
-         (row_types_.capacity() + types_.capacity()) * sizeof(std::uint16_t) +
-         ends_.capacity() * sizeof(std::uint32_t);
+         (row_types_.capacity() + types_.capacity()) * sizeof(std::uint16_t) + ends_.bytes();
 }
 
 double Batcher::bytes_for(SynapseType types, double rows) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "spikemux/exchange.hpp"
+#include "spikemux/large_array.hpp"
 
 namespace spikemux::tables {
 
@@ -77,7 +78,7 @@ class Batcher {
   std::vector<std::uint16_t> row_types_;
   std::vector<RowSpike> sorted_;
   std::vector<std::uint16_t> types_;  // those among the rows
-  std::vector<std::uint32_t> ends_;   // by type: where its rows end; 0 for the others
+  LargeArray<std::uint32_t> ends_;    // by type: where its rows end; 0 for the others
   std::size_t next_type_ = 0;
   std::size_t next_row_ = 0;
   std::uint64_t deliveries_ = 0;

@@ -13,7 +13,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t line_bytes = 64;
 /// What a worker writes in a round should still be in its cache when it is read.
 constexpr std::size_t most_bytes_per_sender = 400 << 10;
 /// Lanes hold this share of all synapses: twice what 5 Hz and 1.5 ms reach.
@@ -60,10 +59,13 @@ void prefetch_lines(const std::byte* first, const std::byte* end) {
 }  // namespace
 
 /// One worker's end of all its lanes.
-class alignas(64) Handover::Station {
+class alignas(page_bytes) Handover::Station {
  public:
   Station(Handover& handover, Worker self)
-      : posts_(2 * std::size_t{handover.workers_}), all_(handover), self_(self), rooms_(handover.workers_) {
+      : posts_(2 * std::size_t{handover.workers_}),
+        all_(handover),
+        self_(self),
+        rooms_(handover.workers_, RaggedEnd::own_pages) {
     awaited_.reserve(handover.workers_);
   }
 

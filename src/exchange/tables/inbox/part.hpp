@@ -8,11 +8,12 @@
 #include "exchange/group/buffers.hpp"
 #include "exchange/routing/spike_router.hpp"
 #include "exchange/tables/lookup/tables.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 
 /// What one thread needs to read parts.
-struct alignas(64) PartReader {
+struct alignas(page_bytes) PartReader {
   /// Replaces `spikes` by those of the router's blocks from `first` up to `end`.
   void unpack(const SpikeRouter& router, std::size_t first, std::size_t end, std::vector<Spike>& spikes) {
     spikes.clear();

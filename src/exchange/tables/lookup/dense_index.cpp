@@ -5,8 +5,6 @@
 #include <limits>
 #include <utility>
 
-#include "spikemux/prefetch.hpp"
-
 namespace spikemux::tables {
 
 DenseIndex::DenseIndex(const RowTable& table) {
@@ -57,7 +55,7 @@ void DenseIndex::find(std::span<const Spike> spikes, const RowTable& table, Batc
 }
 
 void DenseIndex::add(std::span<const Hit> hits, const RowTable& table, Batcher& batcher) {
-  for (const Hit& hit : hits) prefetch(table.address_of(hit.row));
+  for (const Hit& hit : hits) table.touch(hit.row);
   Batcher::Appender out(batcher, hits.size());
   const Section* sections = table.sections().data();
   for (const Hit& hit : hits) {

@@ -94,6 +94,11 @@ class RowTable {
   PackedRows::Cursor packed_cursor(const Section& section) const;
 
   const void* address_of(std::uint32_t row) const { return starts_.data() + row; }
+  /// Loads what read() needs. In a long loop that beats prefetches, of which a processor drops most.
+  void touch(std::uint32_t row) const {
+    const volatile std::uint32_t* start = &starts_[row];
+    static_cast<void>(start[0] + start[1]);
+  }
 
   Row read(const Section& section, std::uint32_t row, SourceId source) const {
     return {section.first_slot + (start_of(row) - section.slots_before), starts_[row + 1] - starts_[row],

@@ -41,8 +41,12 @@ void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
 
 bool Deliverer::catch_up() {
   const LateRows::Piece due = late_rows_.claim(worker_);
-  due.rows.empty() ? input_.add_ahead(worker_) : read_now(due.type, due.rows);
-  return !due.rows.empty();
+  if (due.rows.empty()) {
+    input_.add_ahead(worker_);
+    return false;
+  }
+  read_now(due.type, due.rows);
+  return true;
 }
 
 bool Deliverer::work_ahead() { return neurons_.draw_ahead(worker_); }

@@ -8,7 +8,7 @@
 namespace spikemux::sim {
 
 /// While frames are under way, it reads the last interval's late rows, and then works ahead for the update.
-class alignas(64) Deliverer final : public RowReader {
+class Deliverer final : public RowReader {
  public:
   Deliverer(Network& network, Neurons& neurons, PendingInput& input, LateRows& late_rows, Worker worker,
             bool audit);
