@@ -60,6 +60,14 @@ bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimi
   return plane_bytes <= limits.ring_bytes;
 }
 
+bool InputGeometry::Process::has_few_queues(const InputGrid& grid, const DeliveryLimits& limits) const {
+  constexpr std::uint64_t most_queues = 2048;
+  const Step window = window_for(interval_steps);
+  const std::uint64_t tiles =
+      divide_up(neurons_per_worker, 1U << tile_bits_for(window, grid, limits.block_bytes));
+  return tiles * workers * divide_up(longest_delay, window) <= most_queues;
+}
+
 bool InputGeometry::Process::may_share_rows() const {
   return fits_address(bits_for(workers) + bits_for(neurons_per_worker), *this);
 }

@@ -41,10 +41,11 @@ ExchangeOptions exchange_options(const Model& model, const Placement& placement,
       process.may_share_rows() && process.affords_shared_queues(connections / placement.processes(),
                                                                 delay_steps / std::max(1.0, connections));
   // The processes must name the same sharing, whatever their cores, so the cost of a hand-over steers it.
-  // Where no ring fits, every delivery is queued anyway.
-  const double handover_cost = !may_share                                              ? 1e9
-                               : process.ring_fits(InputGrid(model), options.delivery) ? 1
-                                                                                       : 0;
+  // Where no ring fits, every delivery is queued anyway, and among a few queues any is as cheap as another.
+  const InputGrid grid(model);
+  const bool is_free =
+      !process.ring_fits(grid, options.delivery) && process.has_few_queues(grid, options.delivery);
+  const double handover_cost = !may_share ? 1e9 : is_free ? 0 : 1;
   return {.placement = placement,
           .threads = options.threads,
           .synapse_types = row_types.size(),
