@@ -26,6 +26,19 @@ class SumGrid {
   static constexpr int finest_quantum = -126;
   static constexpr int highest_limit = 127;
 
+  /// A copy that stays in registers.
+  struct Plane {
+    double quantum;
+    double inverse_quantum;
+
+    /// The term's digits down to the quantum.
+    double part_of(double term) const {
+      const double quanta = term * inverse_quantum;  // cut off by a cast: std::trunc is a call
+      return std::abs(quanta) < 0x1p52 ? static_cast<double>(static_cast<std::int64_t>(quanta)) * quantum
+                                       : term;
+    }
+  };
+
   /// For whole numbers.
   SumGrid();
   /// For sums below `sum`, of up to so many `terms`, with digits down to 2^quantum. Throws a UsageError
@@ -39,6 +52,7 @@ class SumGrid {
 
   std::size_t planes() const { return quanta_.size(); }
   std::span<const double> quanta() const { return quanta_; }  ///< By plane.
+  Plane plane(std::size_t index) const { return {quanta_[index], inverse_quanta_[index]}; }
   double limit() const { return quanta_.front() * 0x1p53; }
 
   /// To the nearest multiple of the last quantum. What is not below the limit, or NaN, becomes infinity.
@@ -50,11 +64,8 @@ class SumGrid {
 
   /// Adds a rounded term, or some of its digits, to a sum whose planes lie `stride` apart.
   void add(double term, double* sum, std::size_t stride) const {
-    for (std::size_t plane = 0; plane + 1 < quanta_.size(); ++plane, sum += stride) {
-      const double quanta = term * inverse_quanta_[plane];  // cut off by a cast: std::trunc is a call
-      const double part = std::abs(quanta) < 0x1p52
-                              ? static_cast<double>(static_cast<std::int64_t>(quanta)) * quanta_[plane]
-                              : term;
+    for (std::size_t index = 0; index + 1 < planes(); ++index, sum += stride) {
+      const double part = plane(index).part_of(term);
       *sum += part;
       term -= part;
     }
