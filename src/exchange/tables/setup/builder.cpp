@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <utility>
 
 #include "exchange/tables/check_id.hpp"
 #include "exchange/tables/setup/costs.hpp"
@@ -25,10 +24,6 @@ std::uint32_t first_cursor(const Section& section, const Row& row) {
 const Row& row_of(std::span<const Row> rows, SourceId source) {
   return *std::partition_point(rows.begin(), rows.end() - 1,
                                [&](const Row& row) { return row.source < source; });
-}
-
-Digest digest_of_cursor(SourceId source, std::uint32_t cursor) {
-  return mix(std::uint64_t{source} << 32 | cursor);
 }
 
 [[noreturn]] void refuse_uncounted(Thread thread, SynapseType type, SourceId source) {
@@ -99,7 +94,6 @@ Tables Builder::assign_slots(ExchangeStats& stats) {
   }
   if (tables_.grouping != Grouping::per_thread) tables_.indices.resize(tallies_.size());
   for_each_table([&](std::size_t table, Workers& workers) { index_table(table, workers); });
-  divide_rows();
   tables_.wanted_sources = reach.one_or_more.size();
   count_forms(reach, stats);
   return std::move(tables_);
@@ -171,49 +165,19 @@ bool Builder::sharing_by_source_is_cheaper(const ThreadReach& reach) const {
 }
 
 void Builder::merge_tallies() {
-  worker_tallies_.swap(tallies_);
-  tallies_.emplace_back(options_.synapse_types);
   for_each_index(workers_, options_.synapse_types, [&](std::size_t type) {
-    std::unique_ptr<Tally>& merged = tallies_[0][type].tally;
-    for (const Tallies& tallies : worker_tallies_) {
+    std::unique_ptr<Tally> merged;
+    for (Tallies& tallies : tallies_) {
       if (!tallies[type].tally) continue;
       if (!merged) merged = std::make_unique<Tally>(options_.placement.sources(), 1);
       merged->add(*tallies[type].tally);
+      tallies[type].tally.reset();
     }
     if (merged) merged->settle();
+    tallies_[0][type].tally = std::move(merged);
   });
+  tallies_.resize(1);
   tables_.grouping = Grouping::per_process;
-}
-
-void Builder::divide_rows() {
-  for_each_index(workers_, options_.synapse_types, [&](std::size_t type) {
-    for (Tallies& tallies : worker_tallies_) {
-      LazyTally& own = tallies[type];
-      if (!own.tally) continue;
-      Digest ends = 0;
-      own.tally->for_each([&, merged = tallies_[0][type].tally.get()](SourceId source, std::uint32_t count) {
-        std::uint32_t& next = merged->cell(source);
-        own.tally->cell(source) = std::exchange(next, next + count);
-        ends += digest_of_cursor(source, next);
-      });
-      own.ends = ends;
-    }
-  });
-}
-
-void Builder::check_parts_filled() {
-  for_each_index(workers_, worker_tallies_.size(), [&](std::size_t worker) {
-    for (SynapseType type = 0; type < options_.synapse_types; ++type) {
-      const LazyTally& own = worker_tallies_[worker][type];
-      Digest ends = 0;
-      if (own.tally)
-        own.tally->for_each(
-            [&](SourceId source, std::uint32_t next) { ends += digest_of_cursor(source, next); });
-      if (ends == own.ends) continue;
-      throw UsageError(fmt::format(
-          "worker {} placed connections of type {} from other sources than it counted", worker, type));
-    }
-  });
 }
 
 void Builder::build_table(std::size_t table, const ThreadReach& reach, Workers& workers) {
@@ -291,10 +255,7 @@ void Builder::place(const Tables& tables, Thread thread, SynapseType type, std::
   const Section section = *found;
 
   const LazyTally& counted = tallies_[table][type];
-  Tally* cursors =
-      (worker_tallies_.empty() ? counted : worker_tallies_[thread % tables.workers][type]).tally.get();
-  if (cursors == nullptr) refuse_uncounted(thread, type, sources[0]);
-  cursors->take(sources, slots, tables.hands_over() && worker_tallies_.empty());
+  counted.tally->take(sources, slots, tables.hands_over());
   for (std::size_t i = 0; i < slots.size(); ++i) {
     Slot offset = slots[i] - 1;
     if (is_long(section) && slots[i] != 0) {
@@ -311,7 +272,6 @@ void Builder::check_placed(const Tables& tables) {
     throw UsageError(fmt::format("thread {} counted {} connections but placed {}", thread,
                                  threads_[thread].counted, threads_[thread].placed));
   }
-  if (!worker_tallies_.empty()) return check_parts_filled();
   for_each_table([&](std::size_t table, Workers& workers) {
     const RowTable& rows = tables.rows[table];
     for_each_index(workers, rows.sections().size(), [&](std::size_t index) {

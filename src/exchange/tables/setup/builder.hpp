@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "exchange/tables/lookup/tables.hpp"
-#include "spikemux/digest.hpp"
 #include "spikemux/exchange.hpp"
 
 namespace spikemux::tables {
@@ -33,7 +32,6 @@ class Builder {
     std::once_flag made;
     std::unique_ptr<Tally> tally;
     std::vector<Row> long_rows;  ///< All rows by source, if the section is too long for a tally's cells.
-    Digest ends = 0;             ///< Of where a worker's cursors must end, in rows that all workers share.
   };
   using Tallies = std::vector<LazyTally>;  // by type
 
@@ -51,9 +49,6 @@ class Builder {
   void settle_tallies();
   bool sharing_by_source_is_cheaper(const ThreadReach& reach) const;
   void merge_tallies();
-  /// Gives each worker that has counted by itself a part of each shared row, and cursors of its own.
-  void divide_rows();
-  void check_parts_filled();
   void build_table(std::size_t table, const ThreadReach& reach, Workers& workers);
   void index_table(std::size_t table, Workers& workers);
   void count_forms(const ThreadReach& reach, ExchangeStats& stats);
@@ -62,8 +57,7 @@ class Builder {
   Workers& workers_;
   Tables tables_;
   std::vector<ThreadState> threads_;
-  std::vector<Tallies> tallies_;         // by table
-  std::vector<Tallies> worker_tallies_;  // if those were merged
+  std::vector<Tallies> tallies_;  // by table
 };
 
 }  // namespace spikemux::tables
