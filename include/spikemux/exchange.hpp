@@ -157,6 +157,8 @@ class Exchange {
   /// The same connections again, in any order and batches. Those of one thread, type and source get
   /// ascending slots.
   void place(Thread thread, SynapseType type, std::span<const SourceId> sources, std::span<Slot> slots);
+  /// In place of every place(), for a host that fills the rows of for_each_row() by itself. Frees the counts.
+  void skip_placing();
   /// With Storage::sorted, in place of all those: tells of one of the worker's arrays. Called by that worker,
   /// once for each type that it has. finish() and connect() then need no other worker, so one thread may call
   /// them inside a parallel region.

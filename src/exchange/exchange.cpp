@@ -266,7 +266,14 @@ Communicator& Exchange::communicator() const { return impl_->communicator; }
 void Exchange::place(Thread thread, SynapseType type, std::span<const SourceId> sources,
                      std::span<Slot> slots) {
   impl_->require(impl_->phase == Phase::placing, "place() must come between assign_slots() and finish()");
+  impl_->require(impl_->builder.has_value(), "place() cannot follow skip_placing()");
   impl_->builder->place(impl_->tables, thread, type, sources, slots);
+}
+
+void Exchange::skip_placing() {
+  impl_->require(impl_->phase == Phase::placing,
+                 "skip_placing() must come between assign_slots() and finish()");
+  impl_->builder.reset();
 }
 
 void Exchange::index(Worker worker, SynapseType type, Slot synapses, const SourceOf& source_of) {
@@ -280,7 +287,7 @@ void Exchange::finish() {
     self.tables.count_sorted(self.options.synapse_types);
   } else {
     self.require(self.phase == Phase::placing, "finish() must come once, after assign_slots()");
-    self.builder->check_placed(self.tables);
+    if (self.builder) self.builder->check_placed(self.tables);
     self.builder.reset();
   }
   self.inbox = self.options.compression == Compression::off

@@ -145,6 +145,18 @@ TEST(Misuse, PlacingWhatWasNotCounted) {
   }
 }
 
+TEST(Misuse, PlacingAfterSkippingIt) {
+  with_exchanges(1, [](Exchange& exchange) {
+    exchange.count(0, 0, Sources{5, 5, 7});
+    EXPECT_REFUSED(exchange.skip_placing(), "assign_slots()");
+    exchange.assign_slots();
+    exchange.skip_placing();
+    EXPECT_REFUSED(place(exchange, 0, 0, {5}), "skip_placing()");
+    exchange.finish();
+    EXPECT_REFUSED(exchange.skip_placing(), "finish()");
+  });
+}
+
 TEST(Misuse, PlacingPastTheDispatcher) {
   with_exchanges(2, [](Exchange& exchange) {
     build(exchange, {1});

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "simulator/engine/rows/bin_sorter.hpp"
+#include "simulator/engine/rows/row_filer.hpp"
 #include "simulator/engine/rows/row_sorter.hpp"
 
 namespace spikemux::sim {
@@ -88,7 +90,8 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
       exchange_(communicator, workers,
                 exchange_options(model, placement_, workers.size(), row_types_, options)),
       learning_onto_(share_.neurons().size()) {
-  const Step longest_delay = count_connections(workers);
+  std::optional<SourceBins> bins(std::in_place, model, row_types_, share_);
+  const Step longest_delay = count_connections(workers, *bins);
   exchange_.assign_slots();
   geometry_.emplace(
       InputGeometry::Process{share_.largest(), workers.size(), model.interval_steps, longest_delay},
@@ -101,21 +104,25 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
                          options.audit && row_types_.is_mixed(type), grid_.has_doubles(model_type));
   }
 
+  if (bins->lay_out(exchange_, *geometry_, stores_, workers)) {
+    exchange_.skip_placing();
+  } else {
+    bins.reset();
+  }
   if (geometry_->shares_work) {
     workers.run([&](Worker worker) {
       for (SynapseStore& store : stores_) store.touch(worker, workers.size());
     });
   }
   std::atomic<Digest> digest = 0;
-  workers.run([&](Worker worker) {
-    RowFiler filer = make_filer(options.audit);
-    for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
-      digest += place_connections(thread, filer);
-    }
-  });
+  workers.run([&](Worker worker) { digest += bins ? store_in_bins(worker, *bins) : store_in_rows(worker); });
   digest_ = digest;
+  for (SynapseType type = 0; type < stores_.size(); ++type) {
+    if (!options.audit && has_long_stretches(type, options.delivery)) stores_[type].set_sorted();
+  }
+  bins ? sort_bins(workers, *bins) : sort_rows(workers);
+  bins.reset();
   exchange_.finish();
-  if (!options.audit && !geometry_->is_direct) sort_long_rows(workers, options.delivery);
 }
 
 void Network::connect(Communicator& communicator) {
@@ -124,73 +131,92 @@ void Network::connect(Communicator& communicator) {
       static_cast<Step>(all_reduce(communicator, Channel::main, {geometry_->max_delay}, Reduction::max)[0]);
 }
 
-RowFiler Network::make_filer(bool keeps_types) const {
-  const double share = static_cast<double>(share_.size()) / static_cast<double>(model_.neurons());
-  return {model_, grid_, row_types_, bounds_, share, keeps_types};
-}
-
-Step Network::count_connections(Workers& workers) {
+Step Network::count_connections(Workers& workers, SourceBins& bins) {
   const Step bound = delay_bound(model_);
   const bool measure = bound > trusted_delay_bound;
   const Detail detail = measure || row_types_.has_late_parts() ? Detail::sources_and_delays : Detail::sources;
   std::vector<Step> longest(workers.size(), measure ? 0 : bound);
   workers.run([&](Worker worker) {
-    RowFiler filer = make_filer(false);
+    RowFiler filer(model_, row_types_);
     for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
       const RowFiler::Take count = [&](SynapseType row_type, const ConnectionBatch& batch) {
         exchange_.count(thread, row_type, batch.sources);
+        bins.count(worker, row_type, batch.sources);
       };
       wiring_.draw(share_.of_thread(thread), detail, [&](const ConnectionBatch& batch) {
         filer.file(batch, count);
         if (measure && !batch.delays.empty())
           longest[worker] = std::max(longest[worker], std::ranges::max(batch.delays));
       });
-      filer.finish(count);
     }
   });
   return std::ranges::max(longest);
 }
 
-Digest Network::place_connections(Thread thread, RowFiler& filer) {
-  const std::vector<SourceId> neurons = share_.of_thread(thread);
-  const Worker worker = thread % share_.workers();
-  const auto position_of = [stride = share_.threads_of(worker),
-                            first = share_.first_position(worker) + thread / share_.workers()](
-                               std::uint32_t nth) { return nth * stride + first; };
-  const std::uint32_t first_target = geometry_->first_target(worker);
-  std::vector<Slot> slots;
-  std::vector<std::uint32_t> addresses;
-  std::vector<float> rounded;
+Digest Network::store_in_bins(Worker worker, SourceBins& bins) {
+  const std::span<const SourceId> neurons = share_.of_worker(worker);
+  const std::size_t group_size = std::size_t{1} << bins.group_bits();
+  Digest digest = 0;
+  for (std::uint32_t group = 0; group < bins.groups(worker); ++group) {
+    const std::span<const SourceId> rest = neurons.subspan(group * group_size);
+    const Targets targets = {rest.first(std::min(group_size, rest.size())),
+                             static_cast<std::uint32_t>(share_.first_position(worker) + group * group_size)};
+    digest += store_synapses(
+        targets, [&](SynapseType type, const ConnectionBatch& batch, Slot* slots, std::uint32_t* bits) {
+          bins.append(worker, type, stores_[type], batch.sources, batch.targets, slots, bits);
+        });
+    bins.end_group(worker, group);
+  }
+  return digest;
+}
+
+Digest Network::store_in_rows(Worker worker) {
+  Digest digest = 0;
+  for (Thread thread = worker; thread < share_.threads(); thread += share_.workers()) {
+    const std::vector<SourceId> neurons = share_.of_thread(thread);
+    const Targets targets = {neurons, share_.first_position(worker) + thread / share_.workers(),
+                             share_.threads_of(worker)};
+    digest += store_synapses(
+        targets, [&](SynapseType type, const ConnectionBatch& batch, Slot* slots, std::uint32_t* bits) {
+          exchange_.place(thread, type, batch.sources, {slots, batch.sources.size()});
+          std::ranges::transform(batch.targets, bits,
+                                 [targets, first = geometry_->first_target(worker)](std::uint32_t nth) {
+                                   return targets.position(nth) - first;
+                                 });
+        });
+  }
+  return digest;
+}
+
+Digest Network::store_synapses(const Targets& targets, const Locate& locate) {
+  Column<Slot> slots;
+  Column<std::uint32_t> addresses;
+  Column<float> rounded;
   std::vector<std::uint32_t> codes;
 
-  const RowFiler::Take place = [&](SynapseType row_type, const ConnectionBatch& batch) {
+  const RowFiler::Take put = [&](SynapseType row_type, const ConnectionBatch& batch) {
     const std::size_t size = batch.sources.size();
     SynapseStore& store = stores_[row_type];
-    slots.resize(size);
-    exchange_.place(thread, row_type, batch.sources, slots);
-
-    addresses.resize(size);
+    locate(row_type, batch, slots.data(), addresses.data());
     const AddressFormat format = store.format();  // a copy that the stores below cannot alias
-    for (std::size_t i = 0; i < size; ++i)
-      addresses[i] = format.address(batch.delays[i], position_of(batch.targets[i]) - first_target);
+    for (std::size_t i = 0; i < size; ++i) addresses[i] = format.address(batch.delays[i], addresses[i]);
     std::span<const float> weights = batch.weights;
     if (!has_trace(store.type())) {
-      rounded.resize(size);
       grid_.round(weights, 1.0, rounded.data());
-      weights = rounded;
+      weights = {rounded.data(), size};
     }
-    store.put(slots, addresses, weights, batch.type, codes);
-    store.put_doubles(slots, batch.doubles);
+    store.put({slots.data(), size}, {addresses.data(), size}, weights, batch.type, codes);
+    store.put_doubles({slots.data(), size}, batch.doubles);
     if (!learns(store.type())) return;
-    for (const std::uint32_t nth : batch.targets) ++learning_onto_[position_of(nth)];
+    for (const std::uint32_t nth : batch.targets) ++learning_onto_[targets.position(nth)];
   };
 
+  RowFiler filer(model_, row_types_);
   Digest digest = 0;
-  wiring_.draw(neurons, Detail::all, [&](const ConnectionBatch& batch) {
-    filer.file(batch, place);
-    digest += digest_of(batch, neurons);
+  wiring_.draw(targets.neurons, Detail::all, [&](const ConnectionBatch& batch) {
+    filer.file(batch, put);
+    digest += digest_of(batch, targets.neurons);
   });
-  filer.finish(place);
   return digest;
 }
 
@@ -199,17 +225,49 @@ bool Network::has_plain_weights(SynapseType type) const {
          !bounds_[type].reaches_parrots;
 }
 
-void Network::sort_long_rows(Workers& workers, const DeliveryLimits& limits) {
+bool Network::has_long_stretches(SynapseType type, const DeliveryLimits& limits) const {
+  const double row_length =
+      static_cast<double>(exchange_.slot_count(type)) / std::max(1U, exchange_.row_count(type));
+  return !geometry_->is_direct && has_plain_weights(type) &&
+         RowSorter::stretch_length(stores_[type].format(), *geometry_, row_length) > limits.shortest_stretch;
+}
+
+void Network::sort_bins(Workers& workers, const SourceBins& bins) {
+  std::atomic<std::uint32_t> unclaimed = 0;
+  workers.run([&](Worker worker) {
+    BinSorter bin_sorter(bins, share_, *geometry_, worker);
+    std::vector<Row> rows;
+    // Workers that share a table pass the same bins in the same order, and claim them by that order.
+    std::uint32_t passed = 0;
+    std::uint32_t claimed = geometry_->shares_work ? unclaimed++ : 0;
+    for (SynapseType type = 0; type < stores_.size(); ++type) {
+      std::optional<RowSorter> row_sorter;
+      if (stores_[type].is_sorted()) row_sorter.emplace(stores_[type], *geometry_);
+      const auto end_bin = [&] {
+        if (passed++ != claimed) return;
+        bin_sorter.sort(type, stores_[type], rows);
+        if (row_sorter) std::ranges::for_each(rows, [&](const Row& row) { row_sorter->sort(row); });
+        rows.clear();
+        claimed = geometry_->shares_work ? unclaimed++ : passed;
+      };
+      std::optional<std::uint32_t> bin;
+      exchange_.for_each_row(worker, type, [&](const Row& row) {
+        if (bin && bin != bins.bin_of(type, row.source)) end_bin();
+        bin = bins.bin_of(type, row.source);
+        if (passed == claimed) rows.push_back(row);
+      });
+      if (bin) end_bin();
+    }
+  });
+}
+
+void Network::sort_rows(Workers& workers) {
   for (SynapseType type = 0; type < stores_.size(); ++type) {
-    const double row_length =
-        static_cast<double>(exchange_.slot_count(type)) / std::max(1U, exchange_.row_count(type));
-    const double stretch = RowSorter::stretch_length(stores_[type].format(), *geometry_, row_length);
-    if (!has_plain_weights(type) || stretch <= limits.shortest_stretch) continue;
+    if (!stores_[type].is_sorted()) continue;
     workers.run([&](Worker worker) {
       RowSorter sorter(stores_[type], *geometry_);
       for_own_rows(worker, type, [&](const Row& row) { sorter.sort(row); });
     });
-    stores_[type].set_sorted();
   }
 }
 

@@ -6,9 +6,11 @@
 
 #include "simulator/engine/layout/share.hpp"
 #include "simulator/engine/rows/delivery_batch.hpp"
-#include "simulator/engine/rows/row_filer.hpp"
+#include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
+
+class SourceBins;
 
 /// No connection has a longer delay.
 Step delay_bound(const Model& model);
@@ -57,12 +59,27 @@ class Network {
   std::uint64_t bytes() const;
 
  private:
-  RowFiler make_filer(bool keeps_types) const;
+  /// Neurons at evenly spaced positions.
+  struct Targets {
+    std::span<const SourceId> neurons;
+    std::uint32_t first_position = 0;
+    std::uint32_t stride = 1;
+
+    std::uint32_t position(std::uint32_t nth) const { return nth * stride + first_position; }
+  };
+  /// Gives each connection a slot, and the target's bits of its record.
+  using Locate = std::function<void(SynapseType row_type, const ConnectionBatch&, Slot*, std::uint32_t*)>;
+
   /// Returns the longest delay.
-  Step count_connections(Workers& workers);
-  /// Returns the thread's term of the digest.
-  Digest place_connections(Thread thread, RowFiler& filer);
-  void sort_long_rows(Workers& workers, const DeliveryLimits& limits);
+  Step count_connections(Workers& workers, SourceBins& bins);
+  /// These three return their term of the digest.
+  Digest store_in_bins(Worker worker, SourceBins& bins);
+  Digest store_in_rows(Worker worker);
+  Digest store_synapses(const Targets& targets, const Locate& locate);
+  bool has_long_stretches(SynapseType type, const DeliveryLimits& limits) const;
+  /// Also sorts the rows, while they are in the cache.
+  void sort_bins(Workers& workers, const SourceBins& bins);
+  void sort_rows(Workers& workers);
 
   const Model& model_;
   Placement placement_;

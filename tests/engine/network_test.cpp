@@ -1,0 +1,141 @@
+// The built rows hold exactly the drawn connections, whether or not they went through bins.
+#include "simulator/engine/rows/network.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "engine/harness.hpp"
+#include "simulator/engine/rows/source_bins.hpp"
+#include "support/local_network.hpp"
+
+namespace spikemux::sim::test {
+namespace {
+
+/// The sources in "many" fill dense blocks, and the few that are drawn from "rare" get packed rows. One bin
+/// has both. Learning weights lie in an array of their own.
+Model mixed_model() {
+  std::string text = R"(
+    [[synapse_type]]
+    name = "learning"
+    model = "stdp_pl_synapse_hom"
+  )";
+  for (const auto& [name, size] : {std::pair{"many", 800}, {"rare", 9000}})
+    text += fmt::format("[[population]]\nname = \"{}\"\nsize = {}\nmodel = \"iaf_psc_exp\"\n", name, size);
+  for (const auto& [source, indegree, type] :
+       {std::tuple{"many", 300, "static_synapse"}, {"rare", 1, "static_synapse"}, {"many", 40, "learning"}}) {
+    text += fmt::format(R"(
+      [[projection]]
+      source = "{}"
+      target = "many"
+      rule = "fixed_indegree"
+      indegree = {}
+      synapse_type = "{}"
+      weight = {{ distribution = "uniform", min = 1.0, max = 9.0 }}
+      delay = {{ distribution = "uniform", min = 1.5, max = 6.0 }}
+    )",
+                        source, indegree, type);
+  }
+  return model_from(text, 10);
+}
+
+/// By source and target: the delays and weights. Those that learn are in the order of their drawing.
+using Synapses = std::map<std::pair<SourceId, SourceId>, std::vector<std::pair<Step, double>>>;
+
+struct Contents {
+  Synapses fixed;
+  Synapses learning;
+
+  void sort_fixed() {
+    for (auto& [ends, synapses] : fixed) std::ranges::sort(synapses);
+  }
+};
+
+Contents drawn_for(const Network& network) {
+  Contents contents;
+  for (Worker worker = 0; worker < network.share().workers(); ++worker) {
+    const std::span<const SourceId> targets = network.share().of_worker(worker);
+    network.wiring().draw(targets, Detail::all, [&](const ConnectionBatch& batch) {
+      const bool learning = learns(network.model().synapse_types[batch.type]);
+      for (std::size_t i = 0; i < batch.sources.size(); ++i) {
+        (learning ? contents.learning : contents.fixed)[{batch.sources[i], targets[batch.targets[i]]}]
+            .emplace_back(batch.delays[i],
+                          learning ? batch.weights[i] : network.grid().effective(batch.weights[i]));
+      }
+    });
+  }
+  contents.sort_fixed();
+  return contents;
+}
+
+/// Also checks the order within sorted rows.
+Contents stored_in(Network& network) {
+  Contents contents;
+  DeliveryBatch batch;
+  for (SynapseType type = 0; type < network.stores().size(); ++type) {
+    const SynapseStore& store = network.stores()[type];
+    const bool learning = learns(store.type());
+    for (Worker worker = 0; worker < network.share().workers(); ++worker) {
+      network.for_own_rows(worker, type, [&](const Row& row) {
+        const RowSpike spike = {row, 0};
+        network.unpack(worker, type, {&spike, 1}, batch);
+        std::vector<std::pair<std::uint32_t, Step>> keys;
+        for (std::size_t i = 0; i < batch.size; ++i) {
+          const SourceId target = network.share().neurons()[batch.positions[i]];
+          (learning ? contents.learning : contents.fixed)[{row.source, target}].emplace_back(
+              batch.delays[i], learning ? *store.learned(row.first + i) : batch.weights[i]);
+          keys.emplace_back(batch.positions[i] >> network.geometry().tile_bits, batch.delays[i]);
+        }
+        EXPECT_TRUE(!store.is_sorted() || std::ranges::is_sorted(keys)) << "source " << row.source;
+      });
+    }
+  }
+  contents.sort_fixed();
+  return contents;
+}
+
+void expect_rows_as_drawn(const Model& model, Worker workers, Compression compression, Sharing sharing) {
+  const Layout layout = {2, 7, workers, compression, sharing};
+  SCOPED_TRACE(testing::Message() << layout);
+  spikemux::test::run_ranks(spikemux::test::make_machines(2, 2), [&](Transport& transport) {
+    const auto scheduler = make_system_scheduler();
+    const auto pool = make_thread_pool(workers);
+    Communicator communicator(transport, *scheduler, {});
+    const DeliveryLimits limits = {
+        .ring_bytes = 0, .block_bytes = 32 << 10, .shortest_stretch = 0, .synapses_to_split = 0};
+    Network network(model, communicator, *pool,
+                    {.threads = 7, .compression = compression, .sharing = sharing, .delivery = limits});
+    EXPECT_TRUE(std::ranges::any_of(network.stores(), &SynapseStore::is_sorted));
+    const Contents drawn = drawn_for(network);
+    const Contents stored = stored_in(network);
+    EXPECT_FALSE(drawn.fixed.empty() || drawn.learning.empty());
+    EXPECT_TRUE(stored.fixed == drawn.fixed);
+    EXPECT_TRUE(stored.learning == drawn.learning);
+  });
+}
+
+TEST(Network, RowsHoldWhatWasDrawn) {
+  const Model model = mixed_model();
+  for (const Worker workers : {1, 3}) {
+    for (const Compression compression : {Compression::automatic, Compression::on}) {
+      for (const Sharing sharing : {Sharing::by_target, Sharing::by_source})
+        expect_rows_as_drawn(model, workers, compression, sharing);
+    }
+    expect_rows_as_drawn(model, workers, Compression::off, Sharing::by_target);
+  }
+}
+
+TEST(SourceBins, ABinHasAtMostTwoRunsOfSlots) {
+  SourceBins::Slots slots;
+  EXPECT_TRUE(slots.add({.first = 100, .count = 3}));
+  EXPECT_TRUE(slots.add({.first = 20, .count = 1}));
+  EXPECT_TRUE(slots.add({.first = 103, .count = 2}));
+  EXPECT_TRUE(slots.add({.first = 21, .count = 4}));
+  EXPECT_EQ(slots.size(), 10U);
+  EXPECT_EQ(slots.at(4), 104U);
+  EXPECT_EQ(slots.at(5), 20U);
+  EXPECT_FALSE(slots.add({.first = 50, .count = 1}));
+  EXPECT_FALSE(slots.add({.first = 105, .count = UINT32_MAX - 9}));
+}
+
+}  // namespace
+}  // namespace spikemux::sim::test
