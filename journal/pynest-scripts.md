@@ -21,7 +21,7 @@ writer to compare two models, they take 41 s. Both were changed at once, and the
 
 ## A further Simulate
 
-Each one is a run, a resume or a branch, so it builds the network again. That is 1.3 s of `hpc_benchmark.py`'s 5.9 s on four threads. Waiting until a
+Unless [a run has gone ahead](#many-short-simulates), each one is a run, a resume or a branch, so it builds the network again. That is 1.3 s of `hpc_benchmark.py`'s 5.9 s on four threads. Waiting until a
 result is read would merge calls, but a script reads its `ascii` files without telling us, and would print false times. Keeping the program alive
 between calls was not built.
 
@@ -39,6 +39,29 @@ Three things differ between a branch and NEST's `set`. Random scripts without ra
 The comparison found two faults of ours: a repeated stage saw an array that the script had changed since, and a `Connect` that makes nothing
 shortened `min_delay`. After that, 240 new scripts agreed in every line. Those leave out the `noise_generator`: when one of several that share a stimulus changes,
 its next draw comes early, which the manual states.
+
+## Many short Simulates
+
+A script that calls `Simulate` in a loop, only to look at its recorders, paid for a start of the program each time.
+
+| Option | Against |
+| --- | --- |
+| Wait until a result is read | Such a loop reads one after every call. |
+| Keep the program alive | It needs a channel for commands, and changes to a built network. Only this would help a loop that changes something. |
+| Run ahead, and hand out the record call by call (chosen) | Work in vain if the series ends early. |
+
+Only the last was built. From the third call without a change, a run goes on for as many calls as the series has had, but no longer than eight
+starts take. It stops where the series before it ended, so a script with a fixed rhythm wastes nothing after its first round. It is a branch, so a
+change repeats only that run. If it fails, the call is made alone, since the script may never reach that step. Timing decides only where runs end,
+on which no result depends.
+
+| 100 calls of 10 ms, ms a call | Before | After | NEST 3.10 |
+| --- | ---: | ---: | ---: |
+| Reading `n_events` | 147 (145–160) | 17 (16–22) | 59 (49–80) |
+| With new `spike_times` each time | 252 (233–307) | 251 (249–312) | 65 (37–69) |
+| Reading `V_m` | 271 (254–326) | 272 (266–335) | 82 (58–87) |
+
+These are medians of three turns of `bench/features/pynest_user.py`, with 2,500 neurons and 2.5 million synapses on one thread of a busy machine.
 
 ## Rates beside NEST 3.10
 
