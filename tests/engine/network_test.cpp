@@ -5,7 +5,9 @@
 #include <gtest/gtest.h>
 
 #include "engine/harness.hpp"
+#include "simulator/engine/rows/connection_digest.hpp"
 #include "simulator/engine/rows/source_bins.hpp"
+#include "simulator/numerics/vector_targets.hpp"
 #include "support/local_network.hpp"
 
 namespace spikemux::sim::test {
@@ -122,6 +124,28 @@ TEST(Network, RowsHoldWhatWasDrawn) {
     }
     expect_rows_as_drawn(model, workers, Compression::off, Sharing::by_target);
   }
+}
+
+// Checkpoints hold this digest, so it must not change.
+TEST(ConnectionDigest, FollowsItsDefinitionAtEveryVectorWidth) {
+  const Model model = mixed_model();
+  const Wiring wiring(model, [](SourceId) { return true; });
+  const std::vector<SourceId> targets = {3, 4, 90, 500, 799};
+  for (const std::string& width : available_vector_targets()) {
+    use_vector_target(width);
+    wiring.draw(targets, Detail::all, [&](const ConnectionBatch& batch) {
+      Digest sum = 0;
+      for (std::size_t i = 0; i < batch.sources.size(); ++i) {
+        const std::uint64_t ends = std::uint64_t{batch.sources[i]} << 32 | targets[batch.targets[i]];
+        const std::uint64_t values =
+            std::uint64_t{batch.delays[i]} << 32 | std::bit_cast<std::uint32_t>(batch.weights[i]);
+        const __uint128_t product = __uint128_t{ends ^ mix(1)} * (values ^ mix(2));
+        sum += static_cast<Digest>(product) ^ static_cast<Digest>(product >> 64);
+      }
+      EXPECT_EQ(digest_of(batch, targets), sum * (mix(batch.type) | 1)) << width;
+    });
+  }
+  use_vector_target("");
 }
 
 TEST(SourceBins, ABinHasAtMostTwoRunsOfSlots) {

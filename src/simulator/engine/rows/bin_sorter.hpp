@@ -1,4 +1,7 @@
 // The second step of SourceBins: sorts a filled bin into its rows, and gives the records their targets.
+//
+// The bin is copied out, tile by tile, and written back by source. For a sorted store, each tile's copy is
+// ordered by delay, so its rows come out as RowSorter would leave them.
 #pragma once
 
 #include <vector>
@@ -7,7 +10,7 @@
 
 namespace spikemux::sim {
 
-/// One worker's. The synapses of a row keep their order.
+/// One worker's. The synapses of a row keep their order, unless the store is sorted.
 class BinSorter {
  public:
   BinSorter(const SourceBins& bins, const Share& share, const InputGeometry& geometry, Worker worker);
@@ -16,21 +19,28 @@ class BinSorter {
   void sort(SynapseType type, SynapseStore& store, std::span<const Row> rows);
 
  private:
-  /// Copies the bin's part of an array with elements of so many bytes.
-  const std::byte* copy_out(const SourceBins::Slots& slots, const void* array, std::size_t bytes);
   template <std::size_t bytes>
-  void move_records(std::uint32_t bin, std::byte* records);
+  void move_records(SynapseStore& store);
+  /// Copies the writer's groups from `first` to before `end`, which begin at `place` in the bin.
+  template <std::size_t bytes>
+  void copy_tile(const SynapseStore& store, Worker writer, std::uint32_t first, std::uint32_t end,
+                 std::uint32_t place);
+  template <std::size_t bytes>
+  void write_back(SynapseStore& store);
   /// Moves another array's elements as the records were moved.
   template <class T>
-  void follow_records(const SourceBins::Slots& slots, T* array);
+  void follow_records(T* array);
 
   const SourceBins& bins_;
   const Share& share_;
   const InputGeometry& geometry_;
   Worker worker_;
-  std::vector<Slot> next_slots_;  // by source within the bin
-  std::vector<Slot> moved_to_;    // by place in the bin; empty if there is no other array
+  std::uint32_t bin_ = 0;
+  SourceBins::Slots slots_;
   LargeArray<std::byte> copy_;
+  std::vector<std::uint32_t> next_copies_;  // by delay
+  std::vector<Slot> next_slots_;            // by source within the bin
+  std::vector<Slot> moved_to_;              // by place in the bin; empty if there is no other array
 };
 
 }  // namespace spikemux::sim

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "simulator/engine/rows/bin_sorter.hpp"
+#include "simulator/engine/rows/connection_digest.hpp"
 #include "simulator/engine/rows/row_filer.hpp"
 #include "simulator/engine/rows/row_sorter.hpp"
 
@@ -12,19 +13,6 @@ namespace {
 
 /// A delay bound up to this is used as it is. A larger one may be far too large, so the draws decide.
 constexpr Step trusted_delay_bound = 256;
-
-/// One wide multiplication a connection: mix() would show in the time to build.
-Digest digest_of(const ConnectionBatch& batch, std::span<const SourceId> targets) {
-  Digest sum = 0;
-  for (std::size_t i = 0; i < batch.sources.size(); ++i) {
-    const std::uint64_t ends = std::uint64_t{batch.sources[i]} << 32 | targets[batch.targets[i]];
-    const std::uint64_t values =
-        std::uint64_t{batch.delays[i]} << 32 | std::bit_cast<std::uint32_t>(batch.weights[i]);
-    const __uint128_t product = __uint128_t{ends ^ mix(1)} * (values ^ mix(2));
-    sum += static_cast<Digest>(product) ^ static_cast<Digest>(product >> 64);
-  }
-  return sum * (mix(batch.type) | 1);
-}
 
 }  // namespace
 
@@ -109,11 +97,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   } else {
     bins.reset();
   }
-  if (geometry_->shares_work) {
-    workers.run([&](Worker worker) {
-      for (SynapseStore& store : stores_) store.touch(worker, workers.size());
-    });
-  }
+  if (geometry_->shares_work) map_pages(workers);
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) { digest += bins ? store_in_bins(worker, *bins) : store_in_rows(worker); });
   digest_ = digest;
@@ -151,6 +135,18 @@ Step Network::count_connections(Workers& workers, SourceBins& bins) {
     }
   });
   return std::ranges::max(longest);
+}
+
+void Network::map_pages(Workers& workers) {
+  // A virtual machine takes many times longer for some pages than for others, so parts are claimed.
+  constexpr std::uint64_t part_bytes = 32 << 20;
+  const auto parts = static_cast<Worker>(std::max<std::uint64_t>(workers.size(), bytes() / part_bytes));
+  std::atomic<Worker> unclaimed = 0;
+  workers.run([&](Worker) {
+    for (Worker part = unclaimed++; part < parts; part = unclaimed++) {
+      for (SynapseStore& store : stores_) store.touch(part, parts);
+    }
+  });
 }
 
 Digest Network::store_in_bins(Worker worker, SourceBins& bins) {
@@ -241,12 +237,9 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins) {
     std::uint32_t passed = 0;
     std::uint32_t claimed = geometry_->shares_work ? unclaimed++ : 0;
     for (SynapseType type = 0; type < stores_.size(); ++type) {
-      std::optional<RowSorter> row_sorter;
-      if (stores_[type].is_sorted()) row_sorter.emplace(stores_[type], *geometry_);
       const auto end_bin = [&] {
         if (passed++ != claimed) return;
         bin_sorter.sort(type, stores_[type], rows);
-        if (row_sorter) std::ranges::for_each(rows, [&](const Row& row) { row_sorter->sort(row); });
         rows.clear();
         claimed = geometry_->shares_work ? unclaimed++ : passed;
       };

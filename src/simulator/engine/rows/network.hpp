@@ -72,12 +72,12 @@ class Network {
 
   /// Returns the longest delay.
   Step count_connections(Workers& workers, SourceBins& bins);
+  void map_pages(Workers& workers);
   /// These three return their term of the digest.
   Digest store_in_bins(Worker worker, SourceBins& bins);
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);
   bool has_long_stretches(SynapseType type, const DeliveryLimits& limits) const;
-  /// Also sorts the rows, while they are in the cache.
   void sort_bins(Workers& workers, const SourceBins& bins);
   void sort_rows(Workers& workers);
 

@@ -17,6 +17,7 @@ constexpr double synapses_per_bin = 8e4;
 constexpr double fewest_bins = 16;
 /// A processor remembers the places of about twice so many pages.
 constexpr double most_bins = 2048;
+constexpr unsigned most_source_bits = 16;  // see copy_bytes()
 /// What the bins may take beside the synapses: the larger of these.
 constexpr double negligible_bytes = 32e6;
 constexpr double affordable_share = 1.0 / 12;
@@ -101,10 +102,11 @@ void SourceBins::count(Worker worker, SynapseType type, std::span<const SourceId
 bool SourceBins::lay_out(const Exchange& exchange, const InputGeometry& geometry,
                          std::span<const SynapseStore> stores, Workers& workers) {
   // Compression::off has a row for each thread, and the doubles have no place to wait.
-  if (source_bits_ > geometry.target_bits || exchange.options().compression == Compression::off ||
+  if (source_bits_ > std::min(geometry.target_bits, most_source_bits) ||
+      exchange.options().compression == Compression::off ||
       std::ranges::any_of(stores, [](const SynapseStore& store) { return !store.doubles().empty(); }))
     return false;
-  group_bits_ = geometry.target_bits - source_bits_;
+  group_bits_ = std::min(geometry.target_bits - source_bits_, geometry.tile_bits);
   for (Worker worker = 0; worker < writers_.size(); ++worker) {
     const std::size_t neurons = share_.of_worker(worker).size();
     writers_[worker].groups = neurons > 0 ? static_cast<std::uint32_t>((neurons - 1) >> group_bits_) + 1 : 0;
@@ -137,12 +139,12 @@ bool SourceBins::find_slots(const Exchange& exchange, Workers& workers) {
 }
 
 bool SourceBins::is_affordable(std::span<const SynapseStore> stores) const {
-  // A BinSorter holds a copy of one array of its bin, and each synapse's slot if there are several arrays.
   double all_bytes = 0;
   std::vector<double> copies;
   for (SynapseType type = 0; type < stores.size(); ++type) {
     all_bytes += static_cast<double>(stores[type].bytes());
-    const std::size_t bytes = learns(stores[type].type()) ? 2 * sizeof(double) : stores[type].record_bytes();
+    const std::size_t bytes =
+        copy_bytes(stores[type].record_bytes()) + (learns(stores[type].type()) ? sizeof(Slot) : 0);
     for (const std::vector<Slots>& table : tables_) {
       for (std::uint32_t bin = first_bins_[type]; bin < first_bins_[type + 1]; ++bin)
         copies.push_back(static_cast<double>(table[bin].size() * bytes));

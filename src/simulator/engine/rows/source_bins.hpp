@@ -9,7 +9,8 @@
 //
 //   | source within the bin | target within its group |
 //
-// A worker draws one *group* of consecutive targets at a time, and notes where each ends in every bin.
+// A worker draws one *group* of consecutive targets of one tile at a time, and notes where each ends in every
+// bin.
 #pragma once
 
 #include <vector>
@@ -33,6 +34,11 @@ class SourceBins {
     /// False if the row continues neither run, or the bin gets too long.
     bool add(const Row& row);
   };
+
+  /// Of a synapse in a BinSorter's copy: its record, and in the last two bytes its source within the bin.
+  static constexpr std::size_t copy_bytes(std::size_t record_bytes) {
+    return std::max<std::size_t>(8, record_bytes + 2);
+  }
 
   SourceBins(const Model& model, const RowTypes& row_types, const Share& share);
 
