@@ -26,7 +26,7 @@ inline void prefetch_once(const void* address) {
 inline void prefetch_to_write(const void* address) {
 #if defined(__x86_64__)
   // Compilers emit this only for a named processor, though all that lack it take it as a no-op.
-  asm volatile("prefetchw (%0)" : : "r"(address));
+  asm volatile("prefetchw %a0" : : "p"(address));
 #else
   __builtin_prefetch(address, 1);
   asm volatile("");

@@ -143,13 +143,14 @@ class SharedQueues : public detail::QueueChunks {
       queues_.publish(worker_);
     }
 
-    /// Room for so many items in a row, and for a cache line of any bytes after them. Null if the lane's
+    /// Room for one or more items in a row, and for a cache line of any bytes after them. Null if the lane's
     /// chunk has too little: then append() them.
     std::byte* make_room(std::uint32_t queue, std::size_t items) const {
       Lane& lane = lanes_[queue];
       std::byte* at = lane.next;
       if (static_cast<std::size_t>(lane.end - at) < items * item_bytes) [[unlikely]]
         return nullptr;
+      if (at == nullptr) __builtin_unreachable();  // spares the caller a second test
       lane.next = at + items * item_bytes;
       prefetch_to_write(at + write_lead);
       return at;
@@ -217,16 +218,17 @@ class SharedQueues : public detail::QueueChunks {
       const Items items = chunks[chunk];
       const Items next = chunks[chunk + 1];
       fetch_front(next, read_lead - std::min(read_lead, items.size()));
-      std::size_t at = 0;
-      for (; at + read_lead < items.size(); at += group * item_bytes) {
-        fetch(items.data() + at + read_lead);
-        use_group(items.data() + at);
+      const std::byte* at = items.data();
+      const auto left = [&] { return static_cast<std::size_t>(items.data() + items.size() - at); };
+      for (; left() > read_lead; at += group * item_bytes) {
+        fetch(at + read_lead);
+        use_group(at);
       }
-      for (; at + group * item_bytes <= items.size(); at += group * item_bytes) {
-        fetch(next.data() + std::min(at + read_lead - items.size(), next.size()));
-        use_group(items.data() + at);
+      for (; left() >= group * item_bytes; at += group * item_bytes) {
+        fetch(next.data() + std::min(read_lead - left(), next.size()));
+        use_group(at);
       }
-      for (; at < items.size(); at += item_bytes) use(items.data() + at);
+      for (; left() > 0; at += item_bytes) use(at);
     }
   }
 };

@@ -24,7 +24,8 @@ void SumBlock::use_doubles(std::uint32_t row) {
   if (std::ranges::find(carried_rows_, row) == carried_rows_.end()) carried_rows_.push_back(row);
 }
 
-void SumBlock::carry(Cell cell) {
+void SumBlock::carry(const std::uint32_t* count) {
+  const auto cell = static_cast<Cell>(count - counts_.data());
   const bool inhibitory = cell / geometry_.sign_cells % 2 != 0;
   add_sum(cell, 0, grid_.unit() * (inhibitory ? -0x1p32 : 0x1p32));
 }

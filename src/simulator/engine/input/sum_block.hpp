@@ -30,9 +30,9 @@ class SumBlock {
   template <class ForEach>
   void add_all(ForEach for_each) {
     if (std::uint32_t* counts = counts_.data()) {
-      return for_each(counts, [this, counts](Cell cell, Amount amount) {
+      return for_each(counts, [this, counts](std::size_t cell, Amount amount) {
         if (__builtin_add_overflow(counts[cell], amount, &counts[cell])) [[unlikely]]
-          carry(cell);
+          carry(counts + cell);
       });
     }
     double* sums = doubles_.data();
@@ -69,7 +69,7 @@ class SumBlock {
   void clear();
 
  private:
-  [[gnu::cold]] void carry(Cell cell);
+  [[gnu::cold]] void carry(const std::uint32_t* count);
   /// Before a row of doubles is changed or read, if there are counts.
   void use_doubles(std::uint32_t row);
   void move_counts(Step step);
