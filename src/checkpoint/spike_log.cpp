@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <utility>
+
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux {
 
@@ -25,6 +28,8 @@ namespace {
 /// A turn of the replay takes about a dozen spikes of each source. Fewer would not repay a pass over the
 /// host's state, and more would push what it knows of its own sources out of the cache.
 constexpr std::uint64_t train_bytes_at_once = 24;
+/// Asking for less saves no memory, and makes each of a train's first spikes allocate.
+constexpr std::size_t smallest_allocation = 24;
 
 }  // namespace
 
@@ -47,16 +52,29 @@ SpikeLog::SpikeLog(Placement placement, Rank rank, Step anchor, ItemReader& stor
 }
 
 void SpikeLog::add(std::span<const Spike> spikes) {
-  for (const Spike spike : spikes) {
-    const bool is_own = spike.source < placement_.sources() && placement_.rank_of(spike.source) == rank_;
-    Train* const train = is_own ? &trains_[placement_.index_of(spike.source)] : nullptr;
-    if (train == nullptr || spike.step < train->last) {
-      throw UsageError(fmt::format("rank {} fired a spike of source {} that is out of order or not its own",
-                                   rank_, spike.source));
+  const auto refuse = [&](Spike spike) {
+    throw UsageError(fmt::format("rank {} fired a spike of source {} that is out of order or not its own",
+                                 rank_, spike.source));
+  };
+  // All workers wait meanwhile, and each spike has two cache misses. So a few spikes' are taken side by side.
+  std::array<Train*, 16> trains{};
+  while (!spikes.empty()) {
+    const std::span some = spikes.first(std::min(spikes.size(), trains.size()));
+    spikes = spikes.subspan(some.size());
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      if (some[i].source >= placement_.sources() || placement_.rank_of(some[i].source) != rank_)
+        refuse(some[i]);
+      prefetch_to_write(trains[i] = &trains_[placement_.index_of(some[i].source)]);
     }
-    const std::size_t before = train->gaps.size();
-    ByteWriter(train->gaps).varint(spike.step - std::exchange(train->last, spike.step));
-    bytes_ += train->gaps.size() - before;
+    for (std::size_t i = 0; i < some.size(); ++i) prefetch_to_write(std::to_address(trains[i]->gaps.end()));
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      auto& [gaps, last] = *trains[i];
+      if (some[i].step < last) refuse(some[i]);
+      gaps.reserve(smallest_allocation);
+      const std::size_t before = gaps.size();
+      ByteWriter(gaps).varint(some[i].step - std::exchange(last, some[i].step));
+      bytes_ += gaps.size() - before;
+    }
   }
 }
 
