@@ -68,8 +68,7 @@ class QueueChunks {
     std::uint32_t filled;   ///< Counts chunks. The writer publishes them by it.
     std::uint32_t drained;  ///< Of those.
   };
-  using Items = std::span<const std::byte>;
-  enum class Take { full_chunks, all, copy_of_all };
+  using Items = std::span<std::byte>;
 
   QueueChunks(const QueueShape& shape, std::size_t item_bytes);
 
@@ -78,8 +77,10 @@ class QueueChunks {
   std::byte* extend(Worker worker, std::uint32_t queue);
   /// Lets others drain the chunks that extend() has left behind. All their items must have been written.
   void publish(Worker worker);
-  /// Valid until the reader appends or collects again. An empty span follows the last.
-  std::span<const Items> collect(Worker reader, std::uint32_t queue, Take take);
+  /// For peek(), drain() and drain_full(). The items are valid until the reader appends or collects again.
+  std::span<const Items> collect_copy(Worker reader, std::uint32_t queue);
+  std::span<const Items> collect_all(Worker reader, std::uint32_t queue);
+  std::span<const Items> collect_full(Worker reader, std::uint32_t queue);
   bool stays_cached() const { return stays_cached_; }
 
  private:
@@ -98,6 +99,8 @@ class QueueChunks {
     std::vector<Items> collected;
   };
 
+  /// Leaves them in `collected`, and in `walks` the chunk that follows each lane's.
+  void walk_full_chunks(PerWorker& own, std::uint32_t queue);
   void share_surplus(PerWorker& own, std::size_t kept);
 
   std::size_t capacity_;  // of a chunk, in bytes
@@ -182,17 +185,17 @@ class SharedQueues : public detail::QueueChunks {
   /// Empties a queue to which nobody is appending. `use` gets each item's address, and must not append.
   template <class Use>
   void drain(Worker reader, std::uint32_t queue, Use use) {
-    read(collect(reader, queue, Take::all), use);
+    read(collect_all(reader, queue), use);
   }
   /// The same for its full chunks, while others may append.
   template <class Use>
   void drain_full(Worker reader, std::uint32_t queue, Use use) {
-    read(collect(reader, queue, Take::full_chunks), use);
+    read(collect_full(reader, queue), use);
   }
   /// As drain(), but leaves the items where they are.
   template <class Use>
   void peek(Worker reader, std::uint32_t queue, Use use) {
-    read(collect(reader, queue, Take::copy_of_all), use);
+    read(collect_copy(reader, queue), use);
   }
 
  private:
@@ -213,10 +216,10 @@ class SharedQueues : public detail::QueueChunks {
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < group; ++i) use(first + i * item_bytes);
     };
-    fetch_front(chunks.front(), read_lead);
-    for (std::size_t chunk = 0; chunk + 1 < chunks.size(); ++chunk) {
+    if (!chunks.empty()) fetch_front(chunks.front(), read_lead);
+    for (std::size_t chunk = 0; chunk < chunks.size(); ++chunk) {
       const Items items = chunks[chunk];
-      const Items next = chunks[chunk + 1];
+      const Items next = chunk + 1 < chunks.size() ? chunks[chunk + 1] : Items();
       fetch_front(next, read_lead - std::min(read_lead, items.size()));
       const std::byte* at = items.data();
       const auto left = [&] { return static_cast<std::size_t>(items.data() + items.size() - at); };

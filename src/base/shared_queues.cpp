@@ -101,41 +101,52 @@ std::size_t QueueChunks::full_bytes(std::uint32_t queue) const {
   return chunks * capacity_;
 }
 
-std::span<const QueueChunks::Items> QueueChunks::collect(Worker reader, std::uint32_t queue, Take take) {
-  PerWorker& own = workers_[reader];
-  // In a burst, one worker may drain far more than it appends.
-  if (take == Take::full_chunks) share_surplus(own, own.used_before);
+void QueueChunks::walk_full_chunks(PerWorker& own, std::uint32_t queue) {
   own.collected.clear();
   own.walks.clear();
-  const auto add = [&](std::byte* chunk, const std::byte* end) {
-    own.collected.emplace_back(chunk, end);
-    if (take != Take::copy_of_all) own.spare.push_back(chunk);
-  };
   for (LargeArray<Lane>& lanes : lanes_) prefetch_to_write(&lanes[queue]);
   for (LargeArray<Lane>& lanes : lanes_) {
-    Lane& lane = lanes[queue];
-    const std::uint32_t full = full_chunks_of(lane);
-    if (full > 0 || (take != Take::full_chunks && lane.end != nullptr))
-      own.walks.push_back({lane.first, full, &lane});
+    const std::uint32_t full = full_chunks_of(lanes[queue]);
+    own.walks.push_back({full > 0 ? lanes[queue].first : nullptr, full, &lanes[queue]});
   }
-
   // The lanes are walked side by side, since each link is a cache miss.
   for (std::uint32_t depth = 0, more = 1; std::exchange(more, 0) != 0; ++depth) {
     for (Walk& walk : own.walks) {
       if (depth >= walk.full_chunks) continue;
-      add(walk.chunk, walk.chunk + capacity_);
+      own.collected.emplace_back(walk.chunk, capacity_);
       walk.chunk = link_after(walk.chunk + capacity_);
       more = 1;
     }
   }
+}
+
+std::span<const QueueChunks::Items> QueueChunks::collect_copy(Worker reader, std::uint32_t queue) {
+  PerWorker& own = workers_[reader];
+  walk_full_chunks(own, queue);
+  for (const Walk& walk : own.walks) {
+    if (walk.lane->end != nullptr) own.collected.emplace_back(walk.lane->end - capacity_, walk.lane->next);
+  }
+  return own.collected;
+}
+
+std::span<const QueueChunks::Items> QueueChunks::collect_all(Worker reader, std::uint32_t queue) {
+  PerWorker& own = workers_[reader];
+  for (const Items items : collect_copy(reader, queue)) own.spare.push_back(items.data());
+  for (const Walk& walk : own.walks) *walk.lane = {};
+  return own.collected;
+}
+
+std::span<const QueueChunks::Items> QueueChunks::collect_full(Worker reader, std::uint32_t queue) {
+  PerWorker& own = workers_[reader];
+  // In a burst, one worker may drain far more than it appends.
+  share_surplus(own, own.used_before);
+  walk_full_chunks(own, queue);
+  for (const Items items : own.collected) own.spare.push_back(items.data());
   for (const auto [chunk, full_chunks, lane] : own.walks) {
-    if (take != Take::full_chunks) add(chunk, lane->next);
-    if (take == Take::all) *lane = {};
-    if (take != Take::full_chunks) continue;
+    if (full_chunks == 0) continue;
     lane->first = chunk;
     std::atomic_ref(lane->drained).store(lane->drained + full_chunks, std::memory_order_release);
   }
-  own.collected.emplace_back();
   return own.collected;
 }
 
@@ -160,7 +171,7 @@ void QueueChunks::reserve(Worker worker, std::size_t bytes) {
 }
 
 void QueueChunks::clear() {
-  for (std::uint32_t queue = 0; queue < lanes_[0].size(); ++queue) collect(0, queue, Take::all);
+  for (std::uint32_t queue = 0; queue < lanes_[0].size(); ++queue) collect_all(0, queue);
   for (PerWorker& worker : workers_) {
     pool_.give(std::exchange(worker.spare, {}));
     worker.unpublished.clear();
