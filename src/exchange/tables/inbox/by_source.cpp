@@ -54,7 +54,7 @@ class PartBySource final : public AdmittedPart {
   PartBySource(const Tables& tables, const SpikeRouter& router)
       : router_(router), workers_(tables.workers), fewest_claimed_spikes_(fewest_claimed_spikes(tables)) {}
 
-  void divide(const Blocks& blocks, PartReader& /*admitter*/) override {
+  void divide(const Blocks& blocks, InboxReader& /*admitter*/) override {
     const std::size_t shortest = std::min(fewest_claimed_spikes_, blocks.spikes / workers_) + 1;
     std::size_t left = blocks.spikes;
     // A claim for each worker takes about half of what is left.
@@ -90,7 +90,7 @@ class PartBySource final : public AdmittedPart {
     next_claim_.store(0, std::memory_order_relaxed);
   }
 
-  bool next_slice(PartReader& reader) override {
+  bool next_slice(InboxReader& reader) override {
     // Looking first keeps the line shared among those that only learn of the end.
     if (reader.slice++ > 0 && next_claim_.load(std::memory_order_relaxed) >= claims_.size()) return false;
     const std::size_t index = next_claim_.fetch_add(1, std::memory_order_relaxed);
@@ -115,7 +115,7 @@ class PartBySource final : public AdmittedPart {
 
  private:
   /// Waiting for another worker's unpacking takes no longer than repeating it would.
-  void await_unpacked(SharedBlock& shared, PartReader& reader) const {
+  void await_unpacked(SharedBlock& shared, InboxReader& reader) const {
     using enum SharedBlock::State;
     const auto is_ready = [&] { return shared.state.load(std::memory_order_acquire) == ready; };
     if (is_ready()) return;

@@ -64,7 +64,7 @@ class PartByTarget final : public AdmittedPart {
   PartByTarget(const Tables& tables, const SpikeRouter& router, std::uint64_t sources)
       : router_(router), workers_(tables.workers), sources_(sources), order_(order_for(tables)) {}
 
-  void divide(const Blocks& blocks, PartReader& admitter) override {
+  void divide(const Blocks& blocks, InboxReader& admitter) override {
     blocks_ = blocks;
     lists_ = std::clamp<std::size_t>(blocks.spikes / fewest_spikes_per_list, 1,
                                      std::min(workers_, blocks.counts.size()));
@@ -75,7 +75,7 @@ class PartByTarget final : public AdmittedPart {
     if (lists_ == 1) make_pieces(admitter);
   }
 
-  bool next_slice(PartReader& reader) override {
+  bool next_slice(InboxReader& reader) override {
     if (ready_pieces_.load() < pieces_.size()) {
       make_pieces(reader);
       await_pieces(pieces_.size());
@@ -110,7 +110,7 @@ class PartByTarget final : public AdmittedPart {
     while (!spin_until(std::chrono::milliseconds(2), [&] { return ready_pieces_.load() >= count; })) continue;
   }
 
-  void make_pieces(PartReader& reader) {
+  void make_pieces(InboxReader& reader) {
     std::exception_ptr error;
     for (std::size_t index = next_piece_++; index < pieces_.size(); index = next_piece_++) {
       try {
@@ -124,7 +124,7 @@ class PartByTarget final : public AdmittedPart {
     if (error) std::rethrow_exception(error);
   }
 
-  void make_list(std::size_t index, PartReader& reader) {
+  void make_list(std::size_t index, InboxReader& reader) {
     const auto start_of = [&](std::size_t list) {
       return blocks_.first + blocks_.counts.size() * list / lists_;
     };
@@ -138,7 +138,7 @@ class PartByTarget final : public AdmittedPart {
     if (order_pays) all_in(spikes.size() / 2).sort(spikes, reader.scratch, reader.bucket_ends);
   }
 
-  void make_band(std::size_t band, PartReader& reader) {
+  void make_band(std::size_t band, InboxReader& reader) {
     await_pieces(lists_);
     const std::span lists(pieces_.data(), lists_);
     const auto share_of = [band](const SortedPiece& list) -> std::span<const Spike> {
@@ -160,7 +160,7 @@ class PartByTarget final : public AdmittedPart {
         .sort(spikes, reader.scratch, reader.bucket_ends);
   }
 
-  void note_first_lines(PartReader& reader) const {
+  void note_first_lines(InboxReader& reader) const {
     const std::vector<Spike>& list = pieces_.front().spikes;
     const auto line = [&](std::size_t nth) {
       return list.data() + std::min(list.size(), nth * 64 / sizeof(Spike));

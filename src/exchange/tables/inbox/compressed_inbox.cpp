@@ -85,7 +85,7 @@ class CompressedInbox final : public Inbox {
   }
 
   void rewind(Worker worker) override {
-    PartReader& reader = readers_[worker];
+    InboxReader& reader = readers_[worker];
     reader.part = reader.slice = 0;
     reader.unread = {};
   }
@@ -94,7 +94,7 @@ class CompressedInbox final : public Inbox {
 
   bool gather(Worker worker, Batcher& batcher) override {
     batcher.restart();
-    PartReader& reader = readers_[worker];
+    InboxReader& reader = readers_[worker];
     std::span<const Spike>& unread = reader.unread;
     while (unread.empty()) {
       if (!has_unread(worker)) return false;
@@ -112,18 +112,18 @@ class CompressedInbox final : public Inbox {
 
   std::uint64_t entries() const override {
     std::uint64_t total = admitter_.entries;
-    for (const PartReader& reader : readers_) total += reader.entries;
+    for (const InboxReader& reader : readers_) total += reader.entries;
     return total;
   }
 
   std::size_t table_bytes() const override { return 0; }
 
   std::size_t buffer_bytes() const override {
-    const auto bytes_of = [](const PartReader& reader) {
+    const auto bytes_of = [](const InboxReader& reader) {
       return reader.scratch.capacity() * sizeof(Spike) + reader.bucket_ends.capacity() * sizeof(std::size_t);
     };
     std::size_t bytes = bytes_of(admitter_);
-    for (const PartReader& reader : readers_) bytes += bytes_of(reader);
+    for (const InboxReader& reader : readers_) bytes += bytes_of(reader);
     for (std::size_t part = 0; part < parts_.size() && parts_[part]; ++part) bytes += parts_[part]->bytes();
     return bytes;
   }
@@ -131,7 +131,7 @@ class CompressedInbox final : public Inbox {
  private:
   const Tables& tables_;
   SpikeRouter& router_;
-  std::vector<PartReader> readers_;  // by worker
+  std::vector<InboxReader> readers_;  // by worker
   std::size_t spikes_per_lookup_;
   std::uint64_t sources_;
   double fewest_early_spikes_;
@@ -142,7 +142,7 @@ class CompressedInbox final : public Inbox {
   alignas(64) std::atomic<std::size_t> admitted_ = 0;  // of `parts_`
   std::atomic<std::size_t> last_spikes_ = 0;           // of the last complete exchange
   Interval interval_;
-  PartReader admitter_;              // for the thread that admits
+  InboxReader admitter_;             // for the thread that admits
   std::vector<std::size_t> counts_;  // of spikes, by block
   std::size_t admitted_blocks_ = 0;
   std::size_t admitted_spikes_ = 0;

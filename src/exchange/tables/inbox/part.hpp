@@ -13,7 +13,7 @@
 namespace spikemux::tables {
 
 /// What one thread needs to read parts.
-struct alignas(page_bytes) PartReader {
+struct alignas(page_bytes) InboxReader {
   /// Replaces `spikes` by those of the router's blocks from `first` up to `end`.
   void unpack(const SpikeRouter& router, std::size_t first, std::size_t end, std::vector<Spike>& spikes) {
     spikes.clear();
@@ -43,9 +43,9 @@ class AdmittedPart {
 
   virtual ~AdmittedPart() = default;
   /// Before any worker sees the part.
-  virtual void divide(const Blocks& blocks, PartReader& admitter) = 0;
+  virtual void divide(const Blocks& blocks, InboxReader& admitter) = 0;
   /// Gives the reader more unread spikes, or perhaps none. False once there are no more.
-  virtual bool next_slice(PartReader& reader) = 0;
+  virtual bool next_slice(InboxReader& reader) = 0;
   virtual std::size_t bytes() const = 0;
 };
 

@@ -40,7 +40,7 @@ void Deliverer::read_now(SynapseType type, std::span<const RowSpike> rows) {
 }
 
 bool Deliverer::catch_up() {
-  const LateRows::Piece due = late_rows_.claim(worker_);
+  const LateRows::Due due = late_rows_.claim(worker_);
   if (due.rows.empty()) {
     input_.add_ahead(worker_);
     return false;

@@ -34,7 +34,7 @@ void LateRows::offer(Worker worker) {
   claims_.offer(worker, static_cast<std::uint32_t>(due.pieces.size()));
 }
 
-LateRows::Piece LateRows::claim(Worker worker) {
+LateRows::Due LateRows::claim(Worker worker) {
   const std::optional<Claims::Claim> claim = claims_.claim(worker);
   if (!claim) return {};
   const List& due = workers_[claim->owner].due;

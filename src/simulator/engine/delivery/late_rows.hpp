@@ -13,7 +13,7 @@ namespace spikemux::sim {
 /// spikes, and so have the most in the next interval.
 class LateRows {
  public:
-  struct Piece {
+  struct Due {
     SynapseType type = 0;
     std::span<const RowSpike> rows;
   };
@@ -27,7 +27,7 @@ class LateRows {
   /// Makes what the worker has kept due. All workers call it, when all that was due has been claimed.
   void offer(Worker worker);
   /// Without rows if none are due.
-  Piece claim(Worker worker);
+  Due claim(Worker worker);
   void clear(Worker worker);
 
   std::size_t bytes() const;

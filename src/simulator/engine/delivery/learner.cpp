@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bitset>
 
+#include "simulator/dynamics/spike_history.hpp"
 #include "simulator/dynamics/subgroup_values.hpp"
 
 namespace spikemux::sim {
@@ -19,8 +20,6 @@ constexpr std::size_t lead_lines = 48;
 constexpr std::size_t lines_between_steps = 32;
 /// Sharing pays from so many synapses of one step for each possible target.
 constexpr std::size_t synapses_per_shared_target = 2;
-/// So many targets' RecentSpikes fill a second-level cache of 1 MB.
-constexpr std::size_t most_cached_targets = 16384;
 
 std::vector<std::uint32_t> learning_targets(const Network& network) {
   std::vector<std::uint32_t> positions;
@@ -40,7 +39,7 @@ Learner::Learner(Network& network, Worker worker, const SpikeHistory& history)
       traces_(network.model().step_ms) {
   if (network.geometry().shares_work) {
     const std::vector<std::uint32_t> targets = learning_targets(network);
-    if (targets.size() > most_cached_targets) rule_.expect_many(targets);
+    if (targets.size() * sizeof(RecentSpikes) > 2 * half_of_second_level_cache()) rule_.expect_many(targets);
     return;
   }
   const std::span<const SourceId> neurons = network.share().of_worker(worker);
@@ -92,24 +91,19 @@ std::span<const RowSpike> Learner::sort_if_sharing_pays(const Common& common,
   const std::size_t enough = synapses_per_shared_target * common.targets.size;
   const auto [earliest, latest] = std::ranges::minmax(rows, {}, &RowSpike::step);
   const Interval interval{earliest.step, latest.step};
-  struct OfStep {
-    std::size_t rows = 0;
-    std::size_t synapses = 0;
-  };
-  std::vector<OfStep> steps(interval.steps());
+  steps_.assign(interval.steps(), {});
   for (const RowSpike& row : rows) {
-    ++steps[row.step - interval.first].rows;
-    steps[row.step - interval.first].synapses += row.count;
+    ++steps_[row.step - interval.first].rows;
+    steps_[row.step - interval.first].synapses += row.count;
   }
-  if (std::ranges::none_of(steps, [&](OfStep step) { return step.synapses >= enough; })) return rows;
+  if (std::ranges::none_of(steps_, [&](OfStep step) { return step.synapses >= enough; })) return rows;
 
-  for (OfStep& step : steps) {
-    const std::size_t start = shares_.size();
-    shares_.resize(start + step.rows, step.synapses >= enough ? 1 : 0);
-    step.rows = start;  // from here on, where its next row goes
+  for (OfStep& step : steps_) {
+    step.next_place = shares_.size();
+    shares_.resize(step.next_place + step.rows, step.synapses >= enough ? 1 : 0);
   }
   sorted_.resize(rows.size());
-  for (const RowSpike& row : rows) sorted_[steps[row.step - interval.first].rows++] = row;
+  for (const RowSpike& row : rows) sorted_[steps_[row.step - interval.first].next_place++] = row;
   return sorted_;
 }
 

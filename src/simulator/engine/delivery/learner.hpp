@@ -25,6 +25,11 @@ class Learner {
     Step delay = 0;  ///< 0 if they differ, or if other workers read them too.
     Positions targets;
   };
+  struct OfStep {
+    std::size_t rows = 0;
+    std::size_t synapses = 0;
+    std::size_t next_place = 0;  ///< Among the sorted rows.
+  };
   /// A few rows, whose arrays fit the first-level cache.
   struct Piece {
     std::span<const RowSpike> rows;
@@ -44,6 +49,7 @@ class Learner {
   StdpRule rule_;
   TraceBatch traces_;
 
+  std::vector<OfStep> steps_;
   std::vector<RowSpike> sorted_;
   std::vector<std::uint8_t> shares_;  // by row of sorted_; empty if the rows are not sorted
   std::vector<Piece> pieces_;
