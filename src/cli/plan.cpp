@@ -35,6 +35,7 @@ void print_json(const sim::Model& model, const launch::AssumedLayout& layout, co
         {"peak_rss", whole(plan.peak_rss)}}},
       {"burst_buffer_bytes", whole(plan.burst_buffer_bytes)},
       {"checkpoint_bytes", whole(plan.checkpoint_bytes)},
+      {"weight_bytes", whole(plan.weight_bytes)},
       {"entries_per_interval", plan.entries},
       {"bytes_per_interval", plan.entry_bytes},
   };
@@ -54,7 +55,8 @@ void print_text(const sim::Model& model, const launch::AssumedLayout& layout, co
   row("neurons", plan.neuron_bytes);
   row("peak memory", plan.peak_rss);
   row("buffers in a full burst", plan.burst_buffer_bytes);
-  row("checkpoint", plan.checkpoint_bytes);
+  row(plan.weight_bytes > 0 ? "whole checkpoint" : "checkpoint", plan.checkpoint_bytes);
+  if (plan.weight_bytes > 0) row("brief checkpoint", plan.checkpoint_bytes - plan.weight_bytes);
   fmt::print("\nAll processes, in one interval of {:.10g} ms at {} Hz:\n  {:<24}{:>10.4g}\n",
              model.interval_steps * model.step_ms, rate_hz, "entries", plan.entries);
   row("their bytes", plan.entry_bytes);

@@ -196,6 +196,13 @@ def test_plan(lab):
     assert "peak memory" in lab.call(*words).stdout
 
 
+def test_plan_tells_a_brief_checkpoint_from_a_whole_one(lab):
+    words = ("plan", ROOT / "models/hpc_4m.toml", "--processes", 32)
+    plan = json.loads(lab.call(*words, "--json").stdout)
+    assert plan["checkpoint_bytes"] > plan["weight_bytes"] == pytest.approx(230e9 / 32, rel=0.05)
+    assert "brief checkpoint" in lab.call(*words).stdout
+
+
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
 def test_plan_of_many_neurons_with_few_synapses(lab):
     (lab.path / "sparse.toml").write_text(
