@@ -6,6 +6,7 @@
 #include "spikemux/large_array.hpp"
 #include "spikemux/machines.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/prefetch.hpp"
 #include "spikemux/workers.hpp"
 
 namespace spikemux {
@@ -37,6 +38,14 @@ TEST(LargeArray, IsZeroedAndAlignedAtAnySize) {
     const LargeArray<int> array(size);
     EXPECT_EQ(std::count(array.begin(), array.end(), 0), size);
     EXPECT_EQ(reinterpret_cast<std::uintptr_t>(array.data()) % 64, 0);
+  }
+}
+
+TEST(LargeArray, BeginsAPageOfItsOwnIfAsked) {
+  for (const std::size_t size : {1, 1000, 100'000, 3'000'000}) {
+    const LargeArray<int> array(size, RaggedEnd::own_pages);
+    EXPECT_EQ(std::count(array.begin(), array.end(), 0), size);
+    EXPECT_EQ(reinterpret_cast<std::uintptr_t>(array.data()) % page_bytes, 0);
   }
 }
 

@@ -94,6 +94,18 @@ def test_a_rank_that_always_crashes_fails_the_run(lab, number):
     lab.finish("--checkpoint-every", "auto")
 
 
+def test_a_wait_that_ends_in_a_recovery_is_not_computing(lab):
+    run = lab.start_endless(2, "--threads", 2, "--workers", 2, "--sharing", "by-source")
+    send(run.when_saved_again()["pids"][1:], signal.SIGSTOP)
+    run.when_waiting_for([1])
+    waited_s = 2
+    time.sleep(waited_s)
+    kill(run, [1])
+    run.when_saved_again()
+    run.stop()
+    assert lab.report()["compute_s"] < lab.report()["simulate_s"] - waited_s
+
+
 def test_the_launcher_takes_its_ranks_along(lab):
     run = lab.start_endless(3)
     pids = run.when_saved_again()["pids"]

@@ -327,5 +327,31 @@ TEST(Plan, SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues) {
   EXPECT_EQ(bytes(Sharing::automatic), bytes(Sharing::by_target));
 }
 
+TEST(Plan, SharesLongRowsOnlyAmongFewQueues) {
+  const auto shares_rows = [](const std::string& longest_delay_ms) {
+    const Model model = model_from(R"(
+      [[population]]
+      name = "n"
+      size = 250000
+      model = "iaf_psc_exp"
+      [[projection]]
+      source = "n"
+      target = "n"
+      rule = "fixed_indegree"
+      indegree = 5000
+      weight = { distribution = "uniform", min = 1.0, max = 2.0 }
+      delay = { distribution = "uniform", min = 1.5, max = )" +
+                                       longest_delay_ms + " }",
+                                   100);
+    const auto bytes = [&](Sharing sharing) {
+      return plan(model, 1, 8, {.threads = 8, .sharing = sharing}, 20).table_bytes;
+    };
+    EXPECT_NE(bytes(Sharing::by_source), bytes(Sharing::by_target));
+    return bytes(Sharing::automatic) == bytes(Sharing::by_source);
+  };
+  EXPECT_TRUE(shares_rows("6.0"));
+  EXPECT_FALSE(shares_rows("90.0"));
+}
+
 }  // namespace
 }  // namespace spikemux::sim::test
