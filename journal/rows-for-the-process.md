@@ -63,7 +63,16 @@ The first measurement on models that no step had been tuned on, on a quiet Zen 3
 | Brunel with three given weights, one worker | 0.32 | Its doubles went through queues and large blocks. They now stay in a ring of up to 60 MB. | 1.22 |
 | Multi-area | 0.69, then 0.57 | A claim of spikes could hold very long rows, and the others waited for it: 1.19 s of waiting, and 0.57 s with claims of at most 16k deliveries (a busy Zen 5). | 0.65 |
 
-Both losses at 1 × 32 remain, and are gone at 4 × 8. Letting `auto` keep rows with one worker there was not tried, and is the next step.
+Both losses were gone at 4 × 8, and had causes of their own at 1 × 32. These are real-time factors on a Zen 5 with 24 workers, single runs in turns.
+
+| Model | 0.3.0 | Before | After | Cause and mend |
+| --- | ---: | ---: | ---: | --- |
+| Lognormal | 0.91–1.08 | 1.88 | 1.14; 0.96 with a faster log of spikes | Room for learning makes the first plane coarse, so most weights have fine digits, and each took a call: 44% of the computing. Two planes are now added in line. Smaller tiles to make room for both gained nothing. |
+| Multi-area | 4.2–4.3 | 6.0 | 4.2 | Its long delays give each worker over 3,000 open lanes, each on a page of its own, and an append took 5 ns. Beyond 2,048 queues a hand-over no longer counts as free, so its rows stay with their workers. |
+
+The wrong guess was that claims of long rows made the workers wait. Sorting the multi-area model's shared rows, which the estimate of their stretches
+had ruled out, gained 11% of the reading and nothing in the interval. Sorting its rows by target gains 13% of the interval. That needs an estimate that knows
+which tiles a source reaches, and was not built.
 
 - Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
 - A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
@@ -97,7 +106,7 @@ memory is idle. Storing counted models' sorted rows as queued items would close 
 | The exchange's serial work, and waiting | 1.1 to 2.3 | 2.2 to 3.0 | 2.3 to 3.8 |
 | All | 6.0 to 9.1 | 11.3 to 13.7 | 11.3 to 13.9 |
 
-**The users' shape gained nothing on that machine.** The target of 2× came from `bench_exchange process`, at 19 to 24. The real engine of 0.3.0 was already
+**The users' shape gained nothing on that machine,** for a reason that [was found later](short-rows.md). The target of 2× came from `bench_exchange process`, at 19 to 24. The real engine of 0.3.0 was already
 at 12, so twice its speed is the probe's own, which has no frames, no exchange and no look-up by type. Sorting the spikes by source, as the probe has them, is
 not the difference: with them shuffled, the probe is as fast.
 
