@@ -43,7 +43,7 @@ and if notes and copies would take more than 32 MB and a twelfth of the synapses
 
 | Change | Before | After |
 | --- | ---: | ---: |
-| Bins: finding slots and writing records, with the counts by bin | 33 | 10 |
+| Bins: taking a record to its row, with the counts by bin | 33 | 10 |
 | Late synapses are set apart with vectors, and no longer wait in batches by range | 9.8 | 1.2 |
 | Sorting by delay while a bin is copied out, in place of sorting each row; with the writing back | 9.4 | 6.5 |
 | Asking ahead for the bin's and the copy's lines, in the copying | 3.6 | 2.9 |
