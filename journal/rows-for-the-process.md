@@ -115,7 +115,7 @@ not the difference: with them shuffled, the probe is as fast.
 One table for all workers made placing slower: its writes go anywhere in 8 GB, and workers that met at a fresh huge page each cleared one. With the sorting
 and the late rows, the slowest machine took 19 to 21 s against the release's 13. Pages are now touched first, by ranges, and connections wait in bins by
 range of sources (`51628d4`). Neither could be shown to gain by itself here, since a page that the virtual machine has not had before costs more than all else:
-the baseline took 7.5 to 16.7 s on one machine.
+the baseline took 7.5 to 16.7 s on one machine. [Another design](the-build.md) has replaced both.
 
 ## Wrong guesses
 

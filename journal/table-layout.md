@@ -127,6 +127,6 @@ more rounds, but no more memory.
    count on their own, so that the sharing can be chosen from exact numbers. If that would take much memory and
    `expected_connections` points to `by_source`, they count into one tally with atomic additions.
 2. `assign_slots` turns the tallies into rows by a running sum. Rows depend on the connections alone, not on timing.
-3. `place` uses each tally's cell as its row's cursor; workers that counted on their own each fill a part of a shared row. `finish` checks that every cursor reached its end.
+3. `place` uses each tally's cell as its row's cursor. `finish` checks that every cursor reached its end.
 4. `connect` compares the processes' options, and subscribes to the sources that have rows. With `off` it announces
    every row to its sender instead, in about 3 bytes. Both ends compare a digest.
