@@ -1,5 +1,8 @@
 #include "simulator/engine/rows/connection_digest.hpp"
 
+#include <array>
+#include <numeric>
+
 #include "simulator/numerics/columns.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -35,7 +38,10 @@ Digest sum_products(const ConnectionBatch& batch, const SourceId* targets) {
         hn::Add(wide_product(d64, a1, b1), hn::Add(hn::ShiftRight<32>(first), hn::ShiftRight<32>(second)));
     sum = hn::Add(sum, hn::IfThenElseZero(hn::FirstN(d64, size - i), hn::Xor(lower, upper)));
   }
-  return hn::GetLane(hn::SumOfLanes(d64, sum));
+  // GCC's SumOfLanes adds signed numbers, which must not wrap.
+  std::array<Digest, max_lanes> lanes{};
+  hn::StoreU(sum, d64, lanes.data());
+  return std::reduce(lanes.begin(), lanes.end());
 }
 
 }  // namespace
