@@ -32,3 +32,13 @@ The first rank on each node then takes itself for the only one. Mount options sh
 BeeGFS, and a job's id is not known under every starter. So the rank that is found alone keeps changing a file until all have
 come. A second one that is found alone and sees it change has proof, without clocks. The test gives the second rank
 another lock file; no such file system was at hand.
+
+## A thousand machines
+
+With 4,000 processes on 1,000 one-core machines, the time outside the simulation was 18, 23 and 33 s with 0.3.0, and 18, 29, 34, 69 and 136 s
+with commit `657d158`. Nearly all of it passed while the first machine waited for the others to start; the build and the start of the simulation took 2 to 7 s.
+That machine's load reached 53, and in the two slow starts the cluster's own tunnels to it were reported as late or silent. Every launcher calls it, and the
+script that watched the series ran there too. Whether the product or the network was the cause was not found out.
+
+The last of these runs was to lose a machine after its first save. The watcher gave up during the slow start, and the power was cut then, before any step.
+The machine came back with an empty disk, and the record was the reference's. So a recovery from a checkpoint has been seen on 1,000 machines only with 0.2.0.
