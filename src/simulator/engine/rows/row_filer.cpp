@@ -3,13 +3,30 @@
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/engine/rows/row_filer.cpp"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+
+#include "simulator/dynamics/lanes-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 namespace {
 
-namespace hn = hwy::HWY_NAMESPACE;
+/// hn::Compress, whose table for AVX2 GCC would copy to the stack at every call.
+template <class D>
+HWY_INLINE hn::Vec<D> compress([[maybe_unused]] D words, hn::Vec<D> values, hn::Mask<D> chosen) {
+#if HWY_TARGET == HWY_AVX2
+  static constexpr auto orders = [] {
+    std::array<std::array<std::uint32_t, 8>, 256> table{};
+    for (unsigned bits = 0; bits < table.size(); ++bits) {
+      for (unsigned left = bits, front = 0; left != 0; left &= left - 1)
+        table[bits][front++] = std::countr_zero(left);
+    }
+    return table;
+  }();
+  return hn::TableLookupLanes(values, hn::SetTableIndices(words, orders[bits_of(words, chosen, 8)].data()));
+#else
+  return hn::Compress(values, chosen);
+#endif
+}
 
 /// Copies the connections with a delay from `shortest` to `longest`, and returns their number.
 std::size_t select_by_delay(const ConnectionBatch& batch, Step shortest, Step longest,
@@ -23,12 +40,12 @@ std::size_t select_by_delay(const ConnectionBatch& batch, Step shortest, Step lo
     const auto outside =
         hn::Or(hn::Lt(delays, hn::Set(words, shortest)), hn::Gt(delays, hn::Set(words, longest)));
     const auto chosen = hn::AndNot(outside, hn::FirstN(words, in.sources.size() - i));
-    hn::StoreU(hn::Compress(hn::LoadU(words, &in.sources[i]), chosen), words, &out.sources[count]);
+    hn::StoreU(compress(words, hn::LoadU(words, &in.sources[i]), chosen), words, &out.sources[count]);
     if (!in.weights.empty()) {
       const auto weights = hn::BitCast(words, hn::LoadU(floats, &in.weights[i]));
-      hn::StoreU(hn::BitCast(floats, hn::Compress(weights, chosen)), floats, &out.weights[count]);
-      hn::StoreU(hn::Compress(hn::LoadU(words, &in.targets[i]), chosen), words, &out.targets[count]);
-      hn::StoreU(hn::Compress(delays, chosen), words, &out.delays[count]);
+      hn::StoreU(hn::BitCast(floats, compress(words, weights, chosen)), floats, &out.weights[count]);
+      hn::StoreU(compress(words, hn::LoadU(words, &in.targets[i]), chosen), words, &out.targets[count]);
+      hn::StoreU(compress(words, delays, chosen), words, &out.delays[count]);
     }
     count += hn::CountTrue(words, chosen);
   }
