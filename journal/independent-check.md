@@ -96,7 +96,7 @@ losses came from outside, each after `status` had shown a new save.
 
 Two more runs were to show a rebalancing, and failed to: no neurons moved, in the second although a machine was slowed for 70 s. Presumably
 so small a model waits for the network nearly all the time. The slowed machines went on waiting for a move and never resumed, so
-neither run finished. What was read of their records was right. Moves were thus checked on one computer only.
+neither run finished. What was read of their records was right. A [later run](#the-last-check-on-commit-657d158) with a larger model did move them.
 
 ### On one computer
 
@@ -109,7 +109,7 @@ check, and held in the tree.
 Of the expectations that were replaced in other tests since 0.3.0, two had become weaker, and were made as strict again: the keys of a
 rehearsal's report, and the bases that a simulated run without replays may leave.
 
-### The last check, on commit 58d46a0
+### The check of commit 58d46a0
 
 Each run was made once, and no check failed.
 
@@ -132,6 +132,39 @@ cut, eviction or power loss with brief checkpoints.
 The other 13 of the 22 jobs on one computer ran once on the same program, started by the engine's author with the checker's unchanged scripts and a
 new seed. All passed: the other scenarios, with MPI and rebalancing among them, and the long cases on harm to each disk, failing ranks and full disks,
 evictions, waking machines and faulty links.
+
+### The last check, on commit 657d158
+
+Each run was made once, with the checks unchanged and the time limits judged, and none failed. Later commits were not checked.
+
+**On one computer,** at a load of 6 to 58 on 32 cores, all 14 scenarios passed in 20 long runs with a new seed each. Eleven were privileged, and
+0.2.1 and 0.3.0 began two each. They had 113 kills of ranks and 14 of launchers, 161 crashes, 89 pauses, 48 cuts, 19 power losses, 57 empty, old or
+damaged disks, 6 evictions, 4 moves and 40 stops. They gave 50,957 status samples, 11,110 reads and 191 judged waits. All 65 cases held
+their 6,130 claims, with 0.2.1 as the earlier release. `short_hops` also held its 5 with 0.3.0. MPICH was not tried.
+
+**Sixteen virtual machines of four cores** had local disks and a timeout of 20 s. Every fault was set off by what `status` showed or the run said.
+
+| | `wide.toml`, doubled | `cortex_62k.toml`, doubled | `delays.toml`, four times | `tiles.toml`, five times |
+| --- | --- | --- | --- | --- |
+| Checkpoints | Brief, every 1.5 ms; audit | Every 150 ms; audit | Every 6 ms; traces | Brief, every 6 ms; audit |
+| Processes, and workers in each | 16 of 4, 19 of 3, 32 of 2 | 16 of 2 | 16 of 4, 32 of 2 | 16 of 3 |
+| Steps, status samples, reads | 53,240; 34,555; 5,782 | 80,000; 16,046; 2,644 | 112,070; 20,279; 9,473 | 5,880; 5,596; 911 |
+| Kills, crashes, pauses, spells of held threads | 8, 3, 5, 3 | 1, 0, 0, 0 | 5, 1, 4, 2 | 2, 2, 2, 1 |
+| Empty or damaged disks | 6 | 0 | 3 | 2 |
+| Two-way and one-way cuts | 1, 1 | 1, 0 | 0, 1 | 0, 0 |
+| Machines evicted across a further cut | 0 and 9 | | 1, 7 and 13 | |
+| Power losses of all, moves | 1, 0 | 0, 2 | 1, 0 | 0, 0 |
+| Judged waits | 14 | 2 | 6 | 4 |
+| Verdict | Passed | Passed | Passed | Passed |
+
+**Neurons moved between real machines.** The model has 1.4 billion synapses, so its machines really compute. Twelve busy loops ran on one machine
+until the run said that it was moving neurons, which took 27 s, and then on another, which took 23 s. A kill struck the second move.
+The run went on 2.0 and 2.9 s after saying so, and its 6,028,619 spikes and its deliveries were the reference's. The second machine kept
+0.02 of a share for the last 65 s, although its loops had ended. The reference takes 24 minutes, so the run had a fixed end, and
+the reference was computed beforehand.
+
+Not tried on separate machines: a move with learned weights, an old disk, a replaced machine, a fault that outlasts the timeout, a wrong
+secret, a branch, and a folder of an earlier release.
 
 ## The check of version 0.3.0
 
