@@ -60,3 +60,7 @@ Twice 0.3.0's speed would be 360 µs. The probe has no exchange; with the rehear
 opening records and finding rows by type are most. The slowest core's update, 50 µs above the median, is in the probe too.
 
 With long rows, reading the queues alone, with all adds going to one cached page, takes 1.07 ms of the adding's 2.05: that is 70 GB/s for eight cores.
+
+On a quiet Zen 3 with AVX2, two series of five pairs gave gains of 1.34 and 1.29 over the baseline, and 1.5 to 1.6 times the probe's time. With long rows they gave
+1.41 and 1.77 for the same code, since the baseline took 8.7 core-ns on one machine and 10.8 on the other. On 32 × 8 real cores these changes hardly showed: the
+mean machine computed for 8.7 to 9.3 ms, against 8.9 to 9.5 before, on another cluster. The gain there passed 2 mostly because 0.3.0 was slower on that cluster.

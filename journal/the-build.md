@@ -97,3 +97,9 @@ At 1 × 8, `lognormal_learning` went from 20.0 to 13.5 with the bins alone, mult
 - **Batches of some hundred connections for a range of sources make the writes cheap.** Filing them cost 10 ns, and a write still took 25.
 - **The build causes the larger peak memory.** It added 2% on 32 × 8, which is gone. The 12 to 16% are the records: where rows are shared, a target needs 3 to 5
   more bits, and that can take a seventh byte, as for `microcircuit` at 1 × 8 and for `lognormal_learning`.
+
+## With AVX2
+
+All of the above was timed with AVX-512. On a Zen 3, a rank of `cortex_4m` on 32 × 8 then built in 11.3 s against the baseline's 8.5. A third of it was
+the split of late synapses: GCC copies the table of Highway's `Compress` to the stack at every call, a trap that `packing-inl.hpp` already named. With a static
+table it takes 7.4 s against 8.1. The other targets' code did not change.
