@@ -166,6 +166,11 @@ the reference was computed beforehand.
 Not tried on separate machines: a move with learned weights, an old disk, a replaced machine, a fault that outlasts the timeout, a wrong
 secret, a branch, and a folder of an earlier release.
 
+### After that check
+
+Commit 80e759a changed one function for AVX2 alone; its AVX-512 instructions, which all checks above ran, are the same. The engine's author ran all 86
+jobs on one computer again on it, with the checker's unchanged scripts and seeds and with `SPIKEMUX_VECTORS=avx2`. All passed.
+
 ## The check of version 0.3.0
 
 Each run counted as it fell. Every record, trace and delivery digest was the reference's, and no saved step was lost.
