@@ -102,4 +102,4 @@ At 1 × 8, `lognormal_learning` went from 20.0 to 13.5 with the bins alone, mult
 
 All of the above was timed with AVX-512. On a Zen 3, a rank of `cortex_4m` on 32 × 8 then built in 11.3 s against the baseline's 8.5. A third of it was
 the split of late synapses: GCC copies the table of Highway's `Compress` to the stack at every call, a trap that `packing-inl.hpp` already named. With a static
-table it takes 7.4 s against 8.1. The other targets' code did not change.
+table it takes 7.4 s against 8.1. The code for AVX-512 did not change.
