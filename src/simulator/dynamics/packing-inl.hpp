@@ -16,15 +16,15 @@
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
 
-/// For each set of lanes, a permutation of the lanes' 32-bit halves: those of the set to the front, or back.
-template <std::size_t lanes, bool to_front>
+/// For each set of lanes, a permutation of the lanes' 32-bit words: those of the set to the front, or back.
+template <std::size_t lanes, bool to_front, unsigned words = 2>
 alignas(64) inline constexpr auto permutations = [] {
-  std::array<std::array<std::uint32_t, 2 * lanes>, 1 << lanes> table{};
+  std::array<std::array<std::uint32_t, words * lanes>, 1 << lanes> table{};
   for (unsigned bits = 0; bits < table.size(); ++bits) {
     for (unsigned left = bits, front = 0; left != 0; left &= left - 1, ++front) {
       const unsigned lane = std::countr_zero(left);
-      for (const unsigned half : {0, 1})
-        table[bits][2 * (to_front ? front : lane) + half] = 2 * (to_front ? lane : front) + half;
+      for (unsigned word = 0; word < words; ++word)
+        table[bits][words * (to_front ? front : lane) + word] = words * (to_front ? lane : front) + word;
     }
   }
   return table;

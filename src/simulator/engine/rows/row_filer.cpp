@@ -4,7 +4,7 @@
 #define HWY_TARGET_INCLUDE "simulator/engine/rows/row_filer.cpp"
 #include <hwy/foreach_target.h>
 
-#include "simulator/dynamics/lanes-inl.hpp"
+#include "simulator/dynamics/packing-inl.hpp"
 
 HWY_BEFORE_NAMESPACE();
 namespace spikemux::sim::HWY_NAMESPACE {
@@ -14,15 +14,8 @@ namespace {
 template <class D>
 HWY_INLINE hn::Vec<D> compress([[maybe_unused]] D words, hn::Vec<D> values, hn::Mask<D> chosen) {
 #if HWY_TARGET == HWY_AVX2
-  static constexpr auto orders = [] {
-    std::array<std::array<std::uint32_t, 8>, 256> table{};
-    for (unsigned bits = 0; bits < table.size(); ++bits) {
-      for (unsigned left = bits, front = 0; left != 0; left &= left - 1)
-        table[bits][front++] = std::countr_zero(left);
-    }
-    return table;
-  }();
-  return hn::TableLookupLanes(values, hn::SetTableIndices(words, orders[bits_of(words, chosen, 8)].data()));
+  const auto& order = permutations<8, true, 1>[bits_of(words, chosen, 8)];
+  return hn::TableLookupLanes(values, hn::SetTableIndices(words, order.data()));
 #else
   return hn::Compress(values, chosen);
 #endif
