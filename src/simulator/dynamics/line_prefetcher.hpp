@@ -18,13 +18,14 @@ class LinePrefetcher {
   /// Lists the lines of a range that is not empty.
   void add(const void* start, std::size_t bytes) {
     const auto first = reinterpret_cast<std::uintptr_t>(start);
-    const std::size_t count = (first + bytes - 1) / line - first / line + 1;
+    const std::size_t count = (first + bytes - 1) / line_bytes - first / line_bytes + 1;
     const std::size_t end = std::exchange(end_, end_ + count);
     if (end_ + at_once > lines_.size()) lines_.resize(2 * end_ + at_once);
     std::uintptr_t* out = &lines_[end];
     std::uintptr_t address = first;
-    for (const std::uintptr_t* last = out + count; out < last; out += at_once, address += at_once * line) {
-      for (std::size_t i = 0; i < at_once; ++i) out[i] = address + i * line;
+    for (const std::uintptr_t* last = out + count; out < last;
+         out += at_once, address += at_once * line_bytes) {
+      for (std::size_t i = 0; i < at_once; ++i) out[i] = address + i * line_bytes;
     }
   }
   /// How many lines were ever listed.
@@ -47,7 +48,6 @@ class LinePrefetcher {
   }
 
  private:
-  static constexpr std::uintptr_t line = 64;
   /// add() writes so many addresses whether or not they are needed, so short rows take no unpredictable
   /// branch.
   static constexpr std::size_t at_once = 8;

@@ -22,11 +22,10 @@ void scatter(std::span<const Slot> slots, Address&& address_of, Write&& write) {
 
 void SynapseStore::touch(Worker part, Worker parts) {
   const auto touch_part = [&](auto& array) {
-    constexpr std::size_t page = 4096;
     const std::span bytes = std::as_writable_bytes(std::span(array));
-    const std::size_t pages = bytes.size() / page;
+    const std::size_t pages = bytes.size() / page_bytes;
     for (std::size_t nth = pages * part / parts; nth < pages * (part + 1) / parts; ++nth)
-      bytes[nth * page] = {};
+      bytes[nth * page_bytes] = {};
   };
   touch_part(records_);
   touch_part(learned_);
