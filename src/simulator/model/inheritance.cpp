@@ -82,10 +82,11 @@ std::optional<toml::table> load_given(const Inheritance& inheritance, toml::tabl
 
 }  // namespace
 
-void inherit(const Inheritance& inheritance, toml::table& document) {
+bool inherit(const Inheritance& inheritance, toml::table& document) {
   toml::table ran = load_document(inheritance.model, {});
   std::optional<toml::table> known = load_given(inheritance, ran);
-  toml::table given = known ? *std::move(known) : ran;
+  const bool is_known = known.has_value();
+  toml::table given = is_known ? *std::move(known) : ran;
   if (toml::table* simulation = document["simulation"].as_table()) {
     given.emplace<toml::table>("simulation");
     keep_overrides(*ran["simulation"].as_table(), *given["simulation"].as_table(), *simulation);
@@ -100,11 +101,11 @@ void inherit(const Inheritance& inheritance, toml::table& document) {
     }
     if (kind == "stimulus") keep_streams(pairs, as_given, now);
   }
+  return is_known;
 }
 
 void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document) {
   toml::table ran = load_document(inheritance.model, {});
-  if (load_given(inheritance, ran)) return;
   for (const std::string_view kind : {"synapse_type", "population", "projection", "stimulus"}) {
     const std::vector<toml::table*> as_run = sections_of(ran, kind);
     const std::vector<toml::table*> now = sections_of(document, kind);

@@ -9,11 +9,12 @@
 namespace spikemux::sim {
 
 /// Inheriting comes before the branch's own overrides. A value that the file itself has changed since the
-/// origin's stays.
-void inherit(const Inheritance& inheritance, toml::table& document);
+/// origin's stays. Returns whether the origin says which of its values came from --set, which a run of
+/// release 0.3 or earlier does not.
+[[nodiscard]] bool inherit(const Inheritance& inheritance, toml::table& document);
 
-/// This check comes after the overrides. A run of release 0.3 or earlier does not say which of its values
-/// came from --set, so this refuses any other value that no option confirms.
+/// For an origin that does not say it, and after the overrides: refuses any value that is not the origin's,
+/// unless an option confirms it.
 void refuse_unconfirmed(const Inheritance& inheritance, toml::table& document);
 
 }  // namespace spikemux::sim
