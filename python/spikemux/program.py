@@ -12,7 +12,6 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import cache
-from io import BufferedReader
 from pathlib import Path
 from typing import IO, Any
 
@@ -76,14 +75,14 @@ def known_models() -> dict[str, dict[str, Any]]:
 
 
 @contextmanager
-def stream(*arguments: PathLike) -> Iterator[BufferedReader]:
+def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
     """The command's output, to be read to its end. If the command fails, so does the `with` block."""
     command = [program_path(), *arguments]
     with tempfile.TemporaryFile("w+", errors="replace") as messages:
         with subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=messages
         ) as process:
-            assert isinstance(process.stdout, BufferedReader)
+            assert process.stdout is not None
             yield process.stdout
         if process.returncode != 0:
             messages.seek(0)

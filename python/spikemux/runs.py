@@ -3,24 +3,21 @@
 import json
 import re
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
-from io import BufferedReader
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from .binary import read_table
 from .errors import InputError, SpikemuxError, error_for
 from .model import Model
 from .program import PathLike, as_options, attempt, call, stream, supervise
 from .spikes import Spikes, read_spikes
 from .toml_text import format_value
-
-ID_COLUMNS = ("id", "source", "target")
-WEIGHT_COLUMNS = [("source", np.int64), ("target", np.int64), ("weight", np.float64), ("delay", np.float64)]
 
 
 @dataclass(frozen=True)
@@ -109,18 +106,13 @@ class Run:
 
     def weights(self, synapse_type: str) -> NDArray[np.void]:
         """A structured array with the fields source, target, weight and delay."""
-        with stream("weights", self, "--synapse-type", synapse_type) as rows:
-            rows.readline()
-            return _read_rows(rows, WEIGHT_COLUMNS)
+        return self._read_table("weights", "--synapse-type", synapse_type)
 
     def traces(
         self, recorder: str, from_ms: float | None = None, to_ms: float | None = None
     ) -> NDArray[np.void]:
         """A structured array: id, time_ms and the recorded names, or source, target, time_ms and weight."""
-        with stream("traces", self, "--recorder", recorder, *_filter(None, from_ms, to_ms)) as rows:
-            names = rows.readline().decode().strip().split(",")
-            columns = [(name, np.int64 if name in ID_COLUMNS else np.float64) for name in names]
-            return _read_rows(rows, columns)
+        return self._read_table("traces", "--recorder", recorder, *_filter(None, from_ms, to_ms))
 
     def export_traces(
         self,
@@ -130,9 +122,13 @@ class Run:
         from_ms: float | None = None,
         to_ms: float | None = None,
     ) -> None:
-        """`format` is csv, nest or sonata."""
+        """`format` is csv, nest, sonata or binary."""
         options = as_options({"recorder": recorder, "format": format, "output": file})
         call("traces", self, *options, *_filter(None, from_ms, to_ms))
+
+    def _read_table(self, command: str, *options: str) -> NDArray[np.void]:
+        with stream(command, self, "--format", "binary", *options) as export:
+            return read_table(export)
 
     def _read_spikes(self, filter: list[str], batch_size: int | None) -> Iterator[Spikes]:
         with stream("spikes", self, "--format", "binary", *filter) as export:
@@ -218,11 +214,6 @@ def compare(first: PathLike, second: PathLike) -> Comparison:
     if not result.stdout:  # A failure has status 1 too, but gives no verdict.
         raise error_for(result.returncode, result.stderr)
     return Comparison(result.returncode == 0, result.stdout.strip())
-
-
-def _read_rows(rows: BufferedReader, columns: Sequence[tuple[str, type]]) -> NDArray[np.void]:
-    dtype = np.dtype(list(columns))
-    return np.loadtxt(rows, dtype=dtype, delimiter=",", ndmin=1) if rows.peek(1) else np.empty(0, dtype)
 
 
 def _filter(population: str | None, from_ms: float | None, to_ms: float | None) -> list[str]:

@@ -1,6 +1,5 @@
 """Spikes as NumPy arrays and Neo spike trains, from the program's binary export."""
 
-import json
 import math
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -9,11 +8,9 @@ from typing import IO, Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .errors import SpikemuxError
+from .binary import extend, read_header, read_portions
 
-FORMAT_VERSION = 1
-BYTES_PER_SPIKE = 8
-SPIKES_PER_READ = 1 << 17
+ROW = np.dtype([("step", "<u4"), ("id", "<u4")])
 
 
 @dataclass(frozen=True)
@@ -63,12 +60,9 @@ class Spikes:
 
 def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
     """At least one batch, unless the export is empty because the program failed."""
-    line = export.readline()
-    if not line.endswith(b"\n"):
+    header = read_header(export)
+    if header is None:
         return
-    header = json.loads(line)
-    if header["version"] != FORMAT_VERSION:
-        raise SpikemuxError(f"the program's spikes have format {header['version']}, not {FORMAT_VERSION}")
     populations = tuple(Population(**population) for population in header["populations"])
     ids, steps = _read_batch(export, batch_size or math.inf)
     while True:
@@ -79,12 +73,8 @@ def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
 
 
 def _read_batch(export: IO[bytes], most: float) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    """The arrays grow in place, so that the export is never held beside them."""
     ids, steps = np.empty(0, np.int64), np.empty(0, np.int64)
-    while data := export.read(int(min(SPIKES_PER_READ, most - len(ids))) * BYTES_PER_SPIKE):
-        pairs = np.frombuffer(data, [("step", "<u4"), ("id", "<u4")], len(data) // BYTES_PER_SPIKE)
-        first = len(ids)
-        for array, field in ((ids, "id"), (steps, "step")):
-            array.resize(first + len(pairs), refcheck=False)
-            array[first:] = pairs[field]
+    for portion in read_portions(export, ROW, most):
+        extend(ids, portion["id"])
+        extend(steps, portion["step"])
     return ids, steps

@@ -16,6 +16,7 @@ struct Arguments {
   std::string synapse_type;
   std::string recorder;
   sim::TraceFormat trace_format = sim::TraceFormat::csv;
+  sim::WeightFormat weight_format = sim::WeightFormat::csv;
   std::optional<double> rate_hz;
   Path rates_from;
   Rank rank = 0;

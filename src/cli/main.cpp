@@ -136,15 +136,18 @@ class CommandLine {
     add_choice(tracing, "--format", arguments_.trace_format,
                {{"csv", sim::TraceFormat::csv},
                 {"nest", sim::TraceFormat::nest},
-                {"sonata", sim::TraceFormat::sonata}},
+                {"sonata", sim::TraceFormat::sonata},
+                {"binary", sim::TraceFormat::binary}},
                "Default: csv");
     add_path(tracing, "--output", "FILE", arguments_.output, "Default: standard output");
     add_window(tracing);
 
     CLI::App& weighing =
-        add_command("weights", "Export one synapse type's weights at the last saved step, as CSV", weights);
+        add_command("weights", "Export one synapse type's weights at the last saved step", weights);
     add_folder(weighing);
     weighing.add_option("--synapse-type", arguments_.synapse_type)->type_name("NAME")->required();
+    add_choice(weighing, "--format", arguments_.weight_format,
+               {{"csv", sim::WeightFormat::csv}, {"binary", sim::WeightFormat::binary}}, "Default: csv");
     add_path(weighing, "--output", "FILE", arguments_.output, "Default: standard output");
 
     CLI::App& plotting =

@@ -113,7 +113,7 @@ int weights(const Arguments& arguments) {
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);
   if (sim::needs_checkpoint(model, type)) launch::require_saved_end(folder, manifest, model.last_step);
   Step step = 0;
-  sim::export_weights(model.step_ms, arguments.output,
+  sim::export_weights(model.step_ms, arguments.weight_format, arguments.output,
                       [&](const sim::WeightRow& row) { step = sim::read_weights(model, folder, type, row); });
   if (step > 0 && step < model.last_step) {
     launch::say(fmt::format("the run has not finished; these are the weights after step {}", step));

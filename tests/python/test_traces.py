@@ -1,11 +1,15 @@
 """Recorders, from the model to the arrays and files that users read."""
 
+import json
+import struct
 from xml.etree import ElementTree
 
 import h5py
 import numpy as np
 import pytest
 import spikemux
+from spikemux import binary
+from spikemux.program import call
 
 
 @pytest.fixture
@@ -74,6 +78,24 @@ def test_compare_finds_a_potential_that_differs(tmp_path):
     comparison = spikemux.compare(first, second)
     assert not comparison
     assert "step 10 recorder V has -70 for neuron 2" in comparison.summary
+
+
+@pytest.mark.parametrize("name", ["V", "w", "fixed", "learning"])
+def test_the_arrays_are_the_csv_bit_for_bit(run, name, monkeypatch):
+    monkeypatch.setattr(binary, "ROWS_PER_READ", 7)
+    command = ("weights", run, "--synapse-type") if name == "learning" else ("traces", run, "--recorder")
+    header, *lines = call(*command, name).splitlines()
+    columns = [(key, int if key in ("id", "source", "target") else float) for key in header.split(",")]
+    rows = getattr(run, command[0])(name)
+    assert rows.dtype == columns and len(rows) > 7
+    assert rows.tobytes() == np.loadtxt(lines, columns, delimiter=",").tobytes()
+
+
+def test_the_binary_format_is_as_documented(run, tmp_path):
+    run.export_traces("V", tmp_path / "V.bin", "binary")
+    header, rows = (tmp_path / "V.bin").read_bytes().split(b"\n", 1)
+    assert json.loads(header) == {"version": 1, "ids": ["id"], "reals": ["time_ms", "I_syn_ex", "V_m"]}
+    assert list(struct.iter_unpack("<Iddd", rows)) == run.traces("V").tolist()
 
 
 def test_the_nest_format_has_the_same_numbers(run, tmp_path):

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include "simulator/output/binary_table.hpp"
 #include "simulator/output/destination.hpp"
 #include "simulator/output/nest_header.hpp"
 #include "simulator/output/optional/sonata.hpp"
@@ -11,8 +12,6 @@
 
 namespace spikemux::sim {
 namespace {
-
-constexpr int binary_version = 1;
 
 /// Each line is an id and an ending that is formatted once for each step.
 template <class FormatEnding>

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "simulator/output/destination.hpp"
+#include "simulator/output/binary_table.hpp"
 #include "simulator/output/nest_header.hpp"
 #include "simulator/output/optional/sonata.hpp"
 #include "simulator/output/sample_table.hpp"
@@ -11,40 +11,85 @@
 namespace spikemux::sim {
 namespace {
 
-std::string header_of(const SampleTable& table, TraceFormat format) {
-  if (format == TraceFormat::csv)
-    return fmt::format("{},time_ms,{}\n", table.has_synapses() ? "source,target" : "id",
-                       fmt::join(table.names(), ","));
-  if (table.has_synapses()) return fmt::format("{}\tweights\ttargets\n", nest_header);
-  return fmt::format("{}\t{}\n", nest_header, fmt::join(table.names(), "\t"));
+Columns columns_of(const SampleTable& table) {
+  Columns columns = {{"id"}, {"time_ms"}};
+  if (table.has_synapses()) columns.ids = {"source", "target"};
+  columns.reals.insert(columns.reals.end(), table.names().begin(), table.names().end());
+  return columns;
 }
 
-constexpr std::size_t longest_number = 32;
+class TextRows {
+ public:
+  TextRows(OutputStream& out, const SampleTable& table, TraceFormat format)
+      : out_(out), is_csv_(format == TraceFormat::csv) {
+    if (is_csv_) {
+      out.write(columns_of(table).csv_header());
+    } else if (table.has_synapses()) {
+      out.write(fmt::format("{}\tweights\ttargets\n", nest_header));
+    } else {
+      out.write(fmt::format("{}\t{}\n", nest_header, fmt::join(table.names(), "\t")));
+    }
+  }
 
-/// With the separator before it.
-std::string time_field(TimeScale time, Step step, TraceFormat format) {
-  const double ms = time.milliseconds(step);
-  return format == TraceFormat::csv ? fmt::format(",{}", ms) : fmt::format("\t{:.3f}", ms);
-}
+  void set_time(double ms) { when_ = is_csv_ ? fmt::format(",{}", ms) : fmt::format("\t{:.3f}", ms); }
 
-void write_neurons(SampleTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
-  const char separator = format == TraceFormat::csv ? ',' : '\t';
+  void add(std::span<const Sample> neuron) {
+    char* at = out_.room((2 + neuron.size()) * longest_number);
+    at = fmt::format_to(at, FMT_COMPILE("{}{}"), neuron.front().source + 1, when_);
+    for (const Sample& sample : neuron)
+      at = fmt::format_to(at, FMT_COMPILE("{}{}"), is_csv_ ? ',' : '\t', sample.value);
+    *at++ = '\n';
+    out_.filled_to(at);
+  }
+
+  void add(const SourceOrder::Weight& synapse) {
+    const auto& [source, target, weight] = synapse;
+    char* at = out_.room(4 * longest_number);
+    out_.filled_to(
+        is_csv_ ? fmt::format_to(at, FMT_COMPILE("{},{}{},{}\n"), source + 1, target + 1, when_, weight)
+                : fmt::format_to(at, FMT_COMPILE("{}{}\t{}\t{}\n"), source + 1, when_, weight, target + 1));
+  }
+
+ private:
+  static constexpr std::size_t longest_number = 32;
+
+  OutputStream& out_;
+  bool is_csv_;
+  std::string when_;  ///< With the separator before it.
+};
+
+class BinaryRows {
+ public:
+  BinaryRows(OutputStream& out, const SampleTable& table) : out_(out, columns_of(table)) {}
+
+  void set_time(double ms) { ms_ = ms; }
+
+  void add(std::span<const Sample> neuron) {
+    out_.id(neuron.front().source).real(ms_);
+    for (const Sample& sample : neuron) out_.real(sample.value);
+  }
+
+  void add(const SourceOrder::Weight& synapse) {
+    out_.id(synapse.source).id(synapse.target).real(ms_).real(synapse.weight);
+  }
+
+ private:
+  BinaryTable out_;
+  double ms_ = 0;
+};
+
+template <class Rows>
+void write_neurons(SampleTable& table, TimeScale time, Rows& rows) {
   const std::size_t values = table.names().size();
   for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
-    const std::string when = time_field(time, portion.front().step, format);
-    for (; !portion.empty(); portion = portion.subspan(values)) {
-      char* at = out.room((2 + values) * longest_number);
-      at = fmt::format_to(at, FMT_COMPILE("{}{}"), portion.front().source + 1, when);
-      for (const Sample& sample : portion.first(values))
-        at = fmt::format_to(at, FMT_COMPILE("{}{}"), separator, sample.value);
-      *at++ = '\n';
-      out.filled_to(at);
-    }
+    rows.set_time(time.milliseconds(portion.front().step));
+    for (; !portion.empty(); portion = portion.subspan(values)) rows.add(portion.first(values));
   }
 }
 
-/// The record has a step's weights by target, and the text has them by source.
-void write_synapses(SampleTable& table, TimeScale time, TraceFormat format, OutputStream& out) {
+/// The record has a step's weights by target, and the export has them by source.
+template <class Rows>
+void write_synapses(SampleTable& table, TimeScale time, Rows& rows) {
   SourceOrder order;
   for (auto portion = table.next(); !portion.empty();) {
     const Step step = portion.front().step;
@@ -53,17 +98,16 @@ void write_synapses(SampleTable& table, TimeScale time, TraceFormat format, Outp
       for (std::size_t i = 0; i < portion.size(); ++i)
         order.add({sources[i], portion[i].source, portion[i].value});
     }
-    const std::string when = time_field(time, step, format);
-    order.drain([&](std::span<const SourceOrder::Weight> rows) {
-      for (const auto& [source, target, weight] : rows) {
-        char* at = out.room(4 * longest_number);
-        out.filled_to(
-            format == TraceFormat::csv
-                ? fmt::format_to(at, FMT_COMPILE("{},{}{},{}\n"), source + 1, target + 1, when, weight)
-                : fmt::format_to(at, FMT_COMPILE("{}{}\t{}\t{}\n"), source + 1, when, weight, target + 1));
-      }
+    rows.set_time(time.milliseconds(step));
+    order.drain([&](std::span<const SourceOrder::Weight> synapses) {
+      for (const SourceOrder::Weight& synapse : synapses) rows.add(synapse);
     });
   }
+}
+
+template <class Rows>
+void write_rows(SampleTable& table, TimeScale time, Rows rows) {
+  table.has_synapses() ? write_synapses(table, time, rows) : write_neurons(table, time, rows);
 }
 
 }  // namespace
@@ -76,8 +120,8 @@ Step export_traces(const Path& run, const std::string& recorder, TraceFormat for
     export_sonata(output, [&](const auto& file) { write_sonata_report(selection, table, file); });
   } else {
     OutputStream out(output);
-    out.write(header_of(table, format));
-    (table.has_synapses() ? write_synapses : write_neurons)(table, selection.time(), format, out);
+    format == TraceFormat::binary ? write_rows(table, selection.time(), BinaryRows(out, table))
+                                  : write_rows(table, selection.time(), TextRows(out, table, format));
     out.finish();
   }
   return selection.last_step();

@@ -34,8 +34,9 @@ Step export_spikes(const std::filesystem::path& run, SpikeFormat format, const S
 
 enum class TraceFormat {
   csv,
-  nest,   ///< As NEST's ASCII recorder writes a multimeter's data.
-  sonata  ///< A report, in HDF5. Needs a file.
+  nest,    ///< As NEST's ASCII recorder writes a multimeter's data.
+  sonata,  ///< A report, in HDF5. Needs a file.
+  binary   ///< The columns of csv, as a BinaryTable.
 };
 
 struct SampledSynapse {
@@ -70,8 +71,13 @@ Comparison compare_runs(const std::filesystem::path& first, const std::filesyste
 /// Takes neurons as they are numbered inside, from 0, and a delay in steps.
 using WeightRow = std::function<void(SourceId source, SourceId target, double weight, Step delay)>;
 
-/// Writes the rows that `produce` gives as an edge file, which a model can load.
-void export_weights(double step_ms, const std::filesystem::path& output,
+enum class WeightFormat {
+  csv,    ///< An edge file, which a model can load.
+  binary  ///< Its columns, as a BinaryTable.
+};
+
+/// Writes the rows that `produce` gives.
+void export_weights(double step_ms, WeightFormat format, const std::filesystem::path& output,
                     const std::function<void(const WeightRow&)>& produce);
 
 /// A raster, the populations' rates, the recorders' samples and where the time went, as .svg, .png or .pdf.
