@@ -7,6 +7,7 @@ import spikemux.nest as nest
 from spikemux.nest import kernel, runner
 from spikemux.nest.lookahead import Lookahead
 from spikemux.nest.options import Options
+from spikemux.nest.state_samples import StateSamples
 from test_nest_scripts import python, run_text
 
 # Each series of Simulates ends with another kind of change or reading.
@@ -49,6 +50,17 @@ simulate(1, 90.0)
 simulate(3, 0.4)
 print(np.round((drivers + learners).V_m, 5))
 simulate(2, 5.0)
+# The state is read at the ends that a run has sampled ahead, and between those.
+for duration in [2.0] * 9 + [0.7] + [3.0] * 5:
+    simulate(1, duration)
+    print(np.round((drivers + learners).V_m, 5))
+nest.SetDefaults("learning", {"lambda": 0.02})
+for _ in range(7):
+    simulate(1, 2.0)
+    print(np.round(learners.V_m, 5), np.round(sorted(plastic.weight), 4))
+drivers[0].V_m = -60.0
+simulate(5, 2.0)
+print(np.round((drivers + learners).V_m, 5))
 """
 
 
@@ -85,6 +97,35 @@ def test_many_short_simulates_start_the_program_a_few_times(durations):
     assert times.tolist() == recorder.events["times"].tolist()
     assert counts == times.searchsorted(np.arange(2, 201, 2) + 0.01).tolist()
     assert counts[-1] > 10
+
+
+@pytest.mark.parametrize("warm_up", [10, 10.3])
+def test_so_do_those_that_read_the_state(durations, warm_up):
+    neuron, _ = driven_neuron()
+    meter = nest.Create("voltmeter", params={"interval": 0.1})
+    nest.Connect(meter, neuron)
+    nest.Simulate(warm_up)
+    potentials = []
+    for _ in range(100):
+        nest.Simulate(2)
+        potentials.append(neuron.V_m)
+    assert len(durations) < 25
+    nest.Simulate(5)
+    assert potentials == meter.events["V_m"][round(warm_up * 10) + 19 :: 20][:100].tolist()
+    assert len(set(potentials)) > 20
+
+
+def test_a_run_goes_ahead_only_with_few_samples_of_the_state():
+    def steps(size, step):
+        driven_neuron()
+        nest.Create("iaf_cond_exp", size)
+        now = kernel.current()
+        return StateSamples(now.nodes.populations, now.settings).steps_from(step, 100, 1000)
+
+    assert steps(1000, 300) == range(300, 1301, 100)
+    assert steps(1000, 350) == range(350, 1351, 50)
+    assert steps(1000, 310) == range(310, 311)
+    assert steps(500_000, 300) == range(300, 501, 100)
 
 
 @pytest.mark.parametrize("option", ["out", "run_options", "progress"])

@@ -29,10 +29,11 @@ from .model_files import (
     refusals_at_script_lines,
     sections_of,
 )
-from .neurons import STATE, Neurons
+from .neurons import Neurons
 from .options import Options
 from .record import Record
 from .settings import Settings
+from .state_samples import StateSamples, recorder_name
 
 
 @dataclass
@@ -44,6 +45,7 @@ class Stage:
     last_step: int
     run: Run | None = None
     ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
+    sampled: range = range(0)  # The steps at which the run has recorded the state.
 
     @property
     def run_step(self) -> int:
@@ -59,7 +61,7 @@ class Runner:
         self._lookahead = Lookahead()
         # The latest ones. The first is kept only as an origin, or begins at 0.
         self._stages: list[Stage] = []
-        self._sampled: list[Neurons] = []  # Their state is recorded at the end of each stage.
+        self._state_samples: StateSamples | None = None  # Once the script has read the state.
 
     @property
     def run(self) -> Run | None:
@@ -78,7 +80,7 @@ class Runner:
             before, now = (content(sections_of(each.document, kinds)) for each in (self._stages[-1], stage))
             return before != now
 
-        changes = self.run is None or bool(stage.restarts or self._sampled) or differs(NETWORK + DEVICES)
+        changes = self.run is None or bool(stage.restarts) or differs(NETWORK + DEVICES)
         self._lookahead.note_call(changes)
         if changes and self._stages and differs(SYNAPSES):
             for position in range(self._split(passed_step), len(self._stages)):
@@ -102,13 +104,14 @@ class Runner:
         return saved
 
     def state(self, population: Neurons, populations: list[Neurons]) -> NDArray[Any]:
-        """The neurons' values at the end. The first call repeats the last stage, with recorders for them."""
-        if not self._sampled:
-            self._sampled = [each for each in populations if each.values.keys() & STATE]
+        """The neurons' values at the end. If the last stage has not recorded them, it is repeated."""
+        self._state_samples = self._state_samples or StateSamples(populations, self._settings)
+        step = self._stages[-1].last_step
+        if step not in self._stages[-1].sampled:
             self._replace(len(self._stages) - 1, self._stages[-1])
-        assert self.run is not None
-        end_ms = self._settings.file_ms(self._stages[-1].last_step)
-        return self.run.traces(f"state of {population.name}", from_ms=end_ms)
+        record = self.record()
+        assert record is not None
+        return record.samples(recorder_name(population), step, step)[1]
 
     def close(self) -> None:
         if self._stages:
@@ -120,25 +123,31 @@ class Runner:
         assert last.run is not None
         if stage.last_step <= last.run_step:
             last.last_step = stage.last_step
-        elif ahead := self._simulated_ahead(stage):
-            self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), ahead]
+        elif (ahead := self._simulated_ahead(stage)) or self._state_samples:  # A resume takes no recorders.
+            following = ahead or self._simulated(stage, last.run)
+            self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), following]
         else:
             self._timed(partial(resume, last.run, **self._run_options(stage)))
             last.last_step, last.ahead = stage.last_step, None
 
     def _simulated_ahead(self, stage: Stage) -> Stage | None:
         """As a branch, so that a repetition begins no earlier than this run did."""
-        beyond = self._lookahead.steps_beyond(stage.last_step - self._stages[-1].last_step)
+        call_steps = stage.last_step - self._stages[-1].last_step
+        beyond, sampled = self._lookahead.steps_beyond(call_steps), None
+        if self._state_samples:
+            sampled = self._state_samples.steps_from(stage.last_step, call_steps, beyond)
+            beyond = sampled[-1] - stage.last_step
         if beyond == 0 or self._shows_progress or not self._options.may_run_ahead:
             return None
         try:
-            further = self._simulated(replace(stage, last_step=stage.last_step + beyond), self.run)
+            further = self._simulated(replace(stage, last_step=stage.last_step + beyond), self.run, sampled)
         except RunStopped:
             raise
         except SpikemuxError:  # The script may never reach the step that failed.
             return None
         assert further.run is not None
-        return replace(stage, run=further.run, ahead=Record(further.run, further.last_step, self._settings))
+        ahead = Record(further.run, further.last_step, self._settings)
+        return replace(further, last_step=stage.last_step, ahead=ahead)
 
     def _split(self, step: int) -> int:
         """Makes a stage end at this step. Returns the position of the next one."""
@@ -161,8 +170,14 @@ class Runner:
     def _origin_of(self, position: int) -> Run | None:
         return self._stages[position - 1].run if position > 0 else None
 
-    def _simulated(self, stage: Stage, origin: Run | None) -> Stage:
-        file = self._files.save(self._with_state_recorders(stage), self._temporary / "model.toml")
+    def _simulated(self, stage: Stage, origin: Run | None, sampled: range | None = None) -> Stage:
+        """Once the state has been read, it is recorded in the `sampled` steps, or else in the last."""
+        model = Model()
+        model.document = stage.document | {"recorder": list(stage.document["recorder"])}
+        if self._state_samples:
+            stage = replace(stage, sampled=sampled or range(stage.last_step, stage.last_step + 1))
+            self._state_samples.add_recorders(model, stage.sampled)
+        file = self._files.save(model, self._temporary / "model.toml")
         out = (self._options.out or self._temporary) / f"run-{next(self._options.run_numbers)}"
         options = self._run_options(stage)
         with refusals_at_script_lines(file):
@@ -189,21 +204,6 @@ class Runner:
     def _run_options(self, stage: Stage) -> Table:
         duration = self._settings.file_ms(stage.last_step)
         return {"progress": self._shows_progress, "duration": duration, **self._options.run_options}
-
-    def _with_state_recorders(self, stage: Stage) -> Model:
-        model, in_ms = Model(), self._settings.file_ms
-        model.document = stage.document | {"recorder": list(stage.document["recorder"])}
-        last_step = {
-            "interval": in_ms(1),
-            "start": in_ms(stage.last_step - 1),
-            "stop": in_ms(stage.last_step),
-        }
-        for each in self._sampled:
-            names = [key for key in STATE if key in each.values]
-            model.add_recorder(
-                f"state of {each.name}", "multimeter", each.name, record_from=names, **last_step
-            )
-        return model
 
     @cached_property
     def _temporary(self) -> Path:
