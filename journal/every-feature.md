@@ -50,19 +50,22 @@ for a unit, and one figure can move by a factor of two. The large input is ten t
 | Case | Cause | Change | Before | After |
 | --- | --- | --- | ---: | ---: |
 | A short `Simulate` | Each started the program | See [pynest-scripts.md](pynest-scripts.md#many-short-simulates) | 155 ms | 9.4 ms |
+| The same with `V_m` read | The same | See [pynest-scripts.md](pynest-scripts.md#reading-the-state) | 233 ms | 18 ms |
+| `weights` in Python, a row | NumPy parsed the CSV | A binary form, with the reader of the spikes | 609 ns (603–650) | 150 ns (149–169) |
+| `traces` of a multimeter, a row | The same | | 453 ns (445–499) | 67 ns (64–67) |
+| `traces` of a `weight_sampler`, a row | The same | | 713 ns (713–769) | 227 ns (217–246) |
 | `Connect` with arrays, a synapse | Ids were sorted three times to learn their roles, and every delay was printed anew | Ids are marked in a table, and a value that repeats is printed once | 1,790 ns | 969 ns |
 | `fixed_outdegree`, a synapse | The same | | 1,440 ns | 777 ns |
 | `add_edges`, a synapse | The second of those | | 1,660 ns | 1,000 ns |
 | `set` and `get` of `V_m`, a neuron | Type checks for each number of an array | The array is printed at once | 10.0 µs | 8.1 µs |
 
-These are single passes, not turns, so the last gain is within the noise. In a profile, printing the array had been 40% of that case.
+The figures with a range are of three turns with 10M rows, whose arrays were equal. But for `V_m`, the others are single passes, so the last gain is within the noise. In a profile, printing the array had been 40% of that case.
 
 ### Gaps that are left
 
 | Case | Figure | Where the time goes |
 | --- | --- | --- |
-| A `Simulate` after a change, or with `V_m` read | 250 ms, where NEST takes 65 to 80 | A `branch` of such a network takes 110 ms: 28 to load the program's shared libraries, 21 to build, 14 to start, and 45 `fsync`s. Reading the spikes loads the program again. |
-| `weights` and `traces` in Python | 500 to 550 ns a row; the commands take 70 to 160 | NumPy parses their CSV. Only `spikes` has a binary form. |
+| A `Simulate` after a change | 200 ms, where NEST takes 30 | See [pynest-scripts.md](pynest-scripts.md#a-change-before-each-call). |
 | Edge arrays in Python | 1,000 ns a row; the command takes 350 to 420 | Python prints the CSV. |
 | Parameters as lists | 8 µs a neuron with three values | At least half is the TOML parser. |
 | The library's tables for 100 types, all from every source | 57 ns a synapse, against 4.8 for two types | `assign_slots` takes 72%. The build's peak is 2.4 GB, where `predict` says 1.5. |
@@ -149,6 +152,8 @@ These are single passes, not turns, so the last gain is within the noise. In a p
 | rehearse | synapse | 4e+07 | 124 ns | 118 ns | 0.95 | 48 | 312 | 0.65 |
 
 ### Python
+
+The rows for `weights`, `traces` and reading `V_m` are from before those gaps were closed.
 
 | Feature | Unit | Units, large | Small | Large | Growth | Peak MB, small | Large | Growth |
 | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -63,6 +63,41 @@ on which no result depends.
 
 These are medians of three turns of `bench/features/pynest_user.py`, with 2,500 neurons and 2.5 million synapses on one thread of a busy machine.
 
+### Reading the state
+
+Reading `V_m` first counted as a change, since the recorder for it names the last step. Now a run that goes ahead samples the state at
+every end that it expects. A recorder samples only at multiples of its interval, so the interval is the greatest common divisor of the time so far and
+the call's length. A recorder for each end would waste no samples, but would need an export for each call. A call that ends elsewhere repeats the stage.
+
+| 100 calls of 10 ms, ms a call | Before | After | NEST 3.10 |
+| --- | ---: | ---: | ---: |
+| Reading `n_events` | 16 (15–17) | 15 (13–15) | 41 (40–48) |
+| With new `spike_times` each time | 206 (195–221) | 204 (190–221) | 30 (29–45) |
+| Reading `V_m` | 233 (228–250) | 18 (18–21) | 60 (58–70) |
+
+The method is the same, on another day.
+
+### A change before each call
+
+That is still seven times NEST's time. None of it is a fixed wait or a poll: a `branch` computes for 86% of its time or more.
+
+| Part | ms | What could be done |
+| --- | ---: | --- |
+| Building the network | 45 | Keep the program alive. |
+| Parsing TOML, with a list of 2,500 values | 55 before, and a quarter less now | The check for old origins no longer reads the origin's two files again. Keeping parsed files would save less than that, and hold their memory. |
+| Loading 65 shared libraries, for `branch` and again for `spikes` | 2 × 25 | HDF5 with curl takes about 9 ms, and Highway's timer 3. A module for HDF5 would end the program's being one file. |
+| 40 `fsync`s | 25 | They keep promise 5. |
+| Python's writing of the model, and removing a run | 14 | |
+
+Only the parsing was changed. The loop does not show that beyond its noise. A branch of 200,000 neurons with a listed `I_e` takes 1.9 s (1.7–2.1)
+in place of 2.3 s (2.3–3.2), in three turns. Putting off calls until a result is read would merge those that change only generators, but a
+refusal would then come at a later line than its `Simulate`.
+
+## The microcircuit's script
+
+Of its 2.8 s at a scale of 0.2, the two `Simulate`s take 0.66 s, of which 0.35 s build and simulate. The script spends the rest, as it does under NEST: about
+1.1 s to import Matplotlib and NumPy, 0.7 s to plot, and 0.5 s in `pip freeze`. Nothing was changed.
+
 ## Rates beside NEST 3.10
 
 Spikes/s over seeds, as median and range; for the Brunel networks with 2,500 recorded neurons, the mean and range.
