@@ -12,6 +12,8 @@ constexpr std::uint32_t ticks_present = 4;
 constexpr std::uint32_t ticks_answering = 2;
 /// A machine that reads nothing gets no more messages.
 constexpr std::size_t most_backlog_bytes = 64 << 10;
+/// Beyond so many machines, a search that has had no answer at all widens slowly.
+constexpr Machine quick_search_width = 32;
 
 void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 
@@ -177,12 +179,7 @@ void Agreement::make_calls() {
   next_tick_ = scheduler_.now() + tick;
   const std::optional<Machine> led_by = leader();
   const bool searches = is_active() && led_by.value_or(self_) == self_;
-  // Widening the search for a lower machine step by step keeps a thousand members from all calling each
-  // other.
-  const Machine wider = own_.terms && search_width_ >= self_
-                            ? machine_count_
-                            : std::clamp<Machine>(4 * search_width_, 2, machine_count_);
-  search_width_ = searches ? wider : 0;
+  search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
   for (Machine machine = 0; machine < machine_count_; ++machine) {
     Silence& silence = silences_[machine];
     if (machine != self_ && (machine < search_width_ || (is_active() && machine == led_by))) {
@@ -194,6 +191,16 @@ void Agreement::make_calls() {
     count_up(silence.since_message);
     count_up(silence.since_call);
   }
+}
+
+// Widening the search for a lower machine step by step keeps a thousand members from all calling each other.
+Machine Agreement::next_search_width() const {
+  if (own_.terms && search_width_ >= self_) return machine_count_;
+  // A newcomer that hears nobody may be on a network that is slow to connect, which more calls make slower.
+  const auto is_heard = [](const Silence& silence) { return silence.since_message <= ticks_present; };
+  const bool holds_back =
+      !own_.terms && search_width_ >= quick_search_width && std::ranges::none_of(silences_, is_heard);
+  return holds_back ? search_width_ + search_width_ / 16 : std::max<Machine>(4 * search_width_, 2);
 }
 
 void Agreement::enter(const History& history, const Terms& terms) {

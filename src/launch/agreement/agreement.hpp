@@ -80,6 +80,7 @@ class Agreement final : private Receiver {
   void consider(const MemberState& state);
   void lead();
   void make_calls();
+  Machine next_search_width() const;
   void enter(const History& history, const Terms& terms);
   void tell(Machine machine, bool wants_answer = false);
   void tell_all_present();
