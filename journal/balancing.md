@@ -77,6 +77,33 @@ A third turn of the first column gave 24.1, 33.1 and 40.5. A machine began to be
 On tiles, a machine with time to spare works ahead, and that counted as computing: 26 of 32 machines reported 9.4 to 10.6 ms of
 delivering. So `balanced_shares` understated the differences, and offered 0.86 to the machine that held all others up.
 
+## A machine that recovers
+
+One of 16 machines kept 0.02 of a share after its busy loops had ended. The guess was that fixed costs made it look slow. The opposite holds: in `cortex_62k` on four
+processes, shares of 0.02, 0.09 and 0.4 took about 0.07, 0.11 and 0.5 of an equal share's time, where the judge assumes 0.22, 0.27 and 0.52.
+
+The cause was the margin for noise. A move had to gain 10%, and one machine of 16 adds 5 to 6%. In that run staying was right: 65 s lost at most 4 s, and a move
+took 2 to 3 s, which staying must cost first and the rest of the run repay again. But no length of run would have changed it.
+
+Now a *return* is judged apart. It takes the same part from all other machines, so their noise cancels and it needs no margin. Since a small share flatters a machine,
+a return gives an equal share at most, and each makes the next wait four times as long, until a move comes that undoes no recent one.
+
+The table is of the judge alone, fed with made-up times: 3,600 periods of 1 s with 5% of noise, moves of 2.5 s, and a fixed cost of 0.05. It gives seconds, and moves in brackets.
+
+| One machine is | 4 machines, before | Now | 16 machines, before | Now |
+| --- | ---: | ---: | ---: | ---: |
+| 12 times as slow for 10 periods | 3,748 (3) | 3,747 (2) | 4,075 (1) | 3,845 (2) |
+| The same, and the others differ by up to 30% | 4,113 (4) | 4,314 (2) | 3,703 (3) | 3,770 (2) |
+| Always 3 times as slow | 4,576 (1) | 4,495 (3) | 4,003 (1) | 3,961 (3) |
+| Always 5 times | 4,800 (1) | 4,705 (5) | 4,061 (1) | 4,049 (5) |
+| Always 12 times | 4,869 (1) | 4,906 (7) | 4,075 (1) | 4,075 (1) |
+| 12 times, but fast with a share below 0.1 | 13,569 (461) | 5,026 (11) | 4,075 (1) | 4,168 (7) |
+
+In the second row both judges end within the margin of the best shares, and the new one further off. The last row is a machine whose scheduler favours a process that mostly sleeps.
+
+- **Without the limit of an equal share,** the ordinary rule took the flattered speed at its word, and the last row made 261 moves in 5,000 periods on four machines.
+- **With sums of its own,** a return still counted periods from before the recovery, and stopped at 0.7 of a share.
+
 ## The rules of 0.4.0
 
 | When | What happens |

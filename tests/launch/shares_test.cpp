@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <functional>
+#include <memory>
 #include <numeric>
 
 #include "spikemux/digest.hpp"
@@ -68,9 +70,9 @@ std::optional<int> first_move(int periods, double move_s, const Seconds& seconds
   for (int period = 1; period <= periods; ++period) {
     const std::vector<MoveJudge::Period> ranks{{seconds(period, 0), move_s, 2},
                                                {seconds(period, 1), move_s, 2}};
-    const std::optional<Shares> better = judge.note(ranks, periods - period);
-    if (better && to != nullptr) *to = *better;
-    if (better) return period;
+    const std::optional<MoveJudge::Move> move = judge.note(ranks, periods - period);
+    if (move && to != nullptr) *to = move->shares;
+    if (move) return period;
   }
   return {};
 }
@@ -91,6 +93,94 @@ TEST(Shares, NoiseAndPassingSlownessNeverMove) {
   const auto in_turns = [](int period, int machine) { return period / 2 % 2 == machine ? 3.0 : 6.0; };
   EXPECT_EQ(first_move(10'000, 10, noisy), std::nullopt);
   EXPECT_EQ(first_move(10'000, 10, in_turns), std::nullopt);
+}
+
+/// Machines that make each move that their judge asks for. A period takes 1 s with equal shares, give or take
+/// 5%, and a move 2 s.
+class JudgedRun {
+ public:
+  /// `fixed_work` is the part of the time that even the smallest share takes, whatever the judge assumes.
+  explicit JudgedRun(Machine count, double fixed_work = 0.05, std::vector<Machine> hubs = {})
+      : machines_(machines_of(count, count)),
+        fixed_work_(fixed_work),
+        hubs_(std::move(hubs)),
+        shares_(equal_shares(count)),
+        judge_(std::make_unique<MoveJudge>(machines_, shares_, hubs_)) {}
+
+  /// Machine 0 is `slowness(share)` times as slow as the others. Returns the number of moves.
+  int go_on(int periods, const std::function<double(double)>& slowness, double periods_left = 1e9) {
+    int moves = 0;
+    for (; periods > 0; --periods) {
+      std::vector<MoveJudge::Period> ranks;
+      for (const double share : shares_) {
+        const double chance = 0.95 + static_cast<double>(mix(++draws_) % 100) / 1000;
+        ranks.push_back({chance * (fixed_work_ + (1 - fixed_work_) * share), 2 * work_of(share), 1.5});
+      }
+      ranks.at(0).compute_s *= slowness(shares_.at(0));
+      if (const auto move = judge_->note(ranks, periods_left)) {
+        shares_ = move->shares;
+        judge_ = std::make_unique<MoveJudge>(machines_, shares_, hubs_, move->patience);
+        ++moves;
+      }
+    }
+    return moves;
+  }
+
+  const Shares& shares() const { return shares_; }
+
+ private:
+  Machines machines_;
+  double fixed_work_;
+  std::vector<Machine> hubs_;
+  Shares shares_;
+  std::unique_ptr<MoveJudge> judge_;
+  std::uint64_t draws_ = 0;
+};
+
+auto always(double slowness) {
+  return [slowness](double /*share*/) { return slowness; };
+}
+
+TEST(Shares, ARecoveredMachineGetsItsShareBackAfterEachSlowSpell) {
+  for (const Machine count : {4, 16, 64}) {
+    for (const double fixed_work : {0.05, 0.2}) {
+      JudgedRun run(count, fixed_work);
+      for (int spell = 0; spell < 5; ++spell) {
+        run.go_on(10, always(12));
+        ASSERT_LT(run.shares()[0], 0.03);
+        EXPECT_EQ(run.go_on(6 * static_cast<int>(count) + 30, always(1)), 1) << count << " " << fixed_work;
+        EXPECT_GT(run.shares()[0], 0.9) << count << " " << fixed_work;
+        EXPECT_NEAR(std::reduce(run.shares().begin(), run.shares().end()), count, 1e-3);
+      }
+    }
+  }
+}
+
+TEST(Shares, NoReturnIsMadeThatTheRestOfTheRunWouldNotRepay) {
+  JudgedRun run(16);
+  run.go_on(10, always(12));
+  EXPECT_EQ(run.go_on(1000, always(1), 30), 0);
+}
+
+TEST(Shares, ASlowMachineIsTriedEverMoreRarely) {
+  const auto fast_only_when_idle = [](double share) { return share < 0.1 ? 1.0 : 12.0; };
+  for (const Machine count : {4, 16}) {
+    for (const double slowness : {2, 3, 5, 12}) {
+      JudgedRun run(count);
+      EXPECT_LE(run.go_on(5000, always(slowness)), 9) << count << " " << slowness;
+      EXPECT_LE(run.go_on(5000, always(slowness)), 2) << count << " " << slowness;
+    }
+    JudgedRun run(count);
+    EXPECT_LE(run.go_on(5000, fast_only_when_idle), 11) << count;
+    EXPECT_LE(run.go_on(5000, fast_only_when_idle), 2) << count;
+  }
+}
+
+TEST(Shares, AnIdleHubGetsNoReturn) {
+  JudgedRun run(16, 0.05, {8});
+  run.go_on(10, always(100));
+  ASSERT_LT(run.shares()[8], 0.1);
+  EXPECT_EQ(run.go_on(1000, always(100)), 0);
 }
 
 }  // namespace

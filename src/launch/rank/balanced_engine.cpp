@@ -82,6 +82,7 @@ void BalancedEngine::agree_on_shares() {
   writer.put(agreed_.number);
   writer.array(agreed_.shares);
   writer.array(agreed_.hubs);
+  writer.put(agreed_.patience);
   const auto keep_newer = [](Bytes& total, ByteView other) {
     const auto key = [](ByteView bytes) {
       return std::pair(ByteReader(bytes).get<std::uint64_t>(), checksum(bytes));
@@ -90,7 +91,8 @@ void BalancedEngine::agree_on_shares() {
   };
   const Bytes newest = communicator_.all_reduce(Channel::main, std::move(own), keep_newer);
   ByteReader reader(newest);
-  agreed_ = {reader.get<std::uint64_t>(), reader.array<double>(), reader.array<Machine>()};
+  agreed_ = {reader.get<std::uint64_t>(), reader.array<double>(), reader.array<Machine>(),
+             reader.get<double>()};
 
   // A machine that took another's place may have less memory.
   const bool fits = agreed_.number > 0 && agreed_.shares.at(communicator_.rank()) <= job_.largest_share;
@@ -103,7 +105,7 @@ void BalancedEngine::agree_on_shares() {
   judge_.reset();
   // A run that promises to write no checkpoint has none to move at.
   if (job_.settings.checkpoint_when != CheckpointPolicy::When::never)
-    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs);
+    judge_.emplace(communicator_.machines(), agreed_.shares, agreed_.hubs, agreed_.patience);
 }
 
 BalancedEngine::NumberedShares BalancedEngine::calibrate() {
@@ -176,8 +178,8 @@ void BalancedEngine::compare_times(Step step) {
   const MoveJudge::Period own{to_seconds(computed() - start.computed), to_seconds(move_time_),
                               job_.largest_share};
   const double periods_left = static_cast<double>(job_.model.last_step - step) / (step - start.step);
-  if (auto better = judge_->note(gather(communicator_, own), periods_left)) {
-    agreed_ = {agreed_.number + 1, std::move(*better), agreed_.hubs};
+  if (auto move = judge_->note(gather(communicator_, own), periods_left)) {
+    agreed_ = {agreed_.number + 1, std::move(move->shares), agreed_.hubs, move->patience};
     monitor_.set_moving(true);
   }
 }

@@ -43,6 +43,7 @@ class BalancedEngine final : public Simulation {
     std::uint64_t number = 0;  ///< 0 before the first.
     Shares shares;
     std::vector<Machine> hubs = {};
+    double patience = 1;  ///< See MoveJudge.
   };
 
   /// Where the period began that the ranks will compare next.

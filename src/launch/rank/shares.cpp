@@ -15,6 +15,14 @@ constexpr double smallest_share = 0.02;
 constexpr double weight_of_hub = 5;
 /// Equal machines differ by so much from one measurement to the next.
 constexpr double noise = 0.1;
+/// With less, a rank can seem three times as fast as it is, so it is trusted with an equal share at most.
+constexpr double least_telling_share = 0.3;
+/// A machine gets neurons back if it seems able to do this multiple of its work, which is well above noise.
+constexpr double least_return = 1.3;
+/// Each return makes the next wait this many times as long.
+constexpr double patience_growth = 4;
+/// Shares that have lasted for more periods were no misjudgement.
+constexpr unsigned periods_on_trial = 20;
 
 /// A machine's ranks differ by chance only, so each gets their mean cost and their least memory.
 std::vector<Capacity> evened_by_machine(const Machines& machines, std::span<const Capacity> ranks) {
@@ -91,28 +99,59 @@ Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::s
   return shares_within(least_time(evened), evened);
 }
 
-std::optional<Shares> MoveJudge::note(std::span<const Period> ranks, double periods_left) {
+std::optional<MoveJudge::Move> MoveJudge::note(std::span<const Period> ranks, double periods_left) {
+  ++periods_;
   std::vector<Capacity> latest;
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
-    latest.push_back(
-        {std::max(ranks[rank].compute_s, 1e-9) / work_of(present_[rank]), ranks[rank].largest_share});
+    latest.push_back({std::max(ranks[rank].compute_s, 1e-9) / work_of(present_[rank]),
+                      present_[rank] < least_telling_share ? 1 : ranks[rank].largest_share});
   }
-  const double gain_s = sums_.empty() ? 0
-                                      : (1 - noise) * slowest_time(present_, latest) -
-                                            slowest_time(balance(machines_, sums_, hubs_), latest);
+  const Shares fitted = sums_.empty() ? present_ : balance(machines_, sums_, hubs_);
+  const Shares returned = with_returns(fitted);
+  const double time_s = slowest_time(present_, latest);
+  // A return takes the same part from all others, so their noise cancels and its gain needs no margin.
+  const double return_gain_s = time_s - slowest_time(returned, latest);
+  const double gain_s = (1 - noise) * (time_s - std::max(0.0, return_gain_s)) - slowest_time(fitted, latest);
+  lost_without_return_s_ = std::max(0.0, lost_without_return_s_ + return_gain_s);
   lost_s_ = std::max(0.0, lost_s_ + gain_s);
   if (lost_s_ == 0) sums_.assign(ranks.size(), {0, 1});
   for (Rank rank = 0; rank < ranks.size(); ++rank) {
     sums_[rank] = {sums_[rank].cost + latest[rank].cost, latest[rank].largest_share};
   }
-  if (lost_s_ == 0) return {};
 
-  Shares better = balance(machines_, sums_, hubs_);
-  double move_s = 0;
-  for (Rank rank = 0; rank < ranks.size(); ++rank)
-    move_s = std::max(move_s, ranks[rank].move_s * work_of(better[rank]) / work_of(present_[rank]));
-  if (lost_s_ < move_s || gain_s * periods_left < move_s) return {};
-  return better;
+  const auto is_due = [&](const Shares& shares, double lost_so_far_s, double gain_per_period_s) {
+    double move_s = 0;
+    for (Rank rank = 0; rank < ranks.size(); ++rank)
+      move_s = std::max(move_s, ranks[rank].move_s * work_of(shares[rank]) / work_of(present_[rank]));
+    return lost_so_far_s >= move_s && gain_per_period_s * periods_left >= move_s;
+  };
+  if (lost_s_ > 0) {
+    Shares better = balance(machines_, sums_, hubs_);
+    if (is_due(better, lost_s_, gain_s))
+      return Move{std::move(better), periods_ > periods_on_trial ? 1 : patience_};
+  }
+  if (!is_due(returned, lost_without_return_s_ / patience_, return_gain_s)) return {};
+  return Move{returned, patience_ * patience_growth};
+}
+
+Shares MoveJudge::with_returns(const Shares& fitted) const {
+  Shares shares = present_;
+  double given = 0;
+  double others = 0;
+  for (Rank rank = 0; rank < shares.size(); ++rank) {
+    const double share = std::min(fitted[rank], 1.0);
+    const bool is_hub = std::ranges::find(hubs_, machines_.of(rank)) != hubs_.end();
+    if (!is_hub && work_of(share) > least_return * work_of(present_[rank])) {
+      shares[rank] = share;
+      given += share - present_[rank];
+    } else {
+      others += present_[rank];
+    }
+  }
+  for (Rank rank = 0; rank < shares.size(); ++rank) {
+    if (shares[rank] == present_[rank]) shares[rank] *= 1 - given / others;
+  }
+  return shares;
 }
 
 }  // namespace spikemux::launch

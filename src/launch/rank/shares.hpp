@@ -36,6 +36,10 @@ Shares balance(const Machines& machines, std::span<const Capacity> ranks, std::s
 /// Speeds drift, so shares are judged only on a period that came after those they were fitted to. A move is
 /// due once staying has cost as much as moving would, if the rest of the run repays it too. A passing
 /// slowness therefore moves nothing, and a lasting one costs about twice the least that it could.
+///
+/// A *return* gives a machine that has recovered up to an equal share. Among many machines it gains less than
+/// their noise, so its gain is counted apart. A small share tells little of a machine's speed, so a return
+/// is a trial, and the next one must wait until staying has cost `patience` moves.
 class MoveJudge {
  public:
   /// One rank's part in a period.
@@ -45,18 +49,29 @@ class MoveJudge {
     double largest_share = 1;
   };
 
-  MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {})
-      : machines_(machines), present_(std::move(present)), hubs_(std::move(hubs)) {}
+  struct Move {
+    Shares shares;
+    double patience = 1;  ///< For the judge of these shares.
+  };
 
-  /// `periods_left` is the rest of the run, as a multiple of this period. Returns the shares to move to.
-  std::optional<Shares> note(std::span<const Period> ranks, double periods_left);
+  MoveJudge(const Machines& machines, Shares present, std::vector<Machine> hubs = {}, double patience = 1)
+      : machines_(machines), present_(std::move(present)), hubs_(std::move(hubs)), patience_(patience) {}
+
+  /// `periods_left` is the rest of the run, as a multiple of this period.
+  std::optional<Move> note(std::span<const Period> ranks, double periods_left);
 
  private:
+  /// The present shares after a return to each machine that `fitted` gives clearly more.
+  Shares with_returns(const Shares& fitted) const;
+
   const Machines& machines_;
   Shares present_;
   std::vector<Machine> hubs_;
-  std::vector<Capacity> sums_;  // over the periods since staying last cost nothing
-  double lost_s_ = 0;
+  double patience_;
+  unsigned periods_ = 0;
+  std::vector<Capacity> sums_;  // over the periods since `lost_s_` was last 0
+  double lost_s_ = 0;           // beyond what a return would have gained
+  double lost_without_return_s_ = 0;
 };
 
 }  // namespace spikemux::launch
