@@ -101,6 +101,8 @@ The table is of the judge alone, fed with made-up times: 3,600 periods of 1 s wi
 
 In the second row both judges end within the margin of the best shares, and the new one further off. The last row is a machine whose scheduler favours a process that mostly sleeps.
 
+On 12 loopback machines, one was held until neurons moved, and then let go. It had an equal share again after 69 s, and no move followed in the next 100 s (one run, on a busy computer).
+
 - **Without the limit of an equal share,** the ordinary rule took the flattered speed at its word, and the last row made 261 moves in 5,000 periods on four machines.
 - **With sums of its own,** a return still counted periods from before the recovery, and stopped at 0.7 of a share.
 
