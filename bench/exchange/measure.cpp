@@ -1,31 +1,13 @@
 #include "measure.hpp"
 
-#include <malloc.h>
-
-#include <fstream>
-#include <string>
-
 #include "process.hpp"
 #include "support/local_network.hpp"
+#include "support/peak_memory.hpp"
 
 namespace spikemux::bench {
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-double memory_bytes(const std::string& field) {
-  std::ifstream status("/proc/self/status");
-  double kibibytes = 0;
-  for (std::string word; status >> word && word != field;) {
-  }
-  status >> kibibytes;
-  return kibibytes * 1024;
-}
-
-void reset_peak_memory() {
-  malloc_trim(0);
-  std::ofstream("/proc/self/clear_refs") << "5";
-}
 
 double median(std::vector<double> values) {
   std::sort(values.begin(), values.end());
@@ -79,13 +61,14 @@ class Trial {
   }
 
   Measurement run_own(Communicator& communicator) {
-    reset_peak_memory();
-    const double memory_before = memory_bytes("VmRSS:");
+    const test::PeakMemory peak;
     Process process(workload_, setting_, communicator);
-    const BuildTimes build = result_.build = process.build();
+    double early_peak = 0;
+    const BuildTimes build = result_.build = process.build([&] { early_peak = peak.added_bytes(); });
     result_.build_ns =
         core_ns(build.count + build.assign + build.place + build.finish, workload_.connections());
-    result_.setup_bytes = memory_bytes("VmHWM:") - memory_before - sizeof(Synapse) * workload_.connections();
+    const double late_peak = peak.added_bytes() - static_cast<double>(process.synapse_bytes());
+    result_.setup_bytes = std::max(early_peak, late_peak);
     result_.sharing = process.exchange().sharing();
     meeting_.wait();
     process.exchange().connect();

@@ -196,7 +196,7 @@ void Process::deliver_waiting() {
   if (sorted_) workers_->run([&](Worker worker) { sorted_->deliver_waiting(worker, receiver_of(worker)); });
 }
 
-BuildTimes Process::build() {
+BuildTimes Process::build(const std::function<void()>& before_synapses) {
   workers_->run([&](Worker worker) { rings_[worker] = LargeArray<std::int64_t>(ring_steps * ring_width_); });
   if (is_sorted(setting_.host)) return {.place = build_sorted()};
   const auto time_of = [](const auto& work) {
@@ -208,6 +208,7 @@ BuildTimes Process::build() {
   times.count = for_each_batch(
       [&](const Batch& batch, auto) { exchange_.count(batch.thread, batch.type, batch.sources); });
   times.assign = time_of([&] { exchange_.assign_slots(); });
+  before_synapses();
   allocate();
   times.place = for_each_batch([&](const Batch& batch, auto slots) { place(batch, slots); },
                                [&](const Batch& batch, auto slots) { store(batch, slots); });
@@ -349,6 +350,12 @@ Digest Process::expected_digest(const LargeArray<std::uint64_t>& step_factors) {
     digest += sum;
   });
   return digest;
+}
+
+std::size_t Process::synapse_bytes() const {
+  std::size_t bytes = 0;
+  for (const LargeArray<Synapse>& array : synapses_) bytes += large_array_footprint(array.bytes());
+  return bytes;
 }
 
 std::size_t Process::extra_bytes() const {

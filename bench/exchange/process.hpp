@@ -20,7 +20,8 @@ class Process {
   Process(const Workload& workload, const Setting& setting, Communicator& communicator);
 
   Exchange& exchange() { return exchange_; }
-  BuildTimes build();
+  /// Calls `before_synapses` once the slots are assigned, if the library assigns them.
+  BuildTimes build(const std::function<void()>& before_synapses);
   /// `spikes` are those of all ranks. Only masked rows use them.
   void deliver(std::span<const Spike> spikes);
   void read_only();
@@ -29,6 +30,7 @@ class Process {
   Digest consume(Interval interval);
   /// `step_factors` holds, by source, the sum of step_factor over its spikes.
   Digest expected_digest(const LargeArray<std::uint64_t>& step_factors);
+  std::size_t synapse_bytes() const;
   std::size_t extra_bytes() const;
 
  private:

@@ -13,13 +13,8 @@ TEST(LongTables, SlotsPass2To32) {
   auto tally = std::make_unique<Tally>(2000, 1);
   tally->add(0, sources);
   tally->settle();
-  for (int doubling = 0; doubling < 25; ++doubling) {
-    auto twice = std::make_unique<Tally>(2000, 1);
-    twice->add(*tally);
-    twice->add(*tally);
-    twice->settle();
-    tally = std::move(twice);
-  }
+  for (int doubling = 0; doubling < 25; ++doubling)
+    tally = std::make_unique<Tally>(std::array{tally.get(), tally.get()});
 
   const std::vector<CountedType> types{{0, tally.get()}, {1, tally.get()}};
   RowTable table(types, {}, *make_thread_pool(1));

@@ -17,6 +17,13 @@ inline constexpr unsigned bits_at_once = 56;
 
 constexpr std::uint64_t low_mask(unsigned bits) { return (std::uint64_t{1} << bits) - 1; }
 
+/// std::popcount would be a call, since not every x86-64 has the instruction.
+inline std::uint32_t count_bits(std::uint32_t bits) {
+  bits -= bits >> 1 & 0x55555555;
+  bits = (bits & 0x33333333) + (bits >> 2 & 0x33333333);
+  return ((bits + (bits >> 4)) & 0x0f0f0f0f) * 0x01010101 >> 24;
+}
+
 /// All zeros, with room to read on from its end.
 inline LargeArray<std::uint8_t> make_bit_string(std::uint64_t bits) {
   return LargeArray<std::uint8_t>(bits / 8 + sizeof(std::uint64_t), RaggedEnd::thrifty);

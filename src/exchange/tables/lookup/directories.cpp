@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstring>
 
+#include "exchange/tables/lookup/bit_string.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
@@ -48,13 +49,6 @@ void narrow(Match& match, const std::uint8_t* keys) {
   const std::uint64_t equal = equal_keys(keys + first, match.end - first, key);
   match.first = first + static_cast<std::uint32_t>(std::countr_zero(equal | std::uint64_t{1} << 63)) / 8;
   match.end = first + static_cast<std::uint32_t>(std::bit_width(equal | 1)) / 8;
-}
-
-/// std::popcount would be a call, since not every x86-64 has the instruction.
-std::uint32_t count_bits(std::uint32_t bits) {
-  bits -= bits >> 1 & 0x55555555;
-  bits = (bits & 0x33333333) + (bits >> 2 & 0x33333333);
-  return ((bits + (bits >> 4)) & 0x0f0f0f0f) * 0x01010101 >> 24;
 }
 
 }  // namespace

@@ -36,11 +36,8 @@ class RowRecordFormat {
   std::size_t bytes() const { return bytes_; }
 
   void write(const RowRecord& record, std::byte* at) const {
-    __uint128_t bits = 0;  // 80 for the others leave 48 for a slot
-    for (std::size_t i = 0; i < fields_.size(); ++i) {
-      bits |= __uint128_t{numbers_of(record)[i]} << (8 * fields_[i].byte + fields_[i].shift);
-    }
-    std::memcpy(at, &bits, bytes_);
+    if (bytes_ > sizeof(std::uint64_t)) return store(pack<__uint128_t>(record), at);  // 48 bits for a slot
+    store(pack<std::uint64_t>(record), at);
   }
 
   RowRecord read(const std::byte* at) const {
@@ -62,6 +59,29 @@ class RowRecordFormat {
 
   static std::array<std::uint64_t, 4> numbers_of(const RowRecord& record) {
     return {record.first, record.id, record.count, record.type};
+  }
+
+  template <class Bits>
+  Bits pack(const RowRecord& record) const {
+    Bits bits = 0;
+    for (std::size_t i = 0; i < fields_.size(); ++i) {
+      // A field without bits may begin at the end.
+      bits |= Bits{numbers_of(record)[i]} << (8 * fields_[i].byte + fields_[i].shift) % (8 * sizeof bits);
+    }
+    return bits;
+  }
+
+  /// As two halves that may overlap, since a copy of any length would be a call.
+  template <class Bits>
+  void store(Bits bits, std::byte* at) const {
+    constexpr std::size_t half = sizeof bits / 2;
+    if (bytes_ < half) {
+      for (std::size_t i = 0; i < bytes_; ++i) at[i] = static_cast<std::byte>(bits >> 8 * i);
+      return;
+    }
+    const Bits last = bits >> 8 * (bytes_ - half);
+    std::memcpy(at, &bits, half);
+    std::memcpy(at + bytes_ - half, &last, half);
   }
 
   std::array<Field, 4> fields_;

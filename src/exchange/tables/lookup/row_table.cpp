@@ -115,6 +115,10 @@ void RowTable::fill(std::size_t index, const Tally& tally, FormRule rule) {
     });
   }
   const std::span<const std::uint32_t> blocks = dense_block_numbers(section);
+  if (blocks.empty() && tally.list() != nullptr) {
+    packed_[index] = *tally.list();
+    return;
+  }
   std::uint32_t dense_block = 0;
   PackedRows packed;
   tally.for_each([&](SourceId source, std::uint32_t count) {
@@ -123,7 +127,7 @@ void RowTable::fill(std::size_t index, const Tally& tally, FormRule rule) {
         rule.admits_to_dense_block(source)) {
       starts_[section.first_row + dense_block * dense_block_rows + source % dense_block_rows] = count;
     } else {
-      packed.append(source, count);
+      PackedRows::Appender(packed, 1).add(source, count);
     }
   });
   packed.finish();

@@ -113,7 +113,7 @@ class RowTable {
       visit(read(section, row, listed_sources_[row]), false);
     PackedRows::Cursor packed = packed_cursor(section);
     const auto visit_packed_below = [&](std::uint64_t end) {
-      for (; packed.is_below(end); packed.advance()) visit(packed.row(), false);
+      if (packed.is_below(end)) packed.visit_below(end, [&](const Row& next) { visit(next, false); });
     };
     for (const std::uint32_t block : dense_block_numbers(section)) {
       for (SourceId source = block * dense_block_rows; source < (block + 1) * dense_block_rows;

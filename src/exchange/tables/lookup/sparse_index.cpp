@@ -4,13 +4,17 @@
 #include <atomic>
 #include <numeric>
 
+#include "exchange/tables/setup/parallel.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::tables {
 namespace {
 
 /// So that a slice's records stay in the cache while they are filled in.
-constexpr std::uint64_t sources_per_slice = 16 * directory_step;
+std::uint64_t sources_per_slice(std::uint64_t rows, std::uint64_t range) {
+  constexpr std::uint64_t rows_per_slice = 32768;
+  return std::clamp<std::uint64_t>(range / directory_step * rows_per_slice / rows, 1, 16) * directory_step;
+}
 
 bool bits_pay(double rows, double range) {
   constexpr double most_bytes_per_row = 4;
@@ -28,8 +32,7 @@ SparseIndex::SparseIndex(const RowTable& table, Workers& workers) {
     if (section.packed == 0) continue;
     const PackedRows& packed = table.packed_rows(section);
     rows += section.packed;
-    lowest = std::min<SourceId>(lowest,
-                                table.packed_cursor(section).row().source / directory_step * directory_step);
+    lowest = std::min<SourceId>(lowest, packed.lowest_source() / directory_step * directory_step);
     highest = std::max(highest, packed.highest_source());
     largest = {std::max(largest.first, section.first_slot + section.slots - 1),
                std::max(largest.id, section.first_id + section.rows() - 1),
@@ -44,12 +47,10 @@ SparseIndex::SparseIndex(const RowTable& table, Workers& workers) {
   records_ =
       LargeArray<std::byte>(rows * format_.bytes() + RowRecordFormat::overread_bytes, RaggedEnd::thrifty);
 
-  const auto boundary = [&](Worker worker) {
-    return lowest + range / directory_step * worker / workers.size() * directory_step;
-  };
+  std::vector<Share> shares = share_out(table, lowest, range, workers);
   std::atomic<bool> has_bits = true;
   workers.run([&](Worker worker) {
-    if (!fill(table, boundary(worker), boundary(worker + 1))) has_bits = false;
+    if (!fill(shares[worker], sources_per_slice(rows, range))) has_bits = false;
   });
   if (has_bits) {
     by_keys_ = {};
@@ -58,38 +59,53 @@ SparseIndex::SparseIndex(const RowTable& table, Workers& workers) {
   }
 }
 
-/// A counting sort by source, slice by slice.
-bool SparseIndex::fill(const RowTable& table, std::uint64_t first_source, std::uint64_t end_source) {
-  std::vector<std::pair<SynapseType, PackedRows::Cursor>> cursors;
-  std::uint32_t filled = 0;
-  for (const Section& section : table.sections()) {
-    if (section.packed == 0) continue;
-    PackedRows::Cursor cursor = table.packed_cursor(section);
-    for (; cursor.is_below(first_source); cursor.advance()) ++filled;
-    cursors.emplace_back(section.type, cursor);
+/// Packed rows can only be read in order, so one pass over each type finds where all shares begin.
+std::vector<SparseIndex::Share> SparseIndex::share_out(const RowTable& table, SourceId lowest,
+                                                       std::uint64_t range, Workers& workers) {
+  const std::span<const Section> sections = table.sections();
+  std::vector<Share> shares(workers.size());
+  const auto boundary = [&](std::size_t share) {
+    return lowest + range / directory_step * share / shares.size() * directory_step;
+  };
+  for (std::size_t i = 0; i < shares.size(); ++i) {
+    shares[i].first_source = boundary(i);
+    shares[i].end_source = boundary(i + 1);
+    shares[i].types.resize(sections.size());
   }
-
-  bool has_bits = by_bits_.bytes() > 0;
-  std::vector<std::uint32_t> next;  // by source in the slice: the place of its next record
-  std::vector<std::pair<SourceId, RowRecord>> rows;
-  for (std::uint64_t first = first_source; first < end_source; first += sources_per_slice) {
-    const std::uint64_t end = std::min(first + sources_per_slice, end_source);
-    next.assign(end - first + 1, 0);
-    rows.clear();
-    for (auto& [type, cursor] : cursors) {
-      for (; cursor.is_below(end); cursor.advance()) {
-        const Row& row = cursor.row();
-        rows.emplace_back(row.source, RowRecord{row.first, row.id, row.count, type});
-        ++next[row.source - first];
-      }
+  for_each_index(workers, sections.size(), [&](std::size_t index) {
+    PackedRows::Cursor cursor = table.packed_cursor(sections[index]);
+    std::uint32_t before = 0;
+    for (Share& share : shares) {
+      cursor.visit_below(share.first_source, [&](const Row&) { ++before; });
+      share.types[index] = {sections[index].type, cursor};
+      share.first_record += before;
     }
+  });
+  return shares;
+}
+
+/// A counting sort by source, slice by slice.
+bool SparseIndex::fill(Share& share, std::uint64_t sources_per_slice) {
+  std::erase_if(share.types, [&](const Unfiled& type) { return !type.cursor.is_below(share.end_source); });
+  bool has_bits = by_bits_.bytes() > 0;
+  std::uint32_t filled = share.first_record;
+  std::vector<std::uint32_t> next;  // by source in the slice: the place of its next record
+  for (std::uint64_t first = share.first_source; first < share.end_source; first += sources_per_slice) {
+    const std::uint64_t end = std::min(first + sources_per_slice, share.end_source);
+    next.assign(end - first + 1, 0);
+    for (Unfiled copy : share.types)
+      copy.cursor.visit_below(end, [&](const Row& row) { ++next[row.source - first]; });
     std::exclusive_scan(next.begin(), next.end(), next.begin(), filled);
     filled = next.back();
     by_keys_.fill(static_cast<SourceId>(first), next);
     has_bits = has_bits && by_bits_.fill(static_cast<SourceId>(first), next);
-    for (const auto& [source, record] : rows) {
-      format_.write(record, &records_[next[source - first]++ * format_.bytes()]);
-    }
+    const auto file = [first, format = format_, records = records_.data(), places = next.data()](
+                          SynapseType type, const Row& row) {
+      format.write({row.first, row.id, row.count, type},
+                   records + places[row.source - first]++ * format.bytes());
+    };
+    for (Unfiled& each : share.types)
+      each.cursor.visit_below(end, [&, type = each.type](const Row& row) { file(type, row); });
   }
   return has_bits;
 }

@@ -4,6 +4,7 @@
 // directory tells where a source's records lie.
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <vector>
 
@@ -29,8 +30,23 @@ class SparseIndex {
   static double bytes_for(double rows, double range, bool one_row_each, const RowRecord& largest);
 
  private:
+  /// The rows of one type that are still to be filed.
+  struct Unfiled {
+    SynapseType type = 0;
+    PackedRows::Cursor cursor{{}, 0, 0};
+  };
+  /// What one worker files.
+  struct Share {
+    std::uint64_t first_source = 0;
+    std::uint64_t end_source = 0;
+    std::vector<Unfiled> types;
+    std::atomic<std::uint32_t> first_record = 0;
+  };
+
+  static std::vector<Share> share_out(const RowTable& table, SourceId lowest, std::uint64_t range,
+                                      Workers& workers);
   /// Returns whether `by_bits_` could be filled.
-  bool fill(const RowTable& table, std::uint64_t first_source, std::uint64_t end_source);
+  bool fill(Share& share, std::uint64_t sources_per_slice);
 
   KeyDirectory by_keys_;  // only one of the two is kept
   BitDirectory by_bits_;

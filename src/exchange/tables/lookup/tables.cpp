@@ -79,10 +79,13 @@ SourceBitmap Tables::wanted(std::uint64_t sources, Workers& pool) const {
     std::ranges::copy(sorted->wanted().words(), set.words().begin());
     return set;
   }
-  for_each_index(pool, rows.size(), [&](std::size_t index) {
-    for (const Section& section : rows[index].sections()) {
-      rows[index].for_each_row(section, [&](const Row& row, bool) { set.insert_shared(row.source); });
-    }
+  std::vector<std::pair<const RowTable*, const Section*>> sections;
+  for (const RowTable& table : rows) {
+    for (const Section& section : table.sections()) sections.emplace_back(&table, &section);
+  }
+  for_each_index(pool, sections.size(), [&](std::size_t index) {
+    const auto [table, section] = sections[index];
+    table->for_each_row(*section, [&](const Row& row, bool) { set.insert_shared(row.source); });
   });
   return set;
 }

@@ -12,7 +12,7 @@
 namespace spikemux::tables {
 namespace {
 
-/// A tally's cell holds its row's next slot, counted from 1 so that 0 means "never counted". It counts from
+/// A cursor holds its row's next slot, counted from 1 so that 0 means "never counted". It counts from
 /// the start of the section, unless that is too long for 32 bits: then from the start of the row.
 bool is_long(const Section& section) { return section.slots >= std::numeric_limits<std::uint32_t>::max(); }
 
@@ -166,14 +166,13 @@ bool Builder::sharing_by_source_is_cheaper(const ThreadReach& reach) const {
 
 void Builder::merge_tallies() {
   for_each_index(workers_, options_.synapse_types, [&](std::size_t type) {
-    std::unique_ptr<Tally> merged;
-    for (Tallies& tallies : tallies_) {
-      if (!tallies[type].tally) continue;
-      if (!merged) merged = std::make_unique<Tally>(options_.placement.sources(), 1);
-      merged->add(*tallies[type].tally);
-      tallies[type].tally.reset();
+    std::vector<Tally*> parts;
+    for (const Tallies& tallies : tallies_) {
+      if (tallies[type].tally) parts.push_back(tallies[type].tally.get());
     }
-    if (merged) merged->settle();
+    if (parts.empty()) return;
+    auto merged = std::make_unique<Tally>(parts);
+    for (Tallies& tallies : tallies_) tallies[type].tally.reset();
     tallies_[0][type].tally = std::move(merged);
   });
   tallies_.resize(1);
@@ -191,15 +190,18 @@ void Builder::build_table(std::size_t table, const ThreadReach& reach, Workers& 
   tables_.rows[table] = RowTable(types, rule, workers);
 }
 
-/// Also turns the tallies' cells into cursors.
+/// Also turns the tallies into cursors.
 void Builder::index_table(std::size_t table, Workers& workers) {
   const RowTable& rows = tables_.rows[table];
   if (!tables_.indices.empty()) tables_.indices[table] = {DenseIndex(rows), SparseIndex(rows, workers)};
   for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
     const Section& section = rows.sections()[index];
     LazyTally& counted = tallies_[table][section.type];
+    Cursors& cursors = *(counted.cursors = std::make_unique<Cursors>(*counted.tally));
+    counted.tally.reset();
+    std::size_t nth = 0;
     rows.for_each_row(section, [&](const Row& row, bool) {
-      counted.tally->cell(row.source) = first_cursor(section, row);
+      cursors.cell(nth++, row.source) = first_cursor(section, row);
       if (is_long(section)) counted.long_rows.push_back(row);
     });
   });
@@ -255,7 +257,7 @@ void Builder::place(const Tables& tables, Thread thread, SynapseType type, std::
   const Section section = *found;
 
   const LazyTally& counted = tallies_[table][type];
-  counted.tally->take(sources, slots, tables.hands_over());
+  counted.cursors->take(sources, slots, tables.hands_over());
   for (std::size_t i = 0; i < slots.size(); ++i) {
     Slot offset = slots[i] - 1;
     if (is_long(section) && slots[i] != 0) {
@@ -276,9 +278,10 @@ void Builder::check_placed(const Tables& tables) {
     const RowTable& rows = tables.rows[table];
     for_each_index(workers, rows.sections().size(), [&](std::size_t index) {
       const Section& section = rows.sections()[index];
-      Tally& tally = *tallies_[table][section.type].tally;
+      Cursors& cursors = *tallies_[table][section.type].cursors;
+      std::size_t nth = 0;
       rows.for_each_row(section, [&](const Row& row, bool) {
-        const std::uint32_t placed = tally.cell(row.source) - first_cursor(section, row);
+        const std::uint32_t placed = cursors.cell(nth++, row.source) - first_cursor(section, row);
         if (placed == row.count) return;
         throw UsageError(fmt::format("source {} had {} connections of type {} counted but {} placed",
                                      row.source, row.count, section.type, placed));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "exchange/tables/lookup/tables.hpp"
+#include "exchange/tables/setup/cursors.hpp"
 #include "spikemux/exchange.hpp"
 
 namespace spikemux::tables {
@@ -30,8 +31,9 @@ class Builder {
   };
   struct LazyTally {
     std::once_flag made;
-    std::unique_ptr<Tally> tally;
-    std::vector<Row> long_rows;  ///< All rows by source, if the section is too long for a tally's cells.
+    std::unique_ptr<Tally> tally;  ///< Until there are cursors.
+    std::unique_ptr<Cursors> cursors;
+    std::vector<Row> long_rows;  ///< All rows by source, if the section is too long for a cursor.
   };
   using Tallies = std::vector<LazyTally>;  // by type
 

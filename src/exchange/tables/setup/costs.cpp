@@ -44,9 +44,20 @@ double chance_of_row(const FanOut& fan_out, double groups) {
   return fan_out.sources > 0 ? -std::expm1(-fan_out.connections / fan_out.sources / groups) : 0;
 }
 
-double tally_bytes(const FanOut& fan_out, double groups) {
+double packed_bytes(const FanOut& fan_out, double groups) {
   const double filled = chance_of_row(fan_out, groups);
-  return fan_out.sources * (filled > 0.25 ? 4 : 12 * filled);
+  if (filled == 0) return 0;
+  const double mean_count = fan_out.connections / fan_out.sources / groups;
+  return fan_out.sources * filled * PackedRows::bytes_per_row(filled, 1 - mean_count * (1 - filled) / filled);
+}
+
+double tally_bytes(const FanOut& fan_out, double groups) {
+  const double connections = fan_out.connections / groups;
+  if (Tally::takes_array(connections, fan_out.sources)) return fan_out.sources * sizeof(std::uint32_t);
+  // At worst the list is about to be folded, with twice as many sources as it has rows.
+  const auto unsorted =
+      static_cast<double>(Tally::most_unsorted(static_cast<std::uint64_t>(connections / 3)));
+  return std::min(connections, unsorted) * sizeof(SourceId) + packed_bytes(fan_out, groups);
 }
 
 ProcessShape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs) {

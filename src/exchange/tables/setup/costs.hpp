@@ -29,6 +29,8 @@ struct ProcessShape {
 
 /// The chance that a source has a synapse in one of `groups` equal groups of targets.
 double chance_of_row(const FanOut& fan_out, double groups);
+/// Of the rows of one such group, as PackedRows.
+double packed_bytes(const FanOut& fan_out, double groups);
 /// For counting the connections to one such group.
 double tally_bytes(const FanOut& fan_out, double groups);
 ProcessShape shape_of(const ExchangeOptions& options, Worker workers, std::span<const FanOut> fan_outs);

@@ -7,6 +7,7 @@
 #include "exchange/tables/lookup/sorted_rows.hpp"
 #include "exchange/tables/lookup/sparse_index.hpp"
 #include "exchange/tables/setup/costs.hpp"
+#include "exchange/tables/setup/cursors.hpp"
 
 namespace spikemux {
 namespace tables {
@@ -50,8 +51,8 @@ double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_o
     bytes += fan_out.sources * in_dense_blocks * dense_block_bytes / dense_block_rows;
     if (packed * fan_out.sources * groups < 1) continue;
     const double mean_count = fan_out.connections / fan_out.sources / groups;
-    const double several = (1 - in_dense_blocks) * (1 - mean_count * (1 - filled) / filled);
-    bytes += fan_out.sources * packed * PackedRows::bytes_per_row(packed, several);
+    bytes += in_dense_blocks > 0 ? fan_out.sources * packed * PackedRows::bytes_per_row(packed, 0)
+                                 : packed_bytes(fan_out, groups);
     packed_rows += fan_out.sources * packed;
     range += fan_out.sources;
     largest.first = std::max(largest.first, static_cast<Slot>(fan_out.connections));
@@ -61,6 +62,32 @@ double table_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_o
   }
   const auto sources = static_cast<double>(options.placement.sources());
   return bytes + SparseIndex::bytes_for(packed_rows, std::min(range, sources), range <= sources, largest);
+}
+
+/// What a build holds beside the tables: first `counting_groups` tallies for each type, and in their place
+/// the cursors of `groups` tables. Lists that it has freed still count, since the heap keeps them.
+double build_bytes(const ExchangeOptions& options, std::span<const FanOut> fan_outs, double workers,
+                   double counting_groups, double groups) {
+  // Of an array's beginnings as a list, only the smaller blocks come from the heap.
+  constexpr double most_heap_bytes_of_array = 128e3;
+  double counting = (options.threads + 2) * static_cast<double>(options.placement.sources()) / 8;
+  double placing = 0;
+  double longest_list = 0;
+  for (const FanOut& fan_out : fan_outs) {
+    const double connections = fan_out.connections / counting_groups;
+    const double tally = tally_bytes(fan_out, counting_groups);
+    counting += counting_groups * tally;
+    longest_list = std::max(longest_list, std::min(connections, fan_out.sources));
+    if (Tally::takes_array(connections, fan_out.sources)) {
+      placing += groups * tally + counting_groups * std::min(tally / 2, most_heap_bytes_of_array);
+    } else {
+      placing +=
+          groups * Cursors::bytes_for(fan_out.sources * chance_of_row(fan_out, groups), fan_out.sources) +
+          counting_groups * packed_bytes(fan_out, counting_groups);
+    }
+  }
+  const double sorting = std::min(workers, counting_groups) * longest_list * sizeof(SourceId);
+  return std::max(counting, placing) + sorting;
 }
 
 /// As receiver and as sender: a bitmap of the sources, or a list if that is smaller.
@@ -110,17 +137,13 @@ ExchangeForecast Exchange::predict(const ExchangeOptions& options, Worker worker
   const double counting_groups = off ? options.threads : counted_together ? 1 : busy_workers;
 
   forecast.rows = rows_of(fan_outs, groups);
-  if (!sorted) {
-    forecast.setup_bytes = (options.threads + 2) * sources / 8;
-    for (const FanOut& fan_out : fan_outs)
-      forecast.setup_bytes += counting_groups * tally_bytes(fan_out, counting_groups);
-  }
   forecast.table_bytes =
       off ? forecast.rows * uncompressed_row_bytes + 8 * sources / options.placement.processes()
           : groups * table_bytes(options, fan_outs, groups) + subscription_bytes(options, shape);
   if (sorted) forecast.table_bytes += sources / 8;  // the wanted sources
 
-  // The sender's half of those tables is made only when the tallies are gone.
+  if (!sorted) forecast.setup_bytes = build_bytes(options, fan_outs, busy_workers, counting_groups, groups);
+  // The sender's half of those tables is made only when the cursors are gone.
   if (off) {
     forecast.setup_bytes =
         std::max(forecast.setup_bytes - forecast.rows * sizeof(Target),

@@ -1,4 +1,4 @@
-// One 32-bit cell for each source of one synapse type: first its number of connections, then its next slot.
+// Counts the connections of one synapse type by source.
 #pragma once
 
 #include <atomic>
@@ -6,70 +6,72 @@
 #include <span>
 #include <vector>
 
+#include "exchange/tables/lookup/packed_rows.hpp"
 #include "spikemux/large_array.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::tables {
 
-/// Starts as sorted lists, whose size follows the sources seen, and turns into an array over all sources
-/// once enough of them are. Thousands of types thus never cost types x sources.
+/// Starts as packed lists, whose size follows the sources seen, and turns into an array over all sources
+/// once there is a connection for each source of its range. Thousands of types thus never cost
+/// types x sources. Counts wrap at 2^32.
 class Tally {
  public:
   /// `writers` workers may add at the same time, each under its own number.
   Tally(std::uint64_t sources, Worker writers);
+  /// The settled sum of one or more settled tallies, which it may empty.
+  explicit Tally(std::span<Tally* const> parts);
 
   void add(Worker writer, std::span<const SourceId> sources);
-  /// Adds a settled tally, as writer 0.
-  void add(const Tally& other);
   /// Ends the counting.
   void settle();
 
   /// The sources that were counted.
   std::uint64_t size() const { return size_; }
+  SourceId lowest() const { return lowest_; }
   /// From the lowest of them to the highest.
-  std::uint64_t range() const {
-    return (has_array() ? array_end_ : lists_[0].counts.back().source + 1) - lowest_;
-  }
+  std::uint64_t range() const { return end_ - lowest_; }
   std::uint64_t connections() const { return connections_; }
 
-  /// Calls `visit(source, cell)` for the cells that are not 0, by ascending source.
+  /// Calls `visit(source, count)` for the counts that are not 0, by ascending source.
   template <class Visit>
   void for_each(Visit&& visit) const {
-    for (const Count& count : lists_[0].counts) visit(count.source, count.cell);
+    if (!has_array()) return lists_[0].folded.for_each(visit);
     const std::uint32_t* cells = array_.data();
-    for (std::uint64_t source = lowest_; source < array_end_; ++source) {
+    for (std::uint64_t source = lowest_; source < end_; ++source) {
       if (cells[source] != 0) visit(static_cast<SourceId>(source), cells[source]);
     }
   }
 
-  /// The cell of a source that was counted.
-  std::uint32_t& cell(SourceId source) { return has_array() ? array_[source] : *find_listed(source); }
+  /// The counts, or null if they are in an array.
+  const PackedRows* list() const { return has_array() ? nullptr : &lists_[0].folded; }
+  /// Gives up the array of counts by source, which is empty if there is none.
+  LargeArray<std::uint32_t> release_array() { return std::move(array_); }
 
-  /// For each source, gives its cell's value and then raises it by one. One that was not counted gives 0.
-  /// `shared` says that other workers may do so at the same time.
-  void take(std::span<const SourceId> sources, std::span<std::uint64_t> values, bool shared);
+  /// Whether so many connections, spread at random over consecutive sources, end up in an array.
+  static bool takes_array(double connections, double sources) { return connections >= sources; }
+  /// The most sources that a writer keeps unsorted, once it has folded so many rows.
+  static std::uint64_t most_unsorted(std::uint64_t rows) { return 2 * rows + 2048; }
 
  private:
-  struct Count {
-    SourceId source;
-    std::uint32_t cell;
-  };
   struct alignas(64) List {
-    std::vector<Count> counts;
-    std::size_t sorted = 0;  ///< The length after the last compaction.
+    std::span<SourceId> sources() { return {room.data(), unsorted}; }
+    void grow(std::size_t size);
+    /// There must be room.
+    void append(std::span<const SourceId> more);
+    void fold();
+
+    PackedRows folded;
+    LargeArray<SourceId> room;  ///< Not a vector, whose memory the heap would keep beyond the counting.
+    std::size_t unsorted = 0;   ///< At the start of `room`.
     std::uint64_t connections = 0;
   };
 
   bool has_array() const { return has_array_.load(std::memory_order_acquire); }
-  static void compact(List& list);
-  void compact_if_long(List& list);
+  bool array_pays(const List& list) const;
   void spill(List& list);
   void settle_array();
-  void settle_lists();
-  std::size_t bucket_of(SourceId source) const;
-  std::uint32_t* find_listed(SourceId source);
-  template <bool shared>
-  void take_listed(std::span<const SourceId> sources, std::span<std::uint64_t> values);
+  void settle_list(PackedRows rows);
 
   std::uint64_t sources_;
   std::vector<List> lists_;  // by writer; after settle(), only the first holds anything
@@ -80,9 +82,7 @@ class Tally {
   std::uint64_t size_ = 0;
   std::uint64_t connections_ = 0;
   SourceId lowest_ = 0;
-  std::uint64_t array_end_ = 0;
-  std::vector<std::uint32_t> buckets_;  // where the list's sources from lowest_ + (i << bucket_bits_) begin
-  unsigned bucket_bits_ = 0;
+  std::uint64_t end_ = 0;
 };
 
 }  // namespace spikemux::tables
