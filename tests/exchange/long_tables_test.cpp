@@ -27,8 +27,8 @@ TEST(LongTables, SlotsPass2To32) {
   const auto found_by_spike = [&](SynapseType type, SourceId source) {
     const Spike spike{1, source};
     Batcher batcher(2);
-    index.dense.find({&spike, 1}, table, batcher);
-    index.sparse.find({&spike, 1}, batcher);
+    index.dense.find({&spike, 1}, {}, table, batcher);
+    index.sparse.find({&spike, 1}, {}, batcher);
     batcher.sort_by_type();
     RowBatch batch = batcher.next();
     if (batch.type != type) batch = batcher.next();

@@ -104,7 +104,7 @@ class CompressedInbox final : public Inbox {
     }
     while (!unread.empty() && !batcher.full()) {
       const std::span<const Spike> spikes = unread.first(std::min(unread.size(), spikes_per_lookup_));
-      tables_.find(worker, spikes, batcher);
+      tables_.find(worker, spikes, reader.types, batcher);
       unread = unread.subspan(spikes.size());
     }
     return true;

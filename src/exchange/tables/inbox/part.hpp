@@ -25,6 +25,7 @@ struct alignas(page_bytes) InboxReader {
   std::size_t part = 0;
   std::size_t slice = 0;  ///< How many it has taken of that part.
   std::span<const Spike> unread;
+  TypeRange types;  ///< That `unread` is for.
   std::vector<Spike> scratch;
   std::vector<std::size_t> bucket_ends;
   std::uint64_t entries = 0;  ///< That it unpacked itself.

@@ -39,14 +39,19 @@ const DenseIndex::Range* DenseIndex::range_of(SourceId source) const {
   return range;
 }
 
-void DenseIndex::find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const {
+void DenseIndex::find(std::span<const Spike> spikes, TypeRange types, const RowTable& table,
+                      Batcher& batcher) const {
   if (links_.empty()) return;
   std::array<Hit, 512> hits;
   std::size_t found = 0;
   const Link* links = links_.data();
   for (const Spike spike : spikes) {
     const Range* range = range_of(spike.source);
-    for (const Link link : std::span(links + range[0].first_link, links + range[1].first_link)) {
+    std::uint32_t first = range[0].first_link;
+    std::uint32_t end = range[1].first_link;
+    if (!types.is_all())
+      types.narrow(first, end, [&](std::uint32_t at) { return table.sections()[links[at].section].type; });
+    for (const Link link : std::span(links + first, links + end)) {
       hits[found++] = {link.row_minus_source + spike.source, link.section, spike.step, spike.source};
       if (found == hits.size()) add({hits.data(), std::exchange(found, 0)}, table, batcher);
     }

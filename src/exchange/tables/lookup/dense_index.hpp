@@ -6,6 +6,7 @@
 
 #include "exchange/tables/delivery/batcher.hpp"
 #include "exchange/tables/lookup/row_table.hpp"
+#include "exchange/tables/lookup/type_range.hpp"
 
 namespace spikemux::tables {
 
@@ -15,7 +16,7 @@ class DenseIndex {
   explicit DenseIndex(const RowTable& table);
 
   /// Adds the rows that a few hundred spikes reach, in the spikes' order.
-  void find(std::span<const Spike> spikes, const RowTable& table, Batcher& batcher) const;
+  void find(std::span<const Spike> spikes, TypeRange types, const RowTable& table, Batcher& batcher) const;
   std::size_t bytes() const { return ranges_.size() * sizeof(Range) + links_.size() * sizeof(Link); }
 
  private:

@@ -110,7 +110,7 @@ bool SparseIndex::fill(Share& share, std::uint64_t sources_per_slice) {
   return has_bits;
 }
 
-void SparseIndex::find(std::span<const Spike> spikes, Batcher& batcher) const {
+void SparseIndex::find(std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const {
   if (records_.size() == 0) return;
   std::array<Match, most_spikes> room;
   const std::span<const Match> matches =
@@ -118,6 +118,12 @@ void SparseIndex::find(std::span<const Spike> spikes, Batcher& batcher) const {
 
   const RowRecordFormat format = format_;  // a copy that the stores below cannot alias
   const std::byte* records = records_.data();
+  if (!types.is_all()) {
+    for (Match& match : std::span(room.data(), matches.size())) {
+      types.narrow(match.first, match.end,
+                   [&](std::size_t at) { return format.read(records + at * format.bytes()).type; });
+    }
+  }
   std::size_t rows = 0;
   for (const Match& match : matches) {
     prefetch(records + match.first * format.bytes());

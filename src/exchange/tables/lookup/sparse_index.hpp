@@ -12,6 +12,7 @@
 #include "exchange/tables/lookup/directories.hpp"
 #include "exchange/tables/lookup/row_record.hpp"
 #include "exchange/tables/lookup/row_table.hpp"
+#include "exchange/tables/lookup/type_range.hpp"
 
 namespace spikemux::tables {
 
@@ -24,7 +25,7 @@ class SparseIndex {
   SparseIndex(const RowTable& table, Workers& workers);
 
   /// Adds the rows that at most `most_spikes` spikes reach, in the spikes' order.
-  void find(std::span<const Spike> spikes, Batcher& batcher) const;
+  void find(std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const;
   std::size_t bytes() const { return by_keys_.bytes() + by_bits_.bytes() + records_.bytes(); }
   /// For so many rows among `range` consecutive sources.
   static double bytes_for(double rows, double range, bool one_row_each, const RowRecord& largest);

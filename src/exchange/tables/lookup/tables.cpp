@@ -52,15 +52,15 @@ void Tables::count_sorted(SynapseType types) {
   wanted_sources = sorted->wanted().size();
 }
 
-void Tables::find(Worker worker, std::span<const Spike> spikes, Batcher& batcher) const {
+void Tables::find(Worker worker, std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const {
   static_assert(SparseIndex::most_spikes <= SortedRows::most_spikes);
   if (sorted) {
     for (const SortedRows& of_type : sorted->of(worker)) of_type.find(spikes, batcher);
     return;
   }
   const std::size_t table = table_of(worker);
-  indices[table].dense.find(spikes, rows[table], batcher);
-  indices[table].sparse.find(spikes, batcher);
+  indices[table].dense.find(spikes, types, rows[table], batcher);
+  indices[table].sparse.find(spikes, types, batcher);
 }
 
 double Tables::packed_row_bytes(std::size_t table) const {

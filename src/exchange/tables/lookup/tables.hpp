@@ -55,8 +55,8 @@ struct Tables {
   /// Fills in the counts from `sorted`.
   void count_sorted(SynapseType types);
   /// Adds the worker's rows of at most SparseIndex::most_spikes spikes. Only for tables that are not per
-  /// thread.
-  void find(Worker worker, std::span<const Spike> spikes, Batcher& batcher) const;
+  /// thread. Sorted ones take all types.
+  void find(Worker worker, std::span<const Spike> spikes, TypeRange types, Batcher& batcher) const;
   /// The mean, with its share of the index. Only for tables that are not per thread.
   double packed_row_bytes(std::size_t table) const;
   /// The sources that have a row. Only for tables that are not per thread.
