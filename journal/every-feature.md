@@ -68,7 +68,7 @@ The figures with a range are of three turns with 10M rows, whose arrays were equ
 | A `Simulate` after a change | 200 ms, where NEST takes 30 | See [pynest-scripts.md](pynest-scripts.md#a-change-before-each-call). |
 | Edge arrays in Python | 1,000 ns a row; the command takes 350 to 420 | Python prints the CSV. |
 | Parameters as lists | 8 µs a neuron with three values | At least half is the TOML parser. |
-| The library's tables for 100 types, all from every source | 57 ns a synapse, against 4.8 for two types | `assign_slots` takes 72%. The build's peak is 2.4 GB, where `predict` says 1.5. |
+| The library's tables for 100 types, all from every source | 21 to 28 ns a synapse, against 5 to 7 for two types | A row for nearly every synapse; see [table-layout.md](table-layout.md#building-many-types). |
 | `run()` on another layout, or as a branch | Twice a resume's time | A sixth of all samples is the sorting of items' entries. |
 | Delays of up to 1 s | Growth 2.2; 1.6 as the best of three | 40% is the kernel clearing 3.6 GB of new pages. |
 | Neurons with time constants of their own | Growth 2.2; 1.6 as the best of three | Not profiled. |

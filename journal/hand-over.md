@@ -180,4 +180,4 @@ claims are free, get shorter down to 4,096 deliveries, and may divide a block, w
 32,000 deliveries takes about 4 µs more in its delivery, and less in its frames.
 
 Claiming ranges of types is gone, so that two ways remain; commit `2ad1f5b` has it. With dense rows of 300 types for each source,
-on 8 workers, a delivery went from 12.1–13.6 to 16.7–18.7. With 32 types there was no change.
+on 8 workers, a delivery went from 12.1–13.6 to 16.7–18.7. With 32 types there was no change. [It came back](heuristic.md#bands-of-types) as a kind of claim.

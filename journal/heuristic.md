@@ -48,6 +48,21 @@ Both sharings then took about 24 ns a delivery, whatever their rows, and no mode
 Claiming types failed for records: every worker had to fetch and search all of a source's, and 29 ns became 35. So only
 dense blocks were divided that way, until [that way was removed](hand-over.md#claims).
 
+### Bands of types
+
+Without that way, a dozen spikes gave batches of one or two rows, and could not be shared evenly among 8 workers. The loss was larger than
+the 30% that we had recorded. Now a claim may be all spikes for a band of types, under 0.3.0's conditions; it needs no inbox of its own.
+Core-ns a delivery, with 48 threads on 8 workers, three runs in turns on a loaded machine:
+
+| Types, fan-out, sources | 0.3.0 | Claims of spikes | With bands |
+| --- | --- | --- | --- |
+| 300, 100, 1,667 | 9.7–11.7 | 25.6–28.1 | 11.3–11.6 |
+| 64, 100, 1,667 | 7.2–7.9 | 11.0–11.5 | 7.1–7.7 |
+| 300, 10, 16,667 | 30.5–31.9 | 42.1–44.3 | 30.5–32.2 |
+| 200, 20, 100,000 | 19.9–20.2 | 20.8–22.2 | 19.1–19.4 |
+
+Packed rows get no bands: 300 types at a fan-out of 1 take 35 to 41 with or without this change, and 32 to 36 in 0.3.0.
+
 ## The choice of sharing
 
 A model of time decides: 16 ns for a look-up, 56 for a row, 15 for each further dense block of a source, 3 for a delivery

@@ -77,8 +77,34 @@ buffers.
 
 Counting and placing take 8 core-ns for each connection on one worker, and 21 when 8 share a tally: a locked addition
 costs 6.5 ns here, even in the first-level cache. Private tallies avoid that, but would take 768 MB at the size of `cortex_4m`,
-against a peak of 54 MB. So they are used only where they are small. Types with few sources stay in sorted lists, at 50
+against a peak of 54 MB. So they are used only where they are small. Types with few sources stayed in sorted lists, at 50
 to 200 ns for each connection.
+
+### Building many types
+
+100 types from all of 2M sources, with 80M synapses on 4 workers, have 66M rows where two types have 2M. Each worker's lists took
+12 bytes a row and were sorted whole at every doubling. Merging them sorted them again, into 100 arrays over all sources, while the
+heap kept the freed lists. `predict` counted neither. Scanning an array that is a third full cost a wrong branch for each row, and
+each worker decoded all rows before its share of the index.
+
+| Three runs in turns, on a loaded machine | Core-ns a synapse | `assign_slots`, s | Peak, MB | Predicted |
+| --- | ---: | ---: | ---: | ---: |
+| Before | 134, 182, 225 | 2.0 to 2.9 | 1,870 to 2,010 | 1,463 |
+| After | 85, 89, 111 | 1.0 to 1.3 | 973 | 945 |
+
+The benchmark used to show 200 MB more, which was the rounding of its own 100 arrays of synapses to huge pages. The changes were
+not timed one by one:
+
+- A list is packed rows, and up to twice as many unsorted sources. One radix pass sorts those into windows of 4,096 sources, in which
+  all lists are added without comparisons. It turns into an array at one connection for each source, which `predict` can tell.
+- Cursors are apart from counts: 4 bytes a row, behind a bit for each source. `place` pays for that look-up, with 0.3 s for 0.2.
+- Packed rows are read and written without a branch on their length, and one pass finds where all workers' shares begin.
+
+A fifth of the time that is left adds up lists, and the rest is spread over eight passes through the rows.
+
+Over 48 shapes (2 to 1,000 types, 0.1 to 60 synapses for each source and thread, 4 to 48 threads, each sharing and `off`) the
+prediction is 0.95 to 1.5 times the peak wherever that passes 20 MB, and 0.97 to 1.28 with 100 types or more. Smaller builds exceed
+it by up to 2 MB. It counts freed lists as kept. `malloc_trim` might spare that, but the heap is the host's, so we did not try it.
 
 ## The simple layer
 
@@ -114,7 +140,7 @@ With `Compression::off`, every worker scans all entries.
 ### Sharing
 
 By target, the workers unpack and sort the spikes together. By source, each unpacks the spikes that it claims, and claims get shorter
-towards the end, down to about 4,096 deliveries.
+towards the end, down to about 4,096 deliveries. Where sources have dense rows of many types, a claim is all spikes for a band of types.
 
 With `by_source`, `read_rows` leaves the rest to the host, and `deliver` hands each delivery to its target's worker. For that, each
 worker has a lane to each other. In a round, all fill their lanes, post how far they got, and apply what the others have posted. The
@@ -123,10 +149,10 @@ more rounds, but no more memory.
 
 ### Building
 
-1. `count` tallies each type's sources: in a sorted list while they are few, in an array once they are many. Workers
+1. `count` tallies each type's sources: in a packed list while they are few, in an array once they are many. Workers
    count on their own, so that the sharing can be chosen from exact numbers. If that would take much memory and
    `expected_connections` points to `by_source`, they count into one tally with atomic additions.
 2. `assign_slots` turns the tallies into rows by a running sum. Rows depend on the connections alone, not on timing.
-3. `place` uses each tally's cell as its row's cursor. `finish` checks that every cursor reached its end.
+3. `place` advances a cursor for each row. `finish` checks that every cursor reached its end.
 4. `connect` compares the processes' options, and subscribes to the sources that have rows. With `off` it announces
    every row to its sender instead, in about 3 bytes. Both ends compare a digest.

@@ -110,6 +110,7 @@ def main() -> None:
     summarize("memory over off's", 1, {key: point.memory_share() for key, point in alone.items()})
     summarize("the same among many processes", 1, {key: p.memory_share() for key, p in among_many.items()})
     summarize("delivery over off's", 1, {key: point.time_over("off") for key, point in alone.items()})
+    summarize("the same with sending", 1, {key: p.time_over("off", INTERVAL) for key, p in alone.items()})
     summarize("delivery over the fastest setting's", 1.05, {key: p.regret() for key, p in alone.items()})
     summarize("the same with sending", 1.05, {key: point.regret(INTERVAL) for key, point in alone.items()})
     same = sum(point.regret() == 1 for point in alone.values())

@@ -85,6 +85,7 @@ TEST(Build, OnlyCountedSourcesHaveACursor) {
       if (source + 1 < draw.sources) expected.emplace(source + 1, 0);
     }
     std::vector<SourceId> sources;
+    sources.reserve(expected.size());
     for (const auto& [source, value] : expected) sources.push_back(source);
     std::ranges::shuffle(sources, random);
     std::vector<std::uint64_t> values(sources.size());
