@@ -69,7 +69,7 @@ Contents drawn_for(const Network& network) {
   return contents;
 }
 
-/// Also checks the order within sorted rows.
+/// Also checks the order within long rows that have stretches.
 Contents stored_in(Network& network) {
   Contents contents;
   DeliveryBatch batch;
@@ -87,7 +87,9 @@ Contents stored_in(Network& network) {
               batch.delays[i], learning ? *store.learned(row.first + i) : batch.weights[i]);
           keys.emplace_back(batch.positions[i] >> network.geometry().tile_bits, batch.delays[i]);
         }
-        EXPECT_TRUE(!store.is_sorted() || std::ranges::is_sorted(keys)) << "source " << row.source;
+        const bool is_long = row.count >= 8;  // the rare sources' bins are too small to be sorted
+        EXPECT_TRUE(!store.has_stretches() || !is_long || std::ranges::is_sorted(keys))
+            << "source " << row.source;
       });
     }
   }
@@ -106,7 +108,8 @@ void expect_rows_as_drawn(const Model& model, Worker workers, Compression compre
         .ring_bytes = 0, .block_bytes = 32 << 10, .shortest_stretch = 0, .synapses_to_split = 0};
     Network network(model, communicator, *pool,
                     {.threads = 7, .compression = compression, .sharing = sharing, .delivery = limits});
-    EXPECT_TRUE(std::ranges::any_of(network.stores(), &SynapseStore::is_sorted));
+    EXPECT_EQ(std::ranges::any_of(network.stores(), &SynapseStore::has_stretches),
+              compression != Compression::off);
     const Contents drawn = drawn_for(network);
     const Contents stored = stored_in(network);
     EXPECT_FALSE(drawn.fixed.empty() || drawn.learning.empty());

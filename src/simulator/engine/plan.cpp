@@ -6,6 +6,7 @@
 
 #include "simulator/dynamics/neuron_group.hpp"
 #include "simulator/engine/input/pending_input.hpp"
+#include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"
 #include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/state/learned_weights.hpp"

@@ -274,7 +274,7 @@ void write_rows(PendingInput& input, Worker worker, const SynapseStore& store,
                 std::span<const RowSpike> rows) {
   const std::uint32_t first_target = input.geometry().first_target(worker);
   if (!input.geometry().is_direct)
-    return write_rows_through(Queued(input, worker, store.is_sorted()), store, rows, first_target);
+    return write_rows_through(Queued(input, worker, store.has_stretches()), store, rows, first_target);
   write_rows_through(Direct(input, worker, nullptr), store, rows, first_target);
 }
 

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <cmath>
 
 #include "spikemux/errors.hpp"
 
@@ -60,25 +61,15 @@ bool InputGeometry::Process::ring_fits(const InputGrid& grid, const DeliveryLimi
   return plane_bytes <= limits.ring_bytes;
 }
 
-bool InputGeometry::Process::has_few_queues(const InputGrid& grid, const DeliveryLimits& limits) const {
-  constexpr std::uint64_t most_queues = 2048;
+double InputGeometry::Process::open_queues(double delay_steps, const InputGrid& grid,
+                                           const DeliveryLimits& limits) const {
   const Step window = window_for(interval_steps);
-  const std::uint64_t tiles =
-      divide_up(neurons_per_worker, 1U << tile_bits_for(window, grid, limits.block_bytes));
-  return tiles * workers * divide_up(longest_delay, window) <= most_queues;
+  const double tiles = divide_up(neurons_per_worker, 1U << tile_bits_for(window, grid, limits.block_bytes));
+  return tiles * workers * std::ceil(delay_steps / window);
 }
 
 bool InputGeometry::Process::may_share_rows() const {
   return fits_address(bits_for(workers) + bits_for(neurons_per_worker), *this);
-}
-
-bool InputGeometry::Process::affords_shared_queues(double synapses, double mean_delay_steps) const {
-  constexpr double chunk_bytes = 1300;  // the smallest
-  constexpr double synapse_bytes = 6;
-  constexpr double negligible_bytes = 256e6;
-  const double windows = 2 * mean_delay_steps / window_for(interval_steps);
-  const double tiles = workers;  // at least
-  return workers * tiles * windows * chunk_bytes <= std::max(negligible_bytes, synapses * synapse_bytes);
 }
 
 InputGeometry::InputGeometry(const Process& process, Sharing sharing, const InputGrid& grid,

@@ -37,13 +37,10 @@ struct InputGeometry {
     Step longest_delay;
 
     bool ring_fits(const InputGrid& grid, const DeliveryLimits& limits) const;
-    /// Whether a worker that appends to all of the process's queues keeps their pages in its TLB.
-    bool has_few_queues(const InputGrid& grid, const DeliveryLimits& limits) const;
+    /// How many of the process's queues hold deliveries, if delays reach so far.
+    double open_queues(double delay_steps, const InputGrid& grid, const DeliveryLimits& limits) const;
     /// Whether a synapse's 32 address bits hold its delay and any target of the process.
     bool may_share_rows() const;
-    /// Shared rows need a chunk for each worker, tile and window. With very long delays and many workers
-    /// those are mostly empty, and take more memory than the process's synapses.
-    bool affords_shared_queues(double synapses, double mean_delay_steps) const;
   };
 
   /// Throws InputError if an address would need more than 32 bits.

@@ -34,6 +34,10 @@ struct AddressFormat {
   std::uint32_t address(Step delay, std::uint32_t target) const {
     return (delay - min_delay) << target_bits | target;
   }
+  Step delay_of(std::uint32_t address) const {
+    return min_delay + (address >> target_bits & ((1U << delay_bits) - 1));
+  }
+  std::uint32_t target_of(std::uint32_t address) const { return address & ((1U << target_bits) - 1); }
 
   Step min_delay = 0;
   unsigned target_bits = 0;

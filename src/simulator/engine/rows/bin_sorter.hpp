@@ -1,7 +1,7 @@
 // The second step of SourceBins: sorts a filled bin into its rows, and gives the records their targets.
 //
-// The bin is copied out, tile by tile, and written back by source. For a sorted store, each tile's copy is
-// ordered by delay, so its rows come out as RowSorter would leave them.
+// The bin is copied out, tile by tile, and written back by source. If each tile's copy is ordered by delay,
+// then what a spike brings one queue comes out as one *stretch* of its row.
 #pragma once
 
 #include <vector>
@@ -10,13 +10,13 @@
 
 namespace spikemux::sim {
 
-/// One worker's. The synapses of a row keep their order, unless the store is sorted.
+/// One worker's.
 class BinSorter {
  public:
   BinSorter(const SourceBins& bins, const Share& share, const InputGeometry& geometry, Worker worker);
 
-  /// `rows` are all of one bin.
-  void sort(SynapseType type, SynapseStore& store, std::span<const Row> rows);
+  /// `rows` are all of one bin. Their synapses keep their order, unless they are sorted `by_delay`.
+  void sort(SynapseType type, SynapseStore& store, std::span<const Row> rows, bool by_delay);
 
  private:
   template <std::size_t bytes>
@@ -36,6 +36,7 @@ class BinSorter {
   const InputGeometry& geometry_;
   Worker worker_;
   std::uint32_t bin_ = 0;
+  bool by_delay_ = false;
   SourceBins::Slots slots_;
   LargeArray<std::byte> copy_;
   std::vector<std::uint32_t> next_copies_;  // by delay

@@ -1,12 +1,12 @@
 #include "simulator/engine/rows/network.hpp"
 
 #include <algorithm>
-#include <cmath>
 
+#include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/rows/bin_sorter.hpp"
 #include "simulator/engine/rows/connection_digest.hpp"
 #include "simulator/engine/rows/row_filer.hpp"
-#include "simulator/engine/rows/row_sorter.hpp"
+#include "simulator/engine/rows/stretch_meter.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -15,56 +15,6 @@ namespace {
 constexpr Step trusted_delay_bound = 256;
 
 }  // namespace
-
-ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
-                                 const RowTypes& row_types, const EngineOptions& options) {
-  double connections = 0;
-  double delay_steps = 0;  // summed over connections
-  for (const Projection& projection : model.projections) {
-    const double own = bounds_of(model, projection).expected_connections;
-    connections += own;
-    if (own > 0) delay_steps += own * mean_delay_steps(model, projection);
-  }
-  const InputGeometry::Process process = {Share::largest(placement.largest_count(), options.threads, workers),
-                                          workers, model.interval_steps, delay_bound(model)};
-  const bool may_share =
-      process.may_share_rows() && process.affords_shared_queues(connections / placement.processes(),
-                                                                delay_steps / std::max(1.0, connections));
-  // The processes must name the same sharing, whatever their cores, so the cost of a hand-over steers it.
-  // Where no ring fits, every delivery is queued anyway, and among a few queues any is as cheap as another.
-  const InputGrid grid(model);
-  const bool is_free =
-      !process.ring_fits(grid, options.delivery) && process.has_few_queues(grid, options.delivery);
-  const double handover_cost = !may_share ? 1e9 : is_free ? 0 : 1;
-  return {.placement = placement,
-          .threads = options.threads,
-          .synapse_types = row_types.size(),
-          .compression = options.compression,
-          .sharing = options.sharing,
-          .expected_connections = static_cast<std::uint64_t>(connections / placement.processes()),
-          .fewest_early_deliveries = options.fewest_early_deliveries,
-          .handover_cost = handover_cost,
-          .hubs = options.hubs};
-}
-
-double mean_delay_steps(const Model& model, const Projection& projection) {
-  const Distribution& delay = projection.delay_ms;
-  const ProjectionBounds bounds = bounds_of(model, projection);
-  if (projection.rule == Rule::from_file || delay.kind == Distribution::Kind::uniform) {
-    return (bounds.min_delay + bounds.max_delay) / 2.0;
-  }
-  const double ms = delay.kind == Distribution::Kind::lognormal
-                        ? std::exp(delay.mean + delay.std * delay.std / 2)
-                        : delay.mean;
-  return std::clamp<double>(ms * delay.scale / model.step_ms, bounds.min_delay, bounds.max_delay);
-}
-
-Step delay_bound(const Model& model) {
-  Step bound = 0;
-  for (const Projection& projection : model.projections)
-    bound = std::max(bound, bounds_of(model, projection).max_delay);
-  return bound;
-}
 
 Network::Network(const Model& model, Communicator& communicator, Workers& workers,
                  const EngineOptions& options)
@@ -101,10 +51,7 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) { digest += bins ? store_in_bins(worker, *bins) : store_in_rows(worker); });
   digest_ = digest;
-  for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (!options.audit && has_long_stretches(type, options.delivery)) stores_[type].set_sorted();
-  }
-  bins ? sort_bins(workers, *bins) : sort_rows(workers);
+  if (bins) sort_bins(workers, *bins, options);
   bins.reset();
   exchange_.finish();
 }
@@ -221,14 +168,8 @@ bool Network::has_plain_weights(SynapseType type) const {
          !bounds_[type].reaches_parrots;
 }
 
-bool Network::has_long_stretches(SynapseType type, const DeliveryLimits& limits) const {
-  const double row_length =
-      static_cast<double>(exchange_.slot_count(type)) / std::max(1U, exchange_.row_count(type));
-  return !geometry_->is_direct && has_plain_weights(type) &&
-         RowSorter::stretch_length(stores_[type].format(), *geometry_, row_length) > limits.shortest_stretch;
-}
-
-void Network::sort_bins(Workers& workers, const SourceBins& bins) {
+void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options) {
+  std::vector<StretchMeter> stretches(stores_.size());
   std::atomic<std::uint32_t> unclaimed = 0;
   workers.run([&](Worker worker) {
     BinSorter bin_sorter(bins, share_, *geometry_, worker);
@@ -237,9 +178,11 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins) {
     std::uint32_t passed = 0;
     std::uint32_t claimed = geometry_->shares_work ? unclaimed++ : 0;
     for (SynapseType type = 0; type < stores_.size(); ++type) {
+      const bool by_delay = !options.audit && !geometry_->is_direct && has_plain_weights(type);
       const auto end_bin = [&] {
         if (passed++ != claimed) return;
-        bin_sorter.sort(type, stores_[type], rows);
+        bin_sorter.sort(type, stores_[type], rows, by_delay);
+        if (by_delay) stretches[type].add(stores_[type], *geometry_, rows.front());
         rows.clear();
         claimed = geometry_->shares_work ? unclaimed++ : passed;
       };
@@ -252,15 +195,8 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins) {
       if (bin) end_bin();
     }
   });
-}
-
-void Network::sort_rows(Workers& workers) {
   for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (!stores_[type].is_sorted()) continue;
-    workers.run([&](Worker worker) {
-      RowSorter sorter(stores_[type], *geometry_);
-      for_own_rows(worker, type, [&](const Row& row) { sorter.sort(row); });
-    });
+    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
   }
 }
 

@@ -12,13 +12,6 @@ namespace spikemux::sim {
 
 class SourceBins;
 
-/// No connection has a longer delay.
-Step delay_bound(const Model& model);
-/// An estimate.
-double mean_delay_steps(const Model& model, const Projection& projection);
-ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
-                                 const RowTypes& row_types, const EngineOptions& options);
-
 class Network {
  public:
   Network(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
@@ -77,9 +70,7 @@ class Network {
   Digest store_in_bins(Worker worker, SourceBins& bins);
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);
-  bool has_long_stretches(SynapseType type, const DeliveryLimits& limits) const;
-  void sort_bins(Workers& workers, const SourceBins& bins);
-  void sort_rows(Workers& workers);
+  void sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options);
 
   const Model& model_;
   Placement placement_;

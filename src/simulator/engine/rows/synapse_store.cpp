@@ -1,7 +1,6 @@
 #include "simulator/engine/rows/synapse_store.hpp"
 
-#include <cstring>
-
+#include "simulator/engine/rows/packed_record.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -36,22 +35,13 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
                        std::vector<std::uint32_t>& scratch) {
   scratch.resize(std::max(scratch.size(), slots.size()));
   format_.encode(weights, scratch.data());
-  const std::size_t bytes = format_.bytes;
-  const auto record_of = [records = records_.data(), bytes](Slot slot) { return records + slot * bytes; };
-  // Two overlapping halves cover a record of up to twice their size without a branch.
-  const auto write_in = [&](auto half) {
-    scatter(slots, record_of, [addresses, codes = scratch.data(), bytes](std::byte* at, std::size_t i) {
-      const std::uint64_t record = addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * bytes);
-      const std::uint64_t end = record >> 8 * (bytes - sizeof half);
-      std::memcpy(at, &record, sizeof half);
-      std::memcpy(at + bytes - sizeof half, &end, sizeof half);
-    });
-  };
-  if (bytes >= sizeof(std::uint32_t)) {
-    write_in(std::uint32_t());
-  } else {
-    write_in(std::uint16_t());
-  }
+  with_record_of(format_.bytes, [&]<class Record>(Record) {
+    scatter(
+        slots, [records = records_.data()](Slot slot) { return records + slot * Record::bytes; },
+        [addresses, codes = scratch.data()](std::byte* at, std::size_t i) {
+          Record::write(addresses[i] | std::uint64_t{codes[i]} << 32 >> (64 - 8 * Record::bytes), at);
+        });
+  });
   if (learns(type_)) {
     scatter(
         slots, [all = learned_.data()](Slot slot) { return all + slot; },

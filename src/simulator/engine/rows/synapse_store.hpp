@@ -41,9 +41,9 @@ class SynapseStore {
   std::byte* record(Slot slot) { return records_.data() + slot * format_.bytes; }
   const std::byte* record(Slot slot) const { return records_.data() + slot * format_.bytes; }
 
-  /// Whether each row is sorted by tile and then by delay.
-  bool is_sorted() const { return is_sorted_; }
-  void set_sorted() { is_sorted_ = true; }
+  /// Whether neighbours in a row mostly go to one queue.
+  bool has_stretches() const { return has_stretches_; }
+  void set_has_stretches() { has_stretches_ = true; }
 
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
@@ -68,7 +68,7 @@ class SynapseStore {
 
   const SynapseTypeSpec& type_;
   RecordFormat format_;
-  bool is_sorted_ = false;
+  bool has_stretches_ = false;
   LargeArray<std::byte> records_;
   LargeArray<double> learned_;
   LargeArray<double> doubles_;

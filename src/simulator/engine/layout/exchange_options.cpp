@@ -1,0 +1,81 @@
+#include "simulator/engine/layout/exchange_options.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "simulator/engine/layout/input_geometry.hpp"
+#include "simulator/engine/layout/share.hpp"
+#include "simulator/wiring/wiring.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+/// Shared rows need a chunk for each worker and open queue. With very long delays and many workers those are
+/// mostly empty, and take more memory than the process's synapses.
+bool affords_chunks(double chunks, double synapses) {
+  constexpr double chunk_bytes = 1300;  // the smallest
+  constexpr double synapse_bytes = 6;
+  constexpr double negligible_bytes = 256e6;
+  return chunks * chunk_bytes <= std::max(negligible_bytes, synapses * synapse_bytes);
+}
+
+/// The processes must name the same sharing, whatever their cores, so this cost steers it.
+double handover_cost(const InputGeometry::Process& process, double synapses, double mean_delay,
+                     const InputGrid& grid, const DeliveryLimits& limits) {
+  constexpr double prohibitive = 1e9;
+  // A worker that appends to more queues loses their pages from its TLB.
+  constexpr double most_cheap_queues = 2048;
+  const double chunks = process.workers * process.open_queues(2 * mean_delay, grid, limits);
+  if (!process.may_share_rows() || !affords_chunks(chunks, synapses)) return prohibitive;
+  // Where no ring fits, every delivery is queued anyway, and among a few queues any is as cheap as another.
+  const bool is_free = !process.ring_fits(grid, limits) &&
+                       process.open_queues(process.longest_delay, grid, limits) <= most_cheap_queues;
+  return is_free ? 0 : 1;
+}
+
+}  // namespace
+
+Step delay_bound(const Model& model) {
+  Step bound = 0;
+  for (const Projection& projection : model.projections)
+    bound = std::max(bound, bounds_of(model, projection).max_delay);
+  return bound;
+}
+
+double mean_delay_steps(const Model& model, const Projection& projection) {
+  const Distribution& delay = projection.delay_ms;
+  const ProjectionBounds bounds = bounds_of(model, projection);
+  if (projection.rule == Rule::from_file || delay.kind == Distribution::Kind::uniform) {
+    return (bounds.min_delay + bounds.max_delay) / 2.0;
+  }
+  const double ms = delay.kind == Distribution::Kind::lognormal
+                        ? std::exp(delay.mean + delay.std * delay.std / 2)
+                        : delay.mean;
+  return std::clamp<double>(ms * delay.scale / model.step_ms, bounds.min_delay, bounds.max_delay);
+}
+
+ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
+                                 const RowTypes& row_types, const EngineOptions& options) {
+  double connections = 0;
+  double delay_steps = 0;  // summed over connections
+  for (const Projection& projection : model.projections) {
+    const double own = bounds_of(model, projection).expected_connections;
+    connections += own;
+    if (own > 0) delay_steps += own * mean_delay_steps(model, projection);
+  }
+  const double synapses = connections / placement.processes();
+  const InputGeometry::Process process = {Share::largest(placement.largest_count(), options.threads, workers),
+                                          workers, model.interval_steps, delay_bound(model)};
+  return {.placement = placement,
+          .threads = options.threads,
+          .synapse_types = row_types.size(),
+          .compression = options.compression,
+          .sharing = options.sharing,
+          .expected_connections = static_cast<std::uint64_t>(synapses),
+          .fewest_early_deliveries = options.fewest_early_deliveries,
+          .handover_cost = handover_cost(process, synapses, delay_steps / std::max(1.0, connections),
+                                         InputGrid(model), options.delivery),
+          .hubs = options.hubs};
+}
+
+}  // namespace spikemux::sim

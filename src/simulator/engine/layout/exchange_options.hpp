@@ -1,0 +1,16 @@
+// What the engine tells the exchange about a model, before anything is drawn.
+#pragma once
+
+#include "simulator/engine/layout/row_types.hpp"
+
+namespace spikemux::sim {
+
+/// No connection has a longer delay.
+Step delay_bound(const Model& model);
+/// An estimate.
+double mean_delay_steps(const Model& model, const Projection& projection);
+
+ExchangeOptions exchange_options(const Model& model, const Placement& placement, Worker workers,
+                                 const RowTypes& row_types, const EngineOptions& options);
+
+}  // namespace spikemux::sim
