@@ -71,8 +71,18 @@ Both losses were gone at 4 × 8, and had causes of their own at 1 × 32. These a
 | Multi-area | 4.2–4.3 | 6.0 | 4.2 | Its long delays give each worker over 3,000 open lanes, each on a page of its own, and an append took 5 ns. Beyond 2,048 queues a hand-over no longer counts as free, so its rows stay with their workers. |
 
 The wrong guess was that claims of long rows made the workers wait. Sorting the multi-area model's shared rows, which the estimate of their stretches
-had ruled out, gained 11% of the reading and nothing in the interval. Sorting its rows by target gains 13% of the interval. That needs an estimate that knows
-which tiles a source reaches, and was not built.
+had ruled out, gained 11% of the reading and nothing in the interval. Sorting its rows by target gains 13% of the interval. A formula for that would have to know
+which tiles a source reaches. So the build now sorts all static rows that it takes through bins, and measures the stretches in a sample of them.
+
+| Beside the formula, five pairs on a quiet Zen 3 | Synapses in a stretch | Gain |
+| --- | ---: | ---: |
+| Multi-area, 1 × 32; 4 × 8 | 7.6 | 1.08, and 0.94 in the worst pair; 1.04 |
+| `cortex_500k_fanout` | 4.1 | 1.01 |
+| Lognormal | 7.9 | 1.01 |
+| `cortex_4m`, a rank of 256; of 32 | 1.4; 3.3 | 1.01; 1.04 |
+
+The builds took 0.92 to 1.03 times as long. Only the first gain may be more than noise, but the second sorter, for rows that are built in place, could go.
+Those rows, as with `--compression off`, are now left unsorted.
 
 - Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
 - A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
