@@ -178,6 +178,9 @@ class CommandLine {
     add_model(rehearsing);
     add_options(rehearsing, {"processes", "threads", "compression", "routing", "sharing", "shares", "workers",
                              "duration"});
+    rehearsing.get_option("--processes")->description("Processes of the large run")->required();
+    rehearsing.get_option("--threads")->description("Thread partitions in each of them")->required();
+    rehearsing.get_option("--duration")->description("Model time to play (default: the model's, up to 1000)");
     add_machines(rehearsing);
     add_text(rehearsing, "--rank", "R", "The one to play (default: 0)",
              [this](const std::string& text) { arguments_.rank = whole_number<Rank>("--rank", text); });

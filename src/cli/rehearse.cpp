@@ -56,9 +56,6 @@ void print_text(const Report& report, const launch::AssumedLayout& layout) {
 
 int rehearse(const Arguments& arguments) {
   const launch::Request& request = arguments.request;
-  for (const char* name : {"processes", "threads"}) {
-    if (!request.options.contains(name)) throw InputError(fmt::format("rehearse needs --{}", name));
-  }
   const launch::Options options = launch::completed(launch::normalised(request.options));
   const launch::AssumedLayout layout(launch::settings_from(options), arguments.machines);
   const Report report =

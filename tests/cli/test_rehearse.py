@@ -87,10 +87,17 @@ def test_any_rank_of_a_model_with_every_kind_of_state(lab, layout):
     assert "nan" not in text and "inf" not in text
 
 
+def test_help_promises_no_default_for_the_layout(lab):
+    text = lab.call("rehearse", "--help").stdout
+    assert "--processes P REQUIRED" in text and "--threads T REQUIRED" in text
+    assert "default: one on each" not in text and "default: from the cores" not in text
+
+
 def test_refusals(lab):
     lab.call("run", MODEL, "--out", "other", "--duration", 3)
     for words, cause in [
         ((BALANCED, "--threads", 1), "--processes"),
+        ((BALANCED, "--processes", 1), "--threads"),
         ((BALANCED, *LAYOUT, "--rank", 8), "--rank must be below"),
         ((BALANCED, *LAYOUT, "--machines", 9), "--machines must be"),
         ((BALANCED, *LAYOUT, "--duration", 0), "--duration"),
