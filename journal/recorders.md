@@ -68,3 +68,6 @@ The release's figures in this table are from the report of the fault. `plan` ass
 On the loaded machine, whole runs of `cortex_62k` differed by more than a multimeter costs. The report's phases gave 23 ns a sample between two
 intervals, where the other workers wait: 12 to take the values and 12 to pack them. I had guessed that page faults would dominate again, but 8M samples
 added only 600. Half of the taking was waiting for lines in other cores' caches, and prefetching a portion's values brought it from 17 ns to 12.
+
+Five pairs on an idle Zen 3 gave 1.2% on one day and 4.8% on another, with runs of 1.6 s. On a Zen 5 the phases then showed 5 ns a sample for taking and 9 for
+packing, or 2% of the run. Packing on the workers would hide most of that, but needs a block for each worker and a merge; it was not built.
