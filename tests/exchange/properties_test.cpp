@@ -42,6 +42,22 @@ Network pick_network() {
   return network;
 }
 
+/// Enough of them for workers to claim bands of types. Sparse and unused types lie between them.
+Network pick_network_of_dense_types() {
+  Network network{.neurons = *rc::gen::element(256U, 270U), .types = pick(30, 60)};
+  std::mt19937_64 random(*rc::gen::arbitrary<std::uint64_t>());
+  const auto below = [&](std::uint32_t end) { return static_cast<std::uint32_t>(random() % end); };
+  for (SynapseType type = 0; type < network.types; ++type) {
+    const std::uint32_t percent = *rc::gen::weightedElement<std::uint32_t>({{1, 0}, {1, 10}, {6, 95}});
+    for (SourceId source = 0; source < network.neurons; ++source) {
+      if (below(100) < percent) network.connections.push_back({source, below(network.neurons), type});
+    }
+  }
+  for (std::uint32_t count = *rc::gen::element(3U, 300U); count > 0; --count)
+    network.spikes.push_back({1 + below(4 * network.interval_steps), below(network.neurons)});
+  return network;
+}
+
 Layout pick_layout() {
   return {.processes = pick(1, 4),
           .threads = pick(1, 9),
@@ -73,6 +89,18 @@ TEST(Property, TheCanonicalOrderDependsOnNoLayout) {
     layout.order = Order::canonical;
     RC_LOG() << layout;
     RC_ASSERT((simulate(network, layout).arrived == expected_canonical_deliveries(network)));
+  }));
+}
+
+TEST(Property, BandsOfTypesBringEveryDeliveryOnce) {
+  EXPECT_TRUE(rc::check([] {
+    const Network network = pick_network_of_dense_types();
+    const Layout layout = {.threads = pick(2, 5),
+                           .workers = pick(2, 3),
+                           .sharing = Sharing::by_source,
+                           .host = *rc::gen::element(Host::visitor, Host::dispatcher, Host::split)};
+    RC_LOG() << layout;
+    RC_ASSERT((simulate(network, layout).sorted() == expected_deliveries(network)));
   }));
 }
 
