@@ -108,8 +108,7 @@ void expect_rows_as_drawn(const Model& model, Worker workers, Compression compre
         .ring_bytes = 0, .block_bytes = 32 << 10, .shortest_stretch = 0, .synapses_to_split = 0};
     Network network(model, communicator, *pool,
                     {.threads = 7, .compression = compression, .sharing = sharing, .delivery = limits});
-    EXPECT_EQ(std::ranges::any_of(network.stores(), &SynapseStore::has_stretches),
-              compression != Compression::off);
+    EXPECT_TRUE(std::ranges::any_of(network.stores(), &SynapseStore::has_stretches));
     const Contents drawn = drawn_for(network);
     const Contents stored = stored_in(network);
     EXPECT_FALSE(drawn.fixed.empty() || drawn.learning.empty());

@@ -6,6 +6,7 @@
 #include "simulator/engine/rows/bin_sorter.hpp"
 #include "simulator/engine/rows/connection_digest.hpp"
 #include "simulator/engine/rows/row_filer.hpp"
+#include "simulator/engine/rows/row_sorter.hpp"
 #include "simulator/engine/rows/stretch_meter.hpp"
 
 namespace spikemux::sim {
@@ -51,7 +52,11 @@ Network::Network(const Model& model, Communicator& communicator, Workers& worker
   std::atomic<Digest> digest = 0;
   workers.run([&](Worker worker) { digest += bins ? store_in_bins(worker, *bins) : store_in_rows(worker); });
   digest_ = digest;
-  if (bins) sort_bins(workers, *bins, options);
+  std::vector<StretchMeter> stretches(stores_.size());
+  bins ? sort_bins(workers, *bins, options, stretches) : sort_rows(workers, options, stretches);
+  for (SynapseType type = 0; type < stores_.size(); ++type) {
+    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
+  }
   bins.reset();
   exchange_.finish();
 }
@@ -168,8 +173,12 @@ bool Network::has_plain_weights(SynapseType type) const {
          !bounds_[type].reaches_parrots;
 }
 
-void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options) {
-  std::vector<StretchMeter> stretches(stores_.size());
+bool Network::may_have_stretches(SynapseType type, const EngineOptions& options) const {
+  return !options.audit && !geometry_->is_direct && has_plain_weights(type);
+}
+
+void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options,
+                        std::span<StretchMeter> stretches) {
   std::atomic<std::uint32_t> unclaimed = 0;
   workers.run([&](Worker worker) {
     BinSorter bin_sorter(bins, share_, *geometry_, worker);
@@ -178,7 +187,7 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOp
     std::uint32_t passed = 0;
     std::uint32_t claimed = geometry_->shares_work ? unclaimed++ : 0;
     for (SynapseType type = 0; type < stores_.size(); ++type) {
-      const bool by_delay = !options.audit && !geometry_->is_direct && has_plain_weights(type);
+      const bool by_delay = may_have_stretches(type, options);
       const auto end_bin = [&] {
         if (passed++ != claimed) return;
         bin_sorter.sort(type, stores_[type], rows, by_delay);
@@ -195,9 +204,21 @@ void Network::sort_bins(Workers& workers, const SourceBins& bins, const EngineOp
       if (bin) end_bin();
     }
   });
-  for (SynapseType type = 0; type < stores_.size(); ++type) {
-    if (stretches[type].mean_length() > options.delivery.shortest_stretch) stores_[type].set_has_stretches();
-  }
+}
+
+void Network::sort_rows(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches) {
+  constexpr std::uint64_t rows_per_sample = 64;
+  workers.run([&](Worker worker) {
+    for (SynapseType type = 0; type < stores_.size(); ++type) {
+      if (!may_have_stretches(type, options)) continue;
+      RowSorter sorter(stores_[type], *geometry_, options.delivery.shortest_stretch);
+      std::uint64_t passed = 0;
+      for_own_rows(worker, type, [&](const Row& row) {
+        sorter.sort(row);
+        if (passed++ % rows_per_sample == 0) stretches[type].add(stores_[type], *geometry_, row);
+      });
+    }
+  });
 }
 
 void Network::for_own_rows(Worker worker, SynapseType type,

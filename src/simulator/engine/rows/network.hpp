@@ -11,6 +11,7 @@
 namespace spikemux::sim {
 
 class SourceBins;
+class StretchMeter;
 
 class Network {
  public:
@@ -70,7 +71,11 @@ class Network {
   Digest store_in_bins(Worker worker, SourceBins& bins);
   Digest store_in_rows(Worker worker);
   Digest store_synapses(const Targets& targets, const Locate& locate);
-  void sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options);
+  bool may_have_stretches(SynapseType type, const EngineOptions& options) const;
+  /// Both add a sample of each type's sorted rows to its meter.
+  void sort_bins(Workers& workers, const SourceBins& bins, const EngineOptions& options,
+                 std::span<StretchMeter> stretches);
+  void sort_rows(Workers& workers, const EngineOptions& options, std::span<StretchMeter> stretches);
 
   const Model& model_;
   Placement placement_;

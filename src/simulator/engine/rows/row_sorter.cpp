@@ -1,0 +1,43 @@
+#include "simulator/engine/rows/row_sorter.hpp"
+
+#include <numeric>
+
+#include "simulator/engine/rows/packed_record.hpp"
+
+namespace spikemux::sim {
+
+RowSorter::RowSorter(SynapseStore& store, const InputGeometry& geometry, double shortest_stretch)
+    : store_(store),
+      tile_bits_(geometry.tile_bits),
+      keys_(std::size_t{1} << (store.format().target_bits - tile_bits_ + store.format().delay_bits)),
+      // A queue takes a window of delays, and half of the keys may be unused.
+      shortest_row_(shortest_stretch *
+                    std::max(1.0, static_cast<double>(keys_) / geometry.window_steps / 2)) {}
+
+void RowSorter::sort(const Row& row) {
+  if (row.count <= shortest_row_) return;
+  with_record_of(store_.record_bytes(), [&]<class Record>(Record) { sort_records<Record>(row); });
+}
+
+template <class Record>
+void RowSorter::sort_records(const Row& row) {
+  next_.assign(keys_, 0);
+  copies_.resize(row.count);
+  // Copies that the stores below cannot alias.
+  std::byte* records = store_.record(row.first);
+  const auto take_place = [next = next_.data(), format = AddressFormat(store_.format()),
+                           tile_bits = tile_bits_](std::uint64_t record) {
+    const auto address = static_cast<std::uint32_t>(record);
+    const std::uint32_t tile = format.target_of(address) >> tile_bits;
+    return next[tile << format.delay_bits | (format.delay_of(address) - format.min_delay)]++;
+  };
+  for (const std::byte* from = records; std::uint64_t & record : copies_) {
+    take_place(record = Record::read(from));
+    from += Record::bytes;
+  }
+  std::exclusive_scan(next_.begin(), next_.end(), next_.begin(), 0U);
+  for (const std::uint64_t record : copies_)
+    Record::write(record, records + take_place(record) * Record::bytes);
+}
+
+}  // namespace spikemux::sim
