@@ -81,8 +81,11 @@ which tiles a source reaches. So the build now sorts all static rows that it tak
 | Lognormal | 7.9 | 1.01 |
 | `cortex_4m`, a rank of 256; of 32 | 1.4; 3.3 | 1.01; 1.04 |
 
-The builds took 0.92 to 1.03 times as long. Only the first gain may be more than noise, but the second sorter, for rows that are built in place, could go.
-Those rows, as with `--compression off`, are now left unsorted.
+The builds took 0.92 to 1.03 times as long, and only the first gain may be more than noise.
+
+That change also removed the sorter for rows that are built in place, as with `--compression off` or double weights, in the belief that it hardly
+mattered. Nobody had timed it. A review did: with `off`, `cortex_62k` went from 1.75 s to 2.20 and `microcircuit` from 1.19 to 1.42, as medians of four
+runs on a loaded machine. With a smaller sorter back, they take 1.66 and 1.22.
 
 - Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
 - A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
