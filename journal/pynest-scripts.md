@@ -98,6 +98,28 @@ refusal would then come at a later line than its `Simulate`.
 Of its 2.8 s at a scale of 0.2, the two `Simulate`s take 0.66 s, of which 0.35 s build and simulate. The script spends the rest, as it does under NEST: about
 1.1 s to import Matplotlib and NumPy, 0.7 s to plot, and 0.5 s in `pip freeze`. Nothing was changed.
 
+## Times beside NEST 3.10, for 0.4.0
+
+Commit `54855c8` and NEST 3.10 (GCC 12, `-O3 -march=native`, OpenMP and Open MPI, one process) took five turns, and each went first in
+every other. Both were pinned to the same one or four of a Zen 5's 32 vCPUs, with the same Python 3.11 and plots drawn by Agg. Other jobs kept the load
+at 4 to 24, with a median of 9, and NEST's times vary by a factor of two. Scripts are timed whole, in seconds; loops have 100 calls, and are in ms a call.
+
+| Script | Cores | NEST | spikemux | Ratio | Spikes/s: NEST, spikemux |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `brunel_alpha_nest.py` | 1 | 58 (45–76) | 1.8 (1.7–2.2) | 33 | 28.54, 28.68 |
+| `brunel_delta_nest.py` | 1 | 48 (29–61) | 2.0 (1.6–2.0) | 24 | 32.10, 32.00 |
+| `hpc_benchmark.py` | 4 | 30 (23–32) | 4.0 (3.2–4.2) | 7.5 | 11.0, 18.7 |
+| The microcircuit at 0.2 | 4 | 12.6 (10.6–16.2) | 3.1 (2.8–3.6) | 4.1 | L2/3E 0.55, 0.65; the other seven within 4.1% |
+| A loop that reads `n_events` | 1 | 51 (40–78) | 17 (14–22) | 3.0 | 49.12, 49.13 |
+| With new `spike_times` each time | 1 | 62 (47–95) | 223 (178–268) | 0.28 | 72.85, 72.84 |
+| Reading `V_m` | 1 | 59 (56–142) | 20 (15–26) | 3.0 | The first loop's network |
+
+`hpc_benchmark.py`'s own seed gives the two simulators different networks, and ours has 70% more spikes to deliver. With seeds 1 to 16, the median rates
+were 13.3 (11.5–53.5) in NEST and 13.7 (10.3–76.0) here. L2/3E varies about as much [between seeds](#rates-beside-nest-310). The loops' rates are of a separate run.
+
+The earlier table's ratios were 35, 32, 12, 3.8, 3.5 and 0.26. NEST then took up to twice as long as now, and no release ran beside today's, so the
+differences say nothing about our changes.
+
 ## Rates beside NEST 3.10
 
 Spikes/s over seeds, as median and range; for the Brunel networks with 2,500 recorded neurons, the mean and range.
