@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 namespace spikemux {
 
@@ -9,6 +10,13 @@ inline constexpr std::size_t line_bytes = 64;
 /// After a miss a processor fetches other lines of that page, and so takes them from any core that is writing
 /// them. What a worker writes for every few deliveries therefore needs a page of its own, not just a line.
 inline constexpr std::size_t page_bytes = 4096;
+
+/// Room for a row of so many 32-bit cells, and for a line that may be read past its end. An odd number of
+/// lines keeps rows out of each other's cache sets.
+constexpr std::uint32_t padded_row(std::uint32_t cells) {
+  constexpr std::uint32_t per_line = line_bytes / sizeof(std::uint32_t);
+  return ((cells + 2 * per_line - 1) / per_line | 1) * per_line;
+}
 
 inline void prefetch(const void* address) {
   __builtin_prefetch(address);

@@ -34,7 +34,7 @@ std::size_t cells_for(std::uint32_t neurons, Step longest_delay) {
     throw UsageError(fmt::format("{} neurons with delays of up to {} steps need no sums, or 2^32 or more",
                                  neurons, longest_delay));
   }
-  return std::size_t{2} * SumCells::padded(neurons) * longest_delay;
+  return std::size_t{2} * padded_row(neurons) * longest_delay;
 }
 
 }  // namespace
@@ -49,7 +49,7 @@ class InputSums::Ring {
         bounds_(bounds),
         now_(now),
         cells_(cells_for(neurons, steps)),
-        sign_cells_(SumCells::padded(neurons)),
+        sign_cells_(padded_row(neurons)),
         grid_(grid_for(bounds)),
         unit_(grid_.planes() > 1 || bounds.doubles
                   ? 0

@@ -27,8 +27,6 @@ class SumCells {
   /// The unit in which weights from `small` to `largest` are whole numbers, if they are multiples of
   /// `quantum`. 0 if there is none.
   static double unit_for(double small, double largest, double quantum);
-  /// Room for a row of so many cells. An odd number of cache lines keeps rows out of each other's cache sets.
-  static std::uint32_t padded(std::uint32_t cells) { return ((cells + 31) / 16 | 1) * 16; }
 
   /// `unit` is a power of two, or 0 for sums of doubles, whose weights must lie on a SumGrid of one plane.
   SumCells(std::size_t cells, double unit);

@@ -7,20 +7,14 @@
 #include <cmath>
 
 #include "spikemux/errors.hpp"
+#include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
 namespace {
 
-constexpr std::uint32_t cells_per_line = 16;
-
 unsigned bits_for(std::uint32_t values) { return std::bit_width(std::max(values, 1U) - 1); }
 
 std::uint32_t divide_up(std::uint32_t a, std::uint32_t b) { return (a + b - 1) / b; }
-
-/// The extra line may be read past the end, and keeps a block's rows out of each other's cache sets.
-std::uint32_t padded_row(std::uint32_t neurons) {
-  return (divide_up(neurons, cells_per_line) + 1) * cells_per_line;
-}
 
 unsigned delay_bits(const InputGeometry::Process& process) {
   return bits_for(std::max(process.longest_delay, process.interval_steps) - process.interval_steps + 1);
