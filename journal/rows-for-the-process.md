@@ -87,6 +87,18 @@ That change also removed the sorter for rows that are built in place, as with `-
 mattered. Nobody had timed it. A review did: with `off`, `cortex_62k` went from 1.75 s to 2.20 and `microcircuit` from 1.19 to 1.42, as medians of four
 runs on a loaded machine. With a smaller sorter back, they take 1.66 and 1.22.
 
+`cortex_small` took 1.16 times as long as in 0.3.0 in two series of three, which we had put down to its spread. A profile showed the unchanged neuron
+kernel at 1.6 times its share. A worker's 1,000 neurons and one spare line made a row of sums exactly 4 KB, so the 30 rows that a vector of neurons
+reads in an interval fell into one cache set. Rows now have an odd number of lines, as the library's always had.
+
+| One worker on a quiet Zen 3: neurons | 1,000 | 1,024 | 2,032 | 4,080 | 4,096 | 8,176 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Update before, ns a neuron's step | 3.7 | 2.1 | 4.0 | 4.3 | 2.1 | 4.6 |
+| After | 2.1 | 2.2 | 2.1 | 2.1 | 2.1 | 2.1 |
+
+Those are the better of two runs. Five of 32 sizes still showed 2.6 to 3.1, with a delivery that was slower alike, which we take for the host's other tenants. Whole runs
+of `cortex_small` gained 1.08 on its ten workers and 1.20 on eight, and nothing on 4 or 16, in seven pairs. `microcircuit` and `cortex_62k` did not gain.
+
 - Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
 - A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
   `cortex_500k_fanout`, on a machine too busy to tell. On a quiet one the builds of multi-area, fanout and lognormal went from 0.64, 0.71 and 0.58 of
