@@ -148,5 +148,12 @@ TEST(ThreadPool, RethrowsAWorkersErrorOnce) {
   EXPECT_NO_THROW(pool->run([](Worker) {}));
 }
 
+TEST(PaddedRow, HasASpareLineAndAnOddNumberOfLines) {
+  for (const std::uint32_t cells : {1U, 16U, 17U, 1000U, 1008U, 1024U, 4080U}) {
+    EXPECT_THAT(padded_row(cells) - cells, testing::AllOf(testing::Ge(16U), testing::Lt(48U)));
+    EXPECT_EQ(padded_row(cells) % 32, 16U);
+  }
+}
+
 }  // namespace
 }  // namespace spikemux
