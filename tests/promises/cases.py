@@ -6,6 +6,7 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+import balancing_cases
 import branching_cases
 import damage_cases
 import earlier_cases
@@ -16,15 +17,17 @@ import link_cases
 import output_cases
 import replay_cases
 import resuming_cases
+import starting_cases
 import tile_cases
 import waking_cases
 from client import Claims, Client
 
 PARTS = (resuming_cases, output_cases, branching_cases, damage_cases, earlier_cases, failing_cases)
 PARTS += (waking_cases, evicting_cases, link_cases, hub_cases, replay_cases, tile_cases)
+PARTS += (balancing_cases, starting_cases)
 CASES = {case.__name__: case for part in PARTS for case in part.CASES}
 SHORT = [*(case.__name__ for case in resuming_cases.CASES), "entries", "exports", "branch_across_machines"]
-SHORT += ["replays_on_other_layouts", "evicting_after_a_short_run"]
+SHORT += ["replays_on_other_layouts", "evicting_after_a_short_run", "binary_exports"]
 
 
 def passes(case: Callable[[Client], Claims], program: Path, earlier: Path | None) -> bool:

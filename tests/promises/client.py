@@ -71,8 +71,11 @@ class Command:
 
     def finish(self) -> "Command":
         self.process.wait(PATIENCE_S)
-        self.output, self.words = (self._logs / "output").read_text(), self.words_so_far()
+        self.output, self.words = self.bytes().decode(errors="surrogateescape"), self.words_so_far()
         return self
+
+    def bytes(self) -> bytes:
+        return (self._logs / "output").read_bytes()
 
     def words_so_far(self) -> str:
         return (self._logs / "words").read_text(errors="replace")

@@ -1,12 +1,14 @@
-"""Damage to every kind of file in a finished run's folder, one file at a time."""
+"""Damage to every kind of file in a finished run's folder, one file at a time; and to a growing record."""
 
 import random
 import re
 import shutil
+import signal
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from client import Claim, Claims, Client, statuses
+from processes import send
 
 RUN = "run model.toml --audit --duration 60 --checkpoint-every 21 --threads 1 --timeout 20"
 READERS = ("spikes", "traces --recorder V", "traces --recorder W", "weights --synapse-type learning")
@@ -126,7 +128,48 @@ def _harm_the_only_disk(client: Client) -> Claims:
             yield from client.is_right("disks/run", 70)
 
 
+def _export(client: Client, reader: str) -> tuple[int, bytes | None]:
+    """The exit status, and the file if it has got its name."""
+    file = client.root / "export"
+    file.unlink(missing_ok=True)
+    status = client.do(f"{reader} disks/run --format binary --output {file.name}").status
+    return status, file.read_bytes() if file.exists() else None
+
+
+def binary_exports_of_damaged_folders(client: Client) -> Claims:
+    """Rows of bytes have no end mark, so only the exit status and the file's name vouch for them."""
+    _prepare(client)
+    _run_with_brief_checkpoints(client.do, "disks/run")
+    right = {reader: _export(client, reader) for reader in READERS}
+    yield Claim("the intact folder is exported", [status for status, _ in right.values()], [0] * len(READERS))
+    for damage in _damaged(client, "disks/run"):
+        wrong = [r for r in READERS if _export(client, r) not in (right[r], (1, None), (2, None))]
+        yield Claim(f"{damage}: each export is right, or fails and leaves no file", wrong, [])
+
+
+def damage_to_a_growing_record(client: Client) -> Claims:
+    """No recovery follows by itself. The first machine is paused meanwhile, so that the run cannot end."""
+    client.use("bursting.toml")
+    for machines in (1, 3):
+        first = f"on{machines}-0"
+        line = f"run model.toml --out on{machines}-{{}} --audit --duration 3000 --checkpoint-every 3"
+        commands = client.start_everywhere(f"{line} --threads 1", machines)
+        client.wait_for_a_save(first, 1000)
+        pids = client.wait_for("running", first)
+        send(pids, signal.SIGSTOP)
+        segments = client.stored(first, "*.spikes")
+        for path in segments:
+            path.write_bytes(_flip(path.read_bytes() or b"1", random.Random(path.name)))
+        send(pids, signal.SIGCONT)
+        yield Claim("some of the record was damaged", min(len(segments), 1), 1)
+        yield Claim("the run finishes", [c.finish().words for c in commands if c.status], [])
+        yield Claim("after a recovery", client.report(first)["recoveries"], slice(1, 10))
+        yield from client.is_right(first, 3000)
+
+
 CASES = (
+    damage_to_a_growing_record,
+    binary_exports_of_damaged_folders,
     each_harm_on_each_disk,
     each_harm_on_each_disk_with_a_log,
     each_harm_on_the_only_disk,

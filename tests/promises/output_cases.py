@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import struct
 from unittest import mock
 
 from client import Claim, Claims, Client
@@ -60,6 +61,21 @@ def exports(client: Client) -> Claims:
     yield Claim("`plan` counts the synapses", planned["synapses"], client.report("run")["synapses"])
 
 
+def binary_exports(client: Client) -> Claims:
+    """The weights need a replay."""
+    client.use("bursting.toml")
+    client.do(f"{RUN} --out run --processes 2 --weights-every 1000")
+    traces = ("traces --recorder V", "traces --recorder V --from 50 --to 105", "traces --recorder W")
+    for reader in (*traces, "weights --synapse-type learning", "weights --synapse-type depressing"):
+        names, *lines = client.do(f"{reader} run").output.splitlines()
+        header, _, body = client.do(f"{reader} run --format binary").bytes().partition(b"\n")
+        ids, reals = (json.loads(header)[key] for key in ("ids", "reals"))
+        rows = list(struct.iter_unpack(f"<{len(ids)}I{len(reals)}d", body))
+        yield Claim(f"`{reader}` has the same columns in binary", ids + reals, names.split(","))
+        yield Claim("and the same numbers", rows, [tuple(map(float, line.split(","))) for line in lines])
+        yield Claim("of some rows", min(len(rows), 10), 10)
+
+
 def silent_sources(client: Client) -> Claims:
     """The weights of sources that have not fired lately are in no delivery, and so in no digest."""
     run = f"run {HERE / 'wide.toml'} --threads 2"
@@ -76,4 +92,4 @@ def silent_sources(client: Client) -> Claims:
         yield Claim("whatever the layouts", *(sorted(c.output.splitlines()) for c in (parts, whole)))
 
 
-CASES = (entries, vector_widths, exports, silent_sources)
+CASES = (entries, vector_widths, exports, binary_exports, silent_sources)
