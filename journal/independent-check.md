@@ -96,7 +96,7 @@ losses came from outside, each after `status` had shown a new save.
 
 Two more runs were to show a rebalancing, and failed to: no neurons moved, in the second although a machine was slowed for 70 s. Presumably
 so small a model waits for the network nearly all the time. The slowed machines went on waiting for a move and never resumed, so
-neither run finished. What was read of their records was right. A [later run](#the-last-check-on-commit-657d158) with a larger model did move them.
+neither run finished. What was read of their records was right. A [later run](#the-check-of-commit-657d158) with a larger model did move them.
 
 ### On one computer
 
@@ -133,9 +133,9 @@ The other 13 of the 22 jobs on one computer ran once on the same program, starte
 new seed. All passed: the other scenarios, with MPI and rebalancing among them, and the long cases on harm to each disk, failing ranks and full disks,
 evictions, waking machines and faulty links.
 
-### The last check, on commit 657d158
+### The check of commit 657d158
 
-Each run was made once, with the checks unchanged and the time limits judged, and none failed. Later commits were not checked.
+Each run was made once, with the checks unchanged and the time limits judged, and none failed.
 
 **On one computer,** at a load of 6 to 58 on 32 cores, all 14 scenarios passed in 20 long runs with a new seed each. Eleven were privileged, and
 0.2.1 and 0.3.0 began two each. They had 113 kills of ranks and 14 of launchers, 161 crashes, 89 pauses, 48 cuts, 19 power losses, 57 empty, old or
@@ -166,10 +166,41 @@ the reference was computed beforehand.
 Not tried on separate machines: a move with learned weights, an old disk, a replaced machine, a fault that outlasts the timeout, a wrong
 secret, a branch, and a folder of an earlier release.
 
-### After that check
-
 Commit 80e759a changed one function for AVX2 alone; its AVX-512 instructions, which all checks above ran, are the same. The engine's author ran all 86
 jobs on one computer again on it, with the checker's unchanged scripts and seeds and with `SPIKEMUX_VECTORS=avx2`. All passed.
+
+### The last check, on commit 356bcd6
+
+Each run counted as it fell, with the time limits judged, and no promise was broken. Later commits were not checked.
+
+**On one computer,** at a load of 6 to 80 on 32 cores, all jobs ran twice: first with the check unchanged, and then with seven new cases and other
+seeds. All 14 scenarios passed in 40 long runs. Twenty were privileged, and 0.2.1 and 0.3.0 began four each. They had 200 kills of ranks and 24 of
+launchers, 330 crashes, 160 pauses, 96 cuts, 36 power losses, 93 empty, old or damaged disks, 13 evictions, 16 slowed machines and 74 stops. They gave
+105,254 status samples, 25,183 reads and 342 judged waits. The 65 cases held their 6,130 claims, and then all 72 their 6,300, with 0.2.1 as the
+earlier release. `short_hops` also held its 5 with 0.3.0, both times. MPICH was not tried.
+
+Two new cases failed at their first try, by their own mistakes. `machine_that_recovers` took the report's `shares` for a list, and
+`damage_to_a_growing_record` had a claim that a doctored `[0]` meets too.
+
+Python's `traces()` and `weights()` were tried once, on a folder with each of 84 harms. Of 252 calls, 204 gave the intact folder's arrays, and 48 raised the
+package's errors. The folder is too young for a sample of weights, so one of the three arrays is empty.
+
+**Sixteen virtual machines of two cores** had local disks and a timeout of 20 s. Every fault was set off by what `status` showed.
+
+| | `wide.toml`, doubled | `tiles.toml`, five times |
+| --- | --- | --- |
+| Checkpoints | Brief, every 1.5 ms; audit; traces | Brief, every 6 ms; audit |
+| Processes, and workers in each | 16 of 2 by target, 19 of 2 by source, 32 of 1 | 16 of 2 by source, 32 of 1 |
+| Steps, status samples, reads | 21,170; 15,827; 7,644 | 2,560; 2,764; 443 |
+| Kills, crashes, pauses, spells of held threads | 6, 1, 5, 1 | 2, 0, 2, 1 |
+| Empty or damaged disks | 4 | 2 |
+| Two-way and one-way cuts | 1, 1 | 0, 0 |
+| Power losses of the first machine, and of all | 1, 1 | 0, 0 |
+| Judged waits | 10 | 1 |
+| Verdict | Passed | Passed |
+
+This commit had no eviction, no move or return of neurons, and no start of more than 16 on separate machines. What the check before left out there
+was left out again.
 
 ## The check of version 0.3.0
 
