@@ -171,7 +171,7 @@ jobs on one computer again on it, with the checker's unchanged scripts and seeds
 
 ### The last check, on commit 356bcd6
 
-Each run counted as it fell, with the time limits judged, and no promise was broken. Later commits were not checked.
+Each run counted as it fell, with the time limits judged, and no promise was broken.
 
 **On one computer,** at a load of 6 to 80 on 32 cores, all jobs ran twice: first with the check unchanged, and then with seven new cases and other
 seeds. All 14 scenarios passed in 40 long runs. Twenty were privileged, and 0.2.1 and 0.3.0 began four each. They had 200 kills of ranks and 24 of
@@ -201,6 +201,9 @@ package's errors. The folder is too young for a sample of weights, so one of the
 
 This commit had no eviction, no move or return of neurons, and no start of more than 16 on separate machines. What the check before left out there
 was left out again.
+
+**Commit f152623** pads the engine's rows of sums, and was checked on one computer only. At a load of 42 to 110 and with new seeds, the 20 long
+runs passed, with 56,524 status samples, 14,050 reads and 165 judged waits, and all 6,305 claims held. Later commits were not checked.
 
 ## The check of version 0.3.0
 
