@@ -99,6 +99,20 @@ reads in an interval fell into one cache set. Rows now have an odd number of lin
 Those are the better of two runs. Five of 32 sizes still showed 2.6 to 3.1, with a delivery that was slower alike, which we take for the host's other tenants. Whole runs
 of `cortex_small` gained 1.08 on its ten workers and 1.20 on eight, and nothing on 4 or 16, in seven pairs. `microcircuit` and `cortex_62k` did not gain.
 
+It was still at 0.89 of 0.3.0's speed. A ring's cells were asked for only if it was over 1 MB, a rule that came from `hpc_56k`'s learning rows and had
+never been tried on static ones. Those now always ask, and 32 deliveries ahead in place of a whole batch at once. Gains over the old rule, with the variants taking turns in one program:
+
+| | Always, a batch at once | Always, 32 ahead | The same in a longer series; with AVX2 | The same on a disturbed Zen 3 |
+| --- | ---: | ---: | ---: | ---: |
+| `cortex_small` | 1.09 | 1.18 | 1.13; 1.14 | 1.04 |
+| `cortex_62k`, 1 × 32 | 1.06 | 1.11 | 1.09; 1.08 | 1.17 |
+| `cortex_62k`, 4 × 8 | 1.00 | 1.03 | 1.06; 1.04 | 0.96 |
+| `microcircuit`, whose ring is large | | 1.02 | 0.95; 1.00 | 1.10 |
+| `hpc_56k`, static rows only | 0.97 | | 0.97 | |
+| `hpc_56k`, learning rows too | 0.94 | 0.93 | | |
+
+The first three columns are of a Zen 5, with five to ten runs each. So learning rows keep the old rule.
+
 - Taking whole huge pages for queues that grow fast, so that page faults run side by side, gained nothing and broke the bound on a burst's memory.
 - A counter for each builder thread and row, in place of one atomic counter, gave 1.59 s against 0.3.0's 2.95 for multi-area and 2.5 against 1.4 for
   `cortex_500k_fanout`, on a machine too busy to tell. On a quiet one the builds of multi-area, fanout and lognormal went from 0.64, 0.71 and 0.58 of

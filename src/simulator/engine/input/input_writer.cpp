@@ -21,6 +21,8 @@ constexpr std::size_t most_staged = RowBatches::synapses + longest_piece;
 
 /// A larger ring has left a core's second-level cache by the time a cell is needed again.
 constexpr std::size_t cached_ring_bytes = 1 << 20;
+/// A ring's cells are asked for so many deliveries ahead.
+constexpr std::size_t cell_lead = 32;
 
 HWY_INLINE WordVector all(std::uint32_t value) { return hn::Set(words, value); }
 
@@ -52,10 +54,13 @@ float per_unit_of(const InputGrid& grid) { return grid.unit() > 0 ? static_cast<
 /// `at` in the first-level cache, and flush() takes them from there one by one.
 class Direct {
  public:
-  Direct(PendingInput& input, Worker worker, double* doubles)
+  /// For static rows, which gain from prefetches even if the ring is small.
+  Direct(PendingInput& input, Worker worker) : input_(input), ring_(input.ring_of(worker)) {}
+  /// Learning has prefetches of its own under way, and loses by those for a cached ring.
+  Direct(PendingInput& input, Worker worker, DeliveryBatch& batch)
       : input_(input),
         ring_(input.ring_of(worker)),
-        doubles_(doubles),
+        doubles_(batch.doubles.empty() ? nullptr : batch.doubles.data()),
         prefetches_(SumBlock::bytes_for(input.geometry(), input.grid()) > cached_ring_bytes) {}
 
   HWY_INLINE auto stager() {
@@ -76,20 +81,26 @@ class Direct {
     if (doubles_ != nullptr)
       return ring_.add_doubles({std::exchange(doubles_, doubles_ + size), size}, cells_.data());
     ring_.add_all([&](const auto* sums, auto add) {
+      std::size_t i = 0;
       if (prefetches_) {
+        for (const Cell cell : std::span(cells_).first(std::min(size, cell_lead)))
+          prefetch_to_write(sums + cell);
 #pragma GCC unroll 8
-        for (std::size_t i = 0; i < size; ++i) prefetch_to_write(sums + cells_[i]);
+        for (; i + cell_lead < size; ++i) {
+          prefetch_to_write(sums + cells_[i + cell_lead]);
+          add(cells_[i], amounts_[i]);
+        }
       }
 #pragma GCC unroll 8
-      for (std::size_t i = 0; i < size; ++i) add(cells_[i], amounts_[i]);
+      for (; i < size; ++i) add(cells_[i], amounts_[i]);
     });
   }
 
  private:
   const PendingInput& input_;
   SumBlock& ring_;
-  double* doubles_;  // if not null, those that are to be added next in place of the weights
-  bool prefetches_;
+  double* doubles_ = nullptr;  // if not null, those that are to be added next in place of the weights
+  bool prefetches_ = true;
   alignas(64) std::array<Cell, most_staged + most_lanes> cells_;
   alignas(64) std::array<Amount, most_staged + most_lanes> amounts_;
 };
@@ -275,12 +286,12 @@ void write_rows(PendingInput& input, Worker worker, const SynapseStore& store,
   const std::uint32_t first_target = input.geometry().first_target(worker);
   if (!input.geometry().is_direct)
     return write_rows_through(Queued(input, worker, store.has_stretches()), store, rows, first_target);
-  write_rows_through(Direct(input, worker, nullptr), store, rows, first_target);
+  write_rows_through(Direct(input, worker), store, rows, first_target);
 }
 
 void write_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
   if (!input.geometry().is_direct) return write_batch_through(Queued(input, worker, false), batch);
-  write_batch_through(Direct(input, worker, batch.doubles.empty() ? nullptr : batch.doubles.data()), batch);
+  write_batch_through(Direct(input, worker, batch), batch);
 }
 
 }  // namespace spikemux::sim::HWY_NAMESPACE
