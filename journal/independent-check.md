@@ -203,7 +203,29 @@ This commit had no eviction, no move or return of neurons, and no start of more 
 was left out again.
 
 **Commit f152623** pads the engine's rows of sums, and was checked on one computer only. At a load of 42 to 110 and with new seeds, the 20 long
-runs passed, with 56,524 status samples, 14,050 reads and 165 judged waits, and all 6,305 claims held. Later commits were not checked.
+runs passed, with 56,524 status samples, 14,050 reads and 165 judged waits, and all 6,305 claims held.
+
+### The check of commit fb29012
+
+It changes how static deliveries are added to a ring of sums. Each run was made once, with new seeds and the time limits judged, and none failed.
+
+**Sixteen virtual machines of two cores** repeated both runs above. A third had static rows shared by target and no audit.
+
+| | `wide.toml`, doubled | `tiles.toml`, five times | `delays.toml`, four times |
+| --- | --- | --- | --- |
+| Steps, status samples, reads | 18,910; 15,846; 7,604 | 2,560; 2,780; 454 | 53,570; 9,536; 4,483 |
+| Kills, crashes, pauses, spells of held threads | 6, 1, 5, 1 | 2, 0, 2, 1 | 6, 1, 4, 1 |
+| Empty or damaged disks | 4 | 2 | 2 |
+| Two-way and one-way cuts | 1, 1 | 0, 0 | 1, 0 |
+| Machines evicted across a further cut | | | 1 and 9 |
+| Power losses of the first machine, and of all | 1, 1 | 0, 0 | 0, 1 |
+| Judged waits | 12 | 1 | 6 |
+
+**On one computer,** at a load of 5 to 45, all 14 scenarios passed in 20 long runs, with 51,914 status samples, 12,408 reads and 180 judged waits.
+All 6,305 claims held.
+
+Not tried: MPICH, a forced vector width outside `vector_widths`, and on separate machines a move of neurons, an old disk, a replaced machine, a fault
+that outlasts the timeout, a wrong secret, a branch or a folder of an earlier release.
 
 ## The check of version 0.3.0
 
