@@ -122,6 +122,24 @@ The first three columns are of a Zen 5, with five to ten runs each. So learning 
 - An independent review found a race that could give wrong sums: a batch published a full chunk before its last items were written. Only the thread
   sanitizer's build showed it. Chunks are now published after the batch.
 
+## The last series beside 0.3.0
+
+Gains at 1 × 32 and 4 × 8, each of five pairs on a Zen 3, with equal records. The manual has the third column, but for the small models.
+
+| | 657d158 | 356bcd6 | f152623, with odd rows | fb29012, with the prefetches; disturbed |
+| --- | --- | --- | --- | --- |
+| `cortex_62k` | 1.14, 1.12 | 0.87, 0.99 | 1.04, 1.06 | 1.14, 0.97 |
+| `cortex_62k_stdp` | 0.96, 1.03 | 0.99, 0.99 | 1.10, 1.00 | 1.01, 0.88 |
+| `hpc_56k` | 1.03, 1.02 | 1.00, 0.99 | 1.04, 0.99 | 0.99, 0.99 |
+| `microcircuit` | 0.97, 0.95 | 1.08, 0.99 | 0.97, 1.16 | Factors of 0.4 to 25 for both |
+| `cortex_500k_fanout` | 1.05, 1.27 | 0.98, 1.23 | 1.00, 1.25 | 0.94, 1.27 |
+| Lognormal | 1.06, 1.41 | 1.05, 1.44 | 1.14, 1.37 | 0.74, 0.99 |
+| Multi-area | 1.03, 1.01 | 0.99, 1.02 | 1.01, 0.99 | 1.10, 1.19 |
+| `cortex_small` | 0.98 | 0.86 | 0.89 | 1.09 |
+
+In the last series the host kept the virtual cores waiting for 5 to 30% of their running time, but not during the small models. The lognormal model's 0.74 held in all five
+pairs. We suppose that a worker without a core holds up more where rows are shared; that was not examined. The multi-area model's gain from measured stretches does not show here.
+
 ## Where the time goes, beside the probes
 
 | Long rows, on the node | Probe | Engine |
