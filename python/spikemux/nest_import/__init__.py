@@ -51,8 +51,7 @@ def from_nest(
 
     model = NestModel(duration_ms, step_ms=nest.resolution, seed=nest.rng_seed)
     model.nest_ids = np.array(list(nodes.neurons), dtype=np.int64)
-    names = {node: name for name, members in (populations or {}).items() for node in members.tolist()}
-    _add_populations(model, nodes, connections, names)
+    _add_populations(model, nodes, connections, _names_by_node(populations or {}))
     _add_synapses(model, connections)
     if not ignore_recorders:
         _add_multimeters(model, nodes, connections)
@@ -83,22 +82,35 @@ def _has_simulated(nest: Any) -> bool:
     return bool(nest.biological_time > 0 or nest.GetKernelStatus("time_simulate") > 0)
 
 
+def _names_by_node(populations: Mapping[str, Any]) -> dict[int, str]:
+    names: dict[int, str] = {}
+    for name, members in populations.items():
+        for node in members.tolist():
+            if names.setdefault(node, name) != name:
+                raise InputError(
+                    f"the populations {names[node]!r} and {name!r} both have node {node}, "
+                    "but a neuron belongs to only one"
+                )
+    return names
+
+
 def _add_populations(model: NestModel, nodes: Nodes, connections: Connections, names: dict[int, str]) -> None:
     """A population records its first neurons, so one without a name ends where recording begins or ends."""
 
     def is_recorded(node: int) -> bool:
         return node in connections.recorded or not nodes.spike_recorders
 
-    def traits(node: int) -> tuple[str, str, bool]:
+    def traits(node: int) -> tuple[str, bool, str, bool]:
         neuron = nodes.neurons[node]
-        return names.get(node, neuron.name), neuron.model, node in names or is_recorded(node)
+        return names.get(node, neuron.name), node in names, neuron.model, node in names or is_recorded(node)
 
     groups = [(key, list(members)) for key, members in groupby(nodes.neurons, traits)]
-    uses = Counter(key[0] for key, _ in groups)
+    uses = Counter(key[:2] for key, _ in groups)
     drives = np.concatenate([np.empty((0, 4)), *connections.drives])
     first_id = 1
-    for (label, neuron_model, _), members in groups:
-        name = label if uses[label] == 1 else f"{label} {members[0]}-{members[-1]}"
+    for (label, is_named, neuron_model, _), members in groups:
+        is_alone = uses[label, True] + (0 if is_named else uses[label, False]) == 1
+        name = label if is_alone else f"{label} {members[0]}-{members[-1]}"
         params = _merged([nodes.neurons[node].params for node in members])
         recorded = max((nth for nth, node in enumerate(members, 1) if is_recorded(node)), default=0)
         record = {0: False, len(members): True}.get(recorded, recorded)
