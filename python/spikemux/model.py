@@ -11,8 +11,10 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from .errors import InputError
+from .plain_values import own_copy
 from .program import PathLike
-from .toml_text import format_document, refuse_units
+from .saving import replace_text, write_new
+from .toml_text import format_document
 
 Table = dict[str, Any]
 
@@ -40,6 +42,11 @@ class EdgeArrays:
 
     columns: list[NDArray[Any]]
 
+    def save_beside(self, model_file: Path, number: int) -> Path:
+        """Never over other edges, since any model file may name those."""
+        names = (f"{model_file.stem}_edges_{n}.csv" for n in itertools.count(number))
+        return write_new(model_file.parent, names, self.write)
+
     def write(self, file: Path) -> None:
         with file.open("w", encoding="utf-8") as out:
             out.write("source,target,weight,delay\n")
@@ -58,24 +65,14 @@ def _printable(column: NDArray[Any]) -> list[Any]:
     return (column if python_prints_alike else column.astype(str)).tolist()
 
 
-def _require_plain(values: Any) -> None:
-    """NumPy would drop a unit or a mask without a word."""
-    refuse_units(values)
-    if np.ma.is_masked(values):
-        raise InputError("edges cannot be masked; select the wanted ones from all four arrays")
-    if isinstance(values, list | tuple):
-        for value in values:
-            if not isinstance(value, int | float):
-                _require_plain(value)
-
-
 class Model:
     """`document` is the model file as dicts and lists. Each `add_` method returns its table in there."""
 
     def __init__(
         self, duration_ms: float | None = None, *, step_ms: float | None = None, seed: int | None = None
     ) -> None:
-        self.document: Table = {"simulation": {"seed": seed, "step_ms": step_ms, "duration_ms": duration_ms}}
+        simulation = {"seed": seed, "step_ms": step_ms, "duration_ms": duration_ms}
+        self.document: Table = {"simulation": own_copy(simulation)}
 
     @classmethod
     def load(cls, file: PathLike) -> Self:
@@ -104,9 +101,9 @@ class Model:
         self, source: ArrayLike, target: ArrayLike, weight: ArrayLike, delay: ArrayLike, **keys: Any
     ) -> Table:
         """Connections between neuron ids, which start at 1. The arrays are broadcast against each other."""
-        _require_plain([source, target, weight, delay])
+        given = [own_copy(values) for values in (source, target, weight, delay)]
         try:
-            columns = [column.flatten() for column in np.broadcast_arrays(source, target, weight, delay)]
+            columns = [column.ravel() for column in np.broadcast_arrays(*given)]
         except ValueError as error:
             raise InputError(f"source, target, weight and delay do not fit together: {error}") from None
         return self._add("projection", {"rule": "from_file", "file": EdgeArrays(columns), **keys})
@@ -124,25 +121,19 @@ class Model:
         document = dict(self.document)
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
-        projections = _projections_with_files(document)
-        files = [projection["file"] for projection in projections]
-        in_use = {Path(file).resolve() for file in files if not isinstance(file, EdgeArrays)}
-        for number, projection in enumerate(projections):
+        for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
-                # A loaded model may still need a file that an earlier save gave this number.
-                names = (path.with_name(f"{path.stem}_edges_{n}.csv") for n in itertools.count(number))
-                free = next(name for name in names if name.resolve() not in in_use)
-                in_use.add(free.resolve())
-                edges.write(free)
-                projection["file"] = free.name
+                projection["file"] = edges.save_beside(path, number).name
             else:
                 projection["file"] = os.path.relpath(edges, path.parent.resolve())
-        path.write_text(format_document(document), encoding="utf-8")
+        replace_text(path, format_document(document))
         return path
 
     def _add(self, section: str, table: Table) -> Table:
-        self.document.setdefault(section, []).append(table)
-        return table
+        """A copy, since a loop often changes one dict or array from call to call."""
+        added: Table = own_copy(table)
+        self.document.setdefault(section, []).append(added)
+        return added
 
 
 def _projections_with_files(document: Table) -> list[Table]:

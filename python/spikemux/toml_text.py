@@ -9,19 +9,15 @@ from typing import Any
 import numpy as np
 
 from .errors import InputError
+from .plain_values import as_printed, own_copy, refuse_units
 
 COMMENT = "#"  # In a section, the text under this key becomes a comment.
 
 
-def refuse_units(value: Any) -> None:
-    if hasattr(value, "dimensionality") or hasattr(value, "units"):
-        raise InputError(f"give {value!r} as a plain number in ms, mV, pA, pF or Hz")
-
-
 def format_value(value: Any) -> str:
     refuse_units(value)
-    if isinstance(value, np.ndarray | np.generic) and value.dtype in (np.float16, np.float32):
-        value = value.astype(str).astype(float)  # by its digits, as in an edge file
+    if hasattr(value, "__array__"):
+        value = as_printed(own_copy(value))
     if type(value) is np.ndarray and value.ndim == 1 and value.dtype.kind in "iuf" and value.itemsize <= 8:
         return repr(value.tolist())  # Python prints such a list as TOML does, and far faster than the below.
     if hasattr(value, "tolist"):

@@ -12,7 +12,7 @@ from ..model import Table
 from ..nest_rules.nodes import node_rules
 from ..nest_rules.synapses import synapse_rules
 from ..nest_rules.values import ValueRules
-from ..toml_text import refuse_units
+from ..plain_values import refuse_units
 from .errors import NESTError, unsupported
 from .parameters import Parameter
 

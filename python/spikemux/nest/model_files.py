@@ -35,8 +35,7 @@ class ModelFiles:
         if edges is None:
             return projection
         if id(edges) not in self._edge_files:
-            file = beside.with_name(f"{beside.stem}_edges_{len(self._edge_files)}.csv").resolve()
-            edges.write(file)
+            file = edges.save_beside(beside, len(self._edge_files)).resolve()
             self._edge_files[id(edges)] = (edges, file)
         return projection | {"file": self._edge_files[id(edges)][1]}
 
