@@ -13,7 +13,10 @@ double SourceTraces::predict_count(const Model& model) {
 }
 
 SourceTraces::SourceTraces(Network& network) : network_(network) {
-  for (const auto& [type, sources] : traced_sources(network.model())) types_.push_back({type, sources});
+  for (const auto& [type, sources] : traced_sources(network.model())) {
+    types_.push_back({type, sources});
+    row_types_.insert(network.row_types().of(type));
+  }
   if (any()) entries_.resize(network.share().neurons().size());
 }
 
@@ -49,8 +52,8 @@ void SourceTraces::clear() {
 
 void SourceTraces::for_own_rows(Worker worker,
                                 const std::function<void(SynapseType, const Row&)>& visit) const {
-  for (const TypeSources& each : types_)
-    network_.for_own_rows(worker, each.type, [&](const Row& row) { visit(each.type, row); });
+  for (const SynapseType type : row_types_)
+    network_.for_own_rows(worker, type, [&](const Row& row) { visit(type, row); });
 }
 
 void SourceTraces::reset_rows(Workers& workers) {

@@ -5,6 +5,7 @@
 // the source, and tells the others when it loads.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "simulator/engine/rows/network.hpp"
@@ -44,13 +45,14 @@ class SourceTraces {
     SourceTrace trace;
   };
 
-  /// Those with a trace, by type and then by source.
+  /// Those with a trace, by row type and then by source.
   void for_own_rows(Worker worker, const std::function<void(SynapseType, const Row&)>& visit) const;
   /// This process's traces, by row type and then by source.
   Bytes list_by_type(Rank rank) const;
 
   Network& network_;
   std::vector<TypeSources> types_;
+  std::set<SynapseType> row_types_;  // which hold the synapses of types_, and may be named by no projection
   std::vector<std::vector<Entry>> entries_;  // empty until a neuron's first spike
 };
 
