@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "simulator/engine/neurons/spikes_in_flight.hpp"
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/learned_weights.hpp"
 #include "simulator/model/given_weights.hpp"
@@ -62,6 +63,7 @@ std::optional<std::vector<double>> common_first_weights(const Model& model) {
 /// Collective. A source's traces are in its own item, and every process needs them.
 void load_base(const Model& model, Network& network, Communicator& communicator, Workers& workers,
                ItemReader& items, ReplaySources& sources, ReplayTargets& targets) {
+  if (spikes_give_input(model)) return;  // No synapse learns, and items hold no traces.
   std::vector<Bytes> buffers(workers.size());
   std::vector<Bytes> traces(workers.size());
   write_learned_weights(network, workers, [&](Worker worker, std::uint32_t index, std::span<double> weights) {
