@@ -60,6 +60,8 @@ struct StoredSteps {
 StoredSteps stored_steps(Disk& disk, const Path& folder);
 /// Short for stored_steps().saved.
 Step last_saved_step(Disk& disk, const Path& folder);
+/// The version of the stored formats in which the folder's mark was written. 0 if it has no intact one.
+std::uint32_t format_of_mark(Disk& disk, const Path& folder);
 /// No less than the number of any launcher that has worked on the folder; see Launchers.
 std::uint64_t newest_epoch(Disk& disk, const Path& folder);
 

@@ -14,14 +14,17 @@ struct MarkFile {
   Mark mark;
   bool is_intact = false;
   Bytes attendance = {};
+  std::uint32_t format = 0;
 };
 
 /// The content may also be half written, or another machine may just be removing the file.
 MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
   try {
-    const Bytes description = SealedFile(disk, path, FileKind::mark).read_description();
+    const SealedFile file(disk, path, FileKind::mark);
+    const Bytes description = file.read_description();
     ByteReader input(description);
-    if (const auto mark = Mark::parse(input.text())) return {path, *mark, true, input.array<std::byte>()};
+    if (const auto mark = Mark::parse(input.text()))
+      return {path, *mark, true, input.array<std::byte>(), file.version()};
   } catch (const FormatError&) {
   } catch (const DiskError&) {
   }
@@ -126,6 +129,14 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }
+
+std::uint32_t format_of_mark(Disk& disk, const Path& folder) {
+  using namespace checkpoint;
+  std::uint32_t newest = 0;
+  for (const MarkFile& file : read_marks(disk, folder, disk.list(record_in(folder))))
+    newest = std::max(newest, file.format);
+  return newest;
+}
 
 Epoch newest_epoch(Disk& disk, const Path& folder) {
   return checkpoint::newest_epochs_in(disk, folder).named;

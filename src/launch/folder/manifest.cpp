@@ -3,12 +3,20 @@
 #include <fmt/format.h>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/earlier_releases.hpp"
 #include "launch/system/files.hpp"
+
+namespace spikemux::sim {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Release,
+                             {{Release::up_to_0_3, "0.3"}, {Release::v0_4, "0.4"}, {Release::v0_5, "0.5"}})
+
+}  // namespace spikemux::sim
 
 namespace spikemux::launch {
 namespace {
 
-constexpr int format_version = 2;
+constexpr int format_version = 3;
 
 Path manifest_file(const Path& folder) { return folder / "run.json"; }
 
@@ -27,10 +35,15 @@ std::string to_text(const Manifest& manifest) {
   for (const StoredFile& file : manifest.files) {
     files.push_back({{"name", file.name}, {"size", file.size}, {"checksum", hex(file.checksum)}});
   }
-  Json json = {{"format", format_version},       {"run", hex(manifest.run)},
-               {"revision", manifest.revision},  {"model_digest", hex(manifest.model)},
-               {"options", manifest.options},    {"model_files", files},
-               {"reference", manifest.reference}};
+  Json json = {{"format", format_version},
+               {"run", hex(manifest.run)},
+               {"revision", manifest.revision},
+               {"model_digest", hex(manifest.model)},
+               {"options", manifest.options},
+               {"model_files", files},
+               {"reference", manifest.reference},
+               {"edition", manifest.edition},
+               {"simulated_by", manifest.simulated_by}};
   if (const auto& origin = manifest.origin) {
     json["origin"] = {
         {"folder", origin->folder.string()}, {"step", origin->step}, {"digest", hex(origin->model)}};
@@ -46,6 +59,8 @@ Manifest manifest_from(std::string_view text) try {
                     completed(normalised(json.at("options"))),
                     {},
                     json.at("reference")};
+  manifest.edition = json.value("edition", manifest.edition);
+  manifest.simulated_by = json.value("simulated_by", std::set<sim::Release>());
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   if (const auto origin = json.find("origin"); origin != json.end()) {
     manifest.origin = {origin->at("folder").get<std::string>(), origin->at("step"),
@@ -66,7 +81,9 @@ bool has_manifest(const Path& folder) {
 std::optional<Manifest> read_manifest(const Path& folder) try {
   const auto text = read_file(manifest_file(folder));
   if (!text) return {};
-  return manifest_from(*text);
+  Manifest manifest = manifest_from(*text);
+  if (manifest.simulated_by.empty()) infer_releases(folder, manifest);
+  return manifest;
 } catch (const LaterFormat& error) {
   throw LaterFormat(fmt::format("{} cannot be read: {}", manifest_file(folder).string(), error.what()));
 } catch (const FormatError& error) {

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "launch/folder/options.hpp"
+#include "simulator/model/release.hpp"
 #include "spikemux/origin.hpp"
 
 namespace spikemux::launch {
@@ -25,12 +27,15 @@ struct Manifest {
   std::vector<StoredFile> files =
       {};  ///< This folder's: another machine may spell the same model differently.
   bool reference = false;
-  std::optional<Origin> origin = {};  ///< Of a branch. Its folder may differ between machines.
+  std::optional<Origin> origin = {};             ///< Of a branch. Its folder may differ between machines.
+  sim::Release edition = sim::Release::current;  ///< The one that began the run, or the run's first origin.
+  /// Those that have simulated steps of the run or its origins, or were about to.
+  std::set<sim::Release> simulated_by = {sim::Release::current};
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 
 std::string to_text(const Manifest& manifest);
-/// Throws FormatError.
+/// Throws FormatError. A text from before format 3 leaves `simulated_by` empty.
 Manifest manifest_from(std::string_view text);
 
 bool has_manifest(const Path& folder);

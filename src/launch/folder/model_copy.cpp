@@ -63,7 +63,7 @@ std::optional<sim::Model> migrate(const Path& copy, Digest digest, const Path& p
   make_system_disk()->make_folder(draft);
   if (sim::migrate_model(copy / "model.toml", draft) != digest) return {};
   sync_files(draft);
-  const Path place = parent / migrated_name(sim::load_model(draft / "model.toml").digest);
+  const Path place = parent / migrated_name(sim::load_model(draft / "model.toml", overrides).digest);
   std::error_code taken;
   std::filesystem::rename(draft, place, taken);
   if (auto model = find_migrated(parent, overrides)) return model;
@@ -75,13 +75,15 @@ std::optional<sim::Model> migrate(const Path& copy, Digest digest, const Path& p
 sim::Model load_or_migrate(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed, const Path& migrate_into) {
   const Path copy = model_folder(folder);
-  const sim::ModelOverrides overrides = {.duration_ms = settings_from(manifest.options).duration_ms};
+  const sim::ModelOverrides overrides = {.duration_ms = settings_from(manifest.options).duration_ms,
+                                         .edition = manifest.edition};
   std::optional<sim::Model> model = find_migrated(copy, overrides);
   if (!model) {
     model = try_loading(copy, overrides, surveyed);
     if (model && model->digest == manifest.model) return *std::move(model);
     // The copy may be in order, and only the duration wrong.
-    if (!model && try_loading(copy, {}).value_or(sim::Model()).digest == manifest.model)
+    if (!model &&
+        try_loading(copy, {.edition = manifest.edition}).value_or(sim::Model()).digest == manifest.model)
       return sim::load_model(copy / "model.toml", overrides);
     model = migrate(copy, manifest.model, migrate_into, overrides);
   }
@@ -122,7 +124,7 @@ sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
 
 bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model) {
   if (model == manifest.model) return true;
-  const auto copy = try_loading(model_folder(folder), {});
+  const auto copy = try_loading(model_folder(folder), {.edition = manifest.edition});
   return copy && copy->digest == model;
 }
 

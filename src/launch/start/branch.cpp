@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/earlier_releases.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
@@ -48,6 +49,7 @@ bool sets_duration(const Request& request) {
 void inherit(Request& request, const sim::Inheritance& inheritance, const sim::Model& wiring) {
   sim::ModelOverrides& overrides = request.overrides;
   overrides.inheritance = inheritance;
+  overrides.edition = wiring.edition;
   overrides.duration_ms = settings_from(request.options).duration_ms;
   if (!request.model_file) {
     request.model_file = inheritance.model;
@@ -91,7 +93,9 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
     point->find_last_step(members);
     return point;
   };
-  return unless_left_to_others(members, read).value_or(nullptr);
+  auto point = unless_left_to_others(members, read).value_or(nullptr);
+  if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
+  return point;
 }
 
 void BranchPoint::find_last_step(Rank members) {

@@ -23,6 +23,7 @@ class BranchPoint {
   std::string check(Request& request, const sim::Model& model) const;
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
+  std::set<sim::Release> simulated_by() const { return manifest_.simulated_by; }
 
  private:
   void find_last_step(Rank members);

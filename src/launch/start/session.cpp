@@ -69,6 +69,7 @@ void Session::check_new_run() {
 }
 
 void Session::check_resumption() {
+  request_.overrides.edition = readable_manifest(job_.folder).value_or(Manifest()).edition;
   if (request_.model_file) load_requested_model();
   if (request_.options.contains("processes")) group_.ranks_here(settings_from(request_.options).processes);
   if (group_.members == 1 && !has_manifest(job_.folder)) {
@@ -112,12 +113,14 @@ void Session::create_run() {
   ModelCopyDraft draft(job_.folder, group_.member);
   const std::optional<Origin> origin = branch_point_ ? branch_point_->origin() : std::nullopt;
   // The highest revision wins, and with it the latest step that any machine knows to be saved.
-  const Manifest manifest{.revision = origin ? origin->step : 0,
-                          .model = *requested_model_,
-                          .options = changed(defaults_, request_.options),
-                          .files = draft.copy_from(*request_.model_file, request_.overrides),
-                          .reference = reference_,
-                          .origin = origin};
+  Manifest manifest{.revision = origin ? origin->step : 0,
+                    .model = *requested_model_,
+                    .options = changed(defaults_, request_.options),
+                    .files = draft.copy_from(*request_.model_file, request_.overrides),
+                    .reference = reference_,
+                    .origin = origin,
+                    .edition = request_.overrides.edition};
+  if (branch_point_) manifest.simulated_by.merge(branch_point_->simulated_by());
   draft.install();
   write_manifest(job_.folder, manifest);
 }

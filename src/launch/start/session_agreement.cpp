@@ -1,6 +1,7 @@
 // Session::agree(): settles the run's manifest with the other members, and makes the job from it.
 #include <fmt/format.h>
 
+#include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/finish.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/start/fit.hpp"
@@ -161,10 +162,12 @@ void Session::adopt(Manifest agreed) {
   if (agreed.origin && stored_->origin) {
     agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
   }
-  job_.manifest = agreed;
   job_.settings = settings_from(agreed.options);
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
+  refuse_flawed_run(job_.folder, agreed, job_.model);
+  agreed.simulated_by.insert(sim::Release::current);
+  job_.manifest = agreed;
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const StoredSteps stored = stored_steps(*make_system_disk(), job_.folder);

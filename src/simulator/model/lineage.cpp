@@ -9,11 +9,6 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr const char* given_name = "given.toml";
-constexpr const char* origin_name = "origin.toml";
-constexpr const char* origin_given_name = "origin-given.toml";
-constexpr const char* saved_with_name = "saved-with.toml";
-
 std::optional<Path> if_there(const Path& file) {
   std::error_code ignored;
   return exists(file, ignored) ? std::optional(file) : std::nullopt;
@@ -108,6 +103,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   ModelDraft draft;
   Model& model = draft.model;
   model.file = copy / saved_with_name;
+  model.edition = branch.edition;
   model.seed = branch.seed;
   model.step_ms = branch.step_ms;
   model.last_step = step;
@@ -125,8 +121,8 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
     const std::vector<Field> parts = restart.elements();
     restarts.insert({parts.at(0).text(), parts.at(1).whole_number(0, UINT32_MAX), parts.at(2).text()});
   }
-  return std::make_shared<OriginModel>(
-      OriginModel{step, std::move(model), std::move(restarts), std::move(gains_until)});
+  return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts),
+                                                   std::move(gains_until), values.contains("earlier_step")});
 }
 
 std::optional<Model> with_gains_of(Step step, const Model& model) {

@@ -12,6 +12,11 @@
 
 namespace spikemux::sim {
 
+inline constexpr const char* given_name = "given.toml";
+inline constexpr const char* origin_name = "origin.toml";
+inline constexpr const char* origin_given_name = "origin-given.toml";
+inline constexpr const char* saved_with_name = "saved-with.toml";
+
 /// The model that a branch's first checkpoint was saved with. It has no stimuli and no recorders.
 struct OriginModel {
   Step step = 0;
@@ -19,6 +24,7 @@ struct OriginModel {
   std::set<Restart> restarts;
   /// Each projection's gain, in this run and all that it descends from, by the last step in which it held.
   std::map<Step, std::vector<double>> gains_until;
+  bool is_branch = false;  ///< Whether that checkpoint was saved by a branch.
 };
 
 /// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, or a

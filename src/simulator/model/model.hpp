@@ -14,6 +14,7 @@
 
 #include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
+#include "simulator/model/release.hpp"
 #include "simulator/neurons/neuron_model.hpp"
 #include "simulator/numerics/distribution_parameters.hpp"
 #include "simulator/stimuli/stimulus_model.hpp"
@@ -106,7 +107,8 @@ struct Stimulus {
 struct OriginModel;
 
 struct Model {
-  std::filesystem::path file;  ///< That it was read from.
+  std::filesystem::path file;          ///< That it was read from.
+  Release edition = Release::current;  ///< The one by whose rules and defaults it was read.
   std::uint64_t seed = 0;
   double step_ms = 0.1;
   Step last_step = 0;

@@ -30,11 +30,13 @@ void read_simulation(const Table& document, Model& model) {
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
 }
 
-Model read_model(const toml::table& root, const Path& file, std::span<const Projection> surveyed = {}) {
+Model read_model(const toml::table& root, const Path& file, Release edition,
+                 std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
   ModelDraft draft;
   draft.folder = file.parent_path();
+  draft.model.edition = edition;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);
@@ -72,7 +74,7 @@ std::vector<std::string> copy_edge_files(toml::table& document, const Path& from
 }  // namespace
 
 Model load_model(const Path& file, const ModelOverrides& overrides, std::span<const Projection> surveyed) {
-  return read_model(load_document(file, overrides), file, surveyed);
+  return read_model(load_document(file, overrides), file, overrides.edition, surveyed);
 }
 
 Model load_populations(const Path& file) {
@@ -87,7 +89,7 @@ Model load_populations(const Path& file) {
 }
 
 Model parse_model(std::string_view text, const Path& file, const ModelOverrides& overrides) {
-  return read_model(parse_document(text, file, overrides), file);
+  return read_model(parse_document(text, file, overrides), file, overrides.edition);
 }
 
 std::vector<std::string> copy_model(const Path& file, const ModelOverrides& overrides, const Path& folder) {

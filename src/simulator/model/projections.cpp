@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "simulator/model/defaults.hpp"
 #include "simulator/model/edge_file.hpp"
 #include "simulator/model/gain.hpp"
 #include "simulator/model/limits.hpp"
@@ -121,11 +122,9 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
   for (const double weight : {range_of(projection.weight).low, range_of(projection.weight).high}) {
     if (!is_valid_weight(weight)) table.get("gain").refuse("with this gain, " + describe_bad_weight(weight));
   }
-  if (const auto delay = table.find("delay")) {
-    projection.delay_ms = read_delay(*delay, step_ms);
-  } else if (!is_valid_delay(delay_in_steps(projection.delay_ms.mean, step_ms))) {
-    table.refuse(describe_bad_delay(projection.delay_ms.mean, step_ms) + "; it is the default, so set delay");
-  }
+  const auto delay = table.find("delay");
+  projection.delay_ms = delay ? read_delay(*delay, step_ms)
+                              : Distribution::constant(default_delay_ms(step_ms, draft.model.edition));
 }
 
 std::filesystem::path find_edge_file(const Field& file, const std::filesystem::path& folder) {
@@ -166,7 +165,7 @@ Step interval_of(const Model& model) {
       shortest = std::min(shortest, projection.file.min_delay);
     }
   }
-  return shortest < max_step ? shortest : static_cast<Step>(std::ceil(1000 / in_microseconds(model.step_ms)));
+  return shortest < max_step ? shortest : steps_in_a_millisecond(model.step_ms);
 }
 
 void take_survey(const Projection& equal, Projection& projection) {

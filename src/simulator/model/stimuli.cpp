@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "simulator/model/defaults.hpp"
 #include "simulator/model/neuron_set.hpp"
 #include "simulator/model/values.hpp"
 
@@ -52,7 +53,7 @@ std::vector<double> read_list(const Field& field, Form form, double step_ms) {
   return values;
 }
 
-void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
+void read_parameters(const Table& table, Stimulus& stimulus, double step_ms, Release edition) {
   StimulusSettings& settings = stimulus.settings;
   const StimulusParameter* times = nullptr;
   for (const StimulusParameter& parameter : stimulus.model->parameters) {
@@ -60,8 +61,9 @@ void read_parameters(const Table& table, Stimulus& stimulus, double step_ms) {
     if (field && parameter.is_list()) {
       if (auto list = read_list(*field, parameter.form, step_ms); !list.empty())
         settings.values[parameter.name] = std::move(list);
-    } else if (field) {
-      const double value = read_number(*field, parameter.form, step_ms);
+    } else if (field || parameter.form == Form::period) {
+      const double value =
+          field ? read_number(*field, parameter.form, step_ms) : default_period(step_ms, edition);
       if (value != parameter.default_value) settings.values[parameter.name] = {value};
     }
     if (parameter.form == Form::change_times) times = &parameter;
@@ -132,7 +134,7 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   stimulus.model = read_model(table);
   const Population& population = draft.model.populations[draft.populations.position_of(table.get("target"))];
   stimulus.targets = read_neuron_set(table.find("neurons"), population);
-  read_parameters(table, stimulus, step_ms);
+  read_parameters(table, stimulus, step_ms, draft.model.edition);
   read_synapses(table, stimulus, step_ms);
   std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
 

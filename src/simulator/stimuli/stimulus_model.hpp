@@ -17,7 +17,7 @@ struct StimulusParameter {
     number,
     not_negative,
     rate,
-    period,        ///< At least one step.
+    period,        ///< At least one step. If it is not given, it is default_period().
     spike_times,   ///< Above 0 and not decreasing.
     change_times,  ///< Above 0 and increasing.
     numbers,       ///< One for each of the change times, which come before it, as for the next.

@@ -1,0 +1,14 @@
+// The models that an earlier release simulated wrongly. Their stored runs may be read, but never go on.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "simulator/model/model.hpp"
+
+namespace spikemux::sim {
+
+/// What one of `releases` got wrong in this model, or in a run that it branched from. Empty if nothing.
+std::string past_flaw(const Model& model, const std::set<Release>& releases);
+
+}  // namespace spikemux::sim

@@ -1,0 +1,18 @@
+// The defaults that depend on the step. They are NEST's, but a stored run keeps those that it began with.
+#pragma once
+
+#include "simulator/model/release.hpp"
+#include "spikemux/types.hpp"
+
+namespace spikemux::sim {
+
+/// The fewest steps that last 1 ms.
+Step steps_in_a_millisecond(double step_ms);
+
+/// A projection's: 1 ms, rounded up.
+double default_delay_ms(double step_ms, Release edition);
+
+/// A noise generator's `dt`: 1 ms if that lies on the grid, and else 10 steps.
+Step default_period(double step_ms, Release edition);
+
+}  // namespace spikemux::sim

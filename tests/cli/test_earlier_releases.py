@@ -1,0 +1,92 @@
+"""Runs that releases 0.3.0 and 0.4.0 stored: they go on as they began, unless their results were wrong."""
+
+import json
+import shutil
+
+import pytest
+from lab import MODEL, ROOT
+
+
+def stored(lab, release, name, to="run"):
+    return shutil.copytree(ROOT / f"tests/data/release-{release}" / name, lab.path / to)
+
+
+def files_of(folder):
+    """But for those that any command leaves."""
+    files = [file for file in folder.rglob("*") if file.is_file()]
+    return {file: file.read_bytes() for file in files if file.name != "lock" and file.parent.name != "status"}
+
+
+def assert_equals_reference(lab, folder, model, duration, *changes):
+    lab.call("reference", model, "--out", f"{folder}-reference", "--duration", duration, *changes)
+    lab.call("compare", f"{folder}-reference", folder)
+
+
+@pytest.mark.parametrize(
+    ("release", "name"), [("0.4.0", "static"), ("0.4.0", "brief"), ("0.4.0", "unused"), ("0.3.0", "template")]
+)
+def test_a_right_run_goes_on_to_the_references_record(lab, release, name):
+    run = stored(lab, release, name)
+    saved = lab.report()["last_step"]
+    lab.call("branch", "run", "--out", "branch", "--duration", 150, "--processes", 1)
+    lab.call("resume", "run", "--duration", 120, "--processes", 3)
+    assert lab.report()["first_step"] == saved
+    lab.call("resume", "run", "--duration", 150)
+    lab.check(model=run / "model/model.toml")
+    lab.call("compare", "run", "branch")
+    assert json.loads((run / "run.json").read_text())["format"] == 3  # which release 0.4.0 refuses
+
+
+def test_a_branch_goes_on_without_its_origin(lab):
+    stored(lab, "0.4.0", "branch")
+    change = ("--set", "population.E.params.I_e=320")
+    lab.call("resume", "run", "--duration", 200, "--processes", 3)
+    assert lab.report()["first_step"] == 1300
+    lab.call("run", MODEL, "--out", "warm", "--duration", 100.1)
+    lab.call("branch", "warm", "--out", "new", "--duration", 200, *change)
+    lab.call("compare", "new", "run")
+    assert lab.report()["weights_digest"] == lab.report("new")["weights_digest"]
+
+
+@pytest.mark.parametrize(
+    ("release", "name", "cause"),
+    [
+        ("0.4.0", "template", "release 0.4.0 delivered wrong weights"),
+        ("0.4.0", "template-branch", "release 0.4.0 delivered wrong weights"),
+        ("0.4.0", "template-continued", "release 0.4.0 delivered wrong weights"),
+        ("0.3.0", "conductances", "release 0.3.0 computed iaf_cond_exp inexactly"),
+    ],
+)
+def test_a_wrong_run_is_read_but_never_goes_on(lab, release, name, cause):
+    run = stored(lab, release, name)
+    before = files_of(run)
+    assert cause in lab.call("resume", "run", "--duration", 50, expect=2).stderr
+    assert cause in lab.call("run", "run/model/model.toml", "--out", "run", "--resume", expect=2).stderr
+    assert cause in lab.call("branch", "run", "--out", "branch", "--duration", 50, expect=2).stderr
+    assert files_of(run) == before
+    assert len(lab.call("spikes", "run").stdout.splitlines()) == lab.report()["spikes"]
+
+
+@pytest.mark.parametrize(
+    ("name", "key", "then", "now"),
+    [("delay", "projection.0.delay", 0.9, 1.2), ("noise", "stimulus.0.dt", 2.5, 1)],
+)
+def test_a_run_keeps_the_defaults_that_it_began_with_and_a_new_one_gets_nests(lab, name, key, then, now):
+    model = stored(lab, "0.4.0", name) / "model/given.toml"
+    lab.call("branch", "run", "--out", "branch", "--duration", 90, "--model", model)
+    lab.call("resume", "run", "--duration", 60)
+    lab.call("run", model, "--out", "run", "--duration", 90, "--resume")
+    assert_equals_reference(lab, "run", model, 90, "--set", f"{key}={then}")
+    lab.call("compare", "run", "branch")
+    lab.call("run", model, "--out", "new", "--duration", 90)
+    assert_equals_reference(lab, "new", model, 90, "--set", f"{key}={now}")
+    lab.call("compare", "run", "new", expect=1)
+
+
+def test_noise_that_a_branch_adds_gets_nests_default(lab):
+    text = (stored(lab, "0.4.0", "noise") / "model/given.toml").read_text()
+    text += '[[stimulus]]\nname = "more"\nmodel = "noise_generator"\ntarget = "E"\nstd = 900.0\n'
+    for name, end in (("default", ""), ("given", "dt = 1.0\n")):
+        (lab.path / f"{name}.toml").write_text(text + end)
+        lab.call("branch", "run", "--out", name, "--duration", 90, "--model", f"{name}.toml")
+    lab.call("compare", "default", "given")
