@@ -15,6 +15,8 @@ constexpr Duration refresh_period = 100ms;
 constexpr Duration patience_while_building = 2s;
 /// Saving needs all ranks. SIGINT and SIGTERM do not wait the whole timeout for a missing one.
 constexpr Duration patience_while_waiting = 10s;
+/// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
+constexpr Duration missing_for_good = patience_while_waiting - 2s;
 
 /// A folder that cannot be read is for the run to report.
 Step saved_step_in(const Path& folder) {
@@ -111,12 +113,14 @@ Step Monitor::step_while_held_up(const Liveness& liveness) {
 }
 
 void Monitor::give_up_if_stuck(const Liveness& liveness) {
+  const TimePoint now = Clock::now();
+  if (liveness.waiting_for.empty() || liveness.are_only_slow) all_answered_at_ = now;
   if (!signalled_at_) return;
-  const Duration asked = Clock::now() - *signalled_at_;
+  const Duration asked = now - *signalled_at_;
   Outcome outcome;
   if (!started_ && asked > patience_while_building) {
     outcome = outcome_of(Interrupted("while building"));
-  } else if (stop_is_urgent_ && !liveness.waiting_for.empty() &&
+  } else if (stop_is_urgent_ && now - all_answered_at_ > missing_for_good &&
              std::min(asked, liveness.waited) > patience_while_waiting) {
     outcome = outcome_of(Fault("asked to stop, and gave up without saving while waiting for " +
                                name_ranks(status_.status().waiting_for, communicator_.machines())));

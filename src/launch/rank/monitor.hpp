@@ -70,6 +70,7 @@ class Monitor final : public RunObserver {
   EndNow end_now_;
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;
+  TimePoint all_answered_at_ = std::chrono::steady_clock::now();
   bool stop_is_urgent_ = false;
   bool has_told_of_datagrams_ = false;
 

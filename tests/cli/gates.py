@@ -1,0 +1,29 @@
+"""Holds system calls back through mocks/gates.cpp, so that a test decides how long a phase takes."""
+
+import contextlib
+
+import pytest
+from lab import MOCKS, SANITIZED, until
+
+needs_gates = pytest.mark.skipif(SANITIZED, reason="a sanitizer's library must be loaded first")
+
+
+class Gates:
+    """Acts on all commands that are started after it."""
+
+    def __init__(self, lab, monkeypatch):
+        self.folder = lab.path / "gates"
+        self.folder.mkdir()
+        monkeypatch.setenv("MOCK_GATES", str(self.folder))
+        monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libgates.so"))
+
+    @contextlib.contextmanager
+    def closed(self, call, part):
+        """`call` is sync or read. Gives a function that waits until a call with `part` is held."""
+        gate, reached = self.folder / call, self.folder / f"{call}.reached"
+        reached.unlink(missing_ok=True)
+        gate.symlink_to(part)
+        try:
+            yield lambda: until(reached.is_symlink, f"a {call} of {part}")
+        finally:
+            gate.unlink()
