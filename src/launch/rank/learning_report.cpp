@@ -10,13 +10,15 @@ void add_learning(Report& report, Communicator& communicator, BalancedEngine& en
   const std::optional<Digest> digest = engine.weights_digest(result.last_step);
   const std::vector<std::uint64_t> sums = all_reduce(
       communicator, Channel::main,
-      {digest.value_or(0), result.part_bytes, engine.replayer()->replayable_bytes()}, Reduction::sum);
+      {digest.value_or(0), result.part_bytes, engine.replayer()->replayable_bytes(), digest ? 0U : 1U},
+      Reduction::sum);
   const std::vector<std::uint64_t> most =
       all_reduce(communicator, Channel::main,
                  {result.whole_checkpoints, result.brief_checkpoints, result.bases, result.replayed_steps,
                   static_cast<std::uint64_t>(result.replay.count())},
                  Reduction::max);
-  if (digest) report["weights_digest"] = hex(sums[0]);
+  // A rank that was restarted after the end of a run without checkpoints has no weights.
+  if (sums[3] == 0) report["weights_digest"] = hex(sums[0]);
   report["saving"] = {{"weight_bytes", sums[2]},
                       {"final_checkpoint_bytes", sums[1]},
                       {"whole_checkpoints", most[0]},
