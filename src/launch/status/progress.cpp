@@ -8,10 +8,8 @@ namespace spikemux::launch {
 
 std::string name_interval(const sim::Model& model, Step step) {
   const Step before = (step - 1) / model.interval_steps;
-  const Step first = before * model.interval_steps + 1;
-  const Step last = std::max(step, std::min(first + model.interval_steps - 1, model.last_step));
-  return fmt::format("interval {} (steps {}-{}, until {:.10g} ms)", before + 1, first, last,
-                     last * model.step_ms);
+  return fmt::format("interval {} (steps {}-{}, until {:.10g} ms)", before + 1,
+                     before * model.interval_steps + 1, step, step * model.step_ms);
 }
 
 bool speaks_for_machine(Rank rank, const Machines& machines, const std::vector<Rank>& awaited) {
@@ -80,10 +78,12 @@ void Progress::tell_of_waiting(const ProcessStatus& status, Duration waited) {
     return;
   }
   if (!speaks_for_machine(rank_, machines_, status.waiting_for) || !next_complaint_.due(waited)) return;
+  const Step next_boundary =
+      std::min((status.done_step / model_.interval_steps + 1) * model_.interval_steps, model_.last_step);
   const std::string where = status.state == State::building ? "during setup"
                             : status.done_step >= model_.last_step
                                 ? "after the last interval"
-                                : "at " + name_interval(model_, status.done_step + 1);
+                                : "at " + name_interval(model_, next_boundary);
   say(fmt::format("waiting for {} {}, {} so far", name_ranks(status.waiting_for, machines_), where,
                   time_text(waited)));
 }

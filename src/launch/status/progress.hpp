@@ -9,7 +9,7 @@
 
 namespace spikemux::launch {
 
-/// Such as "interval 7 (steps 91-105, until 10.5 ms)", for the one that holds `step`.
+/// Such as "interval 7 (steps 91-105, until 10.5 ms)", for the one that holds `step`, as far as that.
 std::string name_interval(const sim::Model& model, Step step);
 
 /// Whether `rank` is the first on its machine that is not among the `awaited`, who may be unable to speak.
