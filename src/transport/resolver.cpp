@@ -1,5 +1,7 @@
 #include "transport/resolver.hpp"
 
+#include <csignal>
+
 namespace spikemux {
 namespace {
 
@@ -7,6 +9,19 @@ namespace {
 constexpr auto retry_period = std::chrono::seconds(1);
 constexpr auto refresh_period = std::chrono::seconds(30);
 constexpr auto exit_limit = std::chrono::milliseconds(200);
+
+/// A look-up can outlive its transport. Its thread must not swallow a signal that the program blocks only
+/// later.
+template <class Task>
+std::thread thread_without_signals(Task task) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  const auto restore = [](const sigset_t* mask) { pthread_sigmask(SIG_SETMASK, mask, nullptr); };
+  const std::unique_ptr<const sigset_t, decltype(restore)> blocked(&before, restore);
+  return std::thread(std::move(task));
+}
 
 }  // namespace
 
@@ -52,7 +67,7 @@ const std::vector<Address>& Resolver::addresses_of(const std::string& name, Dura
       return look_up_host(name);
     });
     auto lookup = task.get_future();
-    known.thread = std::thread(std::move(task));
+    known.thread = thread_without_signals(std::move(task));
     known.lookup = std::move(lookup);  // only with a thread to join
     known.looked_up = now;
   }

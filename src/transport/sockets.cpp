@@ -99,7 +99,13 @@ std::vector<Address> parse_host(const std::string& host) {
 std::vector<Address> look_up_host(const std::string& host) { return addresses_of(host, 0); }
 
 bool Endpoint::is_loopback() const {
-  return !parse_host(host).empty() && (host == "localhost" || host == "::1" || host.starts_with("127."));
+  const std::vector<Address> addresses = parse_host(host);
+  if (addresses.empty()) return false;
+  const sockaddr_storage& address = addresses.front().storage;
+  if (address.ss_family == AF_INET)
+    return ntohl(reinterpret_cast<const sockaddr_in&>(address).sin_addr.s_addr) >> 24 == IN_LOOPBACKNET;
+  const in6_addr& six = reinterpret_cast<const sockaddr_in6&>(address).sin6_addr;
+  return IN6_IS_ADDR_LOOPBACK(&six) || (IN6_IS_ADDR_V4MAPPED(&six) && six.s6_addr[12] == IN_LOOPBACKNET);
 }
 
 Descriptor listen_at(const Address& address) {

@@ -4,6 +4,7 @@
 #include <netdb.h>
 
 #include <atomic>
+#include <csignal>
 
 #include "transport/pair.hpp"
 #include "transport/resolver.hpp"
@@ -13,6 +14,7 @@ namespace {
 
 constexpr const char* name = "two-addresses.test";
 std::atomic<int> lookups = 0;
+std::atomic<bool> lookup_takes_signals = false;
 
 TEST(Names, EveryAddressIsTriedForDatagramsAndLinks) {
   Pair pair(2);
@@ -41,6 +43,20 @@ TEST(Names, AreLookedUpAgainForDatagramsOnceTheyAreOld) {
   EXPECT_EQ(lookups, before + 2);
 }
 
+TEST(Names, ALookUpLeavesSignalsToTheProgram) {
+  Resolver resolver;
+  while (resolver.find_all({name, 1}, Clock::now()).empty()) std::this_thread::yield();
+  EXPECT_FALSE(lookup_takes_signals);
+}
+
+TEST(Names, LoopbackIsKnownInEverySpelling) {
+  for (const char* host : {"localhost", "127.0.0.1", "127.1", "2130706433", "0x7f.0.0.9", "::1",
+                           "0:0:0:0:0:0:0:1", "::ffff:127.0.0.1"})
+    EXPECT_TRUE((Endpoint{host}.is_loopback())) << host;
+  for (const char* host : {"128.0.0.1", "0.0.0.0", "::", "::2", "::ffff:10.0.0.127", "127.example.test"})
+    EXPECT_FALSE((Endpoint{host}.is_loopback())) << host;
+}
+
 }  // namespace
 }  // namespace spikemux::test
 
@@ -50,6 +66,9 @@ extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo
   if (std::string_view(name) != spikemux::test::name || (req->ai_flags & AI_NUMERICHOST) != 0) {
     return ask_system(name, service, req, pai);
   }
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  spikemux::test::lookup_takes_signals = sigismember(&blocked, SIGCHLD) == 0;
   ++spikemux::test::lookups;
   const int error = ask_system("127.0.0.2", service, req, pai);
   return error != 0 ? error : ask_system("127.0.0.1", service, req, &(*pai)->ai_next);
