@@ -19,6 +19,15 @@ struct DiskError : Fault {
   using Fault::Fault;
 };
 
+/// A file or folder cannot be opened, read, listed or removed because it is broken. A lack of descriptors,
+/// memory or permission says nothing about the file, and is a plain DiskError.
+struct BrokenFile : DiskError {
+  using DiskError::DiskError;
+};
+
+/// Whether that `errno` of such an operation makes a BrokenFile.
+bool shows_broken_file(int error);
+
 class File {
  public:
   virtual ~File() = default;

@@ -1,6 +1,9 @@
 // Where a branch comes from: a run that begins with another run's saved state and record.
 #pragma once
 
+#include <functional>
+#include <optional>
+
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 
@@ -9,9 +12,22 @@ namespace spikemux {
 struct Origin {
   Path folder;  ///< The other run's, on this machine. It is only read, and may be missing on some machines.
   Step step = 0;
-  Digest model = 0;  ///< As that run's files have it.
+  Digest model = 0;    ///< As that run's files have it.
+  Digest changes = 0;  ///< Of whatever else sets the branch apart, beside its model.
   friend bool operator==(const Origin&, const Origin&) = default;
 };
+
+/// What a run's files are written under. `model` is from Simulation::connect. Runs of one model with other
+/// pasts must not take each other's files.
+inline Digest stored_digest(Digest model, const std::optional<Origin>& origin) {
+  if (!origin) return model;
+  const Digest digest = mix(model + mix(origin->model + origin->step));
+  return origin->changes == 0 ? digest : mix(digest + mix(origin->changes));
+}
+
+/// Folders up to two levels below a run's `root` may be copies of other machines' folders. For a host that
+/// can tell its runs apart, this says whether `subfolder` and those below it may be. Without one, all may.
+using SubfolderFilter = std::function<bool(const Path& root, const Path& subfolder)>;
 
 /// The last saved step of the run in `folder`. Throws InputError if the folder has no intact file of it.
 Origin origin_in(Disk& disk, const Path& folder);

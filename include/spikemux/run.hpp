@@ -120,6 +120,7 @@ struct RunOptions {
   /// If the last saved checkpoint is lost. Otherwise that is a Fault, which removes nothing: for a run
   /// without some of its machines, whose disks may yet come back.
   bool may_recompute = true;
+  SubfolderFilter subfolders = {};  ///< For the run's folder, and for its origin's.
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

@@ -17,6 +17,6 @@ struct StoredCheckpoint {
 
 /// The checkpoint of the last saved step, never an older one. Throws InputError unless `folder` and its
 /// subfolders hold all its parts, and those that a replay needs.
-StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder);
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const SubfolderFilter& subfolders = {});
 
 }  // namespace spikemux

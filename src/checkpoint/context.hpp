@@ -25,6 +25,7 @@ struct Context {
   Digest model = 0;  ///< From Simulation::connect, and from the origin if there is one.
   Machines sites;
   std::optional<Origin> origin = {};
+  SubfolderFilter subfolders = {};
 
   Rank rank() const { return communicator.rank(); }
   Machine site() const { return sites.of(rank()); }

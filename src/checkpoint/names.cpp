@@ -28,7 +28,9 @@ std::optional<T> if_named(const T& value, std::string_view name) {
   return value.name() == name ? std::optional(value) : std::nullopt;
 }
 
-void add_run_folders(Disk& disk, const Path& parent, int levels, std::vector<Path>& found) {
+/// `found` begins with the root.
+void add_run_folders(Disk& disk, const Path& parent, int levels, const SubfolderFilter& counts,
+                     std::vector<Path>& found) {
   std::vector<std::string> names;
   try {
     names = disk.list_folders(parent);
@@ -37,8 +39,9 @@ void add_run_folders(Disk& disk, const Path& parent, int levels, std::vector<Pat
   for (const std::string& name : names) {
     const Path folder = parent / name;
     if (folder == checkpoints_in(parent) || folder == record_in(parent)) continue;
+    if (counts && !counts(found.front(), folder)) continue;
     if (disk.is_folder(checkpoints_in(folder)) || disk.is_folder(record_in(folder))) found.push_back(folder);
-    if (levels > 1) add_run_folders(disk, folder, levels - 1, found);
+    if (levels > 1) add_run_folders(disk, folder, levels - 1, counts, found);
   }
 }
 
@@ -102,9 +105,9 @@ std::optional<FolderProbe> FolderProbe::parse(std::string_view name) {
   return if_named(FolderProbe{numbers[1], narrow(numbers[0])}, name);
 }
 
-std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder) {
+std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts) {
   std::vector<Path> found = {run_folder};
-  add_run_folders(disk, run_folder, 2, found);
+  add_run_folders(disk, run_folder, 2, counts, found);
   return found;
 }
 
@@ -115,12 +118,12 @@ void sort_newest_first(std::vector<CheckpointId>& ids) {
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
 }
 
-StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder) {
+StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts) {
   for (const Path& folder : {checkpoints_in(run_folder), record_in(run_folder)}) {
     if (disk.is_folder(folder)) disk.sync_folder(folder);
   }
   StoredEpochs epochs;
-  for (const Path& folder : run_folders_in(disk, run_folder)) {
+  for (const Path& folder : run_folders_in(disk, run_folder, counts)) {
     const std::vector<std::string> checkpoints = disk.list(checkpoints_in(folder));
     raise_to_newest<FolderProbe>(epochs.named, checkpoints);
     raise_to_newest<CheckpointId>(epochs.begun, checkpoints);

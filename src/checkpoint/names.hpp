@@ -9,7 +9,7 @@
 
 #include "checkpoint/record_blocks.hpp"
 #include "spikemux/communicator.hpp"
-#include "spikemux/disk.hpp"
+#include "spikemux/origin.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -98,7 +98,7 @@ std::vector<T> parse_all(const std::vector<std::string>& names) {
 }
 
 /// The run's folder, and then the folders up to two levels below it that look like copies of one.
-std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder);
+std::vector<Path> run_folders_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts);
 
 /// Also drops repeats.
 void sort_newest_first(std::vector<CheckpointId>& ids);
@@ -109,6 +109,6 @@ struct StoredEpochs {
 };
 
 /// The latest that the names in those folders hold. A power loss brings back no later ones.
-StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder);
+StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder, const SubfolderFilter& counts = {});
 
 }  // namespace spikemux::checkpoint

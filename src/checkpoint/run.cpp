@@ -99,12 +99,11 @@ class Runner {
 
   Context join() {
     const bool lists = is_first_on_machine(communicator_);
-    const StoredEpochs stored = lists ? newest_epochs_in(disk_, options_.folder) : StoredEpochs();
+    const StoredEpochs stored =
+        lists ? newest_epochs_in(disk_, options_.folder, options_.subfolders) : StoredEpochs();
     const Bytes attendance = lists ? last_attendance_in(disk_, options_.folder) : Bytes();
     const Epoch epoch = communicator_.join(stored.named, stored.begun, attendance);
-    Digest model = simulation_.connect();
-    // Runs of one model with other pasts must not take each other's files.
-    if (options_.origin) model = mix(model + mix(options_.origin->model + options_.origin->step));
+    const Digest model = stored_digest(simulation_.connect(), options_.origin);
     return {communicator_,
             disk_,
             options_.folder,
@@ -112,7 +111,8 @@ class Runner {
             epoch,
             model,
             find_sites(communicator_, disk_, options_.folder, epoch),
-            options_.origin};
+            options_.origin,
+            options_.subfolders};
   }
 
   void announce(const StartingPoint& start) {

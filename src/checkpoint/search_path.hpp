@@ -28,7 +28,7 @@ using SearchPath = std::vector<SearchedFolder>;
 inline SearchPath search_path(const Context& context, bool with_origin) {
   SearchPath folders;
   const auto add = [&](const Path& root, bool of_origin) {
-    for (const Path& folder : run_folders_in(context.disk, root)) {
+    for (const Path& folder : run_folders_in(context.disk, root, context.subfolders)) {
       folders.push_back({folder.lexically_relative(root), of_origin});
     }
   };

@@ -18,9 +18,9 @@ namespace {
 /// The items of all parts of one checkpoint.
 class AllItems final : public ItemReader {
  public:
-  AllItems(Disk& disk, const Path& run_folder, const CheckpointId& id, StateKind kind)
+  AllItems(Disk& disk, std::span<const Path> run_folders, const CheckpointId& id, StateKind kind)
       : disk_(disk), parts_(id.parts) {
-    for (const Path& root : run_folders_in(disk, run_folder)) {
+    for (const Path& root : run_folders) {
       const Path folder = states_in(root, kind) / id.name();
       for (const PartName& name : parse_all<PartName>(disk.list(folder))) {
         if (name.part < id.parts) add_file(id, name.part, folder / name.name());
@@ -114,12 +114,12 @@ struct BriefCheckpoint {
   }
 
   /// The newest base, or else the anchor. False if neither has all its parts.
-  bool find_base(Disk& disk, const Path& folder) {
+  bool find_base(Disk& disk, std::span<const Path> run_folders) {
     const Step anchor = stored->anchor().value();
     for (const auto& [kind, last] :
          {std::pair(StateKind::base, past.step), std::pair(StateKind::checkpoint, anchor)}) {
-      for (const CheckpointId& id : candidates(disk, folder, {anchor, last}, kind)) {
-        AllItems& items = base.emplace(disk, folder, id, kind);
+      for (const CheckpointId& id : candidates(disk, run_folders.front(), {anchor, last}, kind)) {
+        AllItems& items = base.emplace(disk, run_folders, id, kind);
         if (!items.has_all_parts() || items.anchor() || items.model() != stored->model()) continue;
         // A base has no second copy to turn to, so damage must show before it is relied on.
         if (kind == StateKind::base && !items.is_intact()) continue;
@@ -160,24 +160,26 @@ class BriefItems final : public ItemReader {
   std::shared_ptr<BriefCheckpoint> brief_;
 };
 
-std::optional<StoredCheckpoint> try_to_open(Disk& disk, const Path& folder, const CheckpointId& id) {
-  auto items = std::make_unique<AllItems>(disk, folder, id, StateKind::checkpoint);
+std::optional<StoredCheckpoint> try_to_open(Disk& disk, std::span<const Path> run_folders,
+                                            const CheckpointId& id) {
+  auto items = std::make_unique<AllItems>(disk, run_folders, id, StateKind::checkpoint);
   if (!items->has_all_parts()) return std::nullopt;
   const Digest model = items->model();
   if (!items->anchor()) return StoredCheckpoint{id.step, model, std::move(items)};
   const auto brief = std::make_shared<BriefCheckpoint>(std::move(items), id.step);
-  if (!brief->find_base(disk, folder)) return std::nullopt;
+  if (!brief->find_base(disk, run_folders)) return std::nullopt;
   return StoredCheckpoint{id.step, model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
 }
 
 }  // namespace
 
-StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder) {
+StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const SubfolderFilter& subfolders) {
+  const std::vector<Path> run_folders = run_folders_in(disk, folder, subfolders);
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
     for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
-      if (auto stored = try_to_open(disk, folder, id)) return std::move(*stored);
+      if (auto stored = try_to_open(disk, run_folders, id)) return std::move(*stored);
     }
     if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
     throw InputError(

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <system_error>
 #include <utility>
@@ -13,9 +14,17 @@
 namespace spikemux {
 namespace {
 
+std::string describe(const char* operation, const Path& path, int error) {
+  return fmt::format("cannot {} {}: {}", operation, path.string(), std::generic_category().message(error));
+}
+
 [[noreturn]] void fail(const char* operation, const Path& path, int error = errno) {
-  throw DiskError(
-      fmt::format("cannot {} {}: {}", operation, path.string(), std::generic_category().message(error)));
+  throw DiskError(describe(operation, path, error));
+}
+
+[[noreturn]] void fail_on_stored(const char* operation, const Path& path, int error = errno) {
+  if (shows_broken_file(error)) throw BrokenFile(describe(operation, path, error));
+  fail(operation, path, error);
 }
 
 template <class Call>
@@ -40,7 +49,7 @@ std::vector<std::string> names_in(const Path& folder, bool (*wanted)(const Entry
        entry.increment(error)) {
     if (wanted(*entry)) names.push_back(entry->path().filename());
   }
-  if (error && !is_absent(error.value())) fail("list", folder, error.value());
+  if (error && !is_absent(error.value())) fail_on_stored("list", folder, error.value());
   std::sort(names.begin(), names.end());
   return names;
 }
@@ -54,7 +63,7 @@ class SystemFile final : public File {
 
   std::uint64_t size() override {
     struct stat status {};
-    if (::fstat(descriptor_, &status) != 0) fail("examine", path_);
+    if (::fstat(descriptor_, &status) != 0) fail_on_stored("examine", path_);
     return status.st_size;
   }
 
@@ -65,7 +74,7 @@ class SystemFile final : public File {
         return ::pread(descriptor_, into.data() + done, into.size() - done,
                        static_cast<off_t>(offset + done));
       });
-      if (count < 0) fail("read", path_);
+      if (count < 0) fail_on_stored("read", path_);
       if (count == 0) break;
       done += count;
     }
@@ -110,7 +119,7 @@ class SystemDisk final : public Disk {
   std::unique_ptr<File> open(const Path& file) override {
     const int descriptor = open_path(file, O_RDONLY);
     if (descriptor < 0 && is_absent(errno)) return nullptr;
-    if (descriptor < 0) fail("open", file);
+    if (descriptor < 0) fail_on_stored("open", file);
     return std::make_unique<SystemFile>(descriptor, file);
   }
 
@@ -149,13 +158,13 @@ class SystemDisk final : public Disk {
     if (::remove(path.c_str()) == 0) return;
     // EBUSY: NFS keeps a removed file under another name for as long as it is open.
     const bool harmless = is_absent(errno) || errno == ENOTEMPTY || errno == EEXIST || errno == EBUSY;
-    if (!harmless) fail("remove", path);
+    if (!harmless) fail_on_stored("remove", path);
   }
 
   void sync_folder(const Path& folder) override {
     const int descriptor = open_path(folder, O_RDONLY | O_DIRECTORY);
     if (descriptor < 0 && errno == EACCES) return;  // a parent that we may only pass through
-    if (descriptor < 0) fail("open", folder);
+    if (descriptor < 0) fail_on_stored("open", folder);
     const SystemFile handle(descriptor, folder);
     // Some network file systems change folders synchronously, and refuse the call.
     if (handle.flush() != 0 && errno != EINVAL && errno != EROFS && errno != ENOTSUP) fail("sync", folder);
@@ -163,6 +172,13 @@ class SystemDisk final : public Disk {
 };
 
 }  // namespace
+
+bool shows_broken_file(int error) {
+  // File systems report a wrong checksum as EBADMSG, and a wrong structure as EUCLEAN. The last three are
+  // for a name that has become another kind of file.
+  constexpr std::array errors{EIO, EBADMSG, EUCLEAN, ENODATA, ELOOP, EISDIR, ENXIO};
+  return std::ranges::count(errors, error) > 0;
+}
 
 std::unique_ptr<Disk> make_system_disk() { return std::make_unique<SystemDisk>(); }
 

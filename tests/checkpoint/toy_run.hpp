@@ -91,6 +91,7 @@ class ToyRun : public testing::Test {
     return Placement::round_robin(model.sources, processes);
   };
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
+  SubfolderFilter subfolders;
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
@@ -138,7 +139,9 @@ class ToyRun : public testing::Test {
                              model.interval_steps,
                              last_step,
                              policy,
-                             origin_on(communicator.machines().of(rank))};
+                             origin_on(communicator.machines().of(rank)),
+                             true,
+                             subfolders};
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);
