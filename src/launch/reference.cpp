@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/guarded_disk.hpp"
 #include "launch/launch.hpp"
 #include "launch/start/machine_list.hpp"
 #include "launch/start/session.hpp"
@@ -38,7 +39,7 @@ class ReferenceWatch {
 };
 
 Report reference_report(const Job& job, StatusFile& status) {
-  const auto disk = make_system_disk();
+  const auto disk = make_guarded_disk(job.check_folder);
   RecordWriter record(*disk, job.folder);
   ReferenceWatch watch(job.model, status);
   RunResult result;
@@ -74,6 +75,7 @@ int simulate_reference(Request request) {
                   true);
   session.agree();
   const Report report = reference_report(session.job(), session.status());
+  session.job().check_folder();
   write_report(session.job().folder, report);
   session.tell(outcome_of(ending_of(report)));
   return exit_finished;

@@ -22,13 +22,18 @@ class FolderLock {
   /// Meaningful inside exclusively().
   bool alone() const;
 
-  /// Whether a command has ever locked `folder`.
-  static bool was_used(const Path& folder);
+  /// Whether the folder's name still leads to the folder that was locked.
+  bool holds_folder() const;
+  /// Throws DiskError if it does not. Call it before any change outside exclusively().
+  void check_folder() const;
 
  private:
+  void with_change_lock(const std::function<void()>& change);
+  bool leave_to_other_folder();
   bool try_enter(Digest command, Rank member);
 
   Path folder_;
+  Descriptor opened_folder_;
   Descriptor file_;
 };
 

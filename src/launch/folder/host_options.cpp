@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -28,7 +29,7 @@ std::vector<Path> machine_files(const Path& folder, int depth = 0) {
   std::vector<Path> files;
   if (!disk->is_folder(folder)) return files;
   for (const std::string& name : disk->list(folder)) {
-    if (name.starts_with("machine-") && name.ends_with(".json")) {
+    if (is_numbered(name, "machine-", ".json")) {
       files.push_back(folder / name);
     } else if (depth > 0) {
       for (Path& file : machine_files(folder / name, depth - 1)) files.push_back(std::move(file));

@@ -30,7 +30,7 @@ bool keeps_changing(const Path& path) {
 
 /// Opened anew each time, because a network file system sends its writes at a close.
 bool write_count(const Path& path, std::uint64_t count, int flags) {
-  const Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC | flags, 0666));
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC | flags, 0666));
   return file && write(file.get(), &count, sizeof count) > 0;
 }
 

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
+#include "launch/folder/own_names.hpp"
 #include "launch/system/secret.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/migration.hpp"
@@ -107,6 +110,19 @@ sim::Model with_origin(sim::Model model, const Path& folder, const Manifest& man
 
 Path model_folder(const Path& folder) { return folder / "model"; }
 
+void remove_model_copy(const Path& folder) {
+  const auto disk = make_system_disk();
+  const Path copy = model_folder(folder);
+  std::error_code ignored;
+  std::vector<std::string> names = is_symlink(copy, ignored) ? std::vector<std::string>() : disk->list(copy);
+  // To the last, that file shows whose the folder is.
+  std::ranges::partition(names, [](const std::string& name) { return name != sim::given_name; });
+  for (const std::string& name : names) {
+    if (belongs_to_model_copy(name)) remove_tree(copy / name);
+  }
+  disk->remove(copy);
+}
+
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) {
   for (const StoredFile& file : files) {
     const auto found = describe(copy, file.name);
@@ -161,8 +177,14 @@ std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
 void ModelCopyDraft::install() {
   const auto disk = make_system_disk();
   sync_files(path_);
-  remove_tree(model_folder(folder_));
-  disk->rename(path_, model_folder(folder_));
+  const Path copy = model_folder(folder_);
+  remove_model_copy(folder_);
+  if (disk->is_folder(copy)) {  // with files of the user's
+    for (const std::string& name : disk->list(path_)) disk->rename(path_ / name, copy / name);
+    disk->sync_folder(copy);
+  } else {
+    disk->rename(path_, copy);
+  }
   disk->sync_folder(folder_);
 }
 

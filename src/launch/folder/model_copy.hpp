@@ -8,6 +8,9 @@ namespace spikemux::launch {
 
 Path model_folder(const Path& folder);
 
+/// Leaves what the run has not made, and whatever a link leads to.
+void remove_model_copy(const Path& folder);
+
 /// Says which of `files` is missing or changed in `copy`. Empty if none is.
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
 
@@ -34,7 +37,7 @@ class StoredModel {
   sim::Model model_;
 };
 
-/// A copy that is being written. It takes the place of DIR/model only when it is whole.
+/// A copy that is being written. It takes the place of the one in DIR/model only when it is whole.
 class ModelCopyDraft {
  public:
   /// Processes that write at the same time need different numbers.

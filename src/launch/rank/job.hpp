@@ -1,6 +1,8 @@
 // What all ranks on a machine are to do.
 #pragma once
 
+#include <functional>
+
 #include "launch/folder/manifest.hpp"
 #include "spikemux/communicator.hpp"
 
@@ -15,6 +17,8 @@ struct Job {
   Launchers launchers = {};
   bool lacks_machines = false;  ///< Some of the list of hosts are evicted.
   std::string misfit = {};      ///< Why the ranks do not fit into this machine without those.
+  /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
+  std::function<void()> check_folder = [] {};
 };
 
 }  // namespace spikemux::launch

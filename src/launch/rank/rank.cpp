@@ -1,6 +1,7 @@
 #include "launch/rank/rank.hpp"
 
 #include "launch/folder/finish.hpp"
+#include "launch/folder/guarded_disk.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
 #include "launch/rank/report.hpp"
@@ -77,6 +78,7 @@ class RankRun {
     result_ = result_ ? with_times_of(*result_, result) : result;
     if (!result.finished && !user_wants_stop()) return false;
     if (!result.finished) monitor_.keep_stopping();
+    job_.check_folder();
     if (result.finished && communicator_.rank() == 0) check_beside_record(job_.folder, job_.manifest);
     Report report = gather_report(communicator_, job_.model, job_.manifest.options,
                                   {*result_, engine_->stats(), engine_->build_time(), communicator_.traffic(),
@@ -85,6 +87,7 @@ class RankRun {
     report["transport"] = context_.transport.name();
     add_learning(report, communicator_, *engine_, *result_);
     if (job_.settings.traced_intervals > 0) write_trace();
+    job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
@@ -105,6 +108,7 @@ class RankRun {
   /// Collective.
   void write_trace() {
     const std::string json = trace_.gather(communicator_);
+    job_.check_folder();
     if (communicator_.rank() == 0) replace_file(job_.folder / "trace.json", json);
   }
 
@@ -120,7 +124,7 @@ class RankRun {
   const Job& job_;
   const RankContext& context_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
-  std::unique_ptr<Disk> disk_ = make_system_disk();
+  std::unique_ptr<Disk> disk_ = make_guarded_disk(job_.check_folder);
   Trace trace_{*scheduler_, job_.settings.traced_intervals};
   Communicator communicator_;  // before the build, so that it answers peers meanwhile
   Binding binding_{context_.cores.of(context_.core_share)};

@@ -48,6 +48,7 @@ bool AgreementProcess::serve(Transport& transport) const {
   Agreement agreement(transport, *scheduler, std::move(own), job.settings.evict_after,
                       {.store =
                            [&](const MemberState& changed) {
+                             job.check_folder();
                              write_history(job.folder, host_options, changed.run, changed.history);
                            },
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
@@ -77,6 +78,7 @@ bool AgreementProcess::serve(Transport& transport) const {
 }
 
 void AgreementProcess::look_a_last_time() const try {
+  job.check_folder();
   History history = read_history(job.folder, host_options, state.run).value_or(state.history);
   if (history.latest() == state.history.latest() && look_at_ranks(*this).have_joined &&
       history.note_joining())

@@ -113,7 +113,9 @@ class Launcher {
 
   Outcome run_generations() {
     for (MemberState state = session_.state();;) {
-      if (const std::optional<Outcome> outcome = run_generation(state)) return *outcome;
+      const std::optional<Outcome> outcome = run_generation(state);
+      session_.job().check_folder();  // or the report and the history may be another run's
+      if (outcome) return *outcome;
       state.history = read_history(session_.job().folder, host_options_, state.run).value_or(state.history);
     }
   }

@@ -27,6 +27,7 @@ RankStarter::RankStarter(const Job& job, const MachineList& list, Machine machin
 Outcome RankStarter::be_rank(Rank position, const Monitor::EndNow& end_now) {
   const Rank rank = machines().ranks_on(machine_)[position];
   launcher_.close();
+  job_.check_folder();
   StatusFile status(job_.folder, {.index = rank, .launcher = launcher_.status().launcher});
   const auto transport = connect(rank);
   return run_rank(job_, {*transport, status, cores_, position, position == 0, end_now});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "launch/folder/own_names.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
@@ -72,7 +73,24 @@ void write_table(const Path& folder, Rank ranks, Duration timeout) {
 
 }  // namespace
 
-void clear_rendezvous(const Path& folder) { std::filesystem::remove_all(rendezvous_folder(folder)); }
+void clear_rendezvous(const Path& folder) {
+  const auto disk = make_system_disk();
+  const Path rendezvous = rendezvous_folder(folder);
+  if (access(rendezvous.c_str(), R_OK | W_OK | X_OK) != 0 && errno == EACCES) {
+    // It is private to the colleague whose job has left it.
+    return disk->rename(rendezvous, fmt::format("{}.{:x}.tmp", rendezvous.string(), random_id()));
+  }
+  for (const Path& each : {note_of(folder, 0).parent_path(), rendezvous}) {
+    for (const std::string& name : disk->list(each)) {
+      const std::string_view wanted = final_name(name);
+      if (each == rendezvous ? wanted == "table" : is_numbered(wanted, "")) disk->remove(each / name);
+    }
+    if (disk->is_folder(each)) disk->remove(each);
+  }
+  // The user's files keep it in place, but it is to hold a secret.
+  if (disk->is_folder(rendezvous))
+    checked(chmod(rendezvous.c_str(), S_IRWXU), "protect " + rendezvous.string());
+}
 
 Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address,
                        Digest binding, Duration timeout)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/own_names.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/status/run_status.hpp"
@@ -28,7 +29,9 @@ Session::Session(Request request, Group group, bool reference)
   if (request_.origin) open_origin();
   new_run_ = request_.model_file && !(request_.resume_if_started && has_manifest(job_.folder));
   new_run_ ? check_new_run() : check_resumption();
+  refuse_foreign_names(job_.folder);
   lock_.emplace(job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); });
+  job_.check_folder = [this] { lock_->check_folder(); };
   branch_point_.reset();
   inspect_folder();
 }
@@ -89,10 +92,6 @@ void Session::refuse_if_taken(bool alone) const {
       is_there(folder / "record")) {
     throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
                                  folder.string(), group_.resume_command));
-  }
-  if (is_there(model_folder(folder)) && !FolderLock::was_used(folder)) {
-    throw InputError(fmt::format("{} is in the way of the run's copy of the model; choose another --out",
-                                 model_folder(folder).string()));
   }
 }
 
@@ -164,6 +163,7 @@ std::string Session::describe_saved() const try {
 void Session::tell(const Outcome& outcome) const {
   say(outcome.message);
   if (outcome.exit_status == exit_finished || outcome.exit_status == exit_bad_input || reference_) return;
+  if (!lock_->holds_folder()) return;
   say(describe_saved());
   say("to go on: " + group_.resume_command);
 }

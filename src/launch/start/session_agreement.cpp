@@ -86,6 +86,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   };
   Agreement::Callbacks callbacks;
   callbacks.store = [this](const MemberState& own) {
+    job_.check_folder();
     if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
   };
   callbacks.draft = [this, check](const auto& states) {
@@ -139,6 +140,7 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
 
 void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   say(damage_ + "; getting the model and the options from the other machines");
+  job_.check_folder();
   ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;
   manifest.files = startup.fetch_model(agreed.model, draft);

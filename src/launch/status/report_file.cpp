@@ -6,6 +6,7 @@
 #include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/numerics/vector_targets.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -13,6 +14,18 @@ namespace {
 constexpr int format_version = 1;
 
 Path report_file(const Path& folder) { return folder / "report.json"; }
+
+/// A backup that was refreshed without deleting keeps an earlier command's report.
+bool fits_manifest(const Report& report, const Manifest& manifest) {
+  if (report.at("model_digest") != hex(manifest.model)) return false;
+  return manifest.reference || report.at("options").at("duration") == manifest.options.at("duration");
+}
+
+/// A run that ends without a checkpoint has saved less than it has done, and only two disks hold its record.
+bool fits_mark(const Ending& ending, const StoredSteps& mark) {
+  return mark.saved == ending.last_step || (mark.ended && mark.saved <= ending.last_saved_step &&
+                                            (mark.recorded == ending.last_step || mark.recorded == 0));
+}
 
 }  // namespace
 
@@ -77,7 +90,13 @@ Ending ending_of(const Report& report) {
 std::optional<Ending> read_ending(const Path& folder) try {
   const auto text = read_file(report_file(folder));
   if (!text) return {};
-  return ending_of(parse_checked(*text, format_version));
+  const Report report = parse_checked(*text, format_version);
+  const Ending ending = ending_of(report);
+  if (const auto manifest = readable_manifest(folder); manifest && !fits_manifest(report, *manifest))
+    return {};
+  const auto disk = make_system_disk();
+  if (format_of_mark(*disk, folder) != 0 && !fits_mark(ending, stored_steps(*disk, folder))) return {};
+  return ending;
 } catch (const std::exception&) {
   return {};
 }

@@ -27,7 +27,7 @@ struct Ending {
 };
 
 Ending ending_of(const Report& report);
-/// Empty if there is no readable report.
+/// Empty if there is no readable report, or if run.json or the mark shows that it is of an earlier command.
 std::optional<Ending> read_ending(const Path& folder);
 
 }  // namespace spikemux::launch

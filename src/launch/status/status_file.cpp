@@ -7,6 +7,8 @@
 #include <array>
 #include <thread>
 
+#include "launch/folder/inode.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
 
@@ -24,6 +26,23 @@ Path path_of(const Path& folder, Role role, std::uint32_t index) {
   return status_folder(folder) / fmt::format("{}-{}", role == Role::rank ? "rank" : "launcher", index);
 }
 
+std::vector<Path> status_files(const Path& folder) {
+  std::vector<Path> files;
+  for (const std::string& name : make_system_disk()->list(status_folder(folder))) {
+    if (is_numbered(name, "rank-") || is_numbered(name, "launcher-"))
+      files.push_back(status_folder(folder) / name);
+  }
+  return files;
+}
+
+/// It is written in place, so it must have no other name.
+Descriptor open_own_file(const Path& path) {
+  Descriptor file(open(path.c_str(), O_RDWR | O_NOFOLLOW | O_CLOEXEC));
+  if (Inode(file).names == 1) return file;
+  make_system_disk()->remove(path);
+  return open_or_create(path);
+}
+
 /// Calls `visit` with each stored field of a fixed size.
 template <class Status, class Visit>
 void for_each_field(Status& status, Visit visit) {
@@ -39,6 +58,7 @@ Bytes encode(const ProcessStatus& status) {
   fields.put(format_version);
   for_each_field(status, [&](const auto& field) { fields.put(field); });
   fields.array(status.waiting_for);
+  fields.put(status.folder);
   Bytes whole;
   ByteWriter(whole).put(checksum(body));
   ByteWriter(whole).array(body);
@@ -49,16 +69,20 @@ std::optional<ProcessStatus> decode(ByteView bytes) try {
   ByteReader whole(bytes);
   const auto expected = whole.get<Digest>();
   ByteReader fields(whole.view());
-  if (checksum(fields.rest()) != expected || fields.get<std::uint32_t>() != format_version) return {};
+  if (checksum(fields.rest()) != expected) return {};
+  const auto format = fields.get<std::uint32_t>();
+  if (format > format_version) return {};
   ProcessStatus status;
   for_each_field(status, [&]<class Field>(Field& field) { field = fields.get<Field>(); });
+  if (format == 1) status.written = fields.get<Duration>();  // which had one more field before the time
   status.waiting_for = fields.array<Rank>();
+  if (!fields.rest().empty()) status.folder = fields.get<std::uint64_t>();
   return status;
 } catch (const FormatError&) {
   return {};
 }
 
-std::optional<ProcessStatus> read_status_file(const Path& path) {
+std::optional<ProcessStatus> read_status_file(const Path& folder, const Path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return {};
   // The lock first: what a process wrote before it ended is then sure to be read.
@@ -67,6 +91,8 @@ std::optional<ProcessStatus> read_status_file(const Path& path) {
     Bytes bytes(std::clamp<off_t>(lseek(file.get(), 0, SEEK_END), 0, 1 << 20));
     bytes.resize(std::max<ssize_t>(pread(file.get(), bytes.data(), bytes.size(), 0), 0));
     if (auto status = decode(bytes)) {
+      // A copy by hard links shares the file with the folder that its process works in.
+      if (status->folder != 0 && Inode(file).names > 1 && status->folder != Inode(folder).number) return {};
       status->alive = alive;
       return status;
     }
@@ -87,8 +113,9 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status)
   const Path path = path_of(folder, status_.role, status_.index);
   status_.pid = getpid();
   status_.boot = this_boot();
+  status_.folder = Inode(folder).number;
   make_system_disk()->make_folder(status_folder(folder));
-  file_ = open_or_create(path);
+  file_ = open_own_file(path);
   publish();  // before the lock, or the last process's words would pass for this one's
   try_lock(file_, sign_of_life, LockMode::shared);
 }
@@ -109,20 +136,19 @@ void StatusFile::publish(State state) {
 
 void StatusFile::supersede_others() {
   const auto disk = make_system_disk();
-  for (const std::string& name : disk->list(status_folder(folder_))) {
-    const Path path = status_folder(folder_) / name;
+  for (const Path& path : status_files(folder_)) {
     if (path != path_of(folder_, status_.role, status_.index)) disk->remove(path);
   }
 }
 
 std::optional<ProcessStatus> read_process_status(const Path& folder, Role role, std::uint32_t index) {
-  return read_status_file(path_of(folder, role, index));
+  return read_status_file(folder, path_of(folder, role, index));
 }
 
 std::vector<ProcessStatus> read_process_statuses(const Path& folder) {
   std::vector<ProcessStatus> statuses;
-  for (const std::string& name : make_system_disk()->list(status_folder(folder))) {
-    if (auto status = read_status_file(status_folder(folder) / name)) statuses.push_back(std::move(*status));
+  for (const Path& path : status_files(folder)) {
+    if (auto status = read_status_file(folder, path)) statuses.push_back(std::move(*status));
   }
   return statuses;
 }

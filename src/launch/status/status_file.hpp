@@ -30,8 +30,9 @@ struct ProcessStatus {
 
   // Filled in by StatusFile.
   std::int32_t pid = 0;
-  Digest boot = 0;     ///< Which machine the pid is valid on, and since when.
-  Duration written{};  ///< By the system's calendar clock.
+  Digest boot = 0;           ///< Which machine the pid is valid on, and since when.
+  Duration written{};        ///< By the system's calendar clock.
+  std::uint64_t folder = 0;  ///< The inode of the run's folder; 0 from earlier releases.
   bool alive = false;
 };
 
@@ -47,7 +48,7 @@ class StatusFile {
   /// Closes the file in a forked child, which must not keep its parent's file locked.
   void close() { file_ = {}; }
 
-  /// Removes all other files. No other process may be alive.
+  /// Removes the files of all other processes. No other process may be alive.
   void supersede_others();
 
  private:

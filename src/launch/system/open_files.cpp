@@ -15,7 +15,7 @@ int checked(int result, std::string_view action) {
 }
 
 Descriptor open_or_create(const Path& file) {
-  Descriptor opened(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+  Descriptor opened(open(file.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
   if (!opened) throw DiskError(fmt::format("cannot open {}: {}", file.string(), errno_text()));
   return opened;
 }

@@ -11,7 +11,7 @@ namespace spikemux::launch {
 /// Returns a system call's result, or throws an Error that says "cannot `action`" and why.
 int checked(int result, std::string_view action);
 
-/// For reading and writing.
+/// For reading and writing. It follows no link.
 Descriptor open_or_create(const Path& file);
 
 /// Opens /dev/null for a standard stream that is closed. A run's file would otherwise get its number, and the

@@ -1,0 +1,55 @@
+#include "launch/folder/guarded_disk.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+class GuardedDisk final : public Disk {
+ public:
+  explicit GuardedDisk(std::function<void()> check_folder) : check_folder_(std::move(check_folder)) {}
+
+  // A mark counts by its name, and this process may be paused for long between the check and the call.
+  std::unique_ptr<File> create(const Path& file) override {
+    check_folder_();
+    auto created = disk_->create(file);
+    try {
+      check_folder_();
+    } catch (const DiskError&) {
+      disk_->remove(file);
+      throw;
+    }
+    return created;
+  }
+
+  void make_folder(const Path& folder) override {
+    check_folder_();
+    disk_->make_folder(folder);
+  }
+
+  void rename(const Path& from, const Path& to) override {
+    check_folder_();
+    disk_->rename(from, to);
+  }
+
+  void remove(const Path& path) override {
+    check_folder_();
+    disk_->remove(path);
+  }
+
+  std::unique_ptr<File> open(const Path& file) override { return disk_->open(file); }
+  std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+  std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
+  bool is_folder(const Path& path) override { return disk_->is_folder(path); }
+  void sync_folder(const Path& folder) override { disk_->sync_folder(folder); }
+
+ private:
+  std::function<void()> check_folder_;
+  std::unique_ptr<Disk> disk_ = make_system_disk();
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_guarded_disk(std::function<void()> check_folder) {
+  return std::make_unique<GuardedDisk>(std::move(check_folder));
+}
+
+}  // namespace spikemux::launch

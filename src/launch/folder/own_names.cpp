@@ -1,0 +1,110 @@
+#include "launch/folder/own_names.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "launch/folder/checked_json.hpp"
+#include "launch/folder/manifest.hpp"
+#include "launch/system/files.hpp"
+#include "simulator/model/lineage.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+using std::filesystem::file_type;
+
+/// Of a link itself, and not of its target.
+file_type type_of(const Path& path) {
+  std::error_code ignored;
+  return symlink_status(path, ignored).type();
+}
+
+bool is_file_of_at_most(const Path& path, std::uintmax_t bytes) {
+  std::error_code gone;
+  return file_size(path, gone) <= bytes || gone;
+}
+
+bool is_checked_json(const Path& file) try {
+  return parse_checked(read_file(file).value_or(""), INT_MAX).is_object();
+} catch (const FormatError&) {
+  return false;
+}
+
+bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
+
+/// Without its run.json, no single sign is enough: a command that only waited leaves a lock, a library's host
+/// leaves marks, and users copy a run's model.
+bool has_held_a_run(const Path& folder) {
+  if (readable_manifest(folder)) return true;
+  const int signs = static_cast<int>(is_locked_folder(folder)) +
+                    static_cast<int>(format_of_mark(*make_system_disk(), folder) != 0) +
+                    static_cast<int>(type_of(folder / "model" / sim::given_name) == file_type::regular);
+  return signs >= 2;
+}
+
+/// For a folder that has held no run, where a command may yet have left its files.
+bool is_foreign(const Path& folder, const std::string& name) {
+  const Path path = folder / name;
+  if (name == "run.json" || name == "model" || name == "trace.json") return true;
+  if (name == "lock") return !is_file_of_at_most(path, 0);
+  if (name == "lock-probe") return !is_locked_folder(folder) || !is_file_of_at_most(path, 8);
+  if (name == "status" || name == "rendezvous" || is_numbered(name, "model.", ".tmp"))
+    return !is_locked_folder(folder);
+  if (name == "report.json" || is_numbered(name, "machine-", ".json") ||
+      is_numbered(name, "generation-", ".json"))
+    return !is_locked_folder(folder) || !is_checked_json(path);
+  return false;
+}
+
+/// These are written in place, or written into.
+void refuse_links(const Path& folder) {
+  for (const char* name : {"lock", "lock-probe", "status", "rendezvous", "rendezvous/notes"}) {
+    if (type_of(folder / name) != file_type::symlink) continue;
+    throw InputError(fmt::format("{} is a link, through which a run does not write; remove the link",
+                                 (folder / name).string()));
+  }
+}
+
+}  // namespace
+
+bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix) {
+  if (name.size() <= prefix.size() + suffix.size() || !name.starts_with(prefix) || !name.ends_with(suffix))
+    return false;
+  const std::string_view number = name.substr(prefix.size(), name.size() - prefix.size() - suffix.size());
+  return number.find_first_not_of("0123456789") == std::string_view::npos &&
+         (number == "0" || number.front() != '0');
+}
+
+std::string_view final_name(std::string_view name) {
+  if (!name.ends_with(".tmp")) return name;
+  const std::string_view stem = name.substr(0, name.rfind('.'));
+  const std::size_t dot = stem.find_last_not_of("0123456789abcdef");
+  return dot != std::string_view::npos && stem[dot] == '.' ? stem.substr(0, dot) : name;
+}
+
+bool belongs_to_model_copy(std::string_view name) {
+  constexpr std::string_view migrated = "migrated-";
+  if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();
+  return name == "model.toml" || name == sim::given_name || name == sim::origin_name ||
+         name == sim::origin_given_name || name == sim::saved_with_name ||
+         is_numbered(name, "edges_", ".csv");
+}
+
+void refuse_foreign_names(const Path& folder) try {
+  refuse_links(folder);
+  // The names first: another member may be filling the folder, and then its signs are there by now.
+  const std::vector<std::string> names = make_system_disk()->list(folder);
+  if (has_held_a_run(folder)) return;
+  const auto foreign = std::ranges::find_if(names, std::bind_front(is_foreign, folder));
+  if (foreign == names.end()) return;
+  throw InputError(
+      fmt::format("{} is in the way: {} holds no run, and a run needs that name; move it, or "
+                  "choose another folder",
+                  (folder / *foreign).string(), folder.string()));
+} catch (const DiskError& error) {
+  throw InputError(error.what());
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,23 @@
+// The names that a run takes in its folder. It removes and replaces nothing else.
+#pragma once
+
+#include <string_view>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux::launch {
+
+/// Whether `name` is a decimal number between `prefix` and `suffix`.
+bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix = {});
+
+/// For a file that replace_file() has left unfinished, the name that it was to get. Otherwise `name`.
+std::string_view final_name(std::string_view name);
+
+/// Whether a run may have written a file or folder of this name into its copy of the model.
+bool belongs_to_model_copy(std::string_view name);
+
+/// Throws InputError if a command could not work in `folder` without replacing what no run has made, or
+/// without writing through a link. A folder that is half made, or has lost some of a run's files, passes.
+void refuse_foreign_names(const Path& folder);
+
+}  // namespace spikemux::launch

@@ -1,0 +1,95 @@
+"""A folder that is moved, copied or backed up never passes for the run, or the end, that it is not."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+from cluster import Cluster
+from lab import ENDLESS, MODEL, send
+from trees import snapshot
+
+
+@pytest.mark.parametrize("fate", ["moved", "emptied"])
+@pytest.mark.parametrize("event", ["stop", "restart"])
+def test_a_live_run_never_writes_into_the_next_folder_of_its_name(lab, fate, event):
+    old = lab.start_endless(2, every=100_000_000)
+    ranks = old.status()["pids"]
+    send(ranks, signal.SIGSTOP)
+    if fate == "moved":
+        (lab.path / "run").rename(lab.path / "old")
+    else:
+        subprocess.run(["rm", "-r", *(lab.path / "run").iterdir()], check=True)
+    lab.call("run", MODEL, "--out", "run", "--audit", "--processes", 2)
+    before = snapshot(lab.path / "run")
+    send(*([old.pid], signal.SIGTERM) if event == "stop" else (ranks[:1], signal.SIGKILL))
+    send(ranks, signal.SIGCONT)
+    assert old.end() == 3
+    assert "was moved or removed" in old.log and "to go on" not in old.log
+    assert snapshot(lab.path / "run") == before
+
+
+def back_up(lab, folder):
+    shutil.copytree(lab.path / folder, lab.path / f"backup-{folder}", dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("every", [30, "never"])
+def test_an_old_report_does_not_finish_an_extension(lab, every):
+    cluster = Cluster(lab, 2)
+    runs = [cluster.run(each, "--checkpoint-every", every) for each in cluster.all]
+    assert [run.end() for run in runs] == [0, 0]
+    back_up(lab, "run")
+    runs = [cluster.resume(each, *ENDLESS) for each in cluster.all]
+    runs[0].when_running() if every == "never" else runs[0].when_saved_again()
+    for run in runs:
+        run.crash()
+    back_up(lab, "run")
+    assert lab.status("backup-run")["state"] == "failed"
+    assert "has not finished" in lab.call("spikes", "backup-run").stderr
+    lab.call("resume", "backup-run", *ENDLESS, "--timeout", 0.5, expect=3)
+
+
+def test_an_old_report_does_not_stop_a_run_that_failed_later(lab):
+    run = lab.start_endless(1)
+    run.stop()
+    back_up(lab, "run")
+    assert lab.status("backup-run")["state"] == "stopped"
+    run = lab.start("resume", "run")
+    run.when_saved_again()
+    run.crash()
+    back_up(lab, "run")
+    assert lab.status("backup-run")["state"] == "failed"
+
+
+def test_another_models_report_does_not_count(lab):
+    for folder, seed in (("run", 1), ("other", 2)):
+        lab.call("run", MODEL, "--out", folder, "--seed", seed)
+    shutil.copy(lab.path / "other/report.json", lab.path / "run")
+    assert lab.status()["state"] == "failed"
+
+
+@pytest.mark.parametrize("while_running", [False, True])
+def test_a_copy_by_hard_links_is_a_folder_of_its_own(lab, while_running):
+    run = lab.start_endless(2)
+    run.when_saved_again()
+    if while_running:
+        send(ranks := run.status()["pids"], signal.SIGSTOP)
+        run.when_waiting_for([0, 1])
+    else:
+        run.stop()
+    shutil.copytree(lab.path / "run", lab.path / "copy", copy_function=os.link)
+    if while_running:
+        send(ranks, signal.SIGCONT)
+    else:
+        run = lab.start("resume", "run")
+    run.when_saved_again()
+    status = lab.status("copy")
+    assert (status["state"], status["pids"]) == ("failed" if while_running else "stopped", [])
+    assert "is in use" in lab.call("resume", "run", expect=2).stderr
+    lab.call("resume", "copy", *lab.soon("copy"))
+    lab.check("copy")
+    assert "is in use" in lab.call("resume", "run", expect=2).stderr
+    run.when_saved_again()
+    run.stop()
+    lab.finish()

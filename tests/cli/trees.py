@@ -1,0 +1,29 @@
+"""Plants a user's files in a folder, and tells whether a command has changed it."""
+
+import os
+from pathlib import Path
+
+TEXT = '{"months": "of work"}\n'
+
+
+def plant(folder, *names):
+    files = [folder / name for name in names]
+    for file in files:
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(TEXT)
+    return files
+
+
+def are_intact(files):
+    return all(file.is_file() and file.read_text() == TEXT for file in files)
+
+
+def snapshot(folder, leave_out=()):
+    """Every name below the folder, with a file's bytes or a link's target."""
+
+    def content(path):
+        return os.readlink(path) if path.is_symlink() else path.read_bytes() if path.is_file() else None
+
+    paths = (Path(root, name) for root, folders, files in os.walk(folder) for name in folders + files)
+    names = {path.relative_to(folder): path for path in paths}
+    return {str(name): content(path) for name, path in names.items() if name.parts[0] not in leave_out}
