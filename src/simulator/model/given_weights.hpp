@@ -8,6 +8,10 @@
 
 namespace spikemux::sim {
 
+/// The float32 that a synapse gets. -0 is a spelling of 0: learning never makes one, and so no result depends
+/// on whether a term of 0 is added or left out.
+inline float as_weight(double weight) { return static_cast<float>(weight) + 0.0F; }
+
 /// Whether a weight moves the potential of the population's neurons at once.
 inline bool jumps(const Population& population) {
   return population.model->weight_effect == WeightEffect::potential;
