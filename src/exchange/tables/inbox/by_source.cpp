@@ -64,9 +64,11 @@ struct alignas(64) SharedBlocks {
 
   /// As far into the wanted spikes as `place` is into all, or further, so as to split no source's.
   const Spike* boundary(std::size_t place) const {
-    std::size_t at = place * spikes.size() / count;
-    while (at > 0 && at < spikes.size() && spikes[at].source == spikes[at - 1].source) ++at;
-    return spikes.data() + at;
+    const std::size_t at = place * spikes.size() / count;
+    if (at == 0) return spikes.data();
+    // One source may have millions, across thousands of claims.
+    return std::partition_point(spikes.data() + at, spikes.data() + spikes.size(),
+                                [&](const Spike& each) { return each.source == spikes[at - 1].source; });
   }
 
   std::atomic<State> state = State::packed;
