@@ -51,7 +51,11 @@ class QueueChunks {
   void clear();
 
   /// The most so far.
-  std::size_t bytes() const { return pool_.bytes(); }
+  std::size_t bytes() const { return pool_.bytes() + lanes_.size() * lanes_[0].size() * sizeof(Lane); }
+  /// What the queues take while they are empty.
+  static double predict_empty_bytes(const QueueShape& shape) {
+    return static_cast<double>(shape.workers) * shape.queues * sizeof(Lane);
+  }
   /// What a lane with so many bytes of items takes on average.
   static double predict_lane_bytes(const QueueShape& shape, std::size_t item_bytes, double bytes);
 

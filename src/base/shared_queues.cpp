@@ -7,7 +7,11 @@ namespace {
 
 /// From the pool, whose lock all workers share.
 constexpr std::size_t chunks_at_once = 8;
-constexpr double smallest_chunk = 1 << 10;
+constexpr double small_chunk = 1 << 10;
+/// A lane with one item holds a whole chunk. So chunks are smaller still where that would pass this for all
+/// lanes.
+constexpr double bytes_of_first_chunks = 128e6;
+constexpr double smallest_chunk = 112;
 constexpr double largest_chunk = 16 << 10;
 /// Small chunks leave little memory unused, and are refilled while their lines are in the cache.
 constexpr double chunks_per_lane = 4;
@@ -18,8 +22,9 @@ constexpr std::size_t link_gap = 8;
 
 std::size_t capacity_for(const QueueShape& shape, std::size_t item_bytes) {
   const double wanted = shape.items_per_lane * static_cast<double>(item_bytes) / chunks_per_lane;
-  return (static_cast<std::size_t>(std::clamp(wanted, smallest_chunk, largest_chunk)) / item_bytes + 1) *
-         item_bytes;
+  const double lanes = std::max(1.0, static_cast<double>(shape.workers) * shape.queues);
+  const double least = std::clamp(bytes_of_first_chunks / lanes, smallest_chunk, small_chunk);
+  return (static_cast<std::size_t>(std::clamp(wanted, least, largest_chunk)) / item_bytes + 1) * item_bytes;
 }
 
 /// An odd number of lines, so that the chunks' starts spread over all sets of a cache.

@@ -304,7 +304,7 @@ TEST(Plan, PredictsEntriesAndSynapseMemory) {
   }
 }
 
-// With shared rows, the workers would begin 48 * 48 * 660 chunks: 2 GB beside 40 MB of synapses.
+// With shared rows, the workers would begin 48 * 48 * 660 chunks: 0.5 GB beside 40 MB of synapses.
 TEST(Plan, SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues) {
   const Model model = model_from(R"(
     [[population]]
@@ -323,7 +323,7 @@ TEST(Plan, SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues) {
   const auto bytes = [&](Sharing sharing) {
     return plan(model, 1, 48, {.threads = 48, .sharing = sharing}, 20).neuron_bytes;
   };
-  EXPECT_GT(bytes(Sharing::by_source), 2e9);
+  EXPECT_GT(bytes(Sharing::by_source), 5e8);
   EXPECT_EQ(bytes(Sharing::automatic), bytes(Sharing::by_target));
 }
 

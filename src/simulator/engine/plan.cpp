@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "simulator/dynamics/neuron_group.hpp"
+#include "simulator/engine/input/double_weights.hpp"
 #include "simulator/engine/input/pending_input.hpp"
 #include "simulator/engine/layout/exchange_options.hpp"
 #include "simulator/engine/neurons/source_traces.hpp"
@@ -22,6 +23,8 @@ constexpr double listed_neuron_bytes = 48;
 /// Measured: the record's buffers take so much for each spike of a second, until they are full.
 constexpr double recorded_spike_bytes = 16;
 constexpr double most_record_bytes = 14e6;
+/// A spike in its worker's list, the process's, the record's and those in flight, which all grow by doubling.
+constexpr double fired_spike_bytes = 2 * (3 * sizeof(Spike) + sizeof(Volley));
 /// A sample as it is stored, what may wait for the disk before the simulation does, and a round of
 /// collecting.
 constexpr double packed_sample_bytes = 9;
@@ -77,9 +80,11 @@ struct Census {
   double synapses = 0;
   double learning = 0;
   double from_files = 0;
-  double delay_steps = 0;  // summed over synapses
+  double delay_steps = 0;   // summed over synapses
+  double queued_items = 0;  // if a spike passes each synapse
+  double item_steps = 0;    // their delays' sum
 
-  Census(const Model& model, double parts, const RowTypes& row_types) {
+  Census(const Model& model, double parts, const RowTypes& row_types, const InputGrid& grid) {
     std::map<Group, double> groups;
     for (const Projection& projection : model.projections) {
       const double connections = bounds_of(model, projection).expected_connections / parts;
@@ -90,6 +95,9 @@ struct Census {
       if (learns(model.synapse_types[projection.type])) learning += connections;
       if (projection.rule == Rule::from_file) from_files += connections;
       delay_steps += connections * mean_delay_steps(model, projection);
+      const double items = connections * (grid.has_doubles(projection.type) ? parts_of_a_double : 1);
+      queued_items += items;
+      item_steps += items * mean_delay_steps(model, projection);
     }
     for (const auto& [group, connections] : groups) {
       fan_outs.push_back({.sources = static_cast<double>(std::get<2>(group)), .connections = connections});
@@ -200,14 +208,14 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double spikes_per_step = rate_hz * model.step_ms / 1000;
   const double firing_share = spikes_per_step * model.interval_steps;
   const RowTypes row_types(model, options, false, processes, workers);
-  const Census census(model, parts, row_types);
+  const InputGrid grid(model);
+  const Census census(model, parts, row_types, grid);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   const double burst_exchange_bytes =
       Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
-  const InputGrid grid(model);
   const InputGeometry geometry({Share::largest(most_neurons, options.threads, workers), workers,
                                 model.interval_steps, delay_bound(model)},
                                exchange.sharing, grid, options.delivery);
@@ -218,7 +226,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   };
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
-  const double queued = pending + census.synapses * firing_share / 2;
+  const double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
   const StoreBytes stores(model, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
@@ -229,8 +237,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double histories = census.learning > 0 ? neurons : 0;
   result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
                         input_bytes(queued) + histories * SpikeHistory::predict_bytes(rate_hz * history_s);
-  result.burst_buffer_bytes =
-      burst_exchange_bytes + input_bytes(census.synapses + queued) - input_bytes(queued);
+  result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
+                              input_bytes(0) + neurons * fired_spike_bytes;
 
   const double while_running = result.buffer_bytes + result.neuron_bytes +
                                SourceTraces::predict_bytes(traces) + sample_bytes(model, parts) +

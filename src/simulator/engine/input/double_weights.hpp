@@ -6,6 +6,9 @@
 
 namespace spikemux::sim {
 
+/// The float32 numbers that a double's digits need.
+inline constexpr int parts_of_a_double = 3;
+
 /// Fills the batch's `doubles`, after its rows have passed their spikes. `releases` has a factor for each
 /// row, or is empty.
 void find_doubles(const InputGrid& grid, const SynapseStore& store, std::span<const RowSpike> rows,

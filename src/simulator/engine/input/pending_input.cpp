@@ -44,13 +44,15 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const auto block = static_cast<double>(SumBlock::bytes_for(geometry, grid));
   if (geometry.is_direct) return workers * block;
   const QueueShape shape = shape_for(geometry, workers, synapses);
-  const double lanes = static_cast<double>(geometry.queues()) * (geometry.shares_work ? workers : 1);
+  const double open_windows =
+      std::min<double>(geometry.windows(), 1.0 * geometry.max_delay / geometry.window_steps + 1);
+  const double lanes = geometry.tiles * open_windows * (geometry.shares_work ? workers : 1);
   const double wanted = queued * QueuedDelivery::bytes / lanes;
   const auto allowed = static_cast<double>(shape.long_lane_bytes);
-  const double blocks = wanted > allowed                                  ? geometry.queues()
-                        : geometry.min_delay % geometry.window_steps != 0 ? geometry.tiles
-                                                                          : workers;
-  return blocks * block +
+  const double blocks = wanted > allowed          ? geometry.queues()
+                        : geometry.cuts_windows() ? geometry.tiles
+                                                  : workers;
+  return blocks * block + Queues::predict_empty_bytes(shape) +
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
 }
 
@@ -77,6 +79,7 @@ void PendingInput::restart_at(Step step) {
   now_ = step;
   queues_.clear();
   for (Tile& tile : tiles_) {
+    tile.has_taken_input = false;
     for (std::unique_ptr<SumBlock>& block : tile.blocks) {
       if (block) block->clear();
       if (block && !geometry_.is_direct) spare_blocks_.push_back(std::move(block));
@@ -125,14 +128,25 @@ void PendingInput::add_ahead(Worker worker) {
 InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
                              std::span<const SourceId> neurons) {
   const std::uint32_t queue = geometry_.queue_of(steps.first, tile);
+  // A rare cut, as at the end of a run, must not leave every tile with a block. So its queue stays as it is.
+  const bool borrows =
+      !geometry_.is_direct && !geometry_.cuts_windows() && !ends_window(steps) && !slot_of(queue);
+  tiles_[tile].borrows_block = borrows;
   SumBlock& block = block_of(worker, queue);
-  if (!geometry_.is_direct) add_queued(block, [&](auto use) { queues_.drain(worker, queue, use); });
+  if (!geometry_.is_direct) {
+    add_queued(block, [&](auto use) {
+      borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
+    });
+  }
   return block.take(steps, neurons);
 }
 
 void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps) {
-  if (geometry_.is_direct || steps.last % geometry_.window_steps != 0) return;
-  keep_spare(worker, std::move(slot_of(geometry_.queue_of(steps.last, tile))));
+  Tile& own = tiles_[tile];
+  if (geometry_.is_direct || !(ends_window(steps) || own.borrows_block)) return;
+  std::unique_ptr<SumBlock>& block = slot_of(geometry_.queue_of(steps.last, tile));
+  if (std::exchange(own.has_taken_input, own.borrows_block) || own.borrows_block) block->clear();
+  keep_spare(worker, std::move(block));
 }
 
 void PendingInput::peek(Worker worker, std::uint32_t tile, Step step,

@@ -74,6 +74,8 @@ class PendingInput {
   struct alignas(64) Tile {
     std::mutex mutex;                               // for adding before the update
     std::vector<std::unique_ptr<SumBlock>> blocks;  // by window; most are null
+    bool borrows_block = false;                     // for one take() alone
+    bool has_taken_input = false;                   // in its present window's queue, after such a take()
   };
   struct alignas(64) PerWorker {
     std::unique_ptr<SumBlock> spare;  // zero, and in its cache
@@ -82,6 +84,7 @@ class PendingInput {
   std::unique_ptr<SumBlock>& slot_of(std::uint32_t queue) {
     return tiles_[queue >> geometry_.window_bits].blocks[queue % geometry_.windows()];
   }
+  bool ends_window(Interval steps) const { return steps.last % geometry_.window_steps == 0; }
   SumBlock& block_of(Worker worker, std::uint32_t queue);
   std::unique_ptr<SumBlock> zero_block(Worker worker);
   void keep_spare(Worker worker, std::unique_ptr<SumBlock> block);

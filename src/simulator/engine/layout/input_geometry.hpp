@@ -61,6 +61,8 @@ struct InputGeometry {
 
   std::uint32_t tile_size() const { return 1U << tile_bits; }
   std::uint32_t block_cells() const { return 2 * sign_cells * window_steps; }
+  /// Whether whole intervals end inside windows.
+  bool cuts_windows() const { return min_delay % window_steps != 0; }
   std::uint32_t windows() const { return 1U << window_bits; }
   std::uint32_t queues() const { return tiles << window_bits; }
   std::uint32_t first_tile(Worker worker) const { return worker << (index_bits - tile_bits); }

@@ -1,0 +1,77 @@
+"""What `plan` predicts, beside what a run takes."""
+
+import json
+
+import pytest
+from lab import SANITIZED
+
+pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
+
+
+def write_model(lab, duration, size, neuron, *projections, more=""):
+    text = f'[simulation]\nduration_ms = {duration}\n[[population]]\nname = "E"\nsize = {size}\n{neuron}\n{more}\n'
+    for projection in projections:
+        text += f'[[projection]]\nsource = "E"\ntarget = "E"\nrule = "fixed_indegree"\n{projection}\n'
+    (lab.path / "model.toml").write_text(text)
+
+
+def plan_and_run(lab, folder, *options):
+    plan = json.loads(lab.call("plan", "model.toml", "--json", *options).stdout)
+    lab.call("run", "model.toml", "--out", folder, *options)
+    return plan, lab.report(folder)["memory_bytes"]
+
+
+SAMPLER = """
+[[synapse_type]]
+name = "learning"
+model = "stdp_pl_synapse_hom"
+[[projection]]
+source = { first = 1, last = 1 }
+target = { first = 2, last = 2 }
+rule = "all_to_all"
+synapse_type = "learning"
+delay = 1.5
+[[recorder]]
+name = "w"
+model = "weight_sampler"
+target = "E"
+neurons = 2
+synapse_type = "learning"
+interval = 2
+"""
+
+
+@pytest.mark.parametrize(("duration", "more"), [(7, ""), (6, SAMPLER)], ids=["end", "sample"])
+def test_an_interval_that_is_cut_short_takes_no_more_than_planned(lab, duration, more):
+    wide = 'indegree = 10\nweight = { distribution = "lognormal", mean = 0, std = 2 }\ndelay = 1.5'
+    write_model(lab, duration, 500_000, 'model = "iaf_psc_exp"', wide, more=more)
+    plan, taken = plan_and_run(lab, "run", "--threads", 2, "--workers", 2)
+    assert taken["peak_rss"] < 1.2 * plan["memory_bytes"]["peak_rss"]
+
+
+@pytest.mark.parametrize("weights", [(0.1, 0.3), (0.125, 0.25)], ids=["doubles", "floats"])
+def test_a_burst_stays_within_its_bound(lab, weights):
+    delay = 'delay = { distribution = "uniform", min = 1.5, max = 10 }'
+    neuron = 'model = "iaf_psc_delta"\nparams = { t_ref = 1000 }\nrecord = false'
+    kick = '[[stimulus]]\nmodel = "spike_generator"\ntarget = "E"\nspike_times = [2.0]\nweight = 100'
+    write_model(
+        lab, 15, 300_000, neuron, *(f"indegree = 20\nweight = {w}\n{delay}" for w in weights), more=kick
+    )
+    layout = ("--threads", 2, "--workers", 2)
+    plan, burst = plan_and_run(lab, "burst", *layout)
+    _, quiet = plan_and_run(lab, "quiet", *layout, "--set", "stimulus.0.weight=0")
+    assert lab.report("burst")["synaptic_events"] == lab.report("burst")["synapses"]
+    assert sum(burst[key] - quiet[key] for key in ("neurons", "buffers")) <= plan["burst_buffer_bytes"]
+
+
+def test_long_delays_take_what_is_planned_under_either_sharing(lab):
+    neuron = """model = "iaf_psc_exp"
+        params = { tau_m = 100, I_e = 43.5, V_m = { distribution = "uniform", min = -70, max = -55 } }"""
+    delay = 'delay = { distribution = "uniform", min = 1.5, max = 1000 }'
+    write_model(lab, 1200, 20_000, neuron, f"indegree = 100\nweight = 0.125\n{delay}")
+    peaks = {}
+    for sharing in ("by-target", "by-source"):
+        plan, taken = plan_and_run(lab, sharing, "--threads", 32, "--workers", 32, "--sharing", sharing)
+        peaks[sharing] = taken["peak_rss"]
+        assert 0.6 < peaks[sharing] / plan["memory_bytes"]["peak_rss"] < 1.2
+    assert peaks["by-source"] < 3 * peaks["by-target"]
