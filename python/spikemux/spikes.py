@@ -31,6 +31,8 @@ class Spikes:
     first_step: int  # The steps that were searched, with or without spikes.
     last_step: int
     populations: tuple[Population, ...]
+    # Where a branch's origins recorded fewer neurons: up to which step, and how many of each population.
+    recorded_earlier: tuple[tuple[int, tuple[int, ...]], ...] = ()
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -40,22 +42,32 @@ class Spikes:
         return self.steps * self.step_us / 1000
 
     def to_neo(self) -> list[Any]:
-        """A neo.SpikeTrain for each recorded neuron, even if silent, annotated with `id` and `population`."""
+        """A neo.SpikeTrain for each recorded neuron, even if silent, annotated with `id` and `population`.
+
+        It starts where the neuron's record does, which in a branch may be later than that of the others.
+        """
         import neo
 
         order = np.argsort(self.ids, kind="stable")
         ids, times_ms = self.ids[order], self.times_ms[order]
-        start_ms = (self.first_step - 1) * self.step_us / 1000
         stop_ms = self.last_step * self.step_us / 1000
         trains = []
-        for population in self.populations:
+        for place, population in enumerate(self.populations):
             neurons = range(population.first_id, population.first_id + population.recorded)
             bounds = np.searchsorted(ids, [*neurons, neurons.stop])
             for neuron, first, end in zip(neurons, bounds[:-1], bounds[1:], strict=True):
+                start_ms = self._last_step_before(place, neuron - neurons.start) * self.step_us / 1000
                 train = neo.SpikeTrain(times_ms[first:end], units="ms", t_start=start_ms, t_stop=stop_ms)
                 train.annotate(id=neuron, population=population.name)
                 trains.append(train)
         return trains
+
+    def _last_step_before(self, place: int, nth: int) -> int:
+        """Before the record of a population's nth neuron."""
+        unrecorded = (
+            min(step, self.last_step) for step, counts in self.recorded_earlier if nth >= counts[place]
+        )
+        return max((self.first_step - 1, *unrecorded))
 
 
 def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
@@ -64,9 +76,14 @@ def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
     if header is None:
         return
     populations = tuple(Population(**population) for population in header["populations"])
+    earlier = tuple(
+        (each["last_step"], tuple(each["recorded"])) for each in header.get("recorded_earlier", ())
+    )
     ids, steps = _read_batch(export, batch_size or math.inf)
     while True:
-        yield Spikes(ids, steps, header["step_us"], header["first_step"], header["last_step"], populations)
+        yield Spikes(
+            ids, steps, header["step_us"], header["first_step"], header["last_step"], populations, earlier
+        )
         ids, steps = _read_batch(export, batch_size or math.inf)
         if len(ids) == 0:
             return

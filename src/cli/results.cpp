@@ -4,27 +4,15 @@
 #include <array>
 
 #include "cli/commands.hpp"
-#include "cli/synapse_finder.hpp"
-#include "launch/folder/model_copy.hpp"
+#include "cli/run_reader.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/names.hpp"
-#include "spikemux/record.hpp"
 
 namespace spikemux::cli {
 namespace {
-
-/// Readers take the time grid and the populations from the model file, so that must be intact.
-const Path& run_in(const Path& folder) {
-  if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
-  auto files = launch::readable_manifest(folder).value_or(launch::Manifest()).files;
-  std::erase_if(files, [](const launch::StoredFile& file) { return file.name != "model.toml"; });
-  const std::string damage = launch::find_damage(launch::model_folder(folder), files);
-  if (!damage.empty()) throw InputError(damage);
-  return folder;
-}
 
 SynapseType synapse_type_named(const sim::Model& model, const std::string& name) {
   sim::Names names;
@@ -34,42 +22,6 @@ SynapseType synapse_type_named(const sim::Model& model, const std::string& name)
   return static_cast<SynapseType>(found - names.begin());
 }
 
-constexpr std::string_view where_the_record_is =
-    "the whole record is on the machine with host index 0, or after an eviction on the first that remained";
-
-/// A folder that is asked for its record.
-class Recorded {
- public:
-  /// Refuses a folder whose record is shorter than its report says, or without a report, than its mark does.
-  explicit Recorded(const Path& folder) : folder_(run_in(folder)), ending_(launch::read_ending(folder)) {
-    const Step held = RecordReader(*make_system_disk(), folder).last_step();
-    const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-    lacks_report_ = !ending_ && stored.ended;
-    if (lacks_report_ && held == 0 && stored.saved == 0)
-      throw InputError(fmt::format("{} holds no record; {}", folder.string(), where_the_record_is));
-    const Step ended_at = ending_ ? ending_->last_step : lacks_report_ ? stored.saved : 0;
-    if (held >= ended_at) return;
-    throw InputError(fmt::format(
-        "{} holds the record only up to step {} of {}; {}, and resume restores it if it was lost there",
-        folder.string(), held, ended_at, where_the_record_is));
-  }
-
-  const Path& folder() const { return folder_; }
-  bool has_finished() const { return ending_ && ending_->state == launch::State::finished; }
-
-  void note_if_unfinished(Step last_read) const {
-    if (has_finished()) return;
-    launch::say(fmt::format("{}; this is the record up to step {}",
-                            lacks_report_ ? "report.json is missing or damaged" : "the run has not finished",
-                            last_read));
-  }
-
- private:
-  Path folder_;
-  std::optional<launch::Ending> ending_;
-  bool lacks_report_ = false;
-};
-
 }  // namespace
 
 int compare(const Arguments& arguments) {
@@ -77,7 +29,7 @@ int compare(const Arguments& arguments) {
   const sim::Comparison comparison = sim::compare_runs(runs[0].folder(), runs[1].folder());
   for (const Recorded& run : runs) {
     if (!comparison.equal || comparison.steps > 0 || run.has_finished()) continue;
-    throw InputError(run.folder().string() + " holds nothing to compare; the run has not finished");
+    throw InputError(run.folder().path.string() + " holds nothing to compare; the run has not finished");
   }
   fmt::print("{}\n", comparison.summary);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
@@ -92,10 +44,8 @@ int spikes(const Arguments& arguments) {
 
 int traces(const Arguments& arguments) {
   const Recorded run(arguments.request.folder);
-  SynapseFinder finder(run.folder(), arguments.recorder);
-  const sim::FindSynapses find_synapses = std::ref(finder);
   run.note_if_unfinished(sim::export_traces(run.folder(), arguments.recorder, arguments.trace_format,
-                                            arguments.filter, find_synapses, arguments.output));
+                                            arguments.filter, arguments.output));
   return launch::exit_finished;
 }
 
@@ -106,8 +56,8 @@ int plot(const Arguments& arguments) {
 }
 
 int weights(const Arguments& arguments) {
-  const Path& folder = run_in(arguments.request.folder);
-  const launch::Manifest manifest = launch::read_manifest(folder).value();
+  const Path& folder = arguments.request.folder;
+  const launch::Manifest manifest = manifest_for_wiring(folder);
   const launch::StoredModel stored(folder, manifest);
   const sim::Model& model = stored.model();
   const SynapseType type = synapse_type_named(model, arguments.synapse_type);

@@ -3,6 +3,7 @@
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
 #include "simulator/model/gain.hpp"
+#include "simulator/model/recordings.hpp"
 #include "simulator/model/sections.hpp"
 #include "spikemux/disk.hpp"
 
@@ -71,7 +72,7 @@ std::vector<Projection> with_gains(const Model& model, const std::vector<double>
 }  // namespace
 
 Inheritance inheritance_from(const Path& copy, const Path& model, Step first_step) {
-  return {model, if_there(copy / given_name), if_there(copy / saved_with_name), first_step};
+  return {model, if_there(copy / given_name), if_there(copy / saved_with_name), copy, first_step};
 }
 
 std::optional<Inheritance> inheritance_of(const Path& copy) {
@@ -91,6 +92,10 @@ std::vector<std::string> copy_lineage(const Path& file, const ModelOverrides& ov
   keep(inheritance->model, origin_name);
   keep(inheritance->given, origin_given_name);
   write_document(list_saved_values(*inheritance), folder / names.emplace_back(saved_with_name));
+  if (inheritance->first_step > 0) {
+    write_recordings(load_past_recordings(inheritance->copy, inheritance->first_step),
+                     folder / names.emplace_back(recorded_before_name));
+  }
   return names;
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());

@@ -6,6 +6,7 @@
 //   them, the same command is recognised when the origin is gone.
 // - saved-with.toml has the values under which the checkpoint of a branch's first step was saved, and the
 //   initial values that the branch sets anew.
+// - recorded-before.toml: see recordings.hpp.
 #pragma once
 
 #include "simulator/model/model_file.hpp"

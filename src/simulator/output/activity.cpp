@@ -38,16 +38,47 @@ Step steps_per_bin(Step steps, double step_ms) {
   return static_cast<Step>(std::max(1.0, std::round(bin_ms / step_ms)));
 }
 
-void turn_counts_into_rates(PlottedActivity& activity, Step steps, Step bin_steps, double step_ms) {
-  for (PlottedPopulation& population : activity.populations) {
-    const double hz_per_spike_and_step = 1000 / (step_ms * population.recorded);
+/// The sum, over some steps, of the neurons that a population recorded in each.
+double neuron_steps(const Selection& selection, std::size_t population, Interval steps) {
+  double sum = 0;
+  while (steps.first <= steps.last) {
+    const Recording& recording = selection.recording_in(steps.first);
+    const Step last = std::min(recording.until, steps.last);
+    sum += static_cast<double>(selection.recorded_in(recording)[population]) * (last - steps.first + 1);
+    steps.first = last + 1;
+  }
+  return sum;
+}
+
+void turn_counts_into_rates(PlottedActivity& activity, const Selection& selection, Step bin_steps) {
+  const Interval window = selection.steps();
+  for (std::size_t index = 0; index < activity.populations.size(); ++index) {
+    PlottedPopulation& population = activity.populations[index];
+    const auto rate_hz = [&](double spikes, Interval steps) {
+      const double recorded = neuron_steps(selection, index, steps);
+      return recorded > 0 ? std::optional(1000 * spikes / (selection.model().step_ms * recorded))
+                          : std::nullopt;
+    };
     const double spikes = std::reduce(population.rate_hz.begin(), population.rate_hz.end());
     activity.spikes += static_cast<std::uint64_t>(spikes);
-    population.mean_rate_hz = spikes * hz_per_spike_and_step / steps;
+    population.mean_rate_hz = rate_hz(spikes, window).value_or(0);
     for (Step bin = 0; bin < population.rate_hz.size(); ++bin) {
-      population.rate_hz[bin] *= hz_per_spike_and_step / std::min(bin_steps, steps - bin * bin_steps);
+      const Step first = window.first + bin * bin_steps;
+      const auto rate =
+          rate_hz(population.rate_hz[bin], {first, std::min(first + bin_steps - 1, window.last)});
+      population.rate_hz[bin] = rate.value_or(0);
+      if (!rate) ++population.unrecorded_bins;
     }
   }
+}
+
+/// The last of the selected steps in which fewer neurons were recorded than in the end. 0 if there is none.
+Step last_step_with_fewer(const Selection& selection) {
+  Step last = 0;
+  for (const Recording& recording : selection.recordings()) {
+    if (selection.had_fewer(recording)) last = recording.until;
+  }
+  return last;
 }
 
 }  // namespace
@@ -88,8 +119,9 @@ PlottedActivity measure_activity(Selection& selection) {
     activity.fired[(population.first_row + neuron / population.stride) * PlottedActivity::columns + column] =
         true;
   });
+  turn_counts_into_rates(activity, selection, bin_steps);
+  activity.fewer_until_ms = time.milliseconds(last_step_with_fewer(selection));
   std::erase_if(activity.populations, [](const auto& population) { return population.recorded == 0; });
-  turn_counts_into_rates(activity, window.steps(), bin_steps, selection.model().step_ms);
   return activity;
 }
 

@@ -12,7 +12,8 @@ struct PlottedPopulation {
   std::uint32_t stride = 1;  ///< The raster has a row for every so many neurons.
   std::size_t first_row = 0;
   std::size_t rows = 0;
-  std::vector<double> rate_hz;  ///< By bin, over all recorded neurons.
+  std::vector<double> rate_hz;      ///< By bin, over the neurons that were recorded then.
+  std::size_t unrecorded_bins = 0;  ///< The first ones, in which a branch's origin recorded none.
   double mean_rate_hz = 0;
 };
 
@@ -21,7 +22,8 @@ struct PlottedActivity {
 
   double from_ms = 0;
   double to_ms = 0;
-  double bin_ms = 0;  ///< The last bin may be shorter.
+  double bin_ms = 0;          ///< The last bin may be shorter.
+  double fewer_until_ms = 0;  ///< Up to here a branch's origin recorded fewer neurons.
   std::uint64_t spikes = 0;
   std::vector<PlottedPopulation> populations;
   std::size_t rows = 0;

@@ -1,9 +1,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
 
-#include "simulator/output/selection.hpp"
+#include "simulator/output/compare_samples.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -11,7 +10,7 @@ namespace {
 /// One record, read up to a step.
 class ComparedRecord {
  public:
-  explicit ComparedRecord(const Path& run) : name(run.string()), selection(run, {}) {}
+  explicit ComparedRecord(const RunFolder& run) : name(run.path.string()), selection(run, {}) {}
 
   /// What has not been consumed of the current batch. Empty at the end.
   std::span<const Spike> peek(Step last_step) {
@@ -34,33 +33,9 @@ std::string describe_surplus(Spike spike, std::uint64_t line, const ComparedReco
       spike.source + 1, spike.step, with.selection.time().milliseconds(spike.step), with.name, without.name);
 }
 
-/// The first sample that both have, with different bits. Runs may differ in what they record.
-std::optional<std::string> differing_sample(const ComparedRecord& a, const ComparedRecord& b,
-                                            Step last_step) {
-  const std::vector<Recorder>& recorders = a.selection.model().recorders;
-  if (recorders.empty() || b.selection.model().recorders.empty()) return std::nullopt;
-  const std::array readers = {a.selection.open_record(), b.selection.open_record()};
-  for (std::array<std::span<const Sample>, 2> rest;;) {
-    for (const std::size_t side : {0, 1}) {
-      if (rest[side].empty()) rest[side] = readers[side]->next_samples();
-      if (rest[side].empty() || rest[side].front().step > last_step) return std::nullopt;
-    }
-    const Sample in_a = rest[0].front(), in_b = rest[1].front();
-    if (!(in_b < in_a)) rest[0] = rest[0].subspan(1);
-    if (!(in_a < in_b)) rest[1] = rest[1].subspan(1);
-    if (in_a < in_b || in_b < in_a) continue;
-    if (std::bit_cast<std::uint64_t>(in_a.value) == std::bit_cast<std::uint64_t>(in_b.value)) continue;
-    const auto recorder = std::ranges::find(recorders, in_a.recorder, &Recorder::id);
-    if (recorder == recorders.end()) continue;
-    return fmt::format(
-        "the spikes agree, but at step {} recorder {} has {} for neuron {} in {}, and {} in {}", in_a.step,
-        recorder->name, in_a.value, in_a.source + 1, a.name, in_b.value, b.name);
-  }
-}
-
 }  // namespace
 
-Comparison compare_runs(const Path& first, const Path& second) {
+Comparison compare_runs(const RunFolder& first, const RunFolder& second) {
   ComparedRecord a(first);
   ComparedRecord b(second);
   if (a.selection.model().step_ms != b.selection.model().step_ms) {
@@ -83,7 +58,7 @@ Comparison compare_runs(const Path& first, const Path& second) {
     b.consume(same);
     equal += same;
   }
-  if (const auto difference = differing_sample(a, b, shared)) return {false, *difference};
+  if (const auto difference = differing_sample(a.selection, b.selection, shared)) return {false, *difference};
   if (a.selection.last_step() == b.selection.last_step()) {
     return {true, fmt::format("the records are equal: {} spikes in {} steps", equal, shared), shared};
   }

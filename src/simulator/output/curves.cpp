@@ -9,7 +9,6 @@
 namespace spikemux::sim {
 namespace {
 
-constexpr std::size_t most_panels = 12;
 constexpr std::size_t most_single_curves = 5;
 
 void add_value(Curve& curve, std::size_t column, double value) {
@@ -81,7 +80,7 @@ std::vector<CurvePanel> measure_curves(const Selection& selection, const Plotted
     const Population& population = selection.model().populations[recorder.population];
     const bool is_selected =
         selection.populations().size() > 1 || &selection.populations().front() == &population;
-    if (!is_selected || panels.size() >= most_panels) continue;
+    if (!is_selected) continue;
     const std::vector<std::string_view> names = value_names(recorder);
     const auto* meter = std::get_if<Multimeter>(&recorder.model);
     std::vector<PanelMaker> makers;

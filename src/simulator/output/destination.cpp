@@ -1,6 +1,8 @@
 #include "simulator/output/destination.hpp"
 
 #include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,12 +12,28 @@
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
+namespace {
 
-Destination::Destination(const std::filesystem::path& file) : file_(file), draft_(file) {
+/// Follows links, also to a file that is not there yet. It stops at one that stands for an open descriptor,
+/// as /dev/stdout leads to: a new file under that one's name would not be what the caller has open.
+Path target_of(Path file) {
+  constexpr int most_links = 40;
+  std::error_code ignored;
+  for (int links = 0; links < most_links && is_symlink(file, ignored); ++links) {
+    struct statfs system = {};
+    if (statfs((file.parent_path() / ".").c_str(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC) break;
+    file = file.parent_path() / read_symlink(file, ignored);
+  }
+  return file;
+}
+
+}  // namespace
+
+Destination::Destination(const std::filesystem::path& file) : file_(target_of(file)), draft_(file_) {
   std::error_code ignored;
   if (is_directory(file, ignored))
     throw InputError(fmt::format("cannot write {}: it is a folder", file.string()));
-  const auto status = symlink_status(file, ignored);
+  const auto status = symlink_status(file_, ignored);
   if (exists(status) && !is_regular_file(status)) return;
   draft_ += fmt::format(".{}.part", getpid());
   if (!std::ofstream(draft_)) {

@@ -10,7 +10,8 @@
 namespace spikemux::sim {
 
 /// A file that gets its name only when it is whole, so a failed export neither leaves a part that looks
-/// like a result nor destroys an earlier one. Devices, pipes and links are written directly.
+/// like a result nor destroys an earlier one. That goes for a link's target too. Devices, pipes and open
+/// descriptors are written directly.
 class Destination {
  public:
   explicit Destination(const std::filesystem::path& file);

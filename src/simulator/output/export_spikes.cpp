@@ -54,11 +54,20 @@ nlohmann::json describe(const Selection& selection) {
                            {"size", population.neurons.size},
                            {"recorded", population.recorded}});
   }
-  return {{"version", binary_version},
-          {"step_us", selection.time().microseconds(1)},
-          {"first_step", selection.steps().first},
-          {"last_step", selection.steps().last},
-          {"populations", populations}};
+  auto earlier = nlohmann::json::array();
+  for (const Recording& recording : selection.recordings()) {
+    const auto recorded = selection.recorded_in(recording);
+    if (selection.had_fewer(recording))
+      earlier.push_back(
+          {{"last_step", recording.until}, {"recorded", std::vector(recorded.begin(), recorded.end())}});
+  }
+  nlohmann::json description = {{"version", binary_version},
+                                {"step_us", selection.time().microseconds(1)},
+                                {"first_step", selection.steps().first},
+                                {"last_step", selection.steps().last},
+                                {"populations", populations}};
+  if (!earlier.empty()) description["recorded_earlier"] = earlier;
+  return description;
 }
 
 void write_binary(Selection& selection, OutputStream& out) {
@@ -88,7 +97,7 @@ void export_stream(Selection& selection, SpikeFormat format, const Path& output)
 
 }  // namespace
 
-Step export_spikes(const Path& run, SpikeFormat format, const SpikeFilter& filter, const Path& output) {
+Step export_spikes(const RunFolder& run, SpikeFormat format, const SpikeFilter& filter, const Path& output) {
   Selection selection(run, filter);
   if (format == SpikeFormat::sonata) {
     export_sonata(output, [&](const auto& file) { write_sonata(selection, file); });

@@ -112,10 +112,10 @@ void write_rows(SampleTable& table, TimeScale time, Rows rows) {
 
 }  // namespace
 
-Step export_traces(const Path& run, const std::string& recorder, TraceFormat format,
-                   const SpikeFilter& filter, const FindSynapses& find_synapses, const Path& output) {
+Step export_traces(const RunFolder& run, const std::string& recorder, TraceFormat format,
+                   const SpikeFilter& filter, const Path& output) {
   const Selection selection(run, filter);
-  SampleTable table(selection, recorder_named(selection.model(), recorder), find_synapses);
+  SampleTable table(selection, recorder_named(selection.model(), recorder));
   if (format == TraceFormat::sonata) {
     export_sonata(output, [&](const auto& file) { write_sonata_report(selection, table, file); });
   } else {

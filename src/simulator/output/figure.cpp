@@ -155,8 +155,11 @@ class Figure {
     }
     name_populations(row_height);
     draw_time_axis(raster_box);
-    add_title(fmt::format("Spikes of {} of the {} recorded neurons, which fired {} times in all",
-                          (activity_.rows + row_stride - 1) / row_stride, recorded, activity_.spikes),
+    add_title(fmt::format("Spikes of {} of the {} recorded neurons, which fired {} times in all{}",
+                          (activity_.rows + row_stride - 1) / row_stride, recorded, activity_.spikes,
+                          activity_.fewer_until_ms > 0
+                              ? fmt::format("; fewer were recorded up to {} ms", activity_.fewer_until_ms)
+                              : ""),
               raster_box.top);
   }
 
@@ -186,15 +189,18 @@ class Figure {
     for (std::size_t place = 0; place < shown.size(); ++place) {
       const PlottedPopulation& population = activity_.populations[shown[place]];
       Line curve{{}, color_of(place), 1.2};
-      double start_ms = activity_.from_ms;
-      for (const double rate_hz : population.rate_hz) {
+      double start_ms =
+          activity_.from_ms + static_cast<double>(population.unrecorded_bins) * activity_.bin_ms;
+      for (const double rate_hz : std::span(population.rate_hz).subspan(population.unrecorded_bins)) {
         curve.points.push_back({x_of(start_ms), y_of(rate_hz)});
         start_ms = std::min(start_ms + activity_.bin_ms, activity_.to_ms);
         curve.points.push_back({x_of(start_ms), y_of(rate_hz)});
       }
-      add_legend(fmt::format("{}: {} Hz", shortened(population.name), figure_text(population.mean_rate_hz)),
+      const std::string mean =
+          curve.points.empty() ? "not recorded" : figure_text(population.mean_rate_hz) + " Hz";
+      add_legend(fmt::format("{}: {}", shortened(population.name), mean),
                  rates_box.top + line_height * (static_cast<double>(place) + 0.5), curve.color);
-      add(std::move(curve));
+      if (!curve.points.empty()) add(std::move(curve));
     }
     draw_time_axis(rates_box);
     add_title(fmt::format("Rate per neuron (Hz) in bins of {} ms, and its mean{}", activity_.bin_ms,

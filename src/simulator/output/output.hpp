@@ -9,9 +9,35 @@
 #include <string>
 #include <vector>
 
-#include "spikemux/types.hpp"
+#include "simulator/model/recordings.hpp"
 
 namespace spikemux::sim {
+
+struct SampledSynapse {
+  SourceId source = 0;
+  double weight = 0;  ///< Before any learning.
+};
+
+/// For each of some ascending neurons, the synapses of a type onto it, in the order of a weight_sampler's
+/// indices.
+struct FoundSynapses {
+  std::vector<std::vector<SampledSynapse>> lists;
+  Step until = 0;  ///< After this step a branch may have changed their gain.
+};
+
+/// With the gains of that step, which never goes back.
+using FindSynapses = std::function<FoundSynapses(std::span<const SourceId> targets, Step step)>;
+
+/// A run's folder, and what its record and its model file do not say. That is read only when it is needed.
+struct RunFolder {
+  RunFolder(std::filesystem::path folder) : path(std::move(folder)) {}
+
+  std::filesystem::path path;
+  /// Those of a branch's origins.
+  std::function<std::vector<Recording>()> past_recordings = [] { return std::vector<Recording>(); };
+  /// For a weight_sampler, which must outlive the result.
+  std::function<FindSynapses(const Recorder&)> find_synapses;
+};
 
 enum class SpikeFormat {
   text,    ///< ID STEP
@@ -29,7 +55,7 @@ struct SpikeFilter {
 };
 
 /// Returns the last step that the folder's record holds.
-Step export_spikes(const std::filesystem::path& run, SpikeFormat format, const SpikeFilter& filter,
+Step export_spikes(const RunFolder& run, SpikeFormat format, const SpikeFilter& filter,
                    const std::filesystem::path& output);
 
 enum class TraceFormat {
@@ -39,25 +65,9 @@ enum class TraceFormat {
   binary   ///< The columns of csv, as a BinaryTable.
 };
 
-struct SampledSynapse {
-  SourceId source = 0;
-  double weight = 0;  ///< Before any learning.
-};
-
-/// For each of some ascending neurons, the synapses of a type onto it, in the order of a weight_sampler's
-/// indices.
-struct FoundSynapses {
-  std::vector<std::vector<SampledSynapse>> lists;
-  Step until = 0;  ///< After this step a branch may have changed their gain.
-};
-
-/// With the gains of that step, which never goes back.
-using FindSynapses = std::function<FoundSynapses(SynapseType, std::span<const SourceId> targets, Step step)>;
-
 /// A recorder's samples. Returns the last step that the folder's record holds.
-Step export_traces(const std::filesystem::path& run, const std::string& recorder, TraceFormat format,
-                   const SpikeFilter& filter, const FindSynapses& find_synapses,
-                   const std::filesystem::path& output);
+Step export_traces(const RunFolder& run, const std::string& recorder, TraceFormat format,
+                   const SpikeFilter& filter, const std::filesystem::path& output);
 
 struct Comparison {
   bool equal = false;
@@ -66,7 +76,7 @@ struct Comparison {
 };
 
 /// Records that cover different numbers of steps are not equal. Samples count where both have them.
-Comparison compare_runs(const std::filesystem::path& first, const std::filesystem::path& second);
+Comparison compare_runs(const RunFolder& first, const RunFolder& second);
 
 /// Takes neurons as they are numbered inside, from 0, and a delay in steps.
 using WeightRow = std::function<void(SourceId source, SourceId target, double weight, Step delay)>;
@@ -82,7 +92,6 @@ void export_weights(double step_ms, WeightFormat format, const std::filesystem::
 
 /// A raster, the populations' rates, the recorders' samples and where the time went, as .svg, .png or .pdf.
 /// Returns the last step that the folder's record holds.
-Step plot_run(const std::filesystem::path& run, const SpikeFilter& filter,
-              const std::filesystem::path& output);
+Step plot_run(const RunFolder& run, const SpikeFilter& filter, const std::filesystem::path& output);
 
 }  // namespace spikemux::sim

@@ -51,17 +51,17 @@ WallTime read_wall_time(const Path& file) {
 
 }  // namespace
 
-Step plot_run(const Path& run, const SpikeFilter& filter, const Path& output) {
+Step plot_run(const RunFolder& run, const SpikeFilter& filter, const Path& output) {
   const Renderer render = renderer_for(output);
   Selection selection(run, filter);
   if (selection.steps().last < selection.steps().first) {
     throw InputError(fmt::format("there is no step to plot: the record of {} holds the first {} ms",
-                                 run.string(), selection.time().milliseconds(selection.last_step())));
+                                 run.path.string(), selection.time().milliseconds(selection.last_step())));
   }
   OutputStream out(output);
   const PlottedActivity activity = measure_activity(selection);
   out.write(render(
-      draw_figure(activity, measure_curves(selection, activity), read_wall_time(run / "report.json"))));
+      draw_figure(activity, measure_curves(selection, activity), read_wall_time(run.path / "report.json"))));
   out.finish();
   return selection.last_step();
 }

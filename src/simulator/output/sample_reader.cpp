@@ -24,6 +24,10 @@ std::vector<std::string_view> value_names(const Recorder& recorder) {
   return names;
 }
 
+void refuse_samples_of(const Recorder& recorder) {
+  throw FormatError("the samples of " + recorder.name + " do not fit the run's model");
+}
+
 SampleReader::SampleReader(const Selection& selection, const Recorder& recorder)
     : recorder_(recorder), steps_(selection.steps()), reader_(selection.open_record()) {}
 

@@ -8,6 +8,8 @@ namespace spikemux::sim {
 const Recorder& recorder_named(const Model& model, const std::string& name);
 /// What it measures of each neuron or synapse.
 std::vector<std::string_view> value_names(const Recorder& recorder);
+/// For a sample that the model cannot have given.
+[[noreturn]] void refuse_samples_of(const Recorder& recorder);
 
 class SampleReader {
  public:

@@ -10,22 +10,20 @@ constexpr std::size_t targets_at_once = 16;
 
 }  // namespace
 
-SampleTable::SampleTable(const Selection& selection, const Recorder& recorder,
-                         const FindSynapses& find_synapses)
-    : recorder_(recorder),
-      find_synapses_(find_synapses),
+SampleTable::SampleTable(const Selection& selection, const Recorder& recorder)
+    : selection_(selection),
+      recorder_(recorder),
+      find_synapses_(has_synapses() ? selection.synapses_of(recorder) : nullptr),
       reader_(selection, recorder),
       names_(value_names(recorder)),
+      is_constant_(samples_fixed_weights(selection.model(), recorder)),
       steps_left_(selection.steps()) {
-  if (const auto* sampler = std::get_if<WeightSampler>(&recorder.model))
-    is_constant_ = !learns(selection.model().synapse_types[sampler->type]);
-  if (is_constant_)
-    weights_.first = std::min<std::uint64_t>(recorder.next_sample(steps_left_.first), max_step);
+  if (is_constant_ && find_next_given() != nullptr) weights_.first = steps_left_.first;
 }
 
 std::span<const Sample> SampleTable::next() {
   const std::span<const Sample> samples = is_constant_ ? next_given_weights() : reader_.next();
-  if (samples.size() % names_.size() != 0) refuse_samples();
+  if (samples.size() % names_.size() != 0) refuse_samples_of(recorder_);
   return samples;
 }
 
@@ -39,7 +37,7 @@ std::vector<SourceId> SampleTable::sources_of(std::span<const Sample> portion) {
   for (const SourceId target : targets) {
     const std::vector<SampledSynapse>& synapses = synapses_.at(target);
     for (; !portion.empty() && portion.front().source == target; portion = portion.subspan(1)) {
-      if (portion.front().index >= synapses.size()) refuse_samples();
+      if (portion.front().index >= synapses.size()) refuse_samples_of(recorder_);
       sources.push_back(synapses[portion.front().index].source);
     }
   }
@@ -49,37 +47,53 @@ std::vector<SourceId> SampleTable::sources_of(std::span<const Sample> portion) {
 void SampleTable::for_each_target(
     const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit) {
   for (std::size_t first = 0; first < recorder_.neurons.size(); first += targets_at_once) {
-    for (const SourceId target : load_targets_from(first)) visit(target, synapses_.at(target));
+    for (const SourceId target : load_targets_from(recorder_.neurons, first))
+      visit(target, synapses_.at(target));
   }
+}
+
+const Recorder* SampleTable::find_next_given() {
+  while (steps_left_.first <= steps_left_.last) {
+    const Recording& recording = selection_.recording_in(steps_left_.first);
+    const Step last = std::min(recording.until, steps_left_.last);
+    const auto sampler = std::ranges::find(recording.samplers, recorder_.id, &Recorder::id);
+    if (sampler != recording.samplers.end() && sampler->next_sample(steps_left_.first) <= last) {
+      steps_left_.first = sampler->next_sample(steps_left_.first);
+      return &*sampler;
+    }
+    steps_left_.first = last + 1;
+  }
+  return nullptr;
 }
 
 std::span<const Sample> SampleTable::next_given_weights() {
   given_.clear();
   while (given_.empty()) {
-    const std::uint64_t step = recorder_.next_sample(steps_left_.first);
-    if (step > steps_left_.last) break;
+    const Recorder* sampler = find_next_given();
+    if (sampler == nullptr) break;
+    const Step step = steps_left_.first;
     if (step > weights_.last) {
-      weights_ = {static_cast<Step>(step), max_step};
+      weights_ = {step, max_step};
       synapses_.clear();
       passing_.clear();
       kept_bytes_ = 0;
     }
-    for (const SourceId target : load_targets_from(given_targets_)) {
+    for (const SourceId target : load_targets_from(sampler->neurons, given_targets_)) {
       std::uint32_t index = 0;
       for (const SampledSynapse& synapse : synapses_.at(target))
-        given_.push_back({static_cast<Step>(step), recorder_.id, target, index++, synapse.weight});
+        given_.push_back({step, recorder_.id, target, index++, synapse.weight});
     }
     given_targets_ += targets_at_once;
-    if (given_targets_ < recorder_.neurons.size()) continue;
+    if (given_targets_ < sampler->neurons.size()) continue;
     given_targets_ = 0;
     steps_left_.first = step + 1;
   }
   return given_;
 }
 
-std::vector<SourceId> SampleTable::load_targets_from(std::size_t first) {
-  std::vector<SourceId> targets(std::min(targets_at_once, recorder_.neurons.size() - first));
-  for (std::size_t i = 0; i < targets.size(); ++i) targets[i] = recorder_.neurons[first + i];
+std::vector<SourceId> SampleTable::load_targets_from(const NeuronSet& neurons, std::size_t first) {
+  std::vector<SourceId> targets(std::min(targets_at_once, neurons.size() - first));
+  for (std::size_t i = 0; i < targets.size(); ++i) targets[i] = neurons[first + i];
   load(targets);
   return targets;
 }
@@ -91,8 +105,7 @@ void SampleTable::load(std::span<const SourceId> targets) {
   std::erase_if(passing_, [&](SourceId target) {
     return !std::ranges::binary_search(targets, target) && synapses_.erase(target) > 0;
   });
-  auto [lists, until] =
-      find_synapses_(std::get<WeightSampler>(recorder_.model).type, lacking, weights_.first);
+  auto [lists, until] = find_synapses_(lacking, weights_.first);
   weights_.last = until;
   for (std::size_t nth = 0; nth < lacking.size(); ++nth) {
     if (kept_bytes_ < most_kept_bytes) {
@@ -102,10 +115,6 @@ void SampleTable::load(std::span<const SourceId> targets) {
     }
     synapses_[lacking[nth]] = std::move(lists[nth]);
   }
-}
-
-void SampleTable::refuse_samples() const {
-  throw FormatError("the samples of " + recorder_.name + " do not fit the run's model");
 }
 
 }  // namespace spikemux::sim

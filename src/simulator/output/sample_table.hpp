@@ -9,8 +9,8 @@ namespace spikemux::sim {
 
 class SampleTable {
  public:
-  /// Keeps all three references.
-  SampleTable(const Selection& selection, const Recorder& recorder, const FindSynapses& find_synapses);
+  /// Keeps both references.
+  SampleTable(const Selection& selection, const Recorder& recorder);
 
   bool has_synapses() const { return std::holds_alternative<WeightSampler>(recorder_.model); }
   const Recorder& recorder() const { return recorder_; }
@@ -23,18 +23,19 @@ class SampleTable {
   /// Visits the neurons that this run's model samples, with their synapses. A branch's origin may have had
   /// others.
   void for_each_target(const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit);
-  /// For a sample that the model cannot have given.
-  [[noreturn]] void refuse_samples() const;
 
  private:
   std::span<const Sample> next_given_weights();
-  /// Some of the recorder's neurons from the `first`-th on, with their synapses loaded.
-  std::vector<SourceId> load_targets_from(std::size_t first);
+  /// The recorder as it was at its next sample, to which `steps_left_` is moved. Null if there is none.
+  const Recorder* find_next_given();
+  /// Some of the neurons from the `first`-th on, with their synapses loaded.
+  std::vector<SourceId> load_targets_from(const NeuronSet& neurons, std::size_t first);
   /// Puts the synapses onto these ascending neurons into `synapses_`, until the next call.
   void load(std::span<const SourceId> targets);
 
+  const Selection& selection_;
   const Recorder& recorder_;
-  const FindSynapses& find_synapses_;
+  FindSynapses find_synapses_;
   SampleReader reader_;
   std::vector<std::string_view> names_;
 
@@ -43,7 +44,7 @@ class SampleTable {
   std::size_t kept_bytes_ = 0;
   std::vector<SourceId> passing_;  ///< Those in `synapses_` that there is no room to keep.
 
-  bool is_constant_ = false;
+  bool is_constant_;
   Interval steps_left_;
   std::size_t given_targets_ = 0;  ///< In the next sampled step.
   std::vector<Sample> given_;

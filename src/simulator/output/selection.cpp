@@ -50,21 +50,47 @@ Interval steps_between(const SpikeFilter& filter, double step_ms, Step last_step
 
 TimeScale::TimeScale(double step_ms) : step_us_(static_cast<std::uint64_t>(in_microseconds(step_ms))) {}
 
-Selection::Selection(const Path& run, const SpikeFilter& filter)
-    : folder_(run),
-      model_(model_of_run(run)),
+Selection::Selection(const RunFolder& run, const SpikeFilter& filter)
+    : run_(run),
+      model_(model_of_run(run.path)),
       populations_(choose(model_, filter.population)),
       disk_(make_system_disk()),
-      reader_(std::make_unique<RecordReader>(*disk_, folder_)),
+      reader_(std::make_unique<RecordReader>(*disk_, folder())),
       last_step_(reader_->last_step()),
       steps_(steps_between(filter, model_.step_ms, last_step_)) {
   reader_->skip_to(steps_.first);
 }
 
+std::span<const Recording> Selection::recordings() const {
+  if (recordings_.empty()) {
+    recordings_ = run_.past_recordings();
+    recordings_.push_back(recording_of(model_, max_step));
+    for (const Recording& recording : recordings_) {
+      if (recording.recorded.size() != model_.populations.size())
+        throw FormatError(fmt::format("the origin of {} has other populations", folder().string()));
+    }
+  }
+  return recordings_;
+}
+
+const Recording& Selection::recording_in(Step step) const {
+  return *std::ranges::lower_bound(recordings(), step, {}, &Recording::until);
+}
+
+std::span<const std::uint32_t> Selection::recorded_in(const Recording& recording) const {
+  return std::span(recording.recorded)
+      .subspan(populations_.data() - model_.populations.data(), populations_.size());
+}
+
+bool Selection::had_fewer(const Recording& recording) const {
+  return recording.until >= steps_.first &&
+         !std::ranges::equal(recorded_in(recording), populations_, {}, {}, &Population::recorded);
+}
+
 std::unique_ptr<RecordReader> Selection::open_record() const {
-  auto reader = std::make_unique<RecordReader>(*disk_, folder_);
+  auto reader = std::make_unique<RecordReader>(*disk_, folder());
   if (reader->last_step() < steps_.last)
-    throw Error("the record of " + folder_.string() + " has shrunk while it was read");
+    throw Error("the record of " + folder().string() + " has shrunk while it was read");
   reader->skip_to(steps_.first);
   return reader;
 }
@@ -97,7 +123,7 @@ std::size_t Selection::recorded_population_of(SourceId neuron) const {
   const Population& population = populations_[position];
   if (neuron - population.neurons.first >= population.recorded) {
     throw FormatError(fmt::format("the record of {} has neuron {}, which its model does not record",
-                                  folder_.string(), neuron + 1));
+                                  folder().string(), neuron + 1));
   }
   return position;
 }

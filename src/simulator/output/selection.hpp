@@ -22,8 +22,9 @@ class TimeScale {
 
 class Selection {
  public:
-  Selection(const Path& run, const SpikeFilter& filter);
+  Selection(const RunFolder& run, const SpikeFilter& filter);
 
+  const Path& folder() const { return run_.path; }
   const Model& model() const { return model_; }
   TimeScale time() const { return TimeScale(model_.step_ms); }
   /// The populations that pass the filter, in the order of their neurons.
@@ -32,6 +33,14 @@ class Selection {
   Interval steps() const { return steps_; }
   /// The record's, when the selection was made.
   Step last_step() const { return last_step_; }
+  /// In order. The last is the run's own, until max_step.
+  std::span<const Recording> recordings() const;
+  const Recording& recording_in(Step step) const;
+  /// By position in populations().
+  std::span<const std::uint32_t> recorded_in(const Recording& recording) const;
+  /// Whether it lasts into the selected steps, and lacks some of the selected neurons.
+  bool had_fewer(const Recording& recording) const;
+  FindSynapses synapses_of(const Recorder& sampler) const { return run_.find_synapses(sampler); }
 
   /// The next spikes, sorted by step and neuron, valid until the next call. Empty at the end.
   std::span<const Spike> next();
@@ -58,8 +67,9 @@ class Selection {
  private:
   std::size_t recorded_population_of(SourceId neuron) const;
 
-  Path folder_;
+  RunFolder run_;
   Model model_;
+  mutable std::vector<Recording> recordings_;  ///< Empty until asked for.
   std::span<const Population> populations_;
   std::unique_ptr<Disk> disk_;
   std::unique_ptr<RecordReader> reader_;

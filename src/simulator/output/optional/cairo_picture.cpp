@@ -1,6 +1,7 @@
 #include <cairo-pdf.h>
 #include <cairo.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "simulator/output/picture.hpp"
@@ -12,6 +13,7 @@ namespace {
 using Surface = std::unique_ptr<cairo_surface_t, decltype(&cairo_surface_destroy)>;
 
 constexpr double png_scale = 2;
+constexpr double most_pixels = 32767;  ///< Along a side of cairo's images.
 
 void check(cairo_status_t status) {
   if (status != CAIRO_STATUS_SUCCESS) {
@@ -71,12 +73,15 @@ void paint(const Picture& picture, const Surface& surface, double scale) {
 }  // namespace
 
 std::string render_png(const Picture& picture) {
+  const double scale = std::min(png_scale, most_pixels / picture.height);
+  if (scale < 1)
+    throw InputError("the run has too many recorders for a PNG; plot to .svg or .pdf, or one --population");
   std::string file;
   const Surface surface(
-      cairo_image_surface_create(CAIRO_FORMAT_RGB24, static_cast<int>(picture.width * png_scale),
-                                 static_cast<int>(picture.height * png_scale)),
+      cairo_image_surface_create(CAIRO_FORMAT_RGB24, static_cast<int>(picture.width * scale),
+                                 static_cast<int>(picture.height * scale)),
       &cairo_surface_destroy);
-  paint(picture, surface, png_scale);
+  paint(picture, surface, scale);
   check(cairo_surface_write_to_png_stream(surface.get(), append, &file));
   return file;
 }

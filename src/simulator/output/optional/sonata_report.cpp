@@ -124,7 +124,8 @@ void write_frames(hid_t data, SampleTable& table, const Columns& columns, Step f
     for (const Sample& sample : portion) {
       while (node < columns.neurons.size() && columns.neurons[node] < sample.source) ++node;
       if (node == columns.neurons.size() || columns.neurons[node] != sample.source) continue;
-      if (sample.index >= columns.starts[node + 1] - columns.starts[node]) table.refuse_samples();
+      if (sample.index >= columns.starts[node + 1] - columns.starts[node])
+        refuse_samples_of(table.recorder());
       skip_to(frame * columns.count() + columns.starts[node] + sample.index);
       cells.add(static_cast<float>(sample.value));
     }

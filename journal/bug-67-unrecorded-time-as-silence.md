@@ -1,0 +1,15 @@
+# Bug 67: `plot` and `to_neo` counted a branch's unrecorded time as silence
+
+**Found by.** A model that tested the inputs and outputs of 0.4.0 independently.
+
+**How it showed.** Neurons that fired at 62.7 Hz throughout were shown with 24.9 Hz, if the origin had recorded only a
+tenth of them.
+
+**Cause.** All steps were divided by the branch's number of recorded neurons.
+
+**Fix.** Rates are divided by the neurons that were recorded in each step, from the same past as in bug 65 and with its
+limit for old branches. The plot says up to when there were fewer. The binary export names these stretches, and each
+train of `to_neo` starts where its neuron's record does.
+
+**Test.** `tests/cli/test_sampled_records.py`: `test_the_plot_counts_no_unrecorded_time_as_silence`, and
+`tests/python/test_branch_trains.py`.

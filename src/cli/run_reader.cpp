@@ -1,0 +1,85 @@
+#include "cli/run_reader.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/synapse_finder.hpp"
+#include "launch/status/console.hpp"
+#include "launch/status/run_status.hpp"
+#include "simulator/model/lineage.hpp"
+#include "spikemux/record.hpp"
+
+namespace spikemux::cli {
+namespace {
+
+constexpr std::string_view where_the_record_is =
+    "the whole record is on the machine with host index 0, or after an eviction on the first that remained";
+
+void require_intact(const Path& folder, std::vector<launch::StoredFile> files,
+                    std::initializer_list<std::string_view> names) {
+  std::erase_if(files,
+                [&](const launch::StoredFile& file) { return std::ranges::count(names, file.name) == 0; });
+  const std::string damage = launch::find_damage(launch::model_folder(folder), files);
+  if (!damage.empty()) throw InputError(damage);
+}
+
+void require_run(const Path& folder) {
+  if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
+}
+
+std::vector<sim::Recording> past_recordings_of(const Path& folder) {
+  const Path copy = launch::model_folder(folder);
+  // Only a branch needs its run.json for this.
+  const auto manifest =
+      sim::inheritance_of(copy) ? launch::read_manifest(folder) : launch::readable_manifest(folder);
+  if (!manifest || !manifest->origin) return {};
+  require_intact(folder, manifest->files, {sim::origin_name, sim::recorded_before_name});
+  return sim::load_past_recordings(copy, manifest->origin->step);
+}
+
+}  // namespace
+
+launch::Manifest manifest_for_wiring(const Path& folder) {
+  require_run(folder);
+  launch::Manifest manifest = launch::read_manifest(folder).value();
+  // The model's digest covers the edge files.
+  require_intact(folder, manifest.files, {"model.toml", sim::saved_with_name});
+  return manifest;
+}
+
+Recorded::Recorded(const Path& folder) : folder_(folder) {
+  require_run(folder);
+  // Readers take the time grid and the populations from the model file.
+  require_intact(folder, launch::readable_manifest(folder).value_or(launch::Manifest()).files,
+                 {"model.toml"});
+  folder_.past_recordings = [folder] { return past_recordings_of(folder); };
+  folder_.find_synapses = [finder = std::make_shared<SynapseFinder>(folder)](const sim::Recorder& recorder) {
+    return finder->of(recorder);
+  };
+
+  // A run writes its record, then its mark, then its report. Read the other way round, none is ahead of the
+  // next.
+  ending_ = launch::read_ending(folder);
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  const Step held = RecordReader(*make_system_disk(), folder).last_step();
+  const bool only_mark_has_ended = !ending_ && stored.ended;
+  if (only_mark_has_ended && held == 0 && stored.saved == 0)
+    throw InputError(fmt::format("{} holds no record; {}", folder.string(), where_the_record_is));
+  const Step ended_at = ending_ ? ending_->last_step : only_mark_has_ended ? stored.saved : 0;
+  if (held < ended_at) {
+    throw InputError(fmt::format(
+        "{} holds the record only up to step {} of {}; {}, and resume restores it if it was lost there",
+        folder.string(), held, ended_at, where_the_record_is));
+  }
+  // A run that is just ending has no report yet, and one that is just being resumed has none any more.
+  lacks_report_ =
+      only_mark_has_ended && has_ended(launch::read_run_status(folder).state) && !launch::read_ending(folder);
+}
+
+void Recorded::note_if_unfinished(Step last_read) const {
+  if (has_finished() && last_read <= ending_.value_or(launch::Ending()).last_step) return;
+  launch::say(fmt::format("{}; this is the record up to step {}",
+                          lacks_report_ ? "report.json is missing or damaged" : "the run has not finished",
+                          last_read));
+}
+
+}  // namespace spikemux::cli

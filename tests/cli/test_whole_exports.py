@@ -1,0 +1,76 @@
+"""An export replaces a file only when it is whole, and is right whenever the run ends."""
+
+import fcntl
+import os
+import resource
+import signal
+import subprocess
+from contextlib import contextmanager
+
+from lab import MODEL, PATIENCE_S, PROGRAM, until
+
+
+def without_room():
+    signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+
+
+def test_a_failed_export_through_links_keeps_the_earlier_one(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    whole = lab.call("spikes", "run").stdout
+    (lab.path / "scratch").mkdir()
+    (lab.path / "link").symlink_to("scratch/next")
+    (lab.path / "scratch/next").symlink_to("spikes")
+    for earlier in None, whole:
+        lab.call("spikes", "run", "--output", "link", expect=1, preexec_fn=without_room)
+        files = {file.name: file.read_text() for file in lab.path.glob("scratch/spikes*")}
+        assert files == ({"spikes": earlier} if earlier else {})
+        lab.call("spikes", "run", "--output", "link")
+    assert (lab.path / "link").is_symlink() and (lab.path / "link").read_text() == whole
+
+
+def test_an_export_to_a_descriptor_reaches_the_open_file(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 100)
+    with (lab.path / "open").open("w+") as file:
+        subprocess.run(
+            [PROGRAM, "spikes", lab.path / "run", "--output", "/dev/stdout"], stdout=file, check=True
+        )
+        assert file.read() == lab.call("spikes", "run").stdout
+
+
+@contextmanager
+def held_at(files, start):
+    """Starts a command, and holds it where it first opens one of the files."""
+    leases = [os.open(file, os.O_RDONLY) for file in files]
+    try:
+        for lease in leases:
+            fcntl.fcntl(lease, fcntl.F_SETSIG, signal.SIGURG)  # which is ignored
+            fcntl.fcntl(lease, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        command = start()
+        until(lambda: any(fcntl.fcntl(lease, fcntl.F_GETLEASE) != fcntl.F_WRLCK for lease in leases))
+        yield command
+    finally:
+        for lease in leases:
+            os.close(lease)
+
+
+def test_a_reader_that_overlaps_the_end_of_a_run_gives_its_record(lab):
+    run = lab.start_endless(1)
+    run.when_saved_again()
+    run.crash()
+    duration = lab.soon()
+    marks = lab.path.glob("run/record/saved*")
+    with held_at(marks, lambda: lab.start("spikes", "run", "--to", 20, "--output", "spikes")) as reader:
+        reader.process.send_signal(signal.SIGSTOP)
+    lab.call("resume", "run", *duration)
+    reader.process.send_signal(signal.SIGCONT)
+    assert reader.process.wait(PATIENCE_S) == 0
+    assert "damaged" not in reader.log
+    assert (lab.path / "spikes").read_text() == lab.call("spikes", "run", "--to", 20).stdout
+
+
+def test_a_reader_calls_no_report_damaged_that_a_live_run_has_removed(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 50)
+    parts = lab.path.glob("run/checkpoints/*/part0.state")
+    with held_at(parts, lambda: lab.start("resume", "run", "--duration", 100)):
+        assert "damaged" not in lab.call("spikes", "run").stderr
