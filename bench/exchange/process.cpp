@@ -276,7 +276,7 @@ void Process::deliver(std::span<const Spike> spikes) {
     if (masked_rows_) {
       masked_rows_->deliver(worker, spikes, ring);
     } else if (sorted_) {
-      sorted_->deliver(worker, receiver_of(worker));
+      sorted_->deliver(worker, receiver_of(worker), SortedDispatcher::Then::next_interval);
     } else if (setting_.host == Host::split) {
       dispatcher_->deliver_split(
           worker,

@@ -14,6 +14,7 @@
 #include <spikemux/sorted_dispatcher.hpp>
 
 using namespace spikemux;
+using Then = SortedDispatcher::Then;
 
 namespace {
 
@@ -206,9 +207,9 @@ class Host final : public Simulation {
       Interval interval;
       while (interval.last < steps) {  // The exchange keeps the threads in step, so this needs no barrier.
         interval = {interval.last + 1, std::min(steps, interval.last + min_delay)};
-        for (const Spike spike : simulate(worker, interval, {})) ++spikes, record += digest_of(spike);
+        const Then then = interval.last < steps ? Then::next_interval : Then::anything;  // such as totals()
+        for (const Spike spike : simulate(worker, interval, {}, then)) ++spikes, record += digest_of(spike);
       }
-      dispatcher_.deliver_waiting(worker, receiver(worker, interval));  // before totals() reads the synapses
     } catch (const std::exception& error) {
       give_up(error);
     }
@@ -279,10 +280,10 @@ class Host final : public Simulation {
   }
 
   /// One worker's part of an interval. Returns its spikes.
-  std::vector<Spike> simulate(Worker worker, Interval interval, Ballot ballot) {
+  std::vector<Spike> simulate(Worker worker, Interval interval, Ballot ballot, Then then = Then::anything) {
     std::vector<Spike> fired = partitions_[worker]->update(interval);
     exchange_.contribute(worker, interval, fired, ballot);
-    dispatcher_.deliver(worker, receiver(worker, interval));
+    dispatcher_.deliver(worker, receiver(worker, interval), then);
     return fired;
   }
 

@@ -148,8 +148,10 @@ struct RunResult {
 };
 
 /// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole
-/// record is then synced on machine 0. The caller may use the communicator further, and must leave() it.
-/// On an error it aborts the run for all, with exit_status_of(error) as the code, and rethrows.
+/// record is then synced on machine 0. The caller may have joined before. It may use the communicator
+/// further, also for another run(), and must leave() it. It is a UsageError if the processes' options, but
+/// for their paths, or the digests from connect() differ. On an error it aborts the run for all, with
+/// exit_status_of(error) as the code, and rethrows.
 RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
               RunObserver& observer);
 

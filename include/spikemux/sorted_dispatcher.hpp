@@ -32,13 +32,20 @@ class SortedDispatcher {
   /// Gets rows whose slots are places in this worker's array of the type. See for_each_prefetched().
   using Receive = std::function<void(SynapseType, std::span<const RowSpike>)>;
 
+  /// What a loop of your own does after this interval. run() knows that by itself.
+  enum class Then {
+    anything,      ///< Such as saving, or reading synapses. So nothing waits.
+    next_interval  ///< And nothing before it that depends on this one's deliveries.
+  };
+
   /// As Exchange::deliver. Each synapse gets its spikes in step order, on the worker that indexed it.
-  Duration deliver(Worker worker, const Receive& receive);
-  /// Delivers all that is waiting for its deadline. Call it before you read or change synapses, or save
-  /// without run(). Under run(), deliver() leaves nothing waiting at a checkpoint or at the end.
+  Duration deliver(Worker worker, const Receive& receive, Then then = Then::anything);
+  /// Delivers all that is waiting for its deadline: after Then::next_interval if you change your mind, and
+  /// under run() before you read or change synapses. There, nothing waits at a checkpoint or at the end.
   void deliver_waiting(Worker worker, const Receive& receive);
-  /// Forgets all that is waiting, for a host that goes back to an earlier state. A join() does so
-  /// too. Otherwise it is a UsageError if rows wait and the next interval does not follow theirs.
+  /// Forgets all that is waiting, for a host that goes back to an earlier state. So does a join(),
+  /// for run() and for such a host. Otherwise it is a UsageError if rows wait and the next interval does not
+  /// follow theirs at once.
   void drop_waiting();
 
   /// Beside the exchange's tables and buffers.

@@ -45,14 +45,18 @@ void Archive::compact(Step through) {
   remove_needless(list_segments(), through);
 }
 
-void Archive::verify() const {
-  for (const SegmentId& id : list_segments()) {
+void Archive::verify(Step through) const {
+  std::vector<SegmentId> segments = list_segments();
+  std::erase_if(segments, [&](const SegmentId& id) {
     try {
       SegmentReader(context_.disk, folder_, id).verify();
+      return false;
     } catch (const Damage& damage) {
-      if (context_.disk.open(damage.file)) throw;  // else it was merged meanwhile, or prune() will miss it
+      if (has_vanished(context_.disk, damage.file)) return true;  // a replaced process may still be merging
+      throw;
     }
-  }
+  });
+  whole_cover(segments, through);
 }
 
 /// Leaves out a later epoch's segments: this process may have been paused and replaced.

@@ -22,9 +22,8 @@ class Archive {
   void prune(Step through);
   /// Merges small segments among those steps.
   void compact(Step through);
-  /// Reads every segment, and throws Damage for one that is not intact. Another task may change them
-  /// meanwhile.
-  void verify() const;
+  /// Reads every segment. Throws Damage for one that is not intact, or if a step up to `through` has none.
+  void verify(Step through) const;
 
  private:
   std::vector<SegmentId> list_segments() const;

@@ -1,8 +1,11 @@
 #include "checkpoint/context.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/failure.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -39,6 +42,22 @@ Machines group_by_sightings(const Machines& machines, const std::vector<Sighting
   return {std::move(names), std::move(site_of_rank)};
 }
 
+/// Collective. Only a machine's first process lists its files, so no recovery would find the others'.
+void require_one_folder_a_machine(const Context& context, bool sees_probe) {
+  if (!sees_probe) throw_if_overtaken(context);
+  const Rank none = context.communicator.size();
+  const auto apart = static_cast<Rank>(all_reduce(context.communicator, Channel::main,
+                                                  {sees_probe ? none : context.rank()}, Reduction::min)[0]);
+  if (apart == none) return;
+  remove_probe(context);
+  const Machines& machines = context.communicator.machines();
+  const Machine machine = machines.of(apart);
+  throw InputError(
+      fmt::format("ranks {} and {} both run on {}, but do not share the run's folder; give all ranks of a "
+                  "machine the same one",
+                  machines.ranks_on(machine).front(), apart, machines.name(machine)));
+}
+
 std::size_t position_in(std::span<const Rank> ranks, Rank rank) {
   return std::lower_bound(ranks.begin(), ranks.end(), rank) - ranks.begin();
 }
@@ -50,25 +69,33 @@ bool is_first_on_machine(const Communicator& communicator) {
   return machines.ranks_on(machines.of(communicator.rank())).front() == communicator.rank();
 }
 
-Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch) {
+Machines find_sites(const Context& context) {
+  Communicator& communicator = context.communicator;
+  Disk& disk = context.disk;
+  const Path folder = checkpoints_in(context.folder);
   const Machines& machines = communicator.machines();
-  const FolderProbe probe{epoch, machines.of(communicator.rank())};
+  const FolderProbe probe{context.epoch, machines.of(context.rank())};
   const bool probes = is_first_on_machine(communicator);
   if (probes) {
-    disk.make_folder(checkpoints_in(folder));
-    make_durable_folder(disk, record_in(folder));
+    disk.make_folder(folder);
+    make_durable_folder(disk, record_in(context.folder));
   }
-  if (machines.count() == 1) return machines;
+  if (communicator.size() == 1) return machines;
 
   if (probes) {
-    const auto file = disk.create(checkpoints_in(folder) / probe.name());
-    file->write(0, communicator.attendance());
-    file->sync();
+    const auto file = disk.create(folder / probe.name());
+    if (machines.count() > 1) {
+      file->write(0, communicator.attendance());
+      file->sync();
+    }
   }
   communicator.barrier(Channel::main);
+  require_one_folder_a_machine(context, probes || disk.open(folder / probe.name()));
+  if (machines.count() == 1) return machines;
+
   std::vector<Sighting> sightings;
   if (probes) {
-    const Machine first = first_machine_seen(disk, checkpoints_in(folder), probe);
+    const Machine first = first_machine_seen(disk, folder, probe);
     if (first != probe.machine) sightings.push_back({probe.machine, first});
   }
   sightings = concatenate_all(communicator, sightings);

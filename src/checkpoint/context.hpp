@@ -12,10 +12,6 @@ namespace spikemux::checkpoint {
 
 bool is_first_on_machine(const Communicator& communicator);
 
-/// Collective. A site is a group of machines that share the run's folder. Also makes that folder, and
-/// leaves a probe in it.
-Machines find_sites(Communicator& communicator, Disk& disk, const Path& folder, Epoch epoch);
-
 struct Context {
   Communicator& communicator;
   Disk& disk;
@@ -51,6 +47,10 @@ struct Context {
     return states_in(folder, kind) / id.name();
   }
 };
+
+/// Collective. A site is a group of machines that share the run's folder. Also makes that folder, and leaves
+/// a probe in it. Throws InputError if the processes of a machine do not share it.
+Machines find_sites(const Context& context);
 
 void remove_probe(const Context& context);
 

@@ -35,8 +35,12 @@ std::exception_ptr checkpoint::unless_overtaken(const Context& context, const st
   return ended ? ended : error;
 }
 
+void checkpoint::throw_if_overtaken(const Context& context) {
+  if (const std::exception_ptr ended = give_way_to_later_epoch(context)) std::rethrow_exception(ended);
+}
+
 void checkpoint::NoticesUnlessOvertaken::on_notice(const std::string& text) {
-  if (const std::exception_ptr ended = give_way_to_later_epoch(context_)) std::rethrow_exception(ended);
+  throw_if_overtaken(context_);
   observer_.on_notice(text);
 }
 

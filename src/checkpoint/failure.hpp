@@ -17,6 +17,9 @@ void spread_failure(Communicator& communicator, const std::exception_ptr& error)
 /// keeps the rank. Else `error`.
 std::exception_ptr unless_overtaken(const Context& context, const std::exception_ptr& error);
 
+/// Likewise ends the epoch and throws EpochEnded, for a file that is not there.
+void throw_if_overtaken(const Context& context);
+
 /// For a recovery, which tells of damage and goes on. Throws EpochEnded instead of telling what only a later
 /// epoch may have caused.
 class NoticesUnlessOvertaken final : public RunObserver {

@@ -171,8 +171,9 @@ Counts IntervalLoop::end() {
     job.totals = simulation_.totals();
   }
   saver_.submit(std::move(job));
-  Counts counts = saver_.finish(advanced && result.finished);  // else a recovery reads it, or just has
+  Counts counts = saver_.finish();
   report_saved();
+  if (result.finished) verify_record();
   result.part_bytes = saver_.part_bytes();
   const TimePoint now = scheduler_.now();
   result.final_save = now - closed;
@@ -180,6 +181,12 @@ Counts IntervalLoop::end() {
     result.longest_unsaved = std::max(result.longest_unsaved, now - so_far_.unsaved_since);
   }
   return counts;
+}
+
+/// Damage ends the epoch before any process has left it, and the recovery mends it.
+void IntervalLoop::verify_record() const {
+  if (context_.keeps_record()) Archive(context_).verify(step_);
+  context_.communicator.barrier(Channel::main);
 }
 
 SaveJob IntervalLoop::cut_record() {

@@ -32,6 +32,7 @@ class IntervalLoop {
   bool is_spill_due() const;
   void checkpoint();
   Counts end();
+  void verify_record() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
   void write_base();

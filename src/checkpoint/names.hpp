@@ -77,7 +77,7 @@ struct SummaryId {
   static std::optional<SummaryId> parse(std::string_view name);
 };
 
-/// A file that lets machines see whether they share a folder. Until the epoch has a mark, it also holds its
+/// A file that lets processes see whether they share a folder. Until the epoch has a mark, it also holds its
 /// attendance, and keeps later starts from choosing an earlier epoch.
 struct FolderProbe {
   Epoch epoch = 0;

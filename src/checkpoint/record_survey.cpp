@@ -30,7 +30,7 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observe
         examine({id, run_folder, context_.site(),
                  std::min(id.range.last, of_origin ? context_.origin_step() : max_step)});
       } catch (const Damage& damage) {
-        if (!context_.disk.open(damage.file)) {
+        if (has_vanished(context_.disk, damage.file)) {
           vanished = true;
           continue;
         }

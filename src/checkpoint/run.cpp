@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "checkpoint/call.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/interval_loop.hpp"
 #include "checkpoint/mark.hpp"
@@ -40,7 +41,8 @@ class Runner {
         disk_(disk),
         options_(options),
         observer_(observer),
-        called_(communicator.scheduler().now()) {
+        called_(communicator.scheduler().now()),
+        call_(communicator, disk, options) {
     recovery_.last_step = options.last_step;
     recovery_.may_recompute = options.may_recompute;
     recovery_.checkpoints = options.checkpoints;
@@ -81,6 +83,7 @@ class Runner {
     recovery_.reported.epoch = context.epoch;
     announce(start);
     Counts counts = IntervalLoop(context, start, simulation_, options_, observer_, so_far_).run();
+    call_.end();
     RunResult result = so_far_.result;
     result.recorded_spikes = counts.recorded_spikes;
     result.record_digest = counts.record_digest;
@@ -98,21 +101,21 @@ class Runner {
   }
 
   Context join() {
-    const bool lists = is_first_on_machine(communicator_);
-    const StoredEpochs stored =
-        lists ? newest_epochs_in(disk_, options_.folder, options_.subfolders) : StoredEpochs();
-    const Bytes attendance = lists ? last_attendance_in(disk_, options_.folder) : Bytes();
-    const Epoch epoch = communicator_.join(stored.named, stored.begun, attendance);
-    const Digest model = stored_digest(simulation_.connect(), options_.origin);
-    return {communicator_,
-            disk_,
-            options_.folder,
-            simulation_.placement().value_or(options_.placement),
-            epoch,
-            model,
-            find_sites(communicator_, disk_, options_.folder, epoch),
-            options_.origin,
-            options_.subfolders};
+    const Epoch epoch = call_.join();
+    const Digest model = simulation_.connect();
+    const Placement placement = simulation_.placement().value_or(options_.placement);
+    call_.compare(model, placement);
+    Context context{communicator_,
+                    disk_,
+                    options_.folder,
+                    placement,
+                    epoch,
+                    stored_digest(model, options_.origin),
+                    communicator_.machines(),
+                    options_.origin,
+                    options_.subfolders};
+    context.sites = find_sites(context);
+    return context;
   }
 
   void announce(const StartingPoint& start) {
@@ -148,6 +151,7 @@ class Runner {
   const RunOptions& options_;
   RunObserver& observer_;
   TimePoint called_;
+  Call call_;
   RecoveryOptions recovery_;
   RunSoFar so_far_;
   int damages_ = 0;

@@ -110,16 +110,10 @@ void Saver::await_commit(Step step) {
   await(simulation, [&] { return std::max(saved_step(), given_up_step_) >= step; });
 }
 
-Counts Saver::finish(bool verifies_record) {
-  std::exception_ptr damage;
-  try {
-    if (verifies_record && context_.keeps_record()) Archive(context_).verify();
-  } catch (const Damage&) {
-    damage = std::current_exception();  // for after the save, so that the recovery need not simulate again
-  }
+Counts Saver::finish() {
   await(simulation, [&] { return final_counts_ && !is_storing_base_; });
   stop_tasks();
-  if (error_ || damage) std::rethrow_exception(error_ ? error_ : damage);
+  if (error_) std::rethrow_exception(error_);
   return *final_counts_;
 }
 

@@ -49,9 +49,8 @@ class Saver {
   std::uint64_t part_bytes() const { return part_bytes_; }
   /// Until the checkpoint of that step is saved, or given up.
   void await_commit(Step step);
-  /// Waits for the job that ends the run, and returns the whole run's counts. Meanwhile it can read the whole
-  /// record, so that damage from the course of the run ends the epoch, and is mended.
-  Counts finish(bool verifies_record);
+  /// Waits for the job that ends the run, and returns the whole run's counts.
+  Counts finish();
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 

@@ -35,6 +35,10 @@ std::span<std::byte> writable_bytes_of(T& value) {
 Damage::Damage(const Path& path, std::string_view reason)
     : FormatError(fmt::format("{} is damaged: {}", path.string(), reason)), file(path) {}
 
+bool has_vanished(Disk& disk, const Path& file) try { return !disk.open(file); } catch (const BrokenFile&) {
+  return false;
+}
+
 void refuse_other_model(const Path& file) {
   throw InputError(
       fmt::format("{} was saved for another model, wiring or version of the numerics", file.string()));

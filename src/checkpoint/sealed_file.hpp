@@ -21,6 +21,9 @@ struct Damage : FormatError {
   Path file;
 };
 
+/// Whether Damage came only from a file that was removed after it was listed.
+bool has_vanished(Disk& disk, const Path& file);
+
 /// For a file that was written under another digest from Simulation::connect.
 [[noreturn]] void refuse_other_model(const Path& file);
 

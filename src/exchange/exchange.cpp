@@ -497,6 +497,7 @@ void Exchange::close() {
   impl_->driver->await_end_alone();
   impl_->driver->throw_if_failed();
   impl_->require(impl_->all_delivered(), "every worker must deliver() before close()");
+  impl_->communicator.impl().save_guard.check();
   impl_->phase = Phase::finished;
   const TimePoint start = impl_->router.now();
   impl_->router.close();

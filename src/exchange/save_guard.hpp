@@ -33,6 +33,7 @@ class SaveGuard {
 
   /// Holds until the next call. Empty outside run().
   void set_rule(Rule rule) { rule_ = std::move(rule); }
+  bool has_rule() const { return rule_ != nullptr; }
   bool saves_after(const Ballot& tally) const { return rule_ && rule_(tally); }
 
  private:

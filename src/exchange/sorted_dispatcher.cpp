@@ -84,7 +84,8 @@ SortedDispatcher::SortedDispatcher(Exchange& exchange, Step min_delay)
   save_check_ = exchange.communicator().impl().save_guard.add([this] {
     if (std::ranges::all_of(workers_, [](const WorkerState& state) { return state.waiting.empty(); })) return;
     throw UsageError(
-        "deliveries are waiting for their deadline: call deliver_waiting() before the state is saved");
+        "deliveries are waiting for their deadline: call deliver_waiting() before the state is saved, and "
+        "before close()");
   });
 }
 
@@ -184,9 +185,16 @@ SortedDispatcher::WorkerState& SortedDispatcher::state_in_epoch(Worker worker) {
   return state;
 }
 
-Duration SortedDispatcher::deliver(Worker worker, const Receive& receive) {
+Duration SortedDispatcher::deliver(Worker worker, const Receive& receive, Then then) {
+  const SaveGuard& guard = exchange_.communicator().impl().save_guard;
+  const bool was_waiting = !state_of(worker).waiting.empty();
   WorkerState& state = state_in_epoch(worker);
   const Interval interval = exchange_.interval(worker);
+  if (was_waiting && state.waiting.empty() && !guard.has_rule() && interval.first == state.last_step + 1) {
+    throw UsageError(
+        "deliveries were waiting at the join(): call deliver_waiting() before it, or drop_waiting() if you "
+        "go back");
+  }
   if (!state.waiting.empty() && interval.first != state.last_step + 1 && !exchange_.repeats_interval()) {
     throw UsageError(
         fmt::format("deliveries of spikes up to step {} are waiting, but this interval begins at step {}: "
@@ -197,8 +205,8 @@ Duration SortedDispatcher::deliver(Worker worker, const Receive& receive) {
 
   Visitor visitor(*this, worker, receive);
   const Duration time = exchange_.deliver(worker, visitor);
-  const SaveGuard& guard = exchange_.communicator().impl().save_guard;
-  if (!state.waiting.empty() && guard.saves_after(exchange_.end_exchange(worker)))
+  if (state.waiting.empty()) return time;
+  if (guard.has_rule() ? guard.saves_after(exchange_.end_exchange(worker)) : then == Then::anything)
     deliver_waiting(worker, receive);
   return time;
 }

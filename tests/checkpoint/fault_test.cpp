@@ -248,6 +248,25 @@ TEST_F(Faults, DamageToTheRecordDuringARunIsMendedBeforeItEnds) {
   }
 }
 
+TEST_F(Faults, DamageToTheLastSegmentIsMendedBeforeTheRunEnds) {
+  for (const Machine machines : {1, 2}) {
+    for (const When when : {When::periodic, When::never}) {
+      policy.when = when;
+      folder_of = [=](Machine machine) {
+        return 100 * static_cast<unsigned>(when) + 10 * machines + machine;
+      };
+      std::atomic<bool> is_due = true;
+      before_disk = [&](std::string_view operation, const Path& path) {
+        const bool is_last_mark = path.extension() == ".ended" && path.parent_path() == folder() / "record";
+        if (operation != "create" || !is_last_mark || !is_due.exchange(false)) return;
+        scheduler.sleep(std::chrono::milliseconds(50));  // so that a check beside the final save has passed
+        spoil(files_in(folder(), ".spikes").back());
+      };
+      EXPECT_THAT(finish(2, machines, 50).notices, HasSubstr(".spikes is damaged"));
+    }
+  }
+}
+
 TEST_F(Faults, AnyDigitInAnyNameOnOneDiskMayChange) {
   policy.period = 100;
   int round = 0;

@@ -12,6 +12,8 @@
 namespace spikemux::test {
 namespace {
 
+using Then = SortedDispatcher::Then;
+
 struct Synapse {
   SourceId source = 0;
   Step delay = 0;
@@ -126,7 +128,7 @@ void run_worker(const Case& test, Rank rank, Worker worker, Exchange& exchange, 
       return spike.source % (test.processes * test.workers) != rank + worker * test.processes;
     });
     exchange.contribute(worker, now, fired);
-    dispatcher.deliver(worker, receive);
+    dispatcher.deliver(worker, receive, Then::next_interval);
   }
   dispatcher.deliver_waiting(worker, receive);
   for (const std::vector<Synapse>& own : synapses) {
@@ -208,7 +210,7 @@ TEST(SortedStorage, ABurstThatCannotAllWaitKeepsTheStepOrder) {
     const auto receive = [&](SynapseType, std::span<const RowSpike> rows) {
       for (const RowSpike& row : rows) in_order += ++last[row.first] == row.step ? 1 : 0;
     };
-    dispatcher.deliver(0, receive);
+    dispatcher.deliver(0, receive, Then::next_interval);
     EXPECT_GT(in_order, 0U);
     EXPECT_LT(in_order, fired.size());
     dispatcher.deliver_waiting(0, receive);
@@ -225,12 +227,47 @@ TEST(SortedStorage, GoesBackOnlyOnceWhatIsWaitingIsDropped) {
     exchange.connect();
     exchange.exchange({1, 1}, std::array{Spike{1, 0}});
     const auto receive = [](auto...) { FAIL(); };
-    dispatcher.deliver(0, receive);
+    dispatcher.deliver(0, receive, Then::next_interval);
     exchange.exchange({1, 1}, {});
     EXPECT_THROW(dispatcher.deliver(0, receive), UsageError);
     dispatcher.drop_waiting();
     dispatcher.deliver(0, receive);
     dispatcher.deliver_waiting(0, receive);
+  });
+}
+
+/// Runs `body` once a spike has come for a synapse that need not get it in the next interval.
+void with_a_late_synapse(const std::function<void(Communicator&, Exchange&, SortedDispatcher&)>& body) {
+  with_communicators(1, [&](Communicator& communicator) {
+    const auto workers = make_thread_pool(1);
+    Exchange exchange(communicator, *workers, options_for(1, 1, 1));
+    SortedDispatcher dispatcher(exchange);
+    dispatcher.index(
+        0, 0, 1, [](Slot) { return 0; }, [](Slot) { return 2; });
+    exchange.finish();
+    exchange.connect();
+    exchange.exchange({1, 1}, std::array{Spike{1, 0}});
+    body(communicator, exchange, dispatcher);
+  });
+}
+
+TEST(SortedStorage, AHostsOwnLoopMaySaveAfterAPlainDeliver) {
+  with_a_late_synapse([](Communicator&, Exchange&, SortedDispatcher& dispatcher) {
+    std::size_t delivered = 0;
+    dispatcher.deliver(0, [&](SynapseType, std::span<const RowSpike> rows) { delivered += rows.size(); });
+    EXPECT_EQ(delivered, 1U);
+  });
+}
+
+TEST(SortedStorage, WhatWaitsIsNotLostInSilenceAtAJoinOrAtTheEnd) {
+  const auto receive = [](auto...) {};
+  with_a_late_synapse([&](Communicator& communicator, Exchange& exchange, SortedDispatcher& dispatcher) {
+    dispatcher.deliver(0, receive, Then::next_interval);
+    EXPECT_THROW(exchange.close(), UsageError);
+    communicator.join();
+    exchange.connect();
+    exchange.exchange({2, 2}, {});
+    EXPECT_THROW(dispatcher.deliver(0, receive), UsageError);
   });
 }
 

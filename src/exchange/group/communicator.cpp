@@ -32,24 +32,29 @@ void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
 Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView attendance) {
-  group::Member& member = impl_->member;
-  const group::RollCall stored = group::read_attendance(newest_begun, machines(), attendance);
-  for (Epoch floor = newest_on_disk;;) {
+  return group::join(*this, newest_on_disk, group::read_attendance(newest_begun, machines(), attendance));
+}
+
+Epoch group::join(Communicator& communicator, Epoch floor, const RollCall& stored) {
+  Communicator::Impl& own = communicator.impl();
+  Member& member = own.member;
+  for (;;) {
     try {
       const Epoch epoch = member.enter(floor);
-      const group::RollCall roll = group::call_roll(*this, member.remembered(), stored);
+      const RollCall roll = call_roll(communicator, member.remembered(), stored);
       member.consent(roll);
       // Epochs are later than all launchers' numbers. So a launcher can take its number from any epoch, and
       // epochs that all disks have lost stay earlier ones. Only rank 0 proposes for this, and only now, or
       // each machine that starts late would flood its own.
-      if (rank() == 0 && epoch <= std::ranges::max(roll.launchers)) {
+      if (member.rank() == 0 && epoch <= std::ranges::max(roll.launchers)) {
         floor = std::ranges::max(roll.launchers);
         continue;
       }
-      barrier(Channel::main);  // all have consented
+      communicator.barrier(Channel::main);  // all have consented
       member.confirm_joined(roll.launchers);
-      impl_->attendance = group::seal_attendance(epoch, machines(), roll.launchers);
-      ++impl_->joins;
+      own.attendance = seal_attendance(epoch, member.machines(), roll.launchers);
+      own.joined_folder.clear();
+      ++own.joins;
       return epoch;
     } catch (const EpochEnded&) {
       // Somebody proposed a later one.

@@ -112,6 +112,9 @@ class Member final : Pump::Client, Roster::Listener {
   Duration since_repeat_{};
 };
 
+/// Communicator::join, with what the disk shows.
+Epoch join(Communicator& communicator, Epoch floor, const RollCall& stored);
+
 }  // namespace spikemux::group
 
 namespace spikemux {
@@ -123,6 +126,8 @@ class Communicator::Impl {
   group::Member member;
   Bytes attendance;  // of the last join
   std::uint64_t joins = 0;
+  std::string joined_folder;  // that the last join has seen, if it was run()'s
+  bool has_run = false;
   SaveGuard save_guard;
 };
 

@@ -1,0 +1,106 @@
+#include "checkpoint/call.hpp"
+
+#include <fmt/format.h>
+
+#include "checkpoint/context.hpp"
+#include "checkpoint/mark.hpp"
+#include "exchange/group/member.hpp"
+
+namespace spikemux::checkpoint {
+namespace {
+
+/// What all processes must have alike.
+struct Term {
+  std::string_view name;
+  std::uint64_t value = 0;
+};
+
+/// Not the folders' paths, since machines may have mounted them in different places.
+std::vector<Term> terms_of(const RunOptions& options) {
+  const CheckpointPolicy& policy = options.checkpoints;
+  const bool is_periodic = policy.when == CheckpointPolicy::When::periodic;
+  return {{"last steps", options.last_step},
+          {"intervals", options.interval_steps},
+          {"checkpoint policies", static_cast<std::uint64_t>(policy.when)},
+          {"checkpoint periods", is_periodic ? policy.period : 0},
+          {"policies for replayable state", static_cast<std::uint64_t>(policy.replayable)},
+          {"periods of bases", policy.base_period},
+          {"origins", stored_digest(0, options.origin)}};
+}
+
+enum class Stage { before_join, after_join };
+
+/// Collective. False if the processes are in different stages. That happens when a host's own join() in a new
+/// process has met that of the others' run().
+bool meet(Communicator& communicator, Stage stage, bool is_first_call, const std::vector<Term>& terms) {
+  std::vector<std::uint64_t> bounds;
+  const auto add = [&](std::uint64_t value) {
+    bounds.push_back(value);
+    bounds.push_back(~value);
+  };
+  add(static_cast<std::uint64_t>(stage));
+  add(is_first_call ? 1 : 0);
+  for (const Term& term : terms) add(term.value);
+  bounds = all_reduce(communicator, Channel::main, bounds, Reduction::max);
+  const auto differs = [&](std::size_t i) { return bounds[2 * i] != ~bounds[2 * i + 1]; };
+  if (differs(0)) return false;
+  for (std::size_t i = 0; i < terms.size(); ++i) {
+    if (!differs(2 + i)) continue;
+    const std::string cause = fmt::format("the processes have called run() with different {}", terms[i].name);
+    if (!differs(1)) throw UsageError(cause);
+    throw Fault(cause + ", since a replaced one began again at its first call; start them all anew");
+  }
+  return true;
+}
+
+}  // namespace
+
+Call::Call(Communicator& communicator, Disk& disk, const RunOptions& options)
+    : communicator_(communicator),
+      disk_(disk),
+      options_(options),
+      is_first_(!std::exchange(communicator.impl().has_run, true)) {
+  if (communicator.liveness().epoch == 0) return;
+  try {
+    meet(communicator, Stage::before_join, is_first_, terms_of(options));
+  } catch (const EpochEnded&) {  // so nothing is left to disturb
+  }
+}
+
+Epoch Call::join() {
+  for (;;) {
+    const Epoch epoch = join_with_folder();
+    try {
+      if (meet(communicator_, Stage::after_join, is_first_, terms_of(options_))) return epoch;
+    } catch (const EpochEnded&) {
+    }
+  }
+}
+
+Epoch Call::join_with_folder() {
+  const Path& folder = options_.folder;
+  const bool lists = is_first_on_machine(communicator_);
+  const StoredEpochs epochs = lists ? newest_epochs_in(disk_, folder, options_.subfolders) : StoredEpochs();
+  const Bytes attendance = lists ? last_attendance_in(disk_, folder) : Bytes();
+  group::RollCall stored = group::read_attendance(epochs.begun, communicator_.machines(), attendance);
+  // A later epoch on the disk shows a successor only if the last join has seen that disk.
+  Communicator::Impl& own = communicator_.impl();
+  if (own.joins > 0 && own.joined_folder != folder.native()) stored.newest = 0;
+  const Epoch epoch = group::join(communicator_, epochs.named, stored);
+  own.joined_folder = folder.native();
+  return epoch;
+}
+
+void Call::compare(Digest model, const Placement& placement) const {
+  meet(communicator_, Stage::after_join, is_first_,
+       {{"digests from connect()", model}, {"placements", placement.digest()}});
+}
+
+void Call::end() const {
+  try {
+    communicator_.barrier(Channel::main);
+  } catch (const EpochEnded&) {  // by one that has passed it
+  }
+}
+
+}  // namespace spikemux::checkpoint

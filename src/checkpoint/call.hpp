@@ -1,0 +1,31 @@
+// Keeps all processes in one and the same call of run(), and the calls apart.
+#pragma once
+
+#include "spikemux/run.hpp"
+
+namespace spikemux::checkpoint {
+
+class Call {
+ public:
+  /// Collective if the communicator is in an epoch. The call's join will end that one, so this waits until
+  /// all have left what they did in it.
+  Call(Communicator& communicator, Disk& disk, const RunOptions& options);
+
+  /// Collective. Begins an epoch that is later than those in the folder. Throws if the options differ.
+  Epoch join();
+  /// Collective. Throws unless all have these.
+  void compare(Digest model, const Placement& placement) const;
+  /// Collective, once this process knows that the call has succeeded. Afterwards all know it, so the host may
+  /// end the epoch.
+  void end() const;
+
+ private:
+  Epoch join_with_folder();
+
+  Communicator& communicator_;
+  Disk& disk_;
+  const RunOptions& options_;
+  bool is_first_;  // of this process
+};
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,199 @@
+// Hosts that do more with their communicator than one call of run(), and processes that deviate.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "checkpoint/scratch.hpp"
+#include "checkpoint/toy.hpp"
+#include "checkpoint/watched_disk.hpp"
+#include "support/local_network.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::HasSubstr;
+using When = CheckpointPolicy::When;
+
+class Calls : public testing::Test {
+ protected:
+  struct Call {
+    std::string folder = "run";
+    Step last_step = 40;
+    ToyModel model = {};
+    CheckpointPolicy policy = {When::periodic, 20};
+  };
+
+  RunResult call(Communicator& communicator, const Call& call, RunObserver& observer) {
+    const Placement placement = Placement::round_robin(call.model.sources, communicator.size());
+    Toy toy(call.model, placement, &communicator);
+    return run(
+        toy, communicator, disk,
+        {scratch.path() / call.folder, placement, call.model.interval_steps, call.last_step, call.policy},
+        observer);
+  }
+
+  /// Expects the right record, and no rollback. Returns the first step.
+  Step expect_right(Communicator& communicator, const Call& asked) {
+    struct : RunObserver {
+      void on_rollback() override { ADD_FAILURE() << "it went back without a fault"; }
+    } observer;
+    const RunResult result = call(communicator, asked, observer);
+    const Expected expected = simulate_plainly(asked.model, asked.last_step);
+    EXPECT_EQ(result.record_digest, expected.record_digest);
+    return result.first_step;
+  }
+
+  static std::string error_of(const std::function<void()>& body) try {
+    body();
+    return "";
+  } catch (const std::exception& error) {
+    return std::to_string(exit_status_of(error)) + ": " + error.what();
+  }
+
+  /// One start of a host's program. Gives each rank's status and error.
+  std::vector<std::string> start(Rank processes, const std::function<void(Communicator&)>& program) {
+    std::vector<std::string> errors(processes);
+    run_ranks(make_machines(processes), [&](Transport& transport) {
+      Communicator communicator(transport, *scheduler, {.progress_timeout = 30s});
+      errors[transport.rank()] = error_of([&] {
+        program(communicator);
+        communicator.leave();
+      });
+    });
+    return errors;
+  }
+
+  Scratch scratch;
+  WatchedDisk disk{[](std::string_view, const Path&) {}};
+  std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  RunObserver silent;
+};
+
+TEST_F(Calls, AnySequenceOfRunsJoinsAndCollectivesGivesTheRightRecords) {
+  std::array<Step, 3> ends{};
+  for (unsigned seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    const std::array<Step, 3> before = ends;
+    const auto program = [&](Communicator& communicator) {
+      std::mt19937 random(seed);
+      std::array<Step, 3> own = before;
+      for (int nth = 0; nth < 20; ++nth) {
+        if (random() % 3 == 0) communicator.join();
+        if (nth > 0 && random() % 3 == 0) communicator.barrier(Channel::main);
+        const std::size_t folder = random() % own.size();
+        const Step first = own[folder];
+        own[folder] += 5 + random() % 20;
+        EXPECT_EQ(expect_right(communicator, {std::to_string(folder), own[folder], {.seed = folder}}), first);
+      }
+      if (communicator.rank() == 0) ends = own;
+    };
+    ASSERT_THAT(start(2 + seed, program), Each(""));
+  }
+  for (std::size_t folder = 0; folder < ends.size(); ++folder) {
+    EXPECT_TRUE(read_record(scratch.path() / std::to_string(folder)) ==
+                simulate_plainly({.seed = folder}, ends[folder]).record);
+  }
+}
+
+TEST_F(Calls, TheNextOneWaitsForAProcessThatIsStillInTheLastEpoch) {
+  const auto program = [&](Communicator& communicator) {
+    expect_right(communicator, {"first"});
+    if (communicator.rank() == 0) communicator.send(Channel::main, 1, {});
+    if (communicator.rank() == 1) {
+      scheduler->sleep(200ms);
+      communicator.receive(Channel::main, 0);
+    }
+    expect_right(communicator, {.folder = "second", .model = {.seed = 2}});
+  };
+  EXPECT_THAT(start(2, program), Each(""));
+}
+
+TEST_F(Calls, AHostThatJoinsFirstResumes) {
+  for (const Rank processes : {1, 2}) {
+    for (const Step first : {0, 40, 80}) {
+      const auto program = [&](Communicator& communicator) {
+        communicator.join();
+        EXPECT_EQ(expect_right(communicator, {std::to_string(processes), first + 40}), first);
+      };
+      EXPECT_THAT(start(processes, program), Each(""));
+    }
+  }
+}
+
+class Replacement : public Calls {
+ protected:
+  /// Rank 1 is restarted in the last of `calls`.
+  std::vector<std::string> replace_in(const std::vector<Call>& calls) {
+    struct Killer : RunObserver {
+      void on_interval(Interval interval) override {
+        if (is_armed && interval.last == 15) throw EpochEnded("killed");
+      }
+      void on_rollback() override {
+        if (is_armed) throw PeerAborted("killed", 1, 1);  // which tells nobody
+      }
+      bool is_armed = false;
+    };
+    LocalNetwork network(make_machines(2));
+    std::vector<std::string> errors(2);
+    const auto program = [&](Rank rank, bool dies) {
+      const auto transport = network.attach(rank);
+      Communicator communicator(*transport, *scheduler, {.progress_timeout = 30s});
+      errors[rank] = error_of([&] {
+        communicator.join();
+        Killer killer;
+        for (const Call& each : calls) {
+          killer.is_armed = dies && &each == &calls.back();
+          EXPECT_EQ(call(communicator, each, killer).record_digest,
+                    simulate_plainly(each.model, each.last_step).record_digest);
+        }
+        communicator.leave();
+      });
+    };
+    run_threads(2, [&](Rank rank) {
+      if (rank == 1) program(rank, true);
+      program(rank, false);
+    });
+    return errors;
+  }
+};
+
+TEST_F(Replacement, ThatJoinsFirstFindsTheOthersInRun) { EXPECT_THAT(replace_in({{}}), Each("")); }
+
+TEST_F(Replacement, InALaterCallEndsAllWithAFault) {
+  const std::vector<Call> calls = {{"first"}, {.folder = "second", .model = {.seed = 2}}};
+  EXPECT_THAT(replace_in(calls),
+              Each(testing::AllOf(testing::StartsWith("3: "), HasSubstr("start them all anew"))));
+  EXPECT_TRUE(read_record(scratch.path() / "first") == simulate_plainly({}, 40).record);
+}
+
+TEST_F(Calls, ThatDifferAreRefusedBeforeAnythingIsStored) {
+  const std::vector<std::pair<Call, std::string>> mistakes = {
+      {{.model = {.seed = 2}}, "digests from connect()"},
+      {{.model = {.sources = 102}}, "placements"},
+      {{.model = {.interval_steps = 4}}, "intervals"},
+      {{.last_step = 60}, "last steps"},
+      {{.policy = {When::periodic, 10}}, "checkpoint periods"},
+      {{.policy = {When::never}}, "checkpoint policies"}};
+  for (const auto& mistake : mistakes) {
+    const auto program = [&](Communicator& communicator) {
+      call(communicator, communicator.rank() == 1 ? mistake.first : Call(), silent);
+    };
+    EXPECT_THAT(start(3, program),
+                Each(testing::AllOf(testing::StartsWith("1: "), HasSubstr("different " + mistake.second))));
+    EXPECT_TRUE(std::filesystem::is_empty(scratch.path()));
+  }
+}
+
+TEST_F(Calls, InSeparateFoldersOfOneMachineAreRefused) {
+  const auto program = [&](Communicator& communicator) {
+    call(communicator, {communicator.rank() == 2 ? "own" : "run"}, silent);
+  };
+  EXPECT_THAT(start(3, program),
+              Each(testing::AllOf(testing::StartsWith("2: "), HasSubstr("ranks 0 and 2 both run on host0"))));
+  EXPECT_EQ(last_saved_step(disk, scratch.path() / "run"), 0U);
+}
+
+}  // namespace
+}  // namespace spikemux::test
