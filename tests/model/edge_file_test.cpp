@@ -97,7 +97,6 @@ TEST_F(EdgeFileTest, EveryWayToSaveItGivesTheSameModel) {
            "# source,target,weight,delay\n# weight and delay by source and "
            "target\n1,12,-2.5,1.45\n3,4,1e3,.3",
            "# source,target,weight,delay\n1,12,-2.5,1.45\n# source,target,weight,delay\n#1,1,1,1\n3,4,1e3,.3",
-           "source,target,weight,delay\n1,12,-2.5,1.45\n# target,source,weight,delay\n3,4,1e3,.3",
            "source,target,weight,delay\n1,12,-2.5,1.45\ntarget,source,weight,delay\n4,3,1000,0.3\n",
            "% source target weight delay\n  1.0e+00 12 -2.5 1.45\n% more\n 3 4 1000 0.3\n",
            "\"source\" \"target\" \"weight\" \"delay\"\n\"1\" 1 12 -2.5 1.45\n\"2\" 3 4 1000 0.3\n",

@@ -1,6 +1,7 @@
 // Splits lines of separated values.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,13 @@ std::string_view trimmed(std::string_view text);
 
 /// Only the letters and digits, in lower case.
 std::string letters_of(std::string_view text);
+
+bool is_ascii(std::string_view text);
+
+template <class Range>
+bool is_among(std::string_view text, const Range& range) {
+  return std::ranges::find(range, text) != std::end(range);
+}
 
 /// With # as most programs write them, or % as MATLAB does.
 bool is_comment(std::string_view line);

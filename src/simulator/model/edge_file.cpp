@@ -60,15 +60,15 @@ Digest digest_of(std::span<const Edge> edges, Digest seed) {
 /// Returns the rows' digest.
 Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
-  EdgeTable table(projection.file.path);
-  ColumnCheck further_columns(model.synapse_types[projection.type], table);
+  EdgeTable table(projection.file.path, model.edition);
+  ColumnCheck columns(model, model.synapse_types[projection.type], table);
   std::vector<Edge> batch;
   Digest digest = 0;
   for (bool more = true; more; batch.clear()) {
     EdgeTable::Row row;
     while (batch.size() < rows_per_batch && (more = table.next(row))) {
       batch.push_back(edge_of(row, model, projection, table));
-      further_columns.check_row();
+      columns.check_row(batch.back().target);
     }
     if (batch.empty()) break;
     digest = digest_of(batch, digest);

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "simulator/model/csv.hpp"
+#include "simulator/model/edge_titles.hpp"
 #include "simulator/model/names.hpp"
 
 namespace spikemux::sim {
@@ -21,26 +22,35 @@ constexpr std::string_view column_names[] = {"source", "target", "weight", "dela
 constexpr std::uint64_t most_lines_above_header = 1000;
 
 /// Only the letters and digits count, so "# Source" and "delay (ms)" are known, but "delay (s)" is not.
-Column column_named(std::string_view title) {
+Column column_named(std::string_view title, bool is_strict) {
   const std::string name = letters_of(title);
   if (title.find("\u00b5") != none || title.find("\u03bc") != none) return EdgeTable::other;
-  if (name == "weightpa" || name == "weightmv") return EdgeTable::weight;
+  if (const auto effect = weight_effect_in(title))
+    return is_strict || effect != WeightEffect::conductance ? EdgeTable::weight : EdgeTable::other;
   if (name == "delayms") return EdgeTable::delay;
   return static_cast<Column>(std::ranges::find(column_names, name) - std::begin(column_names));
 }
 
 /// NumPy writes its header as a comment.
-std::vector<std::string> titles_in(std::string_view line, char separator) {
+std::vector<std::string> titles_in(std::string_view line, char separator, bool is_strict) {
   if (is_comment(line)) line.remove_prefix(line.find_first_of("#%") + 1);
-  std::vector<std::string_view> titles;
-  split_fields(line, separator, titles);
-  return {titles.begin(), titles.end()};
+  std::vector<std::string_view> fields;
+  const auto is_separated_by = [&](char other) {
+    split_fields(line, other, fields);
+    return other != ' ' && fields.size() - std::ranges::count(fields, "") >= EdgeTable::other;
+  };
+  // A word that passes for a title would make up for a column of row names, and shift all others.
+  const bool has_words = is_strict && separator == ' ';
+  if (has_words && std::ranges::any_of(separators, is_separated_by)) return {};
+  split_fields(line, separator, fields);
+  const std::vector<std::string> titles(fields.begin(), fields.end());
+  return has_words ? join_words(titles) : titles;
 }
 
-std::vector<Column> columns_in(std::string_view line, char separator) {
-  const std::vector<std::string> titles = titles_in(line, separator);
-  std::vector<Column> columns(titles.size());
-  std::ranges::transform(titles, columns.begin(), column_named);
+std::vector<Column> columns_in(std::string_view line, char separator, bool is_strict) {
+  std::vector<Column> columns;
+  for (const std::string& title : titles_in(line, separator, is_strict))
+    columns.push_back(column_named(title, is_strict));
   return columns;
 }
 
@@ -60,9 +70,24 @@ std::string_view repeated_in(const std::vector<Column>& columns) {
   return {};
 }
 
+std::string with_plain_sign(std::string_view text) {
+  constexpr std::string_view minus_sign = "\u2212";
+  std::string number(text.starts_with('+') && !text.starts_with("+-") ? text.substr(1) : text);
+  if (number.starts_with(minus_sign)) number.replace(0, minus_sign.size(), 1, '-');
+  return number;
+}
+
 bool parse_number(std::string_view text, double& value) {
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
   return error == std::errc() && end == text.data() + text.size();
+}
+
+/// In any spelling that a file may have.
+bool is_number(std::string_view text) {
+  double ignored = 0;
+  std::string number = with_plain_sign(text);
+  std::ranges::replace(number, ',', '.');
+  return parse_number(number, ignored);
 }
 
 bool looks_like_a_row(std::string_view line) {
@@ -78,9 +103,9 @@ bool looks_like_a_row(std::string_view line) {
 /// For a file without a header: says which line came nearest to one.
 class HeaderDiagnosis {
  public:
-  void consider(std::string_view line, std::uint64_t number) {
+  void consider(std::string_view line, std::uint64_t number, bool is_strict) {
     for (const char separator : separators) {
-      const std::vector<Column> columns = columns_in(line, separator);
+      const std::vector<Column> columns = columns_in(line, separator, is_strict);
       const Names missing = missing_from(columns);
       if (missing.size() >= fewest_missing_) continue;
       fewest_missing_ = missing.size();
@@ -111,23 +136,28 @@ bool may_group_thousands(std::string_view number) {
 
 }  // namespace
 
-EdgeTable::EdgeTable(const std::filesystem::path& file) : lines_(file) {
+EdgeTable::EdgeTable(const std::filesystem::path& file, Release edition)
+    : lines_(file), is_strict_(edition >= Release::v0_5) {
   HeaderDiagnosis diagnosis;
   while (const auto line = lines_.next()) {
     if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");
     if (adopt_header(*line)) return;
     if (looks_like_a_row(*line) || lines_.line_number() > most_lines_above_header) break;
-    diagnosis.consider(*line, lines_.line_number());
+    diagnosis.consider(*line, lines_.line_number(), is_strict_);
   }
   diagnosis.refuse(lines_);
 }
 
+const std::string& EdgeTable::title_of(Column column) const {
+  return header_.titles[std::ranges::find(header_.columns, column) - header_.columns.begin()];
+}
+
 std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) const {
   for (const char separator : separators) {
-    std::vector<Column> columns = columns_in(line, separator);
+    std::vector<Column> columns = columns_in(line, separator, is_strict_);
     if (!missing_from(columns).empty()) continue;
     if (!repeated_in(columns).empty()) break;
-    return Header{separator, std::move(columns), titles_in(line, separator), is_comment(line),
+    return Header{separator, std::move(columns), titles_in(line, separator, is_strict_), is_comment(line),
                   lines_.line_number()};
   }
   return std::nullopt;
@@ -135,8 +165,10 @@ std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) con
 
 bool EdgeTable::adopt_header(std::string_view line) {
   std::optional<Header> header = header_in(line);
-  if (header) header_ = std::move(*header);
-  return header.has_value();
+  if (!header) return false;
+  header_ = std::move(*header);
+  if (is_strict_) spare_header_.reset();
+  return true;
 }
 
 /// Refuses what only looks like a comment, since skipping it would silently give another network.
@@ -144,20 +176,55 @@ void EdgeTable::read_comment(std::string_view line) {
   line = trimmed(line);
   if (const std::string_view error = spreadsheet_error_in(line); !error.empty())
     refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
-  if (has_rows_ && !header_.is_comment) return;
+  if (is_strict_) refuse_if_a_row(line);
+  if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
   if (!header) return;
-  if (!has_rows_) {
+  if (has_rows_) {
+    follow_commented_header(*std::move(header));
+  } else {
     spare_header_ = std::move(header);
-  } else if (header->columns != header_.columns &&
-             std::ranges::is_permutation(header->columns, header_.columns)) {
-    refuse("this names the columns in another order than the header; if it is a new header, remove its #");
   }
+}
+
+/// A spreadsheet's errors begin with #, in each language otherwise, and so do colours and some labels.
+void EdgeTable::refuse_if_a_row(std::string_view comment) {
+  const std::size_t text = comment.find_first_not_of("#%");
+  if (text == none || comment[text] == '"' ||
+      !comment.substr(text).starts_with(trimmed(comment.substr(text))))
+    return;
+  if (!split_fields(comment, header_.separator, fields_)) return;
+  while (fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
+  if (fields_.size() != header_.columns.size()) return;
+  const bool is_commented_out = header_.columns.front() != other && is_number(fields_.front().substr(text));
+  bool has_values = false;
+  for (std::size_t index = 1; index < fields_.size(); ++index) {
+    if (header_.columns[index] == other || fields_[index].empty()) continue;
+    if (!is_number(fields_[index]) && !is_comment(fields_[index])) return;
+    has_values = true;
+  }
+  if (is_commented_out || !has_values) return;
+  refuse(fmt::format(
+      "this row begins with {}, {}; if it is a comment, put a space after its {}", in_quotes(fields_.front()),
+      header_.columns.front() == other ? "which needs quotes" : "which may be a spreadsheet's error",
+      comment.front()));
+}
+
+/// One with another number of titles is a sentence, or else the next row is refused.
+void EdgeTable::follow_commented_header(Header header) {
+  if (header.columns.size() != header_.columns.size()) return;
+  if (header.columns != header_.columns) {
+    lines_.refuse_at(
+        header.line,
+        "this names the columns in another order than the header; if it is a new header, remove its #");
+  }
+  if (is_strict_ && header.separator == header_.separator) header_ = std::move(header);  // for its units
 }
 
 bool EdgeTable::next(Row& row) {
   while (const auto line = lines_.next()) {
     if (!read_plain_row(*line, row) && !read_any_row(*line, row)) continue;
+    if (is_strict_ && spare_header_) follow_commented_header(*std::exchange(spare_header_, std::nullopt));
     has_rows_ = true;
     return true;
   }
@@ -256,9 +323,7 @@ void EdgeTable::split_record(std::string_view line) {
 
 double EdgeTable::read_number(std::string_view text, Column column) {
   if (text.empty()) refuse(fmt::format("the {} is missing", column_names[column]));
-  constexpr std::string_view minus_sign = "\u2212";
-  std::string number(text.starts_with('+') && !text.starts_with("+-") ? text.substr(1) : text);
-  if (number.starts_with(minus_sign)) number.replace(0, minus_sign.size(), 1, '-');
+  std::string number = with_plain_sign(text);
   has_point_ = has_point_ || number.find('.') != none;
   if (const std::size_t comma = number.find(','); comma != none) {
     note_comma(number);

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "simulator/model/line_reader.hpp"
+#include "simulator/model/release.hpp"
 
 namespace spikemux::sim {
 
@@ -12,13 +13,15 @@ class EdgeTable {
   enum Column { source, target, weight, delay, other };
   using Row = std::array<double, other>;  ///< By Column.
 
-  /// Reads up to the header.
-  explicit EdgeTable(const std::filesystem::path& file);
+  /// Reads up to the header. A stored run's file must give the rows that its release found, even if wrongly.
+  EdgeTable(const std::filesystem::path& file, Release edition);
+  bool is_strict() const { return is_strict_; }
 
   /// False at the end of the file. A value may be infinite or NaN.
   bool next(Row& row);
   /// The titles in the latest row's header, which a file may repeat in another order.
   const std::vector<std::string>& titles() const { return header_.titles; }
+  const std::string& title_of(Column column) const;
   std::uint64_t header_line() const { return header_.line; }
   /// The latest row's text in a column that is `other`, by its position among the titles.
   std::string_view field(std::size_t position) const { return fields_[position]; }
@@ -38,6 +41,8 @@ class EdgeTable {
   std::optional<Header> header_in(std::string_view line) const;
   bool adopt_header(std::string_view line);
   void read_comment(std::string_view line);
+  void refuse_if_a_row(std::string_view comment);
+  void follow_commented_header(Header header);
   bool read_plain_row(std::string_view line, Row& row);
   bool read_any_row(std::string_view line, Row& row);
   void fit_row_to_header(std::string_view line);
@@ -47,6 +52,7 @@ class EdgeTable {
   void check_decimal_marks(bool at_end) const;
 
   LineReader lines_;
+  bool is_strict_;
   Header header_;
   /// From a later comment. It serves if the first row shows that a sentence has passed for the header.
   std::optional<Header> spare_header_;

@@ -1,0 +1,25 @@
+// What the titles in an edge file's header mean.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "simulator/neurons/neuron_model.hpp"
+
+namespace spikemux::sim {
+
+/// Empty for a parrot's.
+std::string_view unit_of(WeightEffect effect);
+/// Empty if the title is not "weight" with one of those units.
+std::optional<WeightEffect> weight_effect_in(std::string_view title);
+
+/// For a header that was split at spaces: joins the words of one title, as of "weight (pA)".
+std::vector<std::string> join_words(const std::vector<std::string>& words);
+
+enum class TitleMatch { none, same, in_another_unit };
+
+/// Whether a title names a synapse's parameter, in any letter case and with or without a unit.
+TitleMatch match_parameter(std::string_view title, std::string_view parameter);
+
+}  // namespace spikemux::sim

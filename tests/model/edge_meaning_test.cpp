@@ -1,0 +1,139 @@
+// An edge file gives the connections that it says, or is refused. A stored run keeps those that it began
+// with.
+#include <fmt/format.h>
+
+#include "model/loading.hpp"
+#include "simulator/model/edge_file.hpp"
+
+namespace spikemux::sim {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string header = "source,target,weight,delay\n";
+
+class EdgeMeaningTest : public testing::Test {
+ protected:
+  /// The rows, or why they are refused. Neurons 1 to 10 take currents, 11 to 15 are parrots, 16 takes
+  /// conductances and 17 jumps.
+  std::string read(const std::string& content, Release edition = Release::current) {
+    write_file(folder_.path() / "e.csv", content);
+    std::string rows;
+    const std::string refusal = refusal_of([&] {
+      const Model model =
+          parse_model(two_populations +
+                          "[[population]]\nname = 'C'\nsize = 1\nmodel = 'iaf_cond_exp'\n"
+                          "[[population]]\nname = 'D'\nsize = 1\nmodel = 'iaf_psc_delta'\n"
+                          "[[synapse_type]]\nname = 'tired'\nmodel = 'tsodyks2_synapse'\nparams.U = 0.25\n"
+                          "[[projection]]\nrule = 'from_file'\nfile = 'e.csv'\nsynapse_type = 'tired'",
+                      folder_.path() / "m.toml", {.edition = edition});
+      read_edges(model, model.projections[0], [&](std::span<const Edge> edges) {
+        for (const Edge& edge : edges)
+          rows += fmt::format("{}>{} {} {};", edge.source + 1, edge.target + 1, edge.weight, edge.delay);
+      });
+    });
+    return refusal == "accepted" ? rows : refusal;
+  }
+
+  /// Release 0.4.0 read `content` as `rows`.
+  void expect_refused(const std::string& content, const std::string& cause, const std::string& rows) {
+    EXPECT_THAT(read(content), HasSubstr(cause)) << content;
+    EXPECT_EQ(read(content, Release::v0_4), rows) << content;
+  }
+
+ private:
+  test::Scratch folder_;
+};
+
+TEST_F(EdgeMeaningTest, ARowThatBeginsLikeACommentIsRefused) {
+  for (const std::string cell :
+       {"#NV", "#WERT!", "#N/D", "#SPILL!", "#\u041d/\u0414", "#\u00a1VALOR!", "####"}) {
+    for (const std::string rest : {";3;87,5;1,5", ";#NV;#NV;#NV", ";3;;;;"}) {
+      expect_refused(fmt::format("source;target;weight;delay\n1;2;0,5;1\n{}{}\n", cell, rest),
+                     "e.csv:3: this row begins with '" + cell, "1>2 0.5 10;");
+    }
+  }
+  expect_refused("source target weight delay\n#NV 3 1 1\n1 2 1 1", "2: this row begins", "1>2 1 10;");
+  for (const std::string label : {"#1f77b4", "#000000", "#1", "%a"})
+    expect_refused(fmt::format("label,{}red,1,2,1,1\n{},3,4,1,1", header, label), "needs quotes",
+                   "1>2 1 10;");
+  EXPECT_EQ(read("label," + header + "\"#1f77b4\",3,4,1,1"), "3>4 1 10;");
+}
+
+TEST_F(EdgeMeaningTest, CommentsAndRowsThatWereCommentedOutAreSkipped) {
+  for (const std::string comment :
+       {"#3,4,1,1", "##3,4,1,1", "%3.0,4,1,1", "#\"3\",4,1,1", "# NV,4,1,1", "#", "####", "#inhibitory,,,",
+        "#one, two, and, 3", "# weight and delay by source and target"})
+    EXPECT_EQ(read(fmt::format("{0}{1}\n1,2,1,1\n{1}\n", header, comment)), "1>2 1 10;") << comment;
+  EXPECT_EQ(read("," + header + "# 0,3,4,1,1\n1,1,2,1,1"), "1>2 1 10;");
+}
+
+TEST_F(EdgeMeaningTest, TheWordsOfATitleAreNoColumns) {
+  for (const std::string weight : {"weight (pA)", "weight [pA]", "weight pA"}) {
+    const std::string titles = "source target " + weight + " delay\n";
+    EXPECT_EQ(read(titles + "3 4 5 1"), "3>4 5 10;");
+    EXPECT_EQ(read(titles + "\"1\" 3 4 5 1"), "3>4 5 10;");
+    expect_refused(titles + "1 3 4 5 1", "give those a title", "1>3 4 10;");
+  }
+  EXPECT_EQ(read("source target weight / pA delay ( ms )\n3 4 5 1"), "3>4 5 10;");
+  expect_refused("source\ttarget\tweight (nS)\tdelay\n1\t3\t4\t5\t1", "give those a title", "1>3 4 10;");
+  expect_refused("source\ttarget\tsynaptic weight\tdelay\n1\t3\t4\t5\t1", "has no column weight",
+                 "1>3 5 10;");
+  expect_refused("source target weight delay (s)\n1 3 4 5 1", "has no column delay", "1>3 4 50;");
+  expect_refused("source target weight delay synapse model\n1 3 4 5 1 tired", "a title", "1>3 4 50;");
+  EXPECT_EQ(read("source \ttarget weight\tdelay s\n3 4\t5 1 7"), "3>4 5 10;");
+}
+
+TEST_F(EdgeMeaningTest, ACommentedHeaderInAnotherOrderIsRefused) {
+  const std::string swapped = "# target,source,weight,delay\n4,3,1,1\n";
+  expect_refused(header + "1,2,1,1\n" + swapped, "3: this names the columns", "1>2 1 10;4>3 1 10;");
+  expect_refused(header + swapped, "2: this names the columns", "4>3 1 10;");
+  expect_refused("# " + header + swapped, "2: this names the columns", "4>3 1 10;");
+  expect_refused(header + "1,2,1,1\n# target source weight delay\n4,3,1,1", "3: this names",
+                 "1>2 1 10;4>3 1 10;");
+  EXPECT_EQ(read("# target source weight delay\n# weight delay source target\n" + header + "3,4,1,1"),
+            "3>4 1 10;");
+  EXPECT_EQ(read(header + "1,2,1,1\n# " + header + "3,4,1,1"), "1>2 1 10;3>4 1 10;");
+}
+
+TEST_F(EdgeMeaningTest, AFurtherColumnMustAgreeHoweverItsTitleIsSpelt) {
+  const auto with = [](std::string_view title, std::string_view field) {
+    return fmt::format("source,target,weight,delay,{}\n1,2,1,1,{}", title, field);
+  };
+  const std::string row = "1>2 1 10;";
+  for (const char* title : {"tau_rec (ms)", "tau_rec_ms", "TAU_REC", "Tau rec [ms]", "tauRec"}) {
+    expect_refused(with(title, "100"), "has tau_rec = 800", row);
+    EXPECT_EQ(read(with(title, "800")), row);
+  }
+  expect_refused(with("tau_rec (s)", "800"), "tau_rec must be given in ms", row);
+  expect_refused(with("tau_rec", "inf"), "has tau_rec = 800", row);
+  expect_refused(with("X", "0.5"), "has x = 1", row);
+  expect_refused(with("WMAX (pA)", "100"), "has no such parameter", row);
+  expect_refused(with("synapse_type", "\u03b2"), "synapse_type is 'tired'", row);
+  for (const auto& [title, field] : {std::pair("U", "0.25"),
+                                     {"u", "0.5"},
+                                     {"x (mm)", "3"},
+                                     {"\u0394x", "3"},
+                                     {"tau_recorded", "3"},
+                                     {"TAU_REC", "\u2014"},
+                                     {"TAU_REC", "NaN"}})
+    EXPECT_EQ(read(with(title, field)), row) << title;
+}
+
+TEST_F(EdgeMeaningTest, TheUnitOfTheWeightsMustBeTheirTargets) {
+  const auto onto = [](int target, std::string_view title) {
+    return fmt::format("source,target,{},delay\n1,11,1,1\n1,{},2,1", title, target);
+  };
+  EXPECT_EQ(read(onto(16, "weight (nS)")), "1>11 1 10;1>16 2 10;");
+  EXPECT_EQ(read(onto(17, "weight_mV")), "1>11 1 10;1>17 2 10;");
+  EXPECT_THAT(read(onto(2, "weight_nS")),
+              HasSubstr("3: the header says 'weight_nS', but a weight onto neuron 2"));
+  expect_refused(onto(16, "weight_pA"), "is in nS", "1>11 1 10;1>16 2 10;");
+  expect_refused(onto(2, "weight (mV)"), "is in pA", "1>11 1 10;1>2 2 10;");
+  expect_refused(header + "1,2,1,1\n# source,target,weight_mV,delay\n1,3,1,1", "is in pA",
+                 "1>2 1 10;1>3 1 10;");
+  expect_refused("weight_nS," + header + "7,1,2,1,1", "more than one column weight", "1>2 1 10;");
+}
+
+}  // namespace
+}  // namespace spikemux::sim
