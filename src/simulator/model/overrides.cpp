@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "simulator/model/csv.hpp"
+#include "simulator/model/document_difference.hpp"
 #include "simulator/model/names.hpp"
 #include "spikemux/errors.hpp"
 
@@ -107,12 +108,23 @@ class Assignment {
   std::string_view value_;
 };
 
+/// The one after the key, which may have others within a section's name.
+std::size_t find_equals(std::string_view assignment, toml::table& document) {
+  const std::string_view kind = assignment.substr(0, assignment.find('.'));
+  std::size_t from = 0;
+  for (const toml::table* section : sections_of(document, kind)) {
+    const std::string start = fmt::format("{}.{}.", kind, (*section)["name"].value_or(""));
+    if (assignment.starts_with(start)) from = std::max(from, start.size());
+  }
+  return assignment.find('=', from);
+}
+
 }  // namespace
 
 void apply_overrides(const ModelOverrides& overrides, toml::table& document) {
   for (const std::string_view assignment : overrides.assignments) {
     const std::string option = fmt::format("--set {}", assignment);
-    const std::size_t equals = assignment.find('=');
+    const std::size_t equals = find_equals(assignment, document);
     if (equals == std::string_view::npos) {
       throw InputError(option + ": write KEY=VALUE, such as population.E.params.I_e=10");
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -25,7 +26,22 @@ constexpr std::size_t longest_name = 80;
 
 Color color_of(std::size_t population) { return palette[population % std::size(palette)]; }
 
-std::string shortened(const std::string& name) {
+/// XML and cairo refuse Unicode's noncharacters: U+FDD0 to U+FDEF, and the last two of each plane.
+std::string without_noncharacters(std::string_view text) {
+  std::string kept;
+  while (!text.empty()) {
+    const auto first = static_cast<unsigned char>(text.front());
+    const std::string_view letter = text.substr(0, std::max(std::countl_one(first), 1));
+    char32_t code = first & (0x7f >> letter.size());
+    for (const char byte : letter.substr(1)) code = code << 6 | (byte & 0x3f);
+    kept += (code >= 0xfdd0 && code <= 0xfdef) || (code & 0xfffe) == 0xfffe ? "\ufffd" : letter;
+    text.remove_prefix(letter.size());
+  }
+  return kept;
+}
+
+std::string shortened(std::string_view text) {
+  std::string name = without_noncharacters(text);
   if (name.size() <= longest_name) return name;
   std::size_t end = longest_name;
   while ((name[end] & 0xc0) == 0x80) --end;  // Not within a character.
