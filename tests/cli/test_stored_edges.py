@@ -18,3 +18,24 @@ def test_a_run_of_release_0_4_0_keeps_an_edge_file_that_is_now_refused(lab):
     (lab.path / "e.csv").write_text(rows)
     lab.call("reference", "m.toml", "--out", "reference", "--duration", 100)
     lab.call("compare", "branch", "reference")
+
+
+def test_a_branch_keeps_the_edge_file_that_its_origin_was_set_to(lab):
+    (lab.path / "m.toml").write_text(
+        "simulation.duration_ms = 10\n"
+        "population = [{ name = 'E', size = 4, model = 'iaf_psc_exp' }]\n"
+        "projection = [{ rule = 'from_file', file = 'a.csv' }, { rule = 'from_file', file = 'a.csv' }]\n"
+    )
+    for name, target in ("a.csv", 2), ("b.csv", 3):
+        (lab.path / name).write_text(f"source,target,weight,delay\n1,{target},1,1\n")
+    lab.call("run", "m.toml", "--out", 0, "--set", "projection.0.file=b.csv")
+    (lab.path / "b.csv").unlink()
+    for origin, model in enumerate([("--model", "m.toml"), (), ("--model", "m.toml")]):
+        command = ("branch", origin, "--out", origin + 1, "--duration", 20 + origin, "--resume", *model)
+        lab.call(*command)
+        shutil.rmtree(lab.path / str(origin))
+        lab.call(*command)
+    rows = lab.call("weights", 3, "--synapse-type", "static_synapse").stdout
+    assert rows.split()[1:] == ["1,2,1,1", "1,3,1,1"]
+    (lab.path / "a.csv").write_text("source,target,weight,delay\n1,4,1,1\n")
+    assert "projection 1 differs" in lab.call("branch", 3, "--out", 4, "--model", "m.toml", expect=2).stderr

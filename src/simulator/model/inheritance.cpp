@@ -7,7 +7,9 @@
 #include "simulator/model/defaults.hpp"
 #include "simulator/model/document.hpp"
 #include "simulator/model/document_difference.hpp"
+#include "simulator/model/lineage.hpp"
 #include "simulator/stimuli/noise_generator.hpp"
+#include "spikemux/disk.hpp"
 #include "spikemux/errors.hpp"
 
 namespace spikemux::sim {
@@ -39,6 +41,13 @@ void keep_overrides(toml::table& ran, const toml::table& given, toml::table& now
     if (before == nullptr ? key == "params" : before->is_table())
       keep_overrides(*value.as_table(), before == nullptr ? toml::table() : *before->as_table(), *part);
   }
+}
+
+/// Likewise for a projection's edge file, whose copy is in `folder`.
+void keep_edge_file(const toml::table& ran, const toml::table& given, const Path& folder, toml::table& now) {
+  const std::string copy = ran["file"].value_or("");
+  if (is_set_edge_file(copy) && are_equal(given.get("file"), now.get("file")))
+    now.insert_or_assign("file", absolute(folder / copy).string());
 }
 
 /// A stimulus's draws go by its `stream`, which is its position unless it is given. So one that has moved
@@ -108,6 +117,8 @@ bool inherit(const Inheritance& inheritance, Release edition, toml::table& docum
     const std::vector<SectionPair> pairs = pair_sections(kind, as_given, now);
     for (const auto& [before, at] : pairs) {
       if (before && at) keep_overrides(*as_run[*before], *as_given[*before], *now[*at]);
+      if (before && at)
+        keep_edge_file(*as_run[*before], *as_given[*before], inheritance.model.parent_path(), *now[*at]);
       if (!before && at) give_current_defaults(*now[*at], step_ms, edition);
     }
     if (kind == "stimulus") keep_streams(pairs, as_given, now);

@@ -71,6 +71,11 @@ std::vector<Projection> with_gains(const Model& model, const std::vector<double>
 
 }  // namespace
 
+bool is_set_edge_file(const Path& file) {
+  const std::string name = file.filename().string();
+  return name.starts_with("edges_") && name.ends_with(set_edges_ending);
+}
+
 Inheritance inheritance_from(const Path& copy, const Path& model, Step first_step) {
   return {model, if_there(copy / given_name), if_there(copy / saved_with_name), copy, first_step};
 }

@@ -6,6 +6,7 @@
 //   them, the same command is recognised when the origin is gone.
 // - saved-with.toml has the values under which the checkpoint of a branch's first step was saved, and the
 //   initial values that the branch sets anew.
+// - edges_N_set.csv is an edge file that --set named, and which such a branch therefore keeps.
 // - recorded-before.toml: see recordings.hpp.
 #pragma once
 
@@ -13,10 +14,14 @@
 
 namespace spikemux::sim {
 
+inline constexpr std::string_view set_edges_ending = "_set.csv";
 inline constexpr const char* given_name = "given.toml";
 inline constexpr const char* origin_name = "origin.toml";
 inline constexpr const char* origin_given_name = "origin-given.toml";
 inline constexpr const char* saved_with_name = "saved-with.toml";
+
+/// Whether a copy of a model has an edge file of this name because --set named it.
+bool is_set_edge_file(const std::filesystem::path& file);
 
 /// The model that a branch's first checkpoint was saved with. It has no stimuli and no recorders.
 struct OriginModel {

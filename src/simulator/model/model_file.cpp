@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "simulator/model/document.hpp"
+#include "simulator/model/document_difference.hpp"
+#include "simulator/model/lineage.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/model/values.hpp"
@@ -51,13 +53,16 @@ Model read_model(const toml::table& root, const Path& file, Release edition,
 /// Copies each edge file once, under a name that no other has, and points the document at the copies.
 std::vector<std::string> copy_edge_files(toml::table& document, const Path& from, const Path& to) {
   std::vector<std::string> names;
-  std::map<std::string, std::string> copies;
+  std::map<std::pair<std::string, bool>, std::string> copies;
   toml::array* projections = document["projection"].as_array();
   if (projections == nullptr) return names;
   for (toml::node& projection : *projections) {
     auto* file = toml::node_view(projection)["file"].as_string();
     if (file == nullptr) continue;
-    const auto [copy, is_first] = copies.emplace(file->get(), fmt::format("edges_{}.csv", copies.size()));
+    const bool is_set = is_from_option(*file) || is_set_edge_file(file->get());
+    const auto [copy, is_first] =
+        copies.emplace(std::pair(file->get(), is_set),
+                       fmt::format("edges_{}{}", copies.size(), is_set ? set_edges_ending : ".csv"));
     if (is_first) {
       const Path target = to / copy->second;
       if (!exists(target) || !equivalent(from / file->get(), target)) {
