@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 import threading
+import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -19,6 +20,7 @@ import numpy as np
 
 from .cores import on_all_cores
 from .errors import SpikemuxError, error_for
+from .exit_statuses import keeping_exit_statuses
 
 PathLike = str | os.PathLike[str]
 
@@ -53,6 +55,13 @@ def as_options(options: Mapping[str, object]) -> list[str]:
     return arguments
 
 
+def pass_on_notes(messages: str) -> None:
+    """A reader that succeeds may still say that its result is not the whole run's."""
+    if messages.strip():
+        warnings.warn(messages.strip(), stacklevel=2)
+
+
+@keeping_exit_statuses()
 def attempt(*arguments: PathLike) -> subprocess.CompletedProcess[str]:
     command = [program_path(), *arguments]
     return subprocess.run(
@@ -78,15 +87,16 @@ def known_models() -> dict[str, dict[str, Any]]:
 def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
     """The command's output, to be read to its end. If the command fails, so does the `with` block."""
     command = [program_path(), *arguments]
-    with tempfile.TemporaryFile("w+", errors="replace") as messages:
+    with keeping_exit_statuses(), tempfile.TemporaryFile("w+", errors="replace") as messages:
         with subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=messages
         ) as process:
             assert process.stdout is not None
             yield process.stdout
+        messages.seek(0)
         if process.returncode != 0:
-            messages.seek(0)
             raise error_for(process.returncode, messages.read())
+        pass_on_notes(messages.read())
 
 
 @contextmanager
@@ -111,6 +121,7 @@ def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
             signal.raise_signal(signal.SIGTERM)
 
 
+@keeping_exit_statuses()
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from .binary import read_table
 from .errors import InputError, SpikemuxError, error_for
 from .model import Model
-from .program import PathLike, as_options, attempt, call, stream, supervise
+from .program import PathLike, as_options, attempt, call, pass_on_notes, stream, supervise
 from .spikes import Spikes, read_spikes
 from .toml_text import format_value
 
@@ -59,10 +59,15 @@ class Run:
         return Status(**{field.name: status[field.name] for field in fields(Status)})
 
     def report(self) -> dict[str, Any]:
+        missing = InputError(f"{self.folder} has no report of its end: one is written when a run ends")
         try:
-            return dict(json.loads((self.folder / "report.json").read_bytes()))
-        except FileNotFoundError:
-            raise InputError(f"{self.folder} has no report: one is written when a run ends") from None
+            report = dict(json.loads((self.folder / "report.json").read_bytes()))
+        except (FileNotFoundError, ValueError):
+            raise missing from None
+        # The program judges whether it is of this run's latest end. Other machines may still be ending.
+        if self.status().state not in (report["state"], "running", "waiting"):
+            raise missing
+        return report
 
     def spikes(
         self, population: str | None = None, from_ms: float | None = None, to_ms: float | None = None
@@ -92,7 +97,7 @@ class Run:
         to_ms: float | None = None,
     ) -> None:
         """`format` is text, nest, gdf or sonata."""
-        call("spikes", self, "--format", format, "--output", file, *_filter(population, from_ms, to_ms))
+        self._export("spikes", "--format", format, "--output", file, *_filter(population, from_ms, to_ms))
 
     def plot(
         self,
@@ -102,7 +107,7 @@ class Run:
         to_ms: float | None = None,
     ) -> None:
         """To an .svg, .png or .pdf file."""
-        call("plot", self, "--output", file, *_filter(population, from_ms, to_ms))
+        self._export("plot", "--output", file, *_filter(population, from_ms, to_ms))
 
     def weights(self, synapse_type: str) -> NDArray[np.void]:
         """A structured array with the fields source, target, weight and delay."""
@@ -124,7 +129,11 @@ class Run:
     ) -> None:
         """`format` is csv, nest, sonata or binary."""
         options = as_options({"recorder": recorder, "format": format, "output": file})
-        call("traces", self, *options, *_filter(None, from_ms, to_ms))
+        self._export("traces", *options, *_filter(None, from_ms, to_ms))
+
+    def _export(self, command: str, *options: PathLike) -> None:
+        with stream(command, self, *options) as printed:
+            printed.read()
 
     def _read_table(self, command: str, *options: str) -> NDArray[np.void]:
         with stream(command, self, "--format", "binary", *options) as export:
@@ -213,6 +222,7 @@ def compare(first: PathLike, second: PathLike) -> Comparison:
     result = attempt("compare", Run(first), Run(second))
     if not result.stdout:  # A failure has status 1 too, but gives no verdict.
         raise error_for(result.returncode, result.stderr)
+    pass_on_notes(result.stderr)
     return Comparison(result.returncode == 0, result.stdout.strip())
 
 

@@ -32,6 +32,7 @@ int compare(const Arguments& arguments) {
     throw InputError(run.folder().path.string() + " holds nothing to compare; the run has not finished");
   }
   fmt::print("{}\n", comparison.summary);
+  if (comparison.equal) runs[runs[0].has_finished() ? 1 : 0].note_if_unfinished(comparison.steps);
   return comparison.equal ? launch::exit_finished : launch::exit_other;
 }
 

@@ -59,6 +59,7 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
   // A run writes its record, then its mark, then its report. Read the other way round, none is ahead of the
   // next.
   ending_ = launch::read_ending(folder);
+  folder_.has_report = ending_.has_value();
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
   const Step held = RecordReader(*make_system_disk(), folder).last_step();
   const bool only_mark_has_ended = !ending_ && stored.ended;

@@ -33,6 +33,7 @@ struct RunFolder {
   RunFolder(std::filesystem::path folder) : path(std::move(folder)) {}
 
   std::filesystem::path path;
+  bool has_report = true;  ///< False if report.json, even if there is one, is not of this run's end.
   /// Those of a branch's origins.
   std::function<std::vector<Recording>()> past_recordings = [] { return std::vector<Recording>(); };
   /// For a weight_sampler, which must outlive the result.

@@ -60,8 +60,8 @@ Step plot_run(const RunFolder& run, const SpikeFilter& filter, const Path& outpu
   }
   OutputStream out(output);
   const PlottedActivity activity = measure_activity(selection);
-  out.write(render(
-      draw_figure(activity, measure_curves(selection, activity), read_wall_time(run.path / "report.json"))));
+  out.write(render(draw_figure(activity, measure_curves(selection, activity),
+                               run.has_report ? read_wall_time(run.path / "report.json") : WallTime())));
   out.finish();
   return selection.last_step();
 }
