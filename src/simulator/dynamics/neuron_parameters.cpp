@@ -18,13 +18,14 @@ using Form = NeuronParameter::Form;
 using Common = CommonParameters;
 
 std::vector<double> values_of(const Model& model, const Population& population,
-                              const NeuronParameter& parameter, std::span<const SourceId> neurons) {
+                              const NeuronParameter& parameter, const NeuronValue& value,
+                              std::span<const SourceId> neurons) {
   std::vector<double> values(neurons.size());
-  const NeuronValue& value = population.parameters.at(parameter.key);
   if (const auto* list = std::get_if<std::vector<double>>(&value)) {
     for (std::size_t i = 0; i < neurons.size(); ++i)
       values[i] = (*list)[neurons[i] - population.neurons.first];
-  } else if (population.stream == find_population(model.populations, population.neurons.first)) {
+  } else if (std::get<Distribution>(value).draws ||
+             population.stream == find_population(model.populations, population.neurons.first)) {
     draw(std::get<Distribution>(value), {model.seed, Purpose::neuron_parameter, parameter.key}, neurons,
          values);
   } else {
@@ -64,7 +65,8 @@ std::vector<double> checked_parameters(const Model& model, const Population& pop
   std::vector<double> all(neurons.size() * parameters.size()), resets, thresholds;
   for (std::size_t position = 0; position < parameters.size(); ++position) {
     const NeuronParameter& parameter = parameters[position];
-    std::vector<double> values = values_of(model, population, parameter, neurons);
+    std::vector<double> values =
+        values_of(model, population, parameter, population.parameters.at(parameter.key), neurons);
     for (std::size_t i = 0; i < neurons.size(); ++i) {
       const std::string_view condition = broken_condition(parameter, values[i]);
       if (!condition.empty()) refuse(population, neurons[i], parameter, values[i], condition);
@@ -113,14 +115,18 @@ double trace_exponent(double step_ms, double tau_ms) {
   return std::max(-step_ms / tau_ms * std::numbers::log2e, -0x1p20);  // finite, since an age may be 0
 }
 
-std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons) {
+std::vector<double> trace_exponents(const Model& model, std::span<const SourceId> neurons, TraceUse use) {
   std::vector<double> exponents;
   exponents.reserve(neurons.size());
   for (auto first = neurons.begin(); first != neurons.end();) {
     const Population& population = population_of(model, *first);
     const auto last =
         std::find_if(first, neurons.end(), [&](SourceId n) { return !population.neurons.contains(n); });
-    for (const double tau : values_of(model, population, Common::tau_minus, {first, last})) {
+    const NeuronValue& value = use == TraceUse::adding && population.tau_minus_at_spikes
+                                   ? *population.tau_minus_at_spikes
+                                   : population.parameters.at(Common::tau_minus.key);
+    for (const double tau : values_of(model, population, Common::tau_minus, value, {first, last})) {
+      if (!(tau > 0)) refuse(population, neurons[exponents.size()], Common::tau_minus, tau, "above 0");
       exponents.push_back(trace_exponent(model.step_ms, tau));
     }
     first = last;

@@ -141,7 +141,7 @@ HWY_INLINE void draw_counts(const PoissonCounts& poisson, std::span<const Source
       const auto rare = hn::Lt(least_word(words[i / lanes]), settled);
       for (auto bits = bits_of(d, rare, std::min(lanes, neurons.size() - i)); bits != 0; bits &= bits - 1) {
         const std::size_t at = i + std::countr_zero(bits);
-        const auto drawn = poisson.draw(neurons[at], block);
+        const auto drawn = poisson.draw_unshifted(neurons[at], block);
         for (Step row = 0; row < block_steps; ++row) counts[row * stride + at] = drawn[row];
       }
     }
@@ -193,7 +193,8 @@ Frequencies poisson_frequencies(double mean) {
 
 }  // namespace
 
-PoissonCounts::PoissonCounts(const RandomKey& key, double mean) : key_(key) {
+PoissonCounts::PoissonCounts(const RandomKey& key, double mean, Step first_step)
+    : key_(key), first_block_(first_step / block_steps), first_row_(first_step % block_steps) {
   Frequencies frequencies = poisson_frequencies(mean);
   std::vector<double>& at_least = frequencies.values;
   std::partial_sum(at_least.rbegin(), at_least.rend(), at_least.rbegin());
@@ -224,7 +225,8 @@ std::uint32_t PoissonCounts::tails_above(std::uint64_t number) const {
   return static_cast<std::uint32_t>(first);
 }
 
-std::array<std::uint32_t, block_steps> PoissonCounts::draw(SourceId neuron, std::uint32_t block) const {
+std::array<std::uint32_t, block_steps> PoissonCounts::draw_unshifted(SourceId neuron,
+                                                                     std::uint32_t block) const {
   std::array<std::uint32_t, block_steps> counts = random_block(key_, neuron, block);
   for (Step row = 0; row < block_steps; ++row) {
     const std::uint64_t upper = std::uint64_t{counts[row]} << 32;
@@ -237,14 +239,39 @@ std::array<std::uint32_t, block_steps> PoissonCounts::draw(SourceId neuron, std:
   return counts;
 }
 
+std::array<std::uint32_t, block_steps> PoissonCounts::draw(SourceId neuron, std::uint32_t block) const {
+  auto counts = draw_unshifted(neuron, block - first_block_);
+  if (first_row_ == 0) return counts;
+  const auto before = draw_unshifted(neuron, block - first_block_ - 1);
+  std::shift_right(counts.begin(), counts.end(), first_row_);
+  std::copy(before.end() - first_row_, before.end(), counts.begin());
+  return counts;
+}
+
+template <class Count, class Draw>
+void PoissonCounts::draw_shifted(std::span<const SourceId> neurons, std::uint32_t block, Count* counts,
+                                 std::size_t stride, Draw unshifted) const {
+  if (first_row_ == 0) return unshifted(*this, neurons, block - first_block_, counts, stride);
+  constexpr std::size_t width = 16 * max_lanes;
+  std::array<Count, 2 * block_steps * width> rows;  // of two blocks
+  for (std::size_t first = 0; first < neurons.size(); first += width) {
+    const auto some = neurons.subspan(first, std::min(width, neurons.size() - first));
+    unshifted(*this, some, block - first_block_ - 1, rows.data(), width);
+    unshifted(*this, some, block - first_block_, &rows[block_steps * width], width);
+    for (Step row = 0; row < block_steps; ++row)
+      std::copy_n(&rows[(block_steps - first_row_ + row) * width], some.size(),
+                  counts + row * stride + first);
+  }
+}
+
 void PoissonCounts::draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint32_t* counts,
                          std::size_t stride) const {
-  HWY_DYNAMIC_DISPATCH(draw_words)(*this, neurons, block, counts, stride);
+  draw_shifted(neurons, block, counts, stride, HWY_DYNAMIC_DISPATCH(draw_words));
 }
 
 void PoissonCounts::draw(std::span<const SourceId> neurons, std::uint32_t block, std::uint8_t* counts,
                          std::size_t stride) const {
-  HWY_DYNAMIC_DISPATCH(draw_bytes)(*this, neurons, block, counts, stride);
+  draw_shifted(neurons, block, counts, stride, HWY_DYNAMIC_DISPATCH(draw_bytes));
 }
 
 }  // namespace spikemux::sim

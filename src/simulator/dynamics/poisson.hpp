@@ -18,8 +18,9 @@ inline constexpr Step block_steps = 4;
 /// and to 2^-64 where it is below 2^-12.
 class PoissonCounts {
  public:
-  /// The table has about 15 sqrt(mean) entries.
-  PoissonCounts(const RandomKey& key, double mean);
+  /// The table has about 15 sqrt(mean) entries. The counts of `first_step` are those that the key has for
+  /// step 0.
+  PoissonCounts(const RandomKey& key, double mean, Step first_step = 0);
 
   /// The definition.
   std::array<std::uint32_t, block_steps> draw(SourceId neuron, std::uint32_t block) const;
@@ -44,11 +45,18 @@ class PoissonCounts {
   /// From position 1 on, the upper halves of the first common tails, and then zeros: one vector for a search.
   const std::array<std::uint32_t, max_lanes>& first_bounds() const { return first_bounds_; }
   const RandomKey& key() const { return key_; }
+  /// By the key's own blocks, whatever the first step is.
+  std::array<std::uint32_t, block_steps> draw_unshifted(SourceId neuron, std::uint32_t block) const;
 
  private:
+  template <class Count, class Draw>
+  void draw_shifted(std::span<const SourceId> neurons, std::uint32_t block, Count* counts, std::size_t stride,
+                    Draw unshifted) const;
   std::uint32_t tails_above(std::uint64_t number) const;
 
   RandomKey key_;
+  std::uint32_t first_block_;
+  Step first_row_;  ///< If it is not 0, a block's earlier rows come from the key's block before.
   std::uint32_t least_ = 0;
   std::size_t common_tails_ = 0;
   std::vector<std::uint64_t> tails_;

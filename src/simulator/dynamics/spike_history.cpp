@@ -73,7 +73,10 @@ SpikeHistory::SpikeHistory(const Model& model, std::span<const SourceId> neurons
   impl_->reach = longest_learning_delay(model) + 2 * model.interval_steps;
   impl_->past.resize(neurons.size());
   impl_->is_branch = model.is_branch;
-  if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons);
+  if (model.origin) impl_->origin_exponents = trace_exponents(model.origin->model, neurons, TraceUse::adding);
+  if (std::ranges::any_of(model.populations,
+                          [](const Population& each) { return each.tau_minus_at_spikes.has_value(); }))
+    impl_->adding_exponents = trace_exponents(model, neurons, TraceUse::adding);
   impl_->recent = LargeArray<RecentSpikes>(neurons.size());
   std::ranges::transform(trace_exponents(model, neurons), impl_->recent.begin(),
                          [](double exponent) { return RecentSpikes{.trace_exponent = exponent}; });
@@ -85,7 +88,8 @@ SpikeHistory::~SpikeHistory() = default;
 
 void SpikeHistory::add(std::uint32_t index, Step step) {
   const RecentSpikes& last = impl_->recent[index];
-  impl_->append(index, static_cast<std::int32_t>(step), trace_after(last, step, last.trace_exponent));
+  impl_->append(index, static_cast<std::int32_t>(step),
+                trace_after(last, step, impl_->adding_exponent(index)));
 }
 
 void SpikeHistory::keep_only(std::uint32_t index, std::span<const Interval> ranges) {
@@ -138,7 +142,7 @@ void SpikeHistory::load(std::uint32_t index, ByteReader& in) {
   const RecentSpikes& last = impl_->recent[index];
   // A branch lists its own traces, so any that it must work out are its origin's.
   const double exponent =
-      impl_->origin_exponents.empty() ? last.trace_exponent : impl_->origin_exponents[index];
+      impl_->origin_exponents.empty() ? impl_->adding_exponent(index) : impl_->origin_exponents[index];
   Step step = 0;
   for (std::size_t left = spikes; left > 0; --left) {
     const std::uint64_t gap = in.varint();

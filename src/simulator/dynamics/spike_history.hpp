@@ -64,10 +64,14 @@ class SpikeHistory::Impl {
   LargeArray<NewestSpikes> newest;
   std::vector<PastSpikes> past;
   bool is_branch = false;
-  std::vector<double> origin_exponents;  ///< In a branch: each trace_exponent before it began.
+  std::vector<double> origin_exponents;  ///< In a branch: each adding_exponent() before it began.
+  std::vector<double> adding_exponents;  ///< Empty if they are those in `recent`.
 
   std::int64_t reach = 0;  ///< How far before a neuron's newest spike a synapse may ask for its trace.
 
+  double adding_exponent(std::uint32_t index) const {
+    return adding_exponents.empty() ? recent[index].trace_exponent : adding_exponents[index];
+  }
   void append(std::uint32_t index, std::int32_t step, double trace);
   /// Must follow every change of `recent`.
   void copy_newest(std::uint32_t index);

@@ -17,6 +17,18 @@ void take_listed(const Stimulus& stimulus, std::span<const double> listed, std::
   }
 }
 
+RandomKey key_of(const Model& model, const Stimulus& stimulus, Purpose purpose) {
+  return RandomKey{model.seed, purpose, stimulus.stream}.with_draws(stimulus.draws);
+}
+
+void draw_for_targets(const Model& model, const Stimulus& stimulus, const Distribution& distribution,
+                      Purpose purpose, std::span<const SourceId> targets, std::span<double> values) {
+  draw(distribution, distribution.draws ? RandomKey{model.seed} : key_of(model, stimulus, purpose), targets,
+       values);
+}
+
+Step first_step_of(const Stimulus& stimulus) { return stimulus.draws.value_or(Draws()).first_step; }
+
 }  // namespace
 
 StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
@@ -24,11 +36,11 @@ StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
     : weights(targets.size(), 1), delays(targets.size()) {
   if (targets.empty()) return;
   if (!population_of(model, targets.front()).model->counts_spikes) {
-    draw(stimulus.weight, {model.seed, Purpose::stimulus_weight, stimulus.stream}, targets, weights);
+    draw_for_targets(model, stimulus, stimulus.weight, Purpose::stimulus_weight, targets, weights);
     take_listed(stimulus, stimulus.listed_weights, targets, weights);
   }
   std::vector<double> delays_ms(targets.size());
-  draw(stimulus.delay_ms, {model.seed, Purpose::stimulus_delay, stimulus.stream}, targets, delays_ms);
+  draw_for_targets(model, stimulus, stimulus.delay_ms, Purpose::stimulus_delay, targets, delays_ms);
   take_listed(stimulus, stimulus.listed_delays_ms, targets, delays_ms);
   for (std::size_t i = 0; i < targets.size(); ++i) {
     if (!stimulus.targets.contains(targets[i])) weights[i] = 0;
@@ -40,7 +52,8 @@ StimulusSynapses::StimulusSynapses(const Model& model, const Stimulus& stimulus,
 }
 
 PoissonCounts stimulus_counts(const Model& model, const Stimulus& stimulus, double rate_hz) {
-  return {{model.seed, Purpose::stimulus_spikes, stimulus.stream}, rate_hz * model.step_ms / 1000};
+  return {key_of(model, stimulus, Purpose::stimulus_spikes), rate_hz * model.step_ms / 1000,
+          first_step_of(stimulus)};
 }
 
 CurrentLevel::CurrentLevel(const Current& current, std::int64_t sent) {
@@ -59,10 +72,17 @@ CurrentLevel::CurrentLevel(const Current& current, std::int64_t sent) {
 }
 
 void draw_noise(const Model& model, const Stimulus& stimulus, const Sites& sites, Column<double>& values) {
-  const RandomKey key = {model.seed, Purpose::stimulus_noise, stimulus.stream};
+  const RandomKey key = key_of(model, stimulus, Purpose::stimulus_noise);
+  Sites own;
+  own.size = sites.size;
+  for (std::size_t i = 0; i < sites.size; ++i) {
+    own.neurons[i] = sites.neurons[i];
+    own.counters[i] = sites.counters[i] - first_step_of(stimulus);
+  }
+  own.pad();
   std::array<Column<std::uint32_t>, 4> words;
-  random_words(key, sites, words);
-  draw({.kind = Distribution::Kind::normal, .mean = 0, .std = 1}, key, sites, words[0], values);
+  random_words(key, own, words);
+  draw({.kind = Distribution::Kind::normal, .mean = 0, .std = 1}, key, own, words[0], values);
 }
 
 }  // namespace spikemux::sim

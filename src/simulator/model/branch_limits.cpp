@@ -102,13 +102,17 @@ class BranchLimits {
 
   Objection of_gain(const Change& change) const {
     const Projection& now = branch_.projections[*change.now];
-    const double before = origin_.projections[*change.now].gain;
+    const Gain before = origin_.projections[*change.now].gain;
     const auto takes_weights = [&](const Population& each) {
       return !each.model->counts_spikes && overlap(now.targets, each.neurons) > 0;
     };
+    if (now.rescaling && now.rescaling->step == step_) return {};
+    if (now.rescaling && change.key == "rescale")
+      return {
+          fmt::format("its time must be the {:.10g} ms at which the branch begins", step_ * branch_.step_ms)};
     if (before == now.gain) return {};
     if (learns(branch_.synapse_types[now.type]))
-      return before == 0
+      return before.to == 0
                  ? Objection{"a gain of 0 has erased the learned weights; branch from a run before that"}
                  : Objection();
     return std::ranges::any_of(branch_.populations, takes_weights) ? Objection() : ignored_by_parrots();
@@ -128,7 +132,8 @@ class BranchLimits {
     const Stimulus& before = change.before ? origin_.stimuli[*change.before] : now;
     const std::vector<double> whole = signal_from(now, 0);
     if (rest_of(now).empty() && rest_of(before).empty()) return whole.empty() ? Objection() : already_over();
-    if (change.key == "stream" && !draws(now)) return no_effect_since("this stimulus draws nothing");
+    if ((change.key == "stream" || change.key == "draws") && !draws(now))
+      return no_effect_since("this stimulus draws nothing");
     if (change.key == "weight" && population_of(branch_, now.targets.range.first).model->counts_spikes)
       return ignored_by_parrots();
     const bool is_of_signal =

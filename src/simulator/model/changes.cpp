@@ -53,7 +53,8 @@ void add_sections(std::string_view kind, toml::table& origin, toml::table& branc
           *before[*pair.before], *now[*pair.now],
           [&](const std::string& key, const toml::node* old_value, const toml::node* value) {
             // Parameters are compared in the models, and the wiring can differ only in its spelling.
-            if (key.starts_with("params.") || (kind == "projection" && key != "gain")) return;
+            if (key.starts_with("params.") || (kind == "projection" && key != "gain" && key != "rescale"))
+              return;
             add(key, describe_change(section, key, describe_value(old_value), describe_value(value)));
           });
     }

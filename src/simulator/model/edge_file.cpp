@@ -24,7 +24,7 @@ Edge edge_of(const EdgeTable::Row& row, const Model& model, const Projection& pr
              const EdgeTable& table) {
   const auto neurons = static_cast<double>(model.neurons());
   const double step_ms = model.step_ms;
-  const double weight = row[EdgeTable::weight] * projection.gain;
+  const double weight = projection.gain.times(row[EdgeTable::weight]);
   const double delay_ms = row[EdgeTable::delay];
   const double delay = delay_in_steps(delay_ms, step_ms);
   if (!std::isfinite(row[EdgeTable::weight]))

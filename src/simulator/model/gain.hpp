@@ -9,6 +9,9 @@ namespace spikemux::sim {
 void apply_gain(const Model& model, Projection& projection);
 
 /// One of the model's projections with another gain. An edge file is read again for that.
-Projection with_gain(const Model& model, Projection projection, double gain);
+Projection with_gain(const Model& model, Projection projection, Gain gain);
+
+/// What a branch that begins after `step` does to a projection's learned weights. Empty if it keeps them.
+std::optional<Gain> learned_scaling(const Projection& before, const Projection& now, Step step);
 
 }  // namespace spikemux::sim

@@ -5,6 +5,7 @@
 #include "simulator/model/gain.hpp"
 #include "simulator/model/recordings.hpp"
 #include "simulator/model/sections.hpp"
+#include "simulator/model/values.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::sim {
@@ -35,8 +36,10 @@ toml::table list_saved_values(const Inheritance& inheritance) {
     if (origin.contains(kind)) values.insert(kind, std::move(*origin[kind].as_array()));
   }
   toml::array gains, restarts;
-  for (const toml::table* projection : sections_of(origin, "projection"))
-    gains.push_back((*projection)["gain"].value_or(1.0));
+  for (const toml::table* projection : sections_of(origin, "projection")) {
+    const auto gain = (*projection)["gain"];
+    gain.is_table() ? gains.push_back(*gain.as_table()) : gains.push_back(gain.value_or(1.0));
+  }
   for (const Restart& each : inheritance.restarts)
     restarts.push_back(toml::array(each.kind, static_cast<std::int64_t>(each.position), each.parameter));
   values.insert("gains", std::move(gains));
@@ -55,13 +58,13 @@ toml::table list_saved_values(const Inheritance& inheritance) {
   return values;
 }
 
-std::vector<double> read_gains(const Table& table) {
-  std::vector<double> gains;
-  for (const Field& gain : table.get("gains").elements()) gains.push_back(gain.number());
+std::vector<Gain> read_gains(const Table& table) {
+  std::vector<Gain> gains;
+  for (const Field& gain : table.get("gains").elements()) gains.push_back(read_gain(gain));
   return gains;
 }
 
-std::vector<Projection> with_gains(const Model& model, const std::vector<double>& gains) {
+std::vector<Projection> with_gains(const Model& model, const std::vector<Gain>& gains) {
   std::vector<Projection> projections;
   projections.reserve(gains.size());
   for (const Projection& each : model.projections)
@@ -121,7 +124,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.interval_steps = branch.interval_steps;
   read_synapse_types(document, draft);
   read_populations(document, draft);
-  std::map<Step, std::vector<double>> gains_until;
+  std::map<Step, std::vector<Gain>> gains_until;
   for (const Table& past : document.tables("past_gains"))
     gains_until.emplace(past.get("until").whole_number(0, max_step), read_gains(past));
   gains_until.emplace(step, read_gains(document));

@@ -29,7 +29,7 @@ struct OriginModel {
   Model model;
   std::set<Restart> restarts;
   /// Each projection's gain, in this run and all that it descends from, by the last step in which it held.
-  std::map<Step, std::vector<double>> gains_until;
+  std::map<Step, std::vector<Gain>> gains_until;
   bool is_branch = false;  ///< Whether that checkpoint was saved by a branch.
 };
 

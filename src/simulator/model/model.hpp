@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <variant>
@@ -39,6 +40,8 @@ struct Population {
   std::uint32_t recorded = 0;  ///< The first so many neurons.
   /// Every parameter that the neuron model has, by NeuronParameter::key, with the defaults filled in.
   std::map<std::uint32_t, NeuronValue> parameters;
+  /// In place of tau_minus where a neuron adds a spike to its trace, but not where a synapse reads that.
+  std::optional<NeuronValue> tau_minus_at_spikes;
   Stream stream = 0;
   std::string origin;  ///< FILE:LINE, for messages.
 };
@@ -69,20 +72,40 @@ struct GivenWeights {
   }
 };
 
+/// A factor on weights. As a ratio it turns `from` into exactly `to`, which no single number need do.
+struct Gain {
+  Gain(double to = 1, double from = 1) : to(to), from(from) {}  // NOLINT(google-explicit-constructor)
+
+  double times(double weight) const { return weight / from * to; }
+  double factor() const { return to / from; }
+  bool operator==(const Gain&) const = default;
+
+  double to;
+  double from;
+};
+
+/// A branch that begins after `step` multiplies the learned weights by this, whatever becomes of the gain.
+struct Rescaling {
+  Step step = 0;
+  Gain by;
+};
+
 struct Projection {
   Rule rule = Rule::all_to_all;
   NeuronRange sources;  ///< For from_file, the smallest ranges that cover the rows.
   NeuronRange targets;
   SynapseType type = 0;
   Stream stream = 0;
-  std::uint64_t count = 0;  ///< `indegree` or `N`.
+  std::optional<Draws> draws;  ///< In place of the stream.
+  std::uint64_t count = 0;     ///< `indegree` or `N`.
   double probability = 0;
   bool allow_autapses = true;
   bool allow_multapses = true;
   Distribution weight =
       Distribution::constant(1);  ///< Times the gain, as are the weights in `file` and `given`.
   Distribution weight_before_gain = Distribution::constant(1);
-  double gain = 1;
+  Gain gain;
+  std::optional<Rescaling> rescaling;
   Distribution delay_ms = Distribution::constant(1);
   EdgeFile file;
   /// By the target population's position; excitatory, then inhibitory. Empty if the weights are drawn.
@@ -96,6 +119,7 @@ struct Stimulus {
   StimulusSettings settings;
   StimulusSignal signal;  ///< What the model makes of the settings.
   Stream stream = 0;
+  std::optional<Draws> draws;  ///< In place of the stream.
   Distribution weight = Distribution::constant(1);
   Distribution delay_ms;
   /// One for each target, by ascending id. If not empty, they count and the distribution only spans them.

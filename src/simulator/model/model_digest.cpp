@@ -51,6 +51,16 @@ class Digester {
   void add(const Distribution& d) {
     (*this)(d.kind, d.mean, d.std, d.min, d.max, d.scale);
     if (d.clips) add(std::string_view("clip"));
+    add(d.draws);
+  }
+  void add(const std::optional<Draws>& d) {
+    if (d)
+      (*this)(std::string_view("draws"), d->seed.has_value(), d->seed.value_or(0), d->stream, d->first_neuron,
+              d->first_step);
+  }
+  void add(const Gain& gain) {
+    add(gain.to);
+    if (gain.from != 1) (*this)(std::string_view("from"), gain.from);
   }
   void add(const SynapseTypeSpec& type) {
     constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.
@@ -66,12 +76,15 @@ class Digester {
     for (const auto& [key, value] : p.parameters) {
       if (!is_later_default(*p.model, key, value)) (*this)(key, value);
     }
+    if (p.tau_minus_at_spikes) (*this)(std::string_view("tau_minus_at_spikes"), *p.tau_minus_at_spikes);
   }
   void add(const Projection& p) {
     (*this)(p.rule, p.sources, p.targets, p.type, p.count, p.probability, p.allow_autapses, p.allow_multapses,
             p.weight, p.delay_ms, p.file.rows, p.file.digest);
     if (has_doubles(p)) add(true);
     if (p.gain != 1) (*this)(std::string_view("gain"), p.gain, p.weight_before_gain);
+    if (p.rescaling) (*this)(std::string_view("rescale"), p.rescaling->step, p.rescaling->by);
+    add(p.draws);
   }
   void add(const Stimulus& s) {
     constexpr StimulusParameter rate = PoissonGenerator::rate;
@@ -85,6 +98,7 @@ class Digester {
     if (!s.targets.listed.empty()) (*this)(std::string_view("neurons"), s.targets.listed);
     if (!s.listed_weights.empty()) (*this)(std::string_view("weight"), s.listed_weights);
     if (!s.listed_delays_ms.empty()) (*this)(std::string_view("delay"), s.listed_delays_ms);
+    add(s.draws);
   }
   void add(const Recorder& r) {
     (*this)(r.id, r.neurons.size());

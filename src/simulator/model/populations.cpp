@@ -118,7 +118,7 @@ NeuronRange read_range(const Field& size, std::uint64_t first) {
 void read_populations(const Table& document, ModelDraft& draft) {
   StreamNumbers streams;
   for (const Table& table : document.tables("population")) {
-    table.allow_only({"name", "size", "model", "record", "params", "stream"});
+    table.allow_only({"name", "size", "model", "record", "params", "stream", "tau_minus_at_spikes"});
     draft.populations.declare(table.get("name"));
     Population population;
     population.name = table.get("name").text();
@@ -128,6 +128,10 @@ void read_populations(const Table& document, ModelDraft& draft) {
     population.model = read_neuron_model(table.get("model"));
     population.recorded = read_recorded(table.find("record"), population.neurons.size);
     read_parameters(table, population, draft.model.step_ms);
+    if (const auto tau = table.find("tau_minus_at_spikes")) {
+      population.tau_minus_at_spikes =
+          read_value(*tau, CommonParameters::tau_minus, population.neurons.size, draft.model.step_ms);
+    }
     draft.model.populations.push_back(std::move(population));
   }
   if (draft.model.populations.empty()) document.refuse("a model needs at least one [[population]]");

@@ -23,13 +23,14 @@ constexpr Named<Rule> rule_keys[] = {{"indegree", Rule::fixed_indegree},
                                      {"N", Rule::fixed_total_number},
                                      {"p", Rule::pairwise_bernoulli},
                                      {"file", Rule::from_file}};
-constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay"};
+constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay", "draws"};
 
 constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
 constexpr std::uint64_t max_total_number = std::uint64_t{1} << 48;
 
 Rule read_rule(const Table& table) {
-  Names keys = {"name", "rule", "synapse_type", "allow_autapses", "allow_multapses", "stream", "gain"};
+  Names keys = {"name",   "rule", "synapse_type", "allow_autapses", "allow_multapses",
+                "stream", "gain", "rescale"};
   keys.insert(keys.end(), std::begin(keys_of_drawn_rules), std::end(keys_of_drawn_rules));
   for (const auto& [key, rule] : rule_keys) keys.push_back(key);
   if (!table.find("rule")) table.allow_only(keys);  // It may be the mistyped one.
@@ -115,6 +116,7 @@ void read_drawn(const Table& table, const ModelDraft& draft, Projection& project
   const double step_ms = draft.model.step_ms;
   projection.sources = read_neurons(table.get("source"), draft);
   projection.targets = read_neurons(table.get("target"), draft);
+  projection.draws = read_draws(table);
   read_rule_parameters(table, projection);
   require_one_model(table.get("target"), draft.model, projection.targets);
   if (const auto weight = table.find("weight")) projection.weight_before_gain = read_weight(*weight);
@@ -144,9 +146,11 @@ Projection read_projection(const Table& table, const ModelDraft& draft) {
   projection.allow_autapses = read_permission(table, "allow_autapses", projection.rule);
   projection.allow_multapses = read_permission(table, "allow_multapses", projection.rule);
   if (const auto type = table.find("synapse_type")) projection.type = draft.synapse_types.position_of(*type);
-  if (const auto gain = table.find("gain")) {
-    if (gain->number() < 0) gain->must_be("at least 0");
-    projection.gain = gain->number();
+  if (const auto gain = table.find("gain")) projection.gain = read_gain(*gain);
+  if (const auto rescale = table.find("rescale")) {
+    if (!learns(draft.model.synapse_types[projection.type]))
+      rescale->refuse("only learned weights take a rescale; use gain");
+    projection.rescaling = read_rescaling(*rescale, draft.model.step_ms);
   }
   if (projection.rule == Rule::from_file) {
     projection.file.path = find_edge_file(table.get("file"), draft.folder);

@@ -82,7 +82,7 @@ const StimulusModel* read_model(const Table& table) {
   for (const StimulusModel& model : stimulus_models()) models.emplace_back(model.name, &model);
   const auto field = table.find("model");
   const StimulusModel* chosen = field ? field->choice("stimulus model", models) : nullptr;
-  Names keys = {"name", "model", "target", "neurons", "weight", "delay", "start", "stop", "stream"};
+  Names keys = {"name", "model", "target", "neurons", "weight", "delay", "start", "stop", "stream", "draws"};
   for (const StimulusModel& model : chosen != nullptr ? std::span(chosen, 1) : stimulus_models()) {
     for (const StimulusParameter& parameter : model.parameters) keys.push_back(parameter.name);
   }
@@ -137,6 +137,7 @@ Stimulus read_stimulus(const Table& table, const ModelDraft& draft) {
   read_parameters(table, stimulus, step_ms, draft.model.edition);
   read_synapses(table, stimulus, step_ms);
   std::tie(stimulus.settings.start, stimulus.settings.stop) = read_window(table, step_ms);
+  stimulus.draws = read_draws(table, step_ms);
 
   stimulus.signal = stimulus.model->signal(stimulus.settings);
   if (std::holds_alternative<Current>(stimulus.signal) && population.model->counts_spikes)

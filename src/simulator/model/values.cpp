@@ -46,10 +46,10 @@ void read_bounds(const Table& table, Distribution& d) {
 }
 
 Distribution read_distribution_table(const Table& table) {
-  table.allow_only({"distribution", "mean", "std", "min", "max", "outside", "scale"});
+  table.allow_only({"distribution", "mean", "std", "min", "max", "outside", "scale", "draws"});
   Distribution d{.kind = table.get("distribution").choice("distribution", kinds)};
   if (d.kind == Kind::uniform) {
-    table.allow_only({"distribution", "min", "max", "scale"}, "key of a uniform distribution");
+    table.allow_only({"distribution", "min", "max", "scale", "draws"}, "key of a uniform distribution");
   } else {
     d.mean = table.get("mean").number();
     d.std = table.get("std").number();
@@ -58,7 +58,19 @@ Distribution read_distribution_table(const Table& table) {
   read_bounds(table, d);
   if (const auto outside = table.find("outside")) d.clips = outside->choice("value of outside", clipping);
   if (const auto scale = table.find("scale")) d.scale = scale->number();
+  d.draws = read_draws(table);
   return d;
+}
+
+double read_factor(const Field& field) {
+  if (field.number() < 0) field.must_be("at least 0");
+  return field.number();
+}
+
+Gain read_ratio(const Table& table) {
+  const Gain ratio(read_factor(table.get("to")), table.get("from").number());
+  if (ratio.from <= 0) table.get("from").must_be("above 0");
+  return ratio;
 }
 
 }  // namespace
@@ -116,6 +128,33 @@ Distribution read_delay(const Field& field, double step_ms) {
   require_valid(d.min * d.scale, "; the distribution's min allows it");
   require_valid(range_of(d).high, "; the distribution can give it, so set a lower max");
   return d;
+}
+
+Gain read_gain(const Field& field) {
+  if (!field.node().is_table()) return read_factor(field);
+  field.table().allow_only({"from", "to"});
+  return read_ratio(field.table());
+}
+
+Rescaling read_rescaling(const Field& field, double step_ms) {
+  const Table table = field.table();
+  table.allow_only({"at", "from", "to"});
+  return {read_time(table.get("at"), step_ms), read_ratio(table)};
+}
+
+std::optional<Draws> read_draws(const Table& owner, std::optional<double> step_ms) {
+  if (!owner.find("draws")) return {};
+  const Table table = owner.get("draws").table();
+  Names keys = {"seed", "stream", "first_id"};
+  if (step_ms) keys.emplace_back("start");
+  table.allow_only(keys);
+  Draws draws = {.stream = static_cast<Stream>(table.get("stream").whole_number(0, UINT32_MAX))};
+  if (const auto seed = table.find("seed")) draws.seed = seed->whole_number(0, INT64_MAX);
+  if (const auto id = table.find("first_id"))
+    draws.first_neuron = static_cast<SourceId>(id->whole_number(1, max_sources) - 1);
+  if (const auto start = table.find("start"); start && step_ms)
+    draws.first_step = read_time(*start, *step_ms);
+  return draws;
 }
 
 Step shortest_delay(const Distribution& delay_ms, double step_ms) {

@@ -9,6 +9,11 @@ namespace spikemux::sim {
 Distribution read_distribution(const Field& field);
 Distribution read_weight(const Field& field);
 Distribution read_delay(const Field& field, double step_ms);
+/// A number, or a table with `from` and `to`.
+Gain read_gain(const Field& field);
+Rescaling read_rescaling(const Field& field, double step_ms);
+/// The `draws` of a section or a distribution. Only a stimulus's has a `start`, and so needs `step_ms`.
+std::optional<Draws> read_draws(const Table& owner, std::optional<double> step_ms = {});
 /// A time on the grid, from 0 to max_step.
 Step read_time(const Field& field, double step_ms);
 

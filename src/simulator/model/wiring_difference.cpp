@@ -104,9 +104,10 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
   }
   for (std::size_t i = 0; i < origin.projections.size(); ++i) {
     differences.turn_to(fmt::format("{}: projection {}", branch.projections[i].origin, i));
-    const Projection& before = origin.projections[i];
     const Projection& now = branch.projections[i];
-    const double gain = before.gain == now.gain && now.gain != 0 ? now.gain : 1;  // one that hides no weight
+    Projection before = origin.projections[i];
+    before.rescaling = now.rescaling;
+    const Gain gain = before.gain == now.gain && now.gain.to != 0 ? now.gain : 1;  // one that hides no weight
     compare(with_gain(origin, before, gain), with_gain(branch, now, gain), differences);
   }
   return differences.first();

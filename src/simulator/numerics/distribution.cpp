@@ -187,6 +187,13 @@ void redraw(const Distribution& distribution, const RandomKey& key, const Sites&
   }
 }
 
+void draw_from(const Distribution& distribution, const RandomKey& key, const Sites& sites,
+               const Column<std::uint32_t>& words, Column<double>& values) {
+  Column<std::uint64_t> missed;
+  const std::size_t misses = HWY_DYNAMIC_DISPATCH(try_words)(distribution, sites.size, words, values, missed);
+  if (misses > 0) redraw(distribution, key, sites, misses, missed, values);
+}
+
 }  // namespace
 
 void random_words(const RandomKey& key, const Sites& sites, std::array<Column<std::uint32_t>, 4>& words) {
@@ -195,9 +202,11 @@ void random_words(const RandomKey& key, const Sites& sites, std::array<Column<st
 
 void draw(const Distribution& distribution, const RandomKey& key, const Sites& sites,
           const Column<std::uint32_t>& words, Column<double>& values) {
-  Column<std::uint64_t> missed;
-  const std::size_t misses = HWY_DYNAMIC_DISPATCH(try_words)(distribution, sites.size, words, values, missed);
-  if (misses > 0) redraw(distribution, key, sites, misses, missed, values);
+  if (!distribution.draws) return draw_from(distribution, key, sites, words, values);
+  const RandomKey own = RandomKey{key.seed, Purpose::own_value}.with_draws(distribution.draws);
+  std::array<Column<std::uint32_t>, 4> own_words;
+  random_words(own, sites, own_words);
+  draw_from(distribution, own, sites, own_words[0], values);
 }
 
 void draw(const Distribution& distribution, const RandomKey& key, std::span<const SourceId> neurons,

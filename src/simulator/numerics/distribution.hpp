@@ -10,7 +10,8 @@
 
 namespace spikemux::sim {
 
-/// Each of these throws InputError if min and max leave so little that a million tries all miss.
+/// Each of these throws InputError if min and max leave so little that a million tries all miss. Of
+/// `key`, a distribution with its own Draws takes only the seed, which must be the run's.
 double draw(const Distribution& distribution, const RandomKey& key, SourceId neuron);
 /// The same for many neurons, and much faster.
 void draw(const Distribution& distribution, const RandomKey& key, std::span<const SourceId> neurons,

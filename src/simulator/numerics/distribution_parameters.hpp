@@ -1,11 +1,21 @@
 // A distribution as plain data. distribution.hpp draws from it.
 #pragma once
 
+#include <cstdint>
 #include <limits>
+#include <optional>
 
 namespace spikemux::sim {
 
 inline constexpr double infinity = std::numeric_limits<double>::infinity();
+
+/// Names random numbers apart from the section that uses them, so that they can be used again.
+struct Draws {
+  std::optional<std::uint64_t> seed = {};  ///< In place of the run's.
+  std::uint32_t stream = 0;
+  std::uint32_t first_neuron = 0;  ///< Targets count from this one ...
+  std::uint32_t first_step = 0;    ///< ... and a stimulus's steps from this one.
+};
 
 /// A draw outside min ... max is drawn again or clipped, and then multiplied by `scale`.
 struct Distribution {
@@ -16,7 +26,8 @@ struct Distribution {
   double min = -infinity;
   double max = infinity;
   double scale = 1;
-  bool clips = false;  ///< A draw outside becomes the nearer bound.
+  bool clips = false;               ///< A draw outside becomes the nearer bound.
+  std::optional<Draws> draws = {};  ///< In place of its section's.
 
   static Distribution constant(double value) { return {.mean = value}; }
 };

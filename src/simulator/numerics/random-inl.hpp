@@ -50,6 +50,7 @@ HWY_INLINE hn::Vec<D> join(D d, hn::Vec<D> lower, hn::Vec<D> upper) {
 /// For lanes of uint64_t: half_of(random_block(key, neuron, counter), 0 and 1).
 template <class D, class V = hn::Vec<D>>
 HWY_INLINE void random_halves(D d, const RandomKey& key, V neurons, V counters, V& first, V& second) {
+  neurons = hn::Sub(neurons, hn::Set(d, key.first_neuron));
   V w2 = hn::Set(d, key.index), w3 = hn::Set(d, key.tag());
 #pragma GCC unroll 16
   for (int round = 0; round < philox_rounds; ++round) {
@@ -71,7 +72,8 @@ HWY_INLINE void random_words(D d, const RandomKey& key, V neurons, V counters, V
   } else {
     using random_detail::join;
     const hn::Repartition<std::uint64_t, D> d64;
-    auto even0 = hn::BitCast(d64, counters), even1 = hn::BitCast(d64, neurons);
+    auto even0 = hn::BitCast(d64, counters),
+         even1 = hn::BitCast(d64, hn::Sub(neurons, hn::Set(d, key.first_neuron)));
     auto odd0 = hn::ShiftRight<32>(even0), odd1 = hn::ShiftRight<32>(even1);
     auto even2 = hn::Set(d64, key.index), even3 = hn::Set(d64, key.tag());
     auto odd2 = even2, odd3 = even3;

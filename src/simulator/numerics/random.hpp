@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "simulator/numerics/distribution_parameters.hpp"
 #include "spikemux/digest.hpp"
 
 namespace spikemux::sim {
@@ -20,6 +21,7 @@ enum class Purpose : std::uint32_t {
   connection_delay,
   connection_count,
   stimulus_noise,  ///< The stimulus's stream.
+  own_value,       ///< The stream of a distribution's own Draws, whatever the value is for.
 };
 
 /// Seven rounds are the fewest with which Philox4x32 passes BigCrush (Salmon et al., SC 2011).
@@ -32,9 +34,14 @@ struct RandomKey {
   std::uint64_t seed = 0;
   Purpose purpose = Purpose::neuron_parameter;
   std::uint32_t index = 0;
-  std::uint32_t attempt = 0;  ///< Below 2^24. Gives further bits for the same neuron and counter.
+  std::uint32_t attempt = 0;       ///< Below 2^24. Gives further bits for the same neuron and counter.
+  std::uint32_t first_neuron = 0;  ///< Philox gets the neuron less this.
 
-  RandomKey with_attempt(std::uint32_t number) const { return {seed, purpose, index, number}; }
+  RandomKey with_attempt(std::uint32_t number) const { return {seed, purpose, index, number, first_neuron}; }
+  RandomKey with_draws(const std::optional<Draws>& draws) const {
+    if (!draws) return *this;
+    return {draws->seed.value_or(seed), purpose, draws->stream, attempt, draws->first_neuron};
+  }
 
   /// Philox's key and the last word of its counter, which is (counter, neuron, index, tag).
   std::uint64_t philox_key() const { return mix(seed); }

@@ -14,12 +14,13 @@ Stdp::Stdp(const Model& model) : step_ms_(model.step_ms), spikes_(model.neurons(
   std::vector<SourceId> neurons(model.neurons());
   std::iota(neurons.begin(), neurons.end(), 0);
   trace_exponents_ = trace_exponents(model, neurons);
+  adding_exponents_ = trace_exponents(model, neurons, TraceUse::adding);
 }
 
 void Stdp::note(Spike spike) {
   std::vector<PastSpike>& past = spikes_[spike.source];
   const PastSpike last = past.empty() ? PastSpike{0, 0} : past.back();
-  const double exponent = static_cast<double>(spike.step - last.step) * trace_exponents_[spike.source];
+  const double exponent = static_cast<double>(spike.step - last.step) * adding_exponents_[spike.source];
   past.push_back({spike.step, equations::decayed(last.trace, exponent) + 1});
 }
 

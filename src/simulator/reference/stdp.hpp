@@ -26,6 +26,7 @@ class Stdp {
 
   double step_ms_;
   std::vector<double> trace_exponents_;
+  std::vector<double> adding_exponents_;
   std::vector<std::vector<PastSpike>> spikes_;
 };
 

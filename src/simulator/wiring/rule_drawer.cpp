@@ -178,9 +178,10 @@ void RuleDrawer::write_delays(Step* delays) {
 }
 
 void RuleDrawer::draw_values(const Distribution& distribution, Purpose purpose, std::size_t word) {
-  const bool is_random = distribution.kind != Distribution::Kind::constant;
+  const bool takes_words = distribution.kind != Distribution::Kind::constant && !distribution.draws;
   try {
-    sim::draw(distribution, key(purpose), sites_, (is_random ? words() : words_)[word], values_);
+    sim::draw(distribution, distribution.draws ? RandomKey{model_.seed} : key(purpose), sites_,
+              (takes_words ? words() : words_)[word], values_);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", projection_->origin, error.what()));
   }

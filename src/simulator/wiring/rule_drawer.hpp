@@ -40,7 +40,9 @@ class RuleDrawer {
   void draw_values(const Distribution& distribution, Purpose purpose, std::size_t word);
   const Words& words();
 
-  RandomKey key(Purpose purpose) const { return {model_.seed, purpose, projection_->stream}; }
+  RandomKey key(Purpose purpose) const {
+    return RandomKey{model_.seed, purpose, projection_->stream}.with_draws(projection_->draws);
+  }
   std::span<TargetRun> queue() { return {queue_.data(), queued_runs_}; }
 
   Sites sites_;

@@ -7,6 +7,7 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/synapses.hpp"
 #include "simulator/engine/state/stored_input.hpp"
+#include "simulator/model/gain.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
@@ -19,9 +20,10 @@ bool BranchItems::are_needed(const Model& model, Step step) {
 BranchItems::BranchItems(const Model& model, const Placement& placement, Communicator& communicator,
                          ItemReader& saved)
     : model_(model), saved_(saved), has_traces_(!spikes_give_input(model)) {
-  if (std::ranges::equal(model.projections, model.origin->model.projections, {}, &Projection::gain,
-                         &Projection::gain))
-    return;
+  const auto keeps_weights = [&](const Projection& before, const Projection& now) {
+    return !learned_scaling(before, now, model.origin->step);
+  };
+  if (std::ranges::equal(model.origin->model.projections, model.projections, keeps_weights)) return;
   const auto is_own = [&](SourceId neuron) { return placement.rank_of(neuron) == communicator.rank(); };
   synapses_.emplace(model, is_own,
                     has_traces_ ? std::vector<Volley>() : gather_spikes_in_flight(placement, communicator));

@@ -1,0 +1,96 @@
+"""`draws`, which names random numbers apart from the section that uses them."""
+
+import pytest
+
+TWINS = """
+[simulation]
+duration_ms = 40
+seed = {seed}
+[[population]]
+name = "A"
+size = 37
+model = "{model}"
+[[population]]
+name = "B"
+size = 37
+model = "{model}"
+"""
+
+
+def write(lab, text, model="iaf_psc_delta", seed=1, name="model.toml"):
+    (lab.path / name).write_text(TWINS.format(model=model, seed=seed) + text)
+    return name
+
+
+def rows(lab, *command):
+    lines = lab.call(*command).stdout.replace(",", " ").splitlines()
+    return [tuple(map(float, line.split())) for line in lines if line[0].isdigit()]
+
+
+def projection(name, first_id, rule, keys="", weight_keys=""):
+    return f"""[[projection]]
+source = "{name}"
+target = "{name}"
+{rule}
+weight = {{ distribution = "normal", mean = 0, std = 1, min = 0 {weight_keys} }}
+draws = {{ stream = 5, first_id = {first_id} {keys} }}
+"""
+
+
+def twin_weights(lab, folder, model):
+    lab.call("run", model, "--out", folder, "--duration", 0)
+    found = rows(lab, "weights", folder, "--synapse-type", "static_synapse")
+    second = [(source - 37, target - 37, *rest) for source, target, *rest in found if source > 37]
+    return [row for row in found if row[0] <= 37], second
+
+
+@pytest.mark.parametrize(
+    "rule",
+    [
+        'rule = "fixed_indegree"\nindegree = 5',
+        'rule = "fixed_total_number"\nN = 200',
+        'rule = "pairwise_bernoulli"\np = 0.2',
+    ],
+)
+def test_projections_with_the_same_draws_are_twins(lab, rule):
+    first, second = twin_weights(lab, "run", write(lab, projection("A", 1, rule) + projection("B", 38, rule)))
+    assert first == second
+    assert len(set(first)) > 150
+
+
+def test_a_seed_of_its_own_stands_in_for_the_runs(lab):
+    rule = 'rule = "fixed_indegree"\nindegree = 5'
+    text = projection("A", 1, rule) + projection("B", 38, rule, ", seed = 2")
+    under_1, own_2 = twin_weights(lab, "one", write(lab, text))
+    assert twin_weights(lab, "two", write(lab, text, seed=2)) == (own_2, own_2) != (under_1, own_2)
+
+
+def test_a_distributions_own_draws_leave_the_wiring_alone(lab):
+    rule = 'rule = "fixed_indegree"\nindegree = 5'
+    text = projection("A", 1, rule) + projection("B", 38, rule, weight_keys=", draws = { stream = 5 }")
+    first, second = twin_weights(lab, "run", write(lab, text))
+    assert [row[:2] for row in first] == [row[:2] for row in second]
+    assert all(one[2] != other[2] >= 0 for one, other in zip(first, second, strict=True))
+
+
+@pytest.mark.parametrize("later_ms", [10, 10.1, 10.2, 10.3])
+@pytest.mark.parametrize(
+    "signal",
+    ['"poisson_generator"\nrate = 3000', '"noise_generator"\nstd = 500\ndt = 0.3'],
+    ids=["spikes", "noise"],
+)
+def test_a_stimulus_repeats_anothers_noise_at_a_later_time(lab, signal, later_ms):
+    text = ""
+    for name, first_id, start in (("A", 1, 1), ("B", 38, 1 + later_ms)):
+        window = f'target = "{name}"\nstart = {start}\nstop = {start + 20}\n'
+        text += f"[[stimulus]]\nmodel = {signal}\n{window}weight = 0.25\n"
+        text += f"draws = {{ stream = 0, first_id = {first_id}, start = {start} }}\n"
+        text += f'[[recorder]]\nname = "{name}"\nmodel = "multimeter"\n{window}'
+        text += 'record_from = ["V_m"]\ninterval = 0.1\n'
+    model = write(lab, text)
+    lab.call("run", model, "--out", "run", "--processes", 2, "--threads", 2)
+    lab.call("reference", model, "--out", "reference")
+    lab.call("compare", "run", "reference")
+    first, second = ([row[2] for row in rows(lab, "traces", "run", "--recorder", name)] for name in "AB")
+    assert first == second
+    assert len(set(first)) > 1000
