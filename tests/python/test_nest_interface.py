@@ -134,6 +134,13 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("a.set(delta=[0, 0.5])", "delta of iaf_psc_exp"),
         ("a.set(tau_syn=1)", "setting tau_syn of iaf_psc_exp"),
         ("a.t_spike", "reading t_spike"),
+        ("nest.Simulate(1), a.Ca", "reading Ca"),
+        ("nest.Create('noise_generator', {'std_mod': nest.random.uniform()})", "std_mod"),
+        ("a.set(delta=nest.random.uniform())", "delta of iaf_psc_exp"),
+        (
+            "nest.Connect(a, a, {'rule': 'all_to_all', 'allow_autapses': nest.random.uniform()})",
+            "allow_autapses",
+        ),
         ("nest.SetDefaults('noise_generator', {'std_mod': 1})", "std_mod of noise_generator"),
         ("nest.Create('spike_generator', {'precise_times': True})", "precise_times"),
         ("nest.Create('voltmeter', {'offset': 1})", "offset of voltmeter"),

@@ -1,6 +1,7 @@
 """`python -m spikemux.nest`. Each script in tests/data/pynest has beside it what NEST 3.10 prints."""
 
 import os
+import shlex
 import subprocess
 import sys
 import tomllib
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 import spikemux
+from spikemux.program import program_path
 
 SCRIPTS = sorted((Path(__file__).parents[1] / "data" / "pynest").glob("*.py"))
 NETWORK = """
@@ -82,6 +84,39 @@ def test_the_written_models_give_the_spikes_of_the_script(tmp_path):
     assert first.status().done_step == 300
     assert len(second.spikes()) == int(direct.stdout.split()[-1]) > 100
     assert spikemux.compare(second, tmp_path / "kept" / "run-3")
+
+
+@pytest.mark.parametrize("change", ["synapse.weight = 0.0", "nest.SetDefaults(model, {'alpha': 1e3})"])
+def test_a_written_change_reaches_the_last_spikes(change, tmp_path):
+    text = f"""
+import nest
+model = "stdp_pl_synapse_hom"
+pre, post = nest.Create("parrot_neuron"), nest.Create("iaf_psc_delta")
+nest.Connect(nest.Create("spike_generator", params={{"spike_times": [8.0, 18.5]}}), pre)
+nest.Connect(pre, post, syn_spec={{"synapse_model": model, "weight": 20.0}})
+nest.Connect(post, nest.Create("spike_recorder"))
+synapse = nest.GetConnections(pre, post)
+nest.Simulate(20)
+{change}
+nest.Simulate(10)
+"""
+    commands = run_text(text, "--write-model", "m.toml", folder=tmp_path).stderr.splitlines()[1:]
+    for command in commands:
+        subprocess.run([program_path(), *shlex.split(command)[1:]], cwd=tmp_path, check=True)
+    assert spikemux.Run(tmp_path / f"run-{len(commands)}").spikes().steps.tolist() == [100]  # As in NEST.
+
+
+def test_a_loop_of_trials_keeps_no_past_stimuli(tmp_path):
+    text = """
+import nest
+inputs = nest.Create("poisson_generator", 5)
+nest.Connect(inputs, nest.Create("iaf_psc_exp"))
+for trial in range(6):
+    inputs.rate = [10.0 * trial + each for each in range(5)]
+    nest.Simulate(10)
+"""
+    assert run_text(text, "--out", "kept", folder=tmp_path).returncode == 0
+    assert len(tomllib.loads((tmp_path / "kept/run-6/model/model.toml").read_text())["stimulus"]) == 10
 
 
 def test_a_model_of_any_size_is_written_as_rules(tmp_path):

@@ -5,7 +5,7 @@ From the script to the program:
 - functions, collection, synapse_collection, random, math, logic: what a script calls.
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
 - settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
-- description (wiring, timeline): the same as a model.
+- description (wiring, stimuli, meters): the same as a model.
 - runner or model_writer: simulates or saves that model.
 - recorders (recording), listing: bring spikes, samples and weights back.
 """
@@ -17,7 +17,7 @@ from typing import Any
 from ..errors import UnsupportedError
 from . import logic, math, random, raster_plot, voltage_trace
 from .collection import NodeCollection
-from .errors import NESTError, UnsupportedName, unsupported
+from .errors import NESTError, unknown_name
 from .functions import (
     Cleanup,
     CollocatedSynapses,
@@ -102,7 +102,7 @@ class _NestModule(ModuleType):
         try:
             return GetKernelStatus(None if name == "kernel_status" else name)
         except UnsupportedError:
-            raise UnsupportedName(str(unsupported(f"nest.{name}"))) from None
+            raise unknown_name(f"nest.{name}") from None
 
     def __setattr__(self, name: str, value: Any) -> None:
         if name in vars(self) or name.startswith("__") or isinstance(value, ModuleType):

@@ -4,24 +4,26 @@ import resource
 from collections.abc import Callable, Mapping
 from typing import Any
 
+from .delays import LONGEST
 from .devices import BACKENDS
 from .errors import NESTError, unsupported
 from .kernel import Kernel
 from .pairs import RULES
+from .parameters import Parameter
 from .settings import MS_PER_TIC
 
 # The attributes that follow from the kernel's state.
 _DERIVED: dict[str, Callable[[Kernel], Any]] = {
     "biological_time": lambda kernel: kernel.settings.nest_ms(kernel.settings.step),
-    "min_delay": lambda kernel: kernel.settings.nest_ms(kernel.delay_extremes()[0]),
-    "max_delay": lambda kernel: kernel.settings.nest_ms(kernel.delay_extremes()[1]),
+    "min_delay": lambda kernel: kernel.settings.nest_ms(kernel.slice_steps),
+    "max_delay": lambda kernel: kernel.settings.nest_ms(kernel.delays.extreme(LONGEST)),
     "ms_per_tic": lambda _: MS_PER_TIC,
     "tics_per_step": lambda kernel: kernel.settings.step_us,
     "to_do": lambda _: 0,
     "network_size": lambda kernel: kernel.nodes.size,
     "num_connections": lambda kernel: sum(map(kernel.listing.count, kernel.connector.links)),
     "num_processes": lambda _: 1,  # However many simulate, one script sees all nodes and all spikes.
-    "mpi_rank": lambda kernel: kernel.options.host_index,
+    "mpi_rank": lambda kernel: kernel.rank(),
     "total_num_virtual_procs": lambda kernel: kernel.settings.values["local_num_threads"],
     "node_models": lambda kernel: kernel.catalog.names(of_synapses=False),
     "synapse_models": lambda kernel: kernel.catalog.names(of_synapses=True),
@@ -51,10 +53,9 @@ def set_attributes(kernel: Kernel, values: Mapping[str, Any]) -> None:
     settings = kernel.settings
     if values.keys() & {"min_delay", "max_delay"} and kernel.connector.links:
         raise NESTError("min_delay and max_delay cannot be set once there are connections")
-    if "rng_seed" in values and settings.step == 0:
-        for population in kernel.nodes.populations:  # In NEST they have been drawn, with the old seed.
-            population.draw_all(settings)
     for key, value in values.items():
+        if isinstance(value, Parameter):
+            raise unsupported(f"a Parameter as the kernel attribute {key}")
         settings.set(key, value, has_nodes=kernel.nodes.size > 0)
     if "resolution" in values:
-        kernel.catalog["noise_generator"].defaults["dt"] = settings.nest_ms(10)
+        kernel.catalog.move_to_grid(settings)

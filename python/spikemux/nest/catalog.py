@@ -15,6 +15,7 @@ from ..nest_rules.values import ValueRules
 from ..plain_values import refuse_units
 from .errors import NESTError, unsupported
 from .parameters import Parameter
+from .settings import MS_PER_TIC, Settings
 
 
 @dataclass(eq=False)
@@ -52,6 +53,8 @@ def _converted(key: str, value: Any, default: Any) -> Any:
         return [str(name) for name in value]
     if isinstance(value, Parameter) and isinstance(default, float):
         return value
+    if isinstance(value, Parameter):
+        raise unsupported(f"a Parameter as {key}")
     if isinstance(default, dict | tuple):  # These are fixed, and were found empty.
         return default
     if isinstance(value, Real | np.bool_) and not is_sequence(default):
@@ -86,6 +89,18 @@ class Catalog:
         if name in self._models:
             raise NESTError(f"there is already a model {name}")
         return NestModel(name, model.original, model.rules, copy.copy(model.defaults))
+
+    def move_to_grid(self, settings: Settings) -> None:
+        """What a new resolution makes of the defaults in NEST."""
+        for model in self._models.values():
+            tics = {
+                key: round(model.defaults[key] / MS_PER_TIC)
+                for key in model.defaults.keys() & {"delay", "dt"}
+            }
+            if "delay" in tics:
+                model.defaults["delay"] = settings.delay_ms(-(-tics["delay"] // settings.step_us))
+            if tics.get("dt", 0) % settings.step_us != 0:
+                model.defaults["dt"] = settings.nest_ms(10)
 
     def add(self, model: NestModel) -> None:
         self._models[model.name] = model

@@ -27,14 +27,14 @@ def read_rule(conn_spec: Any) -> Table:
     amount = RULES[rule["rule"]]
     for key in rule.keys() - {"rule", "allow_autapses", "allow_multapses", amount}:
         raise unsupported(f"{key} in a conn_spec of {rule['rule']}")
+    for key in (key for key, value in rule.items() if isinstance(value, Parameter)):
+        raise unsupported(f"a Parameter as {key}")
     if amount is not None:
         rule[amount] = _read_amount(amount, rule.get(amount))
     return rule | {key: bool(rule.get(key, True)) for key in ("allow_autapses", "allow_multapses")}
 
 
 def _read_amount(key: str, value: Any) -> float:
-    if isinstance(value, Parameter):
-        raise unsupported(f"a Parameter as {key}")
     is_count = key in ("indegree", "outdegree", "N")
     if not isinstance(value, Real) or not 0 <= float(value) <= (1 if key == "p" else 1 << 48):
         raise NESTError(

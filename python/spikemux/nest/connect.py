@@ -2,12 +2,13 @@
 
 from collections.abc import Iterator
 from dataclasses import replace
-from itertools import count, product
+from itertools import product
 from typing import Any
 
 import numpy as np
 
 from ..model import Table
+from ..nest_rules.sections import rounds_of
 from ..nest_rules.synapses import connection_obstacle, synapse_rules
 from .catalog import Catalog, NestModel
 from .conn_spec import check_sizes, connects_nothing, read_rule
@@ -16,7 +17,7 @@ from .errors import NESTError, script_line, unsupported
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE
 from .nodes import Ids, Nodes
-from .pairs import draw_pairs, expected_count, shape_of
+from .pairs import RULES, draw_pairs, expected_count, shape_of
 from .parameters import Parameter
 from .pieces import cut_rule
 from .settings import Settings
@@ -31,7 +32,7 @@ CONNECTIONS_PER_PIECE = 100
 class Connector:
     def __init__(self, catalog: Catalog, nodes: Nodes, settings: Settings) -> None:
         self.links: list[Link] = []
-        self.stream_numbers = count()  # Of projections.
+        self._metered: set[int] = set()  # Each pair of a multimeter and a neuron, as one number.
         self._catalog = catalog
         self._nodes = nodes
         self._settings = settings
@@ -41,13 +42,13 @@ class Connector:
         rule = read_rule(conn_spec)
         check_sizes(rule, len(sources), len(targets))
         synapse, values = self._read_synapse(syn_spec)
-        self._settings.model_seed()
         if connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
             return
         link = Link(("neuron", "neuron"), sources, targets, synapse, values, script_line(), rule)
         links = [link] if self._cut_into_projections(link) else list(self._listed(link))
         for each in links:
             self._check(each)
+        self._note_metered([each for each in links if each.roles[0] == "multimeter"])
         self.links += links
 
     def as_law(self, key: str, value: Any) -> Any:
@@ -59,9 +60,8 @@ class Connector:
 
     def check_delays(self, shortest_ms: float, longest_ms: float) -> None:
         settings = self._settings
-        low, high = settings.values["min_delay"], settings.values["max_delay"]
-        least = 1 if low is None else settings.delay_steps(low)
-        most = MOST_DELAY_STEPS if high is None else settings.delay_steps(high)
+        low, high = settings.delay_limits()
+        least, most = low or 1, high or MOST_DELAY_STEPS
         for delay_ms in (shortest_ms, longest_ms):
             if not least <= settings.delay_steps(delay_ms) <= most:
                 allowed = f"from {settings.file_ms(least)} to {settings.file_ms(most)} ms"
@@ -76,7 +76,9 @@ class Connector:
         for key in given.keys() & common:
             raise NESTError(f"all connections of {synapse.name} share {key}; use SetDefaults or CopyModel")
         values = synapse.defaults | synapse.checked(given)
-        return synapse, {key: values[key] for key in values.keys() - synapse.rules.fixed.keys() - set(common)}
+        return synapse, {
+            key: values[key] for key in values if key not in synapse.rules.fixed and key not in common
+        }
 
     def _cut_into_projections(self, link: Link) -> bool:
         assert link.rule is not None
@@ -93,7 +95,11 @@ class Connector:
         if spans is None or len(spans) > FEW_PIECES + connections / CONNECTIONS_PER_PIECE:
             return False
         link.values |= laws
-        link.pieces = [Piece(*each, self._settings.stream(next(self.stream_numbers))) for each in spans]
+        is_random = bool(laws) or RULES[link.rule["rule"]] is not None
+        link.pieces = [
+            Piece(sources, targets, self._settings.draws("wiring", targets[0]) if is_random else None)
+            for sources, targets in spans
+        ]
         return True
 
     def _listed(self, link: Link) -> Iterator[Link]:
@@ -125,7 +131,18 @@ class Connector:
         for roles in product(source_roles, target_roles):
             kept = source_roles[roles[0]] & target_roles[roles[1]] & allowed
             if np.any(kept):
-                yield replace(listed if np.all(kept) else listed.only(kept), roles=roles)
+                own = replace(listed if np.all(kept) else listed.only(kept), roles=roles)
+                yield from [own] if own.is_listed else self._with_draws(own)
+
+    def _with_draws(self, link: Link) -> Iterator[Link]:
+        """The program draws a generator's values by the target, so each link must reach that only once."""
+        for rows in rounds_of(link.targets):
+            own = link.only(rows)
+            first_id = int(self._nodes.model_ids(own.targets[:1])[0])
+            for key, value in own.values.items():
+                if isinstance(value, Parameter):
+                    own.values[key] = value.with_draws(self._settings.draws("value", first_id))
+            yield own
 
     def _by_role(self, ids: Ids) -> dict[str, Any]:
         """A mask for each role among the nodes, or True if they have only one."""
@@ -152,6 +169,13 @@ class Connector:
                 assert isinstance(meters, Devices)
                 for name in set(meters.values_of(node)["record_from"]) - set(recordables(creation.model)):
                     raise unsupported(f"recording {name} from {creation.model.name}")
+
+    def _note_metered(self, links: list[Link]) -> None:
+        for link in links:
+            pairs = set((link.sources.astype(np.int64) << 32 | link.targets).tolist())
+            if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
+                raise NESTError("a multimeter can be connected to a neuron only once")
+            self._metered |= pairs
 
 
 def _ascends(ids: Ids) -> bool:

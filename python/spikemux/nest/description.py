@@ -1,50 +1,55 @@
 """Describes what a script has asked for so far as a model."""
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterator
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from ..model import Model, Table
-from ..nest_rules.sections import chosen_neurons, multimeter_keys, stimulus_targets
+from ..nest_rules.sections import chosen_neurons, multimeter_keys, rounds_of
 from ..toml_text import COMMENT
 from .connect import Connector
 from .devices import Devices, stimulus_of
+from .interrupts import uninterrupted
 from .links import Link
+from .meters import Meters, Probe
 from .neurons import Neurons
 from .nodes import Ids, Nodes
 from .settings import Settings
-from .timeline import Timeline
+from .stimuli import Feed, Stimuli
 from .wiring import Wiring
 
 
 class Description:
     def __init__(self, nodes: Nodes, connector: Connector, settings: Settings) -> None:
         self.wiring: Wiring | None = None
-        self.stimuli = Timeline(settings)
-        self.multimeters = Timeline(settings)  # Keyed by the device's node and the population's name.
+        self.meters = Meters(settings)
+        self._stimuli = Stimuli(settings)
+        self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
         self._nodes = nodes
         self._connector = connector
         self._settings = settings
 
-    def model_until(self, last_step: int) -> Model:
-        """The model for the steps from now on. The first call fixes the wiring."""
+    def model_for(self, first_step: int, last_step: int, passed_step: int) -> Model:
+        """For the steps after `first_step`, which is now or earlier. The first Simulate fixes the wiring."""
         settings, links = self._settings, self._connector.links
         if self.wiring is None or settings.step == 0:
-            joining = [link for link in links if link.joins_neurons]
-            self.wiring = Wiring(joining, self._nodes, self._connector.stream_numbers)
-        if settings.step == 0:  # An earlier Simulate may have been refused.
-            self.stimuli, self.multimeters = Timeline(settings), Timeline(settings)
-        self.stimuli.update(dict(self._stimuli()))
-        self.multimeters.update(dict(self._multimeters()))
+            self.wiring = Wiring([link for link in links if link.joins_neurons], self._nodes, settings)
+        if settings.step == 0:  # An earlier Simulate may have failed.
+            self._stimuli, self.meters = Stimuli(settings), Meters(settings)
+            settings.seeding.give_back("noise")
+        feeds, probes = list(self._feeds()), dict(self._probes())
+        with uninterrupted():
+            self._stimuli.update(feeds, first_step)
+            self.meters.update(probes, passed_step)
         model = Model(settings.file_ms(last_step), step_ms=settings.file_ms(1), seed=settings.model_seed())
         model.document |= {
             "synapse_type": self.wiring.synapse_types(),
             "population": self._populations(),
             "projection": self.wiring.projections(),
-            "stimulus": [dict(section) for _, section in self.stimuli.sections],
-            "recorder": [dict(section) for _, section in self.multimeters.sections],
+            "stimulus": self._stimuli.tables(),
+            "recorder": self.meters.tables(),
         }
         return model
 
@@ -74,41 +79,36 @@ class Description:
             for each in self._nodes.populations
         ]
 
-    def _stimuli(self) -> Iterator[tuple[Hashable, Table]]:
+    def _feeds(self) -> Iterator[Feed]:
         for link in self._links("generator", "neuron"):
             for generators, values, rows in self._equal_generators(link):
-                keys = stimulus_of(generators.model, values)
-                is_random = "poisson" in keys["model"] or "noise" in keys["model"]
-                seed = self._settings.values["rng_seed"] if is_random else None
-                synapses = [_at(link.file_value(key), rows) for key in ("weight", "delay")]
                 head = {COMMENT: f"{values['line']}, {link.line}", "name": generators.model.name}
+                keys = head | stimulus_of(generators.model, values)
                 for population, part, ids in self._by_population(link.targets[rows]):
-                    weight, delay = (_at(value, part) for value in synapses)
-                    targets = stimulus_targets(ids, weight, delay, population.first_id, population.size)
-                    for repeat, own in enumerate(targets):
-                        key = (link, int(link.sources[rows][0]), population.name, repeat, seed)
-                        yield key, {**head, **keys, "target": population.name, **own}
+                    yield from (Feed(link, rows[part][own], population, keys) for own in rounds_of(ids))
 
-    def _equal_generators(self, link: Link) -> Iterator[tuple[Devices, Table, Any]]:
+    def _equal_generators(self, link: Link) -> Iterator[tuple[Devices, Table, Ids]]:
         """Those with the same values share stimuli, since each target gets draws of its own anyway."""
+        all_rows = np.arange(len(link.sources), dtype=np.int32)
         for generators, part in self._nodes.group(link.sources):
             assert isinstance(generators, Devices)
             tables = generators.table_of[link.sources[part] - np.int32(generators.first_node)]
             if (tables == tables[0]).all():
-                yield generators, generators.tables[tables[0]], part
+                yield generators, generators.tables[tables[0]], all_rows[part]
                 continue
             order = np.argsort(tables, kind="stable")
             numbers, firsts = np.unique(tables[order], return_index=True)
-            groups = np.split(np.arange(len(link.sources))[part][order], firsts[1:])
+            groups = np.split(all_rows[part][order], firsts[1:])
             for number, rows in zip(numbers, groups, strict=True):
                 yield generators, generators.tables[number], rows
 
-    def _multimeters(self) -> Iterator[tuple[Hashable, Table]]:
+    def _probes(self) -> Iterator[tuple[Probe, Table]]:
         sampled = defaultdict(list)
         for link in self._links("multimeter", "neuron"):
+            step = self._connected.setdefault(link, self._settings.step)
             for node in np.unique(link.sources).tolist():
-                sampled[node].append(link.targets[link.sources == node])
-        for node, parts in sampled.items():
+                sampled[node, step].append(link.targets[link.sources == node])
+        for (node, step), parts in sampled.items():
             meters = self._nodes.creation_of(node)
             assert isinstance(meters, Devices)
             values = meters.values_of(node)
@@ -117,8 +117,7 @@ class Description:
             head = {COMMENT: values["line"], "name": meters.model.name, **multimeter_keys(values)}
             for population, _, ids in self._by_population(np.unique(np.concatenate(parts))):
                 neurons = chosen_neurons(ids, population.first_id, population.size)
-                yield (node, population.name), {**head, "target": population.name, "neurons": neurons}
-
-
-def _at(values: Any, rows: Any) -> Any:
-    return values[rows] if isinstance(values, np.ndarray) else values
+                yield (
+                    Probe(node, population.name, step),
+                    {**head, "target": population.name, "neurons": neurons},
+                )

@@ -22,11 +22,14 @@ SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
 class Devices:
     """Devices that were set alike share a table of values, and their generators can share a stimulus."""
 
-    def __init__(self, model: NestModel, first_node: int, size: int) -> None:
+    def __init__(self, model: NestModel, first_node: int, size: int, settings: Settings) -> None:
         self.model = model
         self.first_node = first_node
         self.size = size
-        self.tables: list[Table] = [model.defaults | {"line": script_line()}]
+        values = model.defaults | {"line": script_line()}
+        for times in SCHEDULES.keys() & values.keys():  # Its defaults' times may be past by now.
+            values |= _schedule({times: [], SCHEDULES[times]: []}, values, times, settings)
+        self.tables: list[Table] = [values]
         self.table_of = np.zeros(size, np.int32)
 
     def values_of(self, node: int) -> Table:
@@ -112,7 +115,7 @@ def _schedule(before: Table, changes: Table, times: str, settings: Settings) -> 
     levels = SCHEDULES[times]
     if times not in changes or levels not in changes or len(changes[times]) != len(changes[levels]):
         raise NESTError(f"{times} and {levels} must be set together, and be equally long")
-    steps = _steps(changes[times], times, changes, settings)
+    steps = _steps(np.asarray(changes[times], float), times, changes, settings)
     if (np.diff(steps, prepend=0) <= 0).any():
         raise NESTError(f"{times} must be above 0 and increase")
     old = before.get("in_force", before)
@@ -120,6 +123,6 @@ def _schedule(before: Table, changes: Table, times: str, settings: Settings) -> 
     to_come = steps > settings.step
     in_force = {
         times: np.concatenate([np.asarray(old[times])[past], steps[to_come] * settings.step_us / 1000]),
-        levels: np.concatenate([np.asarray(old[levels])[past], changes[levels][to_come]]),
+        levels: np.concatenate([np.asarray(old[levels])[past], np.asarray(changes[levels])[to_come]]),
     }
     return {times: settings.nest_ms(steps), "in_force": in_force}

@@ -24,6 +24,10 @@ def unsupported(what: str) -> UnsupportedError:
     return UnsupportedError(f"spikemux.nest does not support {what}")
 
 
+def unknown_name(name: str) -> UnsupportedName:
+    return UnsupportedName(str(unsupported(name)))
+
+
 def script_line() -> str:
     """FILE:LINE of the call that led into this package."""
     frame = inspect.currentframe()

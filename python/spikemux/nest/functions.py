@@ -1,5 +1,6 @@
 """PyNEST's functions. NEST's manual describes them; docs/pynest.md says where they differ here."""
 
+import copy
 import json
 import sys
 from collections.abc import Iterator, Mapping
@@ -67,6 +68,8 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
         for link in kernel.connector.links:
             if link.synapse is model and link.joins_neurons and "weight" in link.rules.common:
                 raise unsupported(f"a new weight for {model.name} after Simulate")
+    if "delay" in values:
+        values["delay"] = float(kernel.settings.delay_ms(kernel.settings.delay_steps(values["delay"])))
     is_device = model.rules.role not in ("neuron", "synapse")
     model.defaults = (
         changed(model, model.defaults, values, kernel.settings) if is_device else model.defaults | values
@@ -76,7 +79,7 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
 def GetDefaults(model: str, keys: Any = None, output: str = "") -> Any:
     kernel = current()
     found = kernel.catalog[model]
-    values = {key: found.defaults[key] for key in found.rules.defaults()}
+    values = {key: copy.copy(found.defaults[key]) for key in found.rules.defaults()}
     names = [keys] if isinstance(keys, str) else keys
     if found.rules.role != "synapse":
         values |= facts_of(found) | {"type_id": found.original}
@@ -113,7 +116,7 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
         raise NESTError(f"{model} is a synapse model")
     if found.rules.role == "neuron" and kernel.settings.step > 0:
         raise unsupported("new neurons after Simulate")
-    nodes = collection_of(kernel.nodes.create(found, int(n)), kernel)
+    nodes = collection_of(kernel.nodes.create(found, int(n), kernel.settings), kernel)
     if isinstance(creation := kernel.nodes.creations[-1], Devices) and found.rules.role != "generator":
         kernel.recorders.add(creation)
     if params:

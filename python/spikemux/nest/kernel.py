@@ -10,8 +10,10 @@ from numpy.typing import NDArray
 
 from .catalog import Catalog
 from .connect import Connector
+from .delays import SHORTEST, DelayRange
 from .description import Description
 from .errors import NESTError, ResultsNeeded, unsupported
+from .interrupts import uninterrupted
 from .links import Link
 from .listing import Listing
 from .model_writer import ModelWriter
@@ -19,8 +21,10 @@ from .neurons import Neurons
 from .nodes import Nodes
 from .options import Options
 from .recorders import Recorders
-from .runner import Runner, Stage
+from .runner import Runner
 from .settings import Settings
+from .stages import Stage
+from .windows import Window
 
 
 class Kernel:
@@ -31,8 +35,9 @@ class Kernel:
         self.nodes = Nodes()
         self.connector = Connector(self.catalog, self.nodes, self.settings)
         self.listing = Listing(self.nodes, self.settings)
-        self.recorders = Recorders(self.nodes, self.settings)
-        self.writer = ModelWriter(options.write_model) if options.write_model else None
+        self.recorders = Recorders(self.nodes, self.connector.links, self.settings)
+        self.delays = DelayRange(self.connector, self.listing, self.settings)
+        self.writer = ModelWriter(options.write_model, self.settings) if options.write_model else None
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
         self.is_prepared = False
         self.simulate_s = 0.0
@@ -40,15 +45,15 @@ class Kernel:
         self._runner = Runner(options, self.settings)
         self._simulating_process: int | None = None
         self._slice_steps = 1
-        self._gains: dict[Link, float] = {}  # With which the learned weights were saved.
         self._state = cache(lambda population: self._runner.state(population, self.nodes.populations))
         self._learned = cache(self._read_learned)
 
     def prepare(self) -> None:
         if self.is_prepared:
             raise NESTError("Prepare was called twice without Cleanup")
-        if self.writer is None and self.options.host_index == 0:
-            for recording in self.recorders.of_node.values():
+        for recording in self.recorders.of_node.values():
+            recording.prepare()
+            if self.writer is None and self.options.host_index == 0:
                 recording.begin_files()
         self.is_prepared = True
 
@@ -58,29 +63,43 @@ class Kernel:
         if not 0 <= duration_ms < np.inf:
             raise NESTError(f"the time to simulate must be finite and at least 0, not {duration_ms}")
         settings, began = self.settings, time.monotonic()
-        before = settings.step
-        last_step = before + settings.steps_in(duration_ms, "the time to simulate")
-        self._slice_steps = self.delay_extremes()[0]
-        if self.nodes.populations and last_step > before:
-            self._advance(last_step)
-        settings.step = last_step
-        if (record := self._runner.record()) and last_step > before and self.options.host_index == 0:
-            self.recorders.deal_spikes(record, self.connector.links, before, self._slice_steps)
-            sections, until = self._description.multimeters.sections, self._passed_step(last_step)
-            self.recorders.deal_samples(record, sections, until, self._slice_steps)
-        self.simulate_s += time.monotonic() - began
+        steps = Window(settings.step, settings.step + settings.steps_in(duration_ms, "the time to simulate"))
+        self._slice_steps = self.slice_steps
+        harvest = self.recorders.harvest(
+            steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps
+        )
+        events = {}
+        if self.nodes.populations and steps:
+            self._advance(steps.stop)
+            if (record := self._runner.record()) and self.options.host_index == 0:
+                events = self.recorders.fetch(harvest, record, self._description.meters.sections)
+        with uninterrupted():  # Up to here, a Ctrl-C leaves the script as it was before the call.
+            if steps:
+                settings.step = steps.stop
+                self.new_state.clear()
+                self._state.cache_clear()
+                self._learned.cache_clear()
+            self.simulate_s += time.monotonic() - began
+            self.recorders.hand_out(harvest, events)
 
     def close(self) -> None:
         if self._simulating_process == os.getpid():  # A forked child leaves its parent's runs alone.
             self._runner.close()
 
-    def delay_extremes(self) -> tuple[int, int]:
-        """NEST's min_delay and max_delay, in steps. Its first Simulate fixes them."""
-        settings = self.settings
-        delays = [delay for link in self.connector.links for delay in link.delay_extremes()]
-        delays += [delay for key in ("min_delay", "max_delay") if (delay := settings.values[key]) is not None]
-        steps = settings.delay_steps(delays or [settings.file_ms(1)])
-        return self._slice_steps if settings.step > 0 else int(steps.min()), int(steps.max())
+    @property
+    def slice_steps(self) -> int:
+        """NEST's min_delay. Its first Simulate fixes that."""
+        return self._slice_steps if self.settings.step > 0 else self.delays.extreme(SHORTEST)
+
+    @property
+    def passed_step(self) -> int:
+        return self._passed_at(self.settings.step)
+
+    def rank(self) -> int:
+        return self.options.host_index
+
+    def require_events(self) -> None:
+        self.require_results()
 
     def require_results(self) -> None:
         if self.writer is not None and self.settings.step > 0:
@@ -92,13 +111,11 @@ class Kernel:
         return np.array(self._state(population)[key])
 
     def learned_weights(self, link: Link) -> NDArray[Any]:
-        """After a Simulate, for a gain of 1."""
+        """Those at the `passed_step`, which is above 0."""
         self.require_results()
-        if self._passed_step(self.settings.step) == 0:
-            return self.listing.listed(link).column("weight")
         return self._learned()[link]
 
-    def _passed_step(self, step: int) -> int:
+    def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
         return max(step - 1, 0) // self._slice_steps * self._slice_steps
 
@@ -106,21 +123,13 @@ class Kernel:
         if self._simulating_process not in (None, os.getpid()):
             raise unsupported("going on with a simulation in a forked process")
         self._simulating_process = os.getpid()
-        model = self._description.model_until(last_step)
+        first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
+        model = self._description.model_for(first_step, last_step, self.passed_step)
         restarts = sorted(f"population.{each.name}.params.{key}" for each, key in self.new_state)
-        passed_step = self._passed_step(self.settings.step)
-        if self.writer is not None:
-            self.writer.advance(model, restarts)
-        else:
-            self._runner.advance(Stage(model.document, restarts, last_step), passed_step)
-        self.new_state.clear()
-        if self._passed_step(last_step) > passed_step:
-            self._gains = {link: link.gain for link in self.connector.links}
-        self._state.cache_clear()
-        self._learned.cache_clear()
+        (self.writer or self._runner).advance(Stage(model.document, restarts, last_step), self.passed_step)
 
     def _read_learned(self) -> dict[Link, NDArray[Any]]:
-        saved = self._runner.run_until(self._passed_step(self.settings.step))
+        saved = self._runner.run_until(self.passed_step)
         wiring = self._description.wiring
         assert wiring is not None
         weights: dict[Link, NDArray[Any]] = {}
@@ -129,7 +138,7 @@ class Kernel:
                 continue
             for part, own in zip(parts, self.listing.learned(saved, name, parts), strict=True):
                 all_rows = weights.setdefault(part.link, np.empty(self.listing.count(part.link)))
-                all_rows[part.rows] = own / (self._gains[part.link] or 1)
+                all_rows[part.rows] = own
         return weights
 
 

@@ -6,6 +6,7 @@ import math
 from dataclasses import dataclass, replace
 
 from ..model import Table
+from .seeding import Draws
 
 LARGEST_DEVIATE = 6.34  # No normal draw of the program lies further out.
 
@@ -21,6 +22,7 @@ class Law:
     high: float = math.inf
     clips: bool = False
     scale: float = 1.0  # Only a lognormal's differs from 1. It applies after the bounds.
+    draws: Draws | None = None  # Without them, its section's count.
 
     def times(self, factor: float) -> Law | None:
         if factor == 0 or not math.isfinite(factor):
@@ -72,4 +74,10 @@ class Law:
         bounds = {key: end for key, end in {"min": self.low, "max": self.high}.items() if math.isfinite(end)}
         shape = {} if self.kind == "uniform" else {"mean": self.mean, "std": self.std}
         rest = {"outside": "clip" if self.clips else None, "scale": None if self.scale == 1 else self.scale}
-        return {"distribution": self.kind, **shape, **bounds, **rest}
+        return {
+            "distribution": self.kind,
+            **shape,
+            **bounds,
+            **rest,
+            "draws": self.draws and self.draws.table(),
+        }

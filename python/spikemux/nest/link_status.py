@@ -1,5 +1,6 @@
 """Gets and sets the values of a link's connections."""
 
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -7,8 +8,9 @@ from numpy.typing import NDArray
 
 from .errors import NESTError, unsupported
 from .kernel import Kernel
-from .links import Link
+from .links import Link, Scaling
 from .parameters import Parameter
+from .ratio import Ratio, ratio_between
 
 Rows = NDArray[Any] | None  # Positions in the link's list. None stands for all, and may spare the listing.
 
@@ -26,13 +28,11 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
         return (listed.sources if key == "source" else listed.targets)[rows]
     if key in ("synapse_model", "receptor"):
         return np.full(len(rows), link.synapse.name if key == "synapse_model" else 0)
-    if isinstance(listed.value(key), Parameter):
-        raise unsupported(f"reading the many drawn {key}s of a generator ({link.line})")
     if key == "weight":
-        return np.asarray(_weights_without_gain(kernel, link)[rows] * link.gain)
+        return np.asarray(_weights(kernel, link)[rows])
     values = listed.column(key)[rows]
     return np.asarray(
-        kernel.settings.nest_ms(kernel.settings.delay_steps(values)) if key == "delay" else values
+        kernel.settings.delay_ms(kernel.settings.delay_steps(values)) if key == "delay" else values
     )
 
 
@@ -46,36 +46,48 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
     if link.joins_neurons and kernel.settings.step > 0:
         if key != "weight":
             raise unsupported(f"a new {key} for connections between neurons after Simulate")
-        gain = _gain_for(kernel, link, rows, value)
-        if gain == 0 and link.learns and link.value("mu") == 0:  # They would grow again, under a gain of 0.
-            raise unsupported("weights of 0 after Simulate for learning with mu = 0")
-        link.gain = gain
+        _scale(kernel, link, rows, value)
         return
+    if key == "delay":
+        kernel.delays.keep(link)
     if rows is None and isinstance(value, Parameter) and link.rule is not None:
-        value = kernel.connector.as_law(key, value) or value.draw(
-            kernel.settings.rng, kernel.listing.count(link)
-        )
+        if law := kernel.connector.as_law(key, value):
+            value = law.with_draws(kernel.settings.draws("value", 1, streams=len(link.pieces)))
+        else:
+            value = value.draw(kernel.settings.rng, kernel.listing.count(link))
     if rows is None and not isinstance(value, np.ndarray) and (link.rule or not isinstance(value, Parameter)):
-        link.values[key] = value
+        changed = replace(link, values=link.values | {key: value})
     else:
-        vars(link).update(vars(kernel.listing.listed(link)))
-        column = np.array(get_values(kernel, link, np.arange(len(link.sources)), key), float)
+        listed = kernel.listing.listed(link)
+        column = np.array(get_values(kernel, link, np.arange(len(listed.sources)), key), float)
         chosen = np.arange(len(column)) if rows is None else rows
         column[chosen] = (
             value.draw(kernel.settings.rng, len(chosen)) if isinstance(value, Parameter) else value
         )
-        link.values[key] = column
+        changed = replace(listed, values=listed.values | {key: column})
+    kernel.connector.check_delays(*changed.delay_extremes())
+    vars(link).update(vars(changed))
     kernel.listing.forget(link)
-    kernel.connector.check_delays(*link.delay_extremes())
 
 
-def _weights_without_gain(kernel: Kernel, link: Link) -> NDArray[Any]:
-    if link.learns and link.joins_neurons and kernel.settings.step > 0:
+def _has_learned(kernel: Kernel, link: Link) -> bool:
+    return link.learns and link.joins_neurons and kernel.passed_step > 0
+
+
+def _unscaled_weights(kernel: Kernel, link: Link) -> NDArray[Any]:
+    if _has_learned(kernel, link):
         return kernel.learned_weights(link)
     return kernel.listing.listed(link).column("weight")
 
 
-def _gain_for(kernel: Kernel, link: Link, rows: Rows, value: Any) -> float:
+def _weights(kernel: Kernel, link: Link) -> NDArray[Any]:
+    weights, scaling = _unscaled_weights(kernel, link), link.scaling
+    if scaling is None or (link.learns and scaling.step < kernel.passed_step):  # Then the run has it.
+        return weights
+    return scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
+
+
+def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
     """A branch can only scale a projection's weights."""
     refusal = unsupported(
         f"new weights after Simulate, unless all of one Connect ({link.line}) change by one factor >= 0"
@@ -84,15 +96,17 @@ def _gain_for(kernel: Kernel, link: Link, rows: Rows, value: Any) -> float:
         raise refusal
     is_one_number = rows is None and np.ndim(value) == 0
     if is_one_number and value == 0:
-        return 0.0
-    if is_one_number and not link.learns and isinstance(link.value("weight"), float):
+        old, new = np.ones(1), np.zeros(1)
+    elif is_one_number and not _has_learned(kernel, link) and isinstance(link.value("weight"), float):
         old, new = np.array([link.value("weight")]), np.array([value])
     else:
-        old = _weights_without_gain(kernel, link)
-        new = old * link.gain
+        old, new = _unscaled_weights(kernel, link), np.array(_weights(kernel, link))
         new[slice(None) if rows is None else rows] = value
-    largest = np.argmax(np.abs(old))
-    gain = float(new[largest] / old[largest]) if old[largest] != 0 else link.gain
-    if not gain >= 0 or not np.allclose(new, old * gain, rtol=1e-12, atol=0):
+    if (ratio := ratio_between(old, new)) is None:
         raise refusal
-    return gain
+    link.scaling = Scaling(ratio, kernel.passed_step, None if np.array_equal(ratio.times(old), new) else new)
+    if not _has_learned(kernel, link):
+        link.gain = ratio
+    elif new.any() and (initial := np.abs(kernel.listing.listed(link).column("weight")).max()) > 0:
+        # The gain then only says how large the weights are, so that their sums have room.
+        link.gain = Ratio(max(1.0, float(np.abs(new).max() / initial)))

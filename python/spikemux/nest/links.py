@@ -11,6 +11,8 @@ from ..nest_rules.synapses import SynapseRules, synapse_rules
 from .catalog import NestModel
 from .nodes import Ids
 from .parameters import Parameter
+from .ratio import Ratio
+from .seeding import Draws
 
 
 @dataclass(frozen=True)
@@ -19,7 +21,16 @@ class Piece:
 
     sources: tuple[int, int]
     targets: tuple[int, int]
-    stream: int
+    draws: Draws | None  # If anything about it is random.
+
+
+@dataclass(frozen=True)
+class Scaling:
+    """The weights that a script has set after a Simulate, as a multiple of those that there were."""
+
+    ratio: Ratio
+    step: int  # They hold for the spikes after it. Learned weights are multiplied as they were then.
+    weights: NDArray[Any] | None  # As the script gave them, if the ratio misses a last bit.
 
 
 @dataclass(eq=False)
@@ -34,11 +45,16 @@ class Link:
     line: str
     rule: Table | None = None  # The keys of a projection.
     pieces: list[Piece] = field(default_factory=list)
-    gain: float = 1.0  # What the script has made of the weights since the first Simulate.
+    gain: Ratio = field(default_factory=Ratio)
+    scaling: Scaling | None = None  # The latest.
 
     @property
     def joins_neurons(self) -> bool:
         return self.roles == ("neuron", "neuron")
+
+    @property
+    def is_listed(self) -> bool:
+        return self.rule is None and not any(isinstance(value, Parameter) for value in self.values.values())
 
     @property
     def learns(self) -> bool:
@@ -51,15 +67,21 @@ class Link:
     def value(self, key: str) -> Any:
         return (self.synapse.defaults if key in self.rules.common else self.values)[key]
 
-    def file_value(self, key: str) -> Any:
+    def file_value(self, key: str, piece: int | None = None) -> Any:
+        """A value with draws of its own has taken a stream for each piece."""
         value = self.value(key)
-        return value.law.table() if isinstance(value, Parameter) and value.law else value
+        if not (isinstance(value, Parameter) and value.law):
+            return value
+        draws = value.law.draws
+        if draws and piece is not None:
+            draws = replace(draws, stream=draws.stream + piece, first_id=self.pieces[piece].targets[0])
+        return replace(value.law, draws=draws).table()
 
     def column(self, key: str) -> NDArray[Any]:
         """For a link without a rule."""
         return np.broadcast_to(self.value(key), len(self.sources))
 
-    def only(self, kept: NDArray[np.bool_]) -> "Link":
+    def only(self, kept: Any) -> "Link":
         """Some of the connections of a link without a rule."""
         values = {
             key: each[kept] if isinstance(each, np.ndarray) else each for key, each in self.values.items()

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from ..model import Model
 from ..runs import Run, run
 from .connect import MOST_LISTED
+from .drawn_values import drawn_values
 from .errors import unsupported
 from .links import Link
 from .nodes import Nodes
@@ -26,9 +27,9 @@ class Listing:
         self._drawn: dict[Link, Link] = {}
 
     def listed(self, link: Link) -> Link:
-        """The link itself if it has no rule, or else a copy without."""
-        if link.rule is not None and link not in self._drawn:
-            self._drawn[link] = self._draw(link)
+        """The link itself if the program draws nothing of it, or else a copy with what it draws."""
+        if link not in self._drawn and not link.is_listed:
+            self._drawn[link] = self._draw_values(link) if link.rule is None else self._draw(link)
         return self._drawn.get(link, link)
 
     def forget(self, link: Link) -> None:
@@ -65,15 +66,27 @@ class Listing:
         sizes = [len(link.sources[part.rows]) for link, part in zip(links, parts, strict=True)]
         return np.split(weights, np.cumsum(sizes)[:-1])
 
+    def _draw_values(self, link: Link) -> Link:
+        """Of generators, whose targets ascend."""
+        ids = self._nodes.model_ids(link.targets)
+        drawn = {
+            key: drawn_values(value, int(ids[-1] - ids[0]) + 1, self._settings)[ids - ids[0]]
+            for key, value in link.values.items()
+            if isinstance(value, Parameter)
+        }
+        return replace(link, values=link.values | drawn)
+
     def _draw(self, link: Link) -> Link:
-        """Draws depend only on the seed, the stream and the ids, so the link can be drawn alone."""
+        """Each piece names its draws, so the link can be drawn alone."""
         assert link.rule is not None
         if expected_count(link.rule, len(link.sources), len(link.targets)) > MOST_LISTED:
             raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
         for population in self._nodes.populations:
             model.add_population(population.name, population.size, population.model.original)
-        model.document["projection"] = [projection_of(link, piece, self._nodes) for piece in link.pieces]
+        model.document["projection"] = [
+            projection_of(link, piece, self._nodes) for piece in range(len(link.pieces))
+        ]
         with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
             rows = run(model, f"{folder}/run", progress=False).weights("static_synapse")
         sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))

@@ -1,11 +1,14 @@
 """Stands in for the runner when only the model is wanted."""
 
 import shlex
+from dataclasses import replace
 from pathlib import Path
 
 from ..model import Model
 from ..runs import plan
-from .model_files import NETWORK, ModelFiles, content, refusals_at_script_lines, sections_of
+from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
+from .settings import Settings
+from .stages import Stage, carried_back, differ
 
 NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each process.
 
@@ -13,39 +16,68 @@ NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each p
 class ModelWriter:
     """One file serves all Simulates between which only devices change. Any other change needs a branch."""
 
-    def __init__(self, file: Path) -> None:
+    def __init__(self, file: Path, settings: Settings) -> None:
         self._first_file = file
+        self._settings = settings
         self._files = ModelFiles()
-        self._network = ""
-        self._stages: list[tuple[Path, list[str]]] = []  # Each file, and its keys for --restart.
-        self._duration_ms = 0.0
+        self._stages: list[Stage] = []
 
-    def advance(self, model: Model, restarts: list[str]) -> None:
-        network = content(sections_of(model.document, NETWORK))
-        if network != self._network or restarts:
-            first, number = self._first_file, len(self._stages) + 1
-            self._stages.append(
-                (first.with_stem(f"{first.stem}-{number}") if number > 1 else first, restarts)
-            )
-        file = self._files.save(model, self._stages[-1][0].absolute())
+    def first_open_step(self, passed_step: int) -> int:
+        """The next model may have to serve all steps after this one."""
+        return max((each.last_step for each in self._stages[:-1] if each.last_step <= passed_step), default=0)
+
+    def advance(self, stage: Stage, passed_step: int) -> None:
+        stages = [each for each in self._stages if each.last_step <= passed_step]
+        settled = len(stages)
+        for old in self._stages[settled:]:
+            if (stages[-1].last_step if stages else 0) < passed_step:
+                stages.append(replace(old, last_step=passed_step))
+                old = replace(old, restarts=[])
+            _extend(stages, replace(old, document=carried_back(stage.document, old.document)), settled)
+        _extend(stages, stage, len(stages) - 1)
+        for number in range(settled, len(stages)):
+            self._write(stages[number], self._file(number).absolute())
+        self._stages = stages
+
+    def _file(self, number: int) -> Path:
+        first = self._first_file
+        return first.with_stem(f"{first.stem}-{number + 1}") if number > 0 else first
+
+    def _write(self, stage: Stage, file: Path) -> None:
+        model = Model()
+        duration = {"duration_ms": self._settings.file_ms(stage.last_step)}
+        model.document = stage.document | {"simulation": stage.document["simulation"] | duration}
+        file = self._files.save(model, file)
         neurons = sum(population["size"] for population in model.document["population"])
         with refusals_at_script_lines(file):
             plan(file, processes=min(1 + neurons // NEURONS_PER_PROCESS, 1024))
-        self._network = network
-        self._duration_ms = model.document["simulation"]["duration_ms"]
 
     def summary(self) -> str | None:
         """None until a model is written."""
-        if not self._network:
+        if not self._stages:
             return None
-        lines = [f"wrote the model for {self._duration_ms:g} ms, which this simulates:"]
-        for number, (file, restarts) in enumerate(self._stages, 1):
+        duration_ms = self._settings.file_ms(self._stages[-1].last_step)
+        lines = [f"wrote the model for {duration_ms:g} ms, which this simulates:"]
+        for number, stage in enumerate(self._stages, 1):
             branch = [
                 "branch",
                 f"run-{number - 1}",
                 "--allow-no-effect",
-                *(f"--restart={key}" for key in restarts),
+                *(f"--restart={key}" for key in stage.restarts),
             ]
             start = [*branch, "--model"] if number > 1 else ["run"]
-            lines.append(shlex.join(["spikemux", *start, str(file), "--out", f"run-{number}"]))
+            lines.append(
+                shlex.join(["spikemux", *start, str(self._file(number - 1)), "--out", f"run-{number}"])
+            )
         return "\n  ".join(lines)
+
+
+def _extend(stages: list[Stage], stage: Stage, settled: int) -> None:
+    """The stage takes the last one in, if that is not among the `settled` and has the same network."""
+    if (
+        len(stages) > max(settled, 0)
+        and not stage.restarts
+        and not differ(stages[-1].document, stage.document, NETWORK)
+    ):
+        stage = replace(stage, restarts=stages.pop().restarts)
+    stages.append(stage)

@@ -8,12 +8,13 @@ from numpy.typing import NDArray
 from ..model import Table
 from ..nest_rules.sections import merged, neuron_params
 from .catalog import NestModel
-from .errors import script_line, unsupported
+from .drawn_values import drawn_values
+from .errors import script_line
 from .parameters import Parameter
 from .settings import Settings
 
 STATE = ("V_m", "g_ex", "g_in")  # The values that a simulation changes.
-# Up to so many random values are drawn at once and listed, so that a script can read them at any time.
+# Up to so many random values are drawn at once and listed, so that reading them starts no program.
 MOST_DRAWN_AT_ONCE = 20_000
 
 
@@ -28,20 +29,25 @@ class Neurons:
         self.name = name
         self.values = dict(model.defaults)
         self.lines = {script_line(): None}  # Those that gave it values, in their order.
+        self._drawn: dict[
+            str, tuple[Parameter, NDArray[Any]]
+        ] = {}  # What the script has read of the program's draws.
 
     def set(self, offsets: NDArray[Any], values: Table, settings: Settings) -> None:
         self.lines[script_line()] = None
         for key, value in values.items():
             is_whole = len(offsets) == self.size
             if isinstance(value, Parameter):
-                is_wanted_as_rule = is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE)
-                # The program's draws are keyed by the neuron, so they could not differ from its earlier ones.
-                if not (value.law and is_wanted_as_rule and settings.step == 0):
+                if value.law and is_whole and (key in STATE or self.size > MOST_DRAWN_AT_ONCE):
+                    value = value.with_draws(settings.draws("value", self.first_id))
+                else:
                     value = value.draw(settings.rng, len(offsets))
             if is_whole:
                 self.values[key] = value
             else:
-                self._listed(key, settings)[offsets] = value
+                column = self._listed(key, settings)
+                column[offsets] = value
+                self.values[key] = column
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         value = self.values[key]
@@ -49,23 +55,13 @@ class Neurons:
             return list(self._listed(key, settings)[offsets].tolist())
         return [value] * len(offsets)
 
-    def draw_all(self, settings: Settings) -> None:
-        for key, value in self.values.items():
-            if isinstance(value, Parameter):
-                self._listed(key, settings)
-
     def _listed(self, key: str, settings: Settings) -> NDArray[Any]:
         value = self.values[key]
-        if isinstance(value, Parameter):
-            if settings.step > 0:
-                raise unsupported(
-                    f"the drawn {key} of single neurons among more than {MOST_DRAWN_AT_ONCE:,} "
-                    "after Simulate; read it once before"
-                )
-            self.values[key] = value.draw(settings.rng, self.size)
-        elif not isinstance(value, np.ndarray):
-            self.values[key] = np.full(self.size, value)
-        return np.asarray(self.values[key])
+        if not isinstance(value, Parameter):
+            return value if isinstance(value, np.ndarray) else np.full(self.size, value)
+        if self._drawn.get(key, [None])[0] is not value:
+            self._drawn[key] = value, drawn_values(value, self.size, settings)
+        return self._drawn[key][1]
 
     def params(self) -> Table:
         """For the model file: the initial state, and all else that differs from the built-in defaults."""

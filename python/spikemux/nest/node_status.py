@@ -30,6 +30,7 @@ def facts_of(model: NestModel) -> Table:
 def keys_of(kernel: Kernel, node: int) -> list[str]:
     creation = kernel.nodes.creation_of(node)
     keys = {*creation.model.defaults, *facts_of(creation.model), "global_id", "thread", "vp"}
+    keys -= {key for key in keys if _is_lost(kernel, key)}
     if recording := kernel.recorders.of_node.get(node):
         keys |= {"n_events", *FILE_KEYS}
         if recording.values["record_to"] != "ascii":
@@ -52,7 +53,7 @@ def get_values(kernel: Kernel, ids: Ids, key: str) -> list[Any]:
 
 def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | None:
     settings, offsets = kernel.settings, ids - creation.first_node
-    if key in creation.model.defaults:
+    if key in creation.model.defaults and not _is_lost(kernel, key):
         if isinstance(creation, Neurons) and _is_in_run(kernel, creation, key):
             return list(kernel.state(creation, key)[offsets].tolist())
         return creation.get(offsets, key, settings)
@@ -67,7 +68,7 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
         return None
     recordings = [kernel.recorders.of_node[node] for node in ids.tolist()]
     if key in ("events", "n_events", "filenames"):
-        kernel.require_results()
+        kernel.require_events()
     if key == "events":
         if any(each.values["record_to"] != "memory" for each in recordings):
             raise NESTError("only a recorder whose record_to is 'memory' has events")
@@ -75,6 +76,11 @@ def _get(kernel: Kernel, creation: Creation, ids: Ids, key: str) -> list[Any] | 
     if key == "filenames":
         return [each.filenames() for each in recordings]
     return [each.count for each in recordings] if key == "n_events" else None
+
+
+def _is_lost(kernel: Kernel, key: str) -> bool:
+    """NEST's spikes change the calcium, which is not simulated here."""
+    return key == "Ca" and kernel.settings.step > 0
 
 
 def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
@@ -132,6 +138,7 @@ def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> N
         raise NESTError("a multimeter's interval and record_from cannot change once it is connected")
     if values:
         devices.set(ids - devices.first_node, values, kernel.settings)
-    if clears:
-        for node in ids.tolist():
+    for node in ids.tolist() if is_recorder else ():
+        kernel.recorders.of_node[node].note_backend(kernel.nodes.size)
+        if clears:
             kernel.recorders.of_node[node].clear()

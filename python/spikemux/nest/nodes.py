@@ -1,5 +1,6 @@
 """All nodes of a script, and the way between NEST's ids and the model's."""
 
+import re
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Iterator
@@ -12,6 +13,7 @@ from .catalog import NestModel
 from .devices import Devices
 from .errors import NESTError
 from .neurons import Neurons
+from .settings import Settings
 
 Creation = Neurons | Devices  # The nodes of one Create.
 Ids = NDArray[np.int32]  # NEST's ids. Half the memory of int64 counts with millions of neurons.
@@ -27,18 +29,19 @@ class Nodes:
         self.neurons = 0
         self._uses: Counter[str] = Counter()
 
-    def create(self, model: NestModel, size: int) -> Ids:
+    def create(self, model: NestModel, size: int, settings: Settings) -> Ids:
         if not 0 < size <= MOST_NODES - self.size:
             raise NESTError(f"Create needs from 1 to {MOST_NODES - self.size} nodes, not {size}")
         if model.rules.role == "neuron":
             # The name holds no size, so that a small and a large copy of a script agree in it.
-            self._uses[model.name] += 1
-            name = f"{model.name}_{self._uses[model.name]}"
+            stem = re.sub(r"[^\w-]", "_", model.name)  # It stands in the keys of options.
+            self._uses[stem] += 1
+            name = f"{stem}_{self._uses[stem]}"
             self.populations.append(Neurons(model, self.size + 1, size, self.neurons + 1, name))
             self.creations.append(self.populations[-1])
             self.neurons += size
         else:
-            self.creations.append(Devices(model, self.size + 1, size))
+            self.creations.append(Devices(model, self.size + 1, size, settings))
         self.size += size
         return np.arange(self.size - size + 1, self.size + 1, dtype=np.int32)
 

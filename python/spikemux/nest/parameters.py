@@ -3,14 +3,16 @@
 from __future__ import annotations
 
 from collections.abc import Callable
+from dataclasses import replace
 from numbers import Real
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .errors import unsupported
+from .errors import unknown_name, unsupported
 from .laws import Law
+from .seeding import Draws
 
 Draw = Callable[[np.random.Generator, int], NDArray[Any]]
 
@@ -26,6 +28,14 @@ class Parameter:
 
     def mapped(self, function: Callable[[NDArray[Any]], Any], law: Law | None = None) -> Parameter:
         return Parameter(lambda rng, size: function(self.draw(rng, size)), law)
+
+    def with_draws(self, draws: Draws) -> Parameter:
+        """For one that has a law. Its values are then settled, though the program has yet to draw them."""
+        assert self.law is not None
+        return Parameter(self.draw, replace(self.law, draws=draws))
+
+    def __getattr__(self, name: str) -> Any:
+        raise unknown_name(f"Parameter.{name}")
 
     def _combined(self, function: Callable[[Any, Any], Any], other: Any, law: Law | None = None) -> Parameter:
         """Both sides are drawn on their own, as in NEST, even if they are the same object."""

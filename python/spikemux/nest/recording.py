@@ -1,8 +1,8 @@
 """One recorder's events, in memory, in files or on the screen, in NEST's forms."""
 
-import sys
+from collections.abc import Iterator
 from pathlib import Path
-from typing import IO, Any
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -29,6 +29,10 @@ class Recording:
         self._settings = settings
         self._kept: list[Events] = []
         self._files: list[str] = []  # Those that have been begun.
+        self._cleared_step = 0
+        self._prepared_step = 0
+        self._id_digits = 0
+        self.note_backend(max(node - 1, 1))
 
     @property
     def values(self) -> Table:
@@ -37,6 +41,11 @@ class Recording:
     def clear(self) -> None:
         self.count = 0
         self._kept = []
+        self._cleared_step = self._settings.step
+
+    def note_backend(self, nodes: int) -> None:
+        """NEST pads the id in a file's name for the nodes that there are when `record_to` is set."""
+        self._id_digits = (self._id_digits or len(str(nodes))) if self.values["record_to"] == "ascii" else 0
 
     def events(self) -> Table:
         names = self.values.get("record_from", [])
@@ -54,10 +63,13 @@ class Recording:
         threads = settings["local_num_threads"]
         folder = settings["data_path"] and settings["data_path"].removesuffix("/") + "/"
         stem = f"{folder}{settings['data_prefix']}{values['label'] or self._devices.model.name}"
-        stem += f"-{self._node:0{len(str(self._nodes.size))}}"
+        stem += f"-{self._node:0{self._id_digits or len(str(self._nodes.size))}}"
         return [
             f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
         ]
+
+    def prepare(self) -> None:
+        self._prepared_step = self._settings.step
 
     def begin_files(self) -> None:
         """NEST begins its files anew with each Simulate or Prepare."""
@@ -71,17 +83,20 @@ class Recording:
                 raise NESTError(f"the file {name} exists, and nest.overwrite_files is False")
             Path(name).write_text(f"# NEST version: 3.10.0\n# RecordingBackendASCII version: 2\n{titles}\n")
 
-    def add(self, events: Events) -> None:
-        self.count += len(events["senders"])
-        if self.values["record_to"] == "memory":
-            self._kept.append(events)
-        elif self.values["record_to"] == "screen":
-            self._write(events, sys.stdout)
-        else:
+    def add(self, events: Events, last_step: int) -> bool:
+        """Those of the Run that ended with this step. Returns whether they are for the screen."""
+        backend = self.values["record_to"]
+        if last_step > self._cleared_step:
+            self.count += len(events["senders"])
+            self._kept += [events] if backend == "memory" else []
+        if backend == "ascii" and last_step > self._prepared_step:
             threads = self._thread_of(events["senders"])
             for thread, name in enumerate(self._files):
                 with open(name, "a", encoding="ascii") as file:
-                    self._write({key: values[threads == thread] for key, values in events.items()}, file)
+                    file.writelines(
+                        self.lines({key: values[threads == thread] for key, values in events.items()})
+                    )
+        return bool(backend == "screen" and last_step > self._prepared_step)
 
     def _thread_of(self, senders: NDArray[Any]) -> NDArray[Any]:
         return np.asarray(senders % self._settings.values["local_num_threads"])
@@ -97,13 +112,13 @@ class Recording:
             **{key: events[key] for key in self.values.get("record_from", [])},
         }
 
-    def _write(self, events: Events, out: IO[str]) -> None:
+    def lines(self, events: Events) -> Iterator[str]:
         columns = self._columns(events).values()
         real = f"%.{self.values['precision']}f"
         row = "\t".join("%d" if column.dtype.kind == "i" else real for column in columns) + "\n"
         for first in range(0, len(events["steps"]), ROWS_PER_WRITE):
             rows = zip(*(column[first : first + ROWS_PER_WRITE].tolist() for column in columns), strict=True)
-            out.write("".join(map(row.__mod__, rows)))
+            yield from map(row.__mod__, rows)
 
 
 def read_files(names: str | list[str]) -> NDArray[Any]:

@@ -2,13 +2,14 @@
 
 A result does not depend on where a run stops, so a stage can be repeated when a script needs more of it.
 So a run may also go ahead of a series of short Simulates, and is repeated if the series ends early.
+The same goes for one that a Ctrl-C has left beyond the script's clock.
 """
 
 import shutil
 import tempfile
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from pathlib import Path
@@ -20,37 +21,21 @@ from ..errors import RunStopped, SpikemuxError
 from ..model import Model, Table
 from ..runs import Run, branch, resume, run
 from .lookahead import Lookahead
-from .model_files import (
-    DEVICES,
-    NETWORK,
-    SYNAPSES,
-    ModelFiles,
-    content,
-    refusals_at_script_lines,
-    sections_of,
-)
+from .model_files import DEVICES, NETWORK, ModelFiles, refusals_at_script_lines
 from .neurons import Neurons
 from .options import Options
 from .record import Record
 from .settings import Settings
+from .stages import Stage, carried_back, differ, reaches_back
 from .state_samples import StateSamples, recorder_name
 
 
 @dataclass
-class Stage:
-    """The steps after those of the stage before, with one model."""
-
-    document: Table
-    restarts: list[str]  # The keys of the initial values that the script has set again.
-    last_step: int
-    run: Run | None = None
+class StageRun(Stage):
+    run: Run
+    run_step: int | None  # Its end, if that is known. Only the latest stage's can differ from `last_step`.
+    sampled: range  # The steps at which the run has recorded the state.
     ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
-    sampled: range = range(0)  # The steps at which the run has recorded the state.
-
-    @property
-    def run_step(self) -> int:
-        """Where the run ends. Only the latest stage's can be after `last_step`."""
-        return self.ahead.last_step if self.ahead else self.last_step
 
 
 class Runner:
@@ -60,7 +45,7 @@ class Runner:
         self._files = ModelFiles()
         self._lookahead = Lookahead()
         # The latest ones. The first is kept only as an origin, or begins at 0.
-        self._stages: list[Stage] = []
+        self._stages: list[StageRun] = []
         self._state_samples: StateSamples | None = None  # Once the script has read the state.
 
     @property
@@ -74,22 +59,30 @@ class Runner:
         return last.ahead or Record(self.run, last.last_step, self._settings)
 
     def advance(self, stage: Stage, passed_step: int) -> None:
-        """In NEST the spikes after `passed_step` have yet to pass their synapses, so changes reach them."""
-
-        def differs(kinds: tuple[str, ...]) -> bool:
-            before, now = (content(sections_of(each.document, kinds)) for each in (self._stages[-1], stage))
-            return before != now
-
-        changes = self.run is None or bool(stage.restarts) or differs(NETWORK + DEVICES)
+        self._align()
+        last = self._stages[-1].document if self._stages else None
+        changes = last is None or bool(stage.restarts) or differ(last, stage.document, NETWORK + DEVICES)
         self._lookahead.note_call(changes)
-        if changes and self._stages and differs(SYNAPSES):
-            for position in range(self._split(passed_step), len(self._stages)):
-                old = self._stages[position]
-                synapses = {kind: stage.document[kind] for kind in SYNAPSES}
-                self._replace(position, replace(old, document=old.document | synapses))
+        if (
+            changes
+            and last
+            and reaches_back(stage.document, last, self._settings.file_ms(self._settings.step))
+        ):
+            first = self._split(passed_step)
+            self._replace(
+                first,
+                [
+                    replace(old, document=carried_back(stage.document, old.document))
+                    for old in self._stages[first:]
+                ],
+            )
+        elif (
+            last
+            and (end := self._stages[-1].run_step) != self._stages[-1].last_step
+            and (changes or end is None)
+        ):
+            self._repeat_last()
         if changes:
-            if self._stages and self._stages[-1].run_step > self._stages[-1].last_step:
-                self._replace(len(self._stages) - 1, self._stages[-1])
             self._stages.append(self._simulated(stage, self.run))
         else:
             self._go_on(stage)
@@ -98,17 +91,16 @@ class Runner:
 
     def run_until(self, step: int) -> Run:
         """One that ends at this step, which is above 0 and at least the last `passed_step`."""
-        position = self._split(step) - 1
-        saved = self._stages[position].run
-        assert saved is not None
-        return saved
+        self._align()
+        return self._stages[self._split(step) - 1].run
 
     def state(self, population: Neurons, populations: list[Neurons]) -> NDArray[Any]:
         """The neurons' values at the end. If the last stage has not recorded them, it is repeated."""
+        self._align()
         self._state_samples = self._state_samples or StateSamples(populations, self._settings)
         step = self._stages[-1].last_step
         if step not in self._stages[-1].sampled:
-            self._replace(len(self._stages) - 1, self._stages[-1])
+            self._repeat_last()
         record = self.record()
         assert record is not None
         return record.samples(recorder_name(population), step, step)[1]
@@ -117,20 +109,29 @@ class Runner:
         if self._stages:
             self._remove_temporary()
 
+    def _align(self) -> None:
+        """Takes back a Simulate that did not get as far as moving the clock."""
+        stages, now = self._stages, self._settings.step
+        while stages and (stages[-2].last_step if len(stages) > 1 else 0) >= now:
+            self._discard(stages.pop())
+        if stages and stages[-1].last_step != now:
+            stages[-1] = replace(stages[-1], last_step=now, ahead=None)
+
     def _go_on(self, stage: Stage) -> None:
         """With the latest stage's model."""
         last = self._stages[-1]
-        assert last.run is not None
+        assert last.run_step is not None
         if stage.last_step <= last.run_step:
             last.last_step = stage.last_step
         elif (ahead := self._simulated_ahead(stage)) or self._state_samples:  # A resume takes no recorders.
             following = ahead or self._simulated(stage, last.run)
             self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), following]
         else:
+            self._stages[-1] = replace(last, run_step=None, ahead=None)
             self._timed(partial(resume, last.run, **self._run_options(stage)))
-            last.last_step, last.ahead = stage.last_step, None
+            self._stages[-1] = replace(last, last_step=stage.last_step, run_step=stage.last_step, ahead=None)
 
-    def _simulated_ahead(self, stage: Stage) -> Stage | None:
+    def _simulated_ahead(self, stage: Stage) -> StageRun | None:
         """As a branch, so that a repetition begins no earlier than this run did."""
         call_steps = stage.last_step - self._stages[-1].last_step
         beyond, sampled = self._lookahead.steps_beyond(call_steps), None
@@ -145,7 +146,6 @@ class Runner:
             raise
         except SpikemuxError:  # The script may never reach the step that failed.
             return None
-        assert further.run is not None
         ahead = Record(further.run, further.last_step, self._settings)
         return replace(further, last_step=stage.last_step, ahead=ahead)
 
@@ -160,23 +160,28 @@ class Runner:
             self._stages[position : position + 1] = [first, replace(whole, restarts=[])]
         return position + 1
 
-    def _replace(self, position: int, stage: Stage) -> None:
-        old, self._stages[position] = (
-            self._stages[position],
-            self._simulated(stage, self._origin_of(position)),
-        )
-        self._discard(old)
+    def _replace(self, first: int, stages: Sequence[Stage]) -> None:
+        """All from this position on, or none of them."""
+        old, new = self._stages[first:], list[StageRun]()
+        for stage in stages:
+            new.append(self._simulated(stage, new[-1].run if new else self._origin_of(first)))
+        self._stages[first:] = new
+        for each in old:
+            self._discard(each)
+
+    def _repeat_last(self) -> None:
+        self._replace(len(self._stages) - 1, self._stages[-1:])
 
     def _origin_of(self, position: int) -> Run | None:
         return self._stages[position - 1].run if position > 0 else None
 
-    def _simulated(self, stage: Stage, origin: Run | None, sampled: range | None = None) -> Stage:
+    def _simulated(self, stage: Stage, origin: Run | None, sampled: range | None = None) -> StageRun:
         """Once the state has been read, it is recorded in the `sampled` steps, or else in the last."""
         model = Model()
         model.document = stage.document | {"recorder": list(stage.document["recorder"])}
+        sampled = sampled or range(stage.last_step, stage.last_step + bool(self._state_samples))
         if self._state_samples:
-            stage = replace(stage, sampled=sampled or range(stage.last_step, stage.last_step + 1))
-            self._state_samples.add_recorders(model, stage.sampled)
+            self._state_samples.add_recorders(model, sampled)
         file = self._files.save(model, self._temporary / "model.toml")
         out = (self._options.out or self._temporary) / f"run-{next(self._options.run_numbers)}"
         options = self._run_options(stage)
@@ -186,7 +191,8 @@ class Runner:
             else:
                 options |= {"restart": stage.restarts or None, "allow_no_effect": True}
                 simulate = partial(branch, origin, out, model=file, **options)
-            return replace(stage, run=self._timed(simulate), ahead=None)
+            done = self._timed(simulate)
+        return StageRun(stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled)
 
     def _timed(self, simulate: Callable[[], Run]) -> Run:
         began = time.monotonic()
@@ -212,6 +218,6 @@ class Runner:
         self._remove_temporary = weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
         return Path(folder)
 
-    def _discard(self, stage: Stage) -> None:
-        if stage.run is not None and self._options.out is None:
+    def _discard(self, stage: StageRun) -> None:
+        if self._options.out is None:
             shutil.rmtree(stage.run.folder)

@@ -1,13 +1,13 @@
 """The kernel attributes that a script can set, and the clock."""
 
 import enum
-import zlib
 from typing import Any
 
 import numpy as np
 
 from ..model import Table
 from .errors import NESTError, unsupported
+from .seeding import Draws, Seeding
 
 MS_PER_TIC = 0.001
 
@@ -67,7 +67,7 @@ class Settings:
     def __init__(self) -> None:
         self.values: Table = _USED | _HARMLESS | _FIXED
         self.step = 0  # The last one that was simulated.
-        self.rng = np.random.default_rng(_USED["rng_seed"])  # For the draws that NumPy makes.
+        self.seeding = Seeding(_USED["rng_seed"])
         self._model_seed: int | None = None
 
     def set(self, key: str, value: Any, has_nodes: bool) -> None:
@@ -93,8 +93,13 @@ class Settings:
                 raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
             value = int(value)
         if key == "rng_seed":
-            self.rng = np.random.default_rng(value)
+            self.seeding = Seeding(value)
         self.values[key] = value
+
+    @property
+    def rng(self) -> np.random.Generator:
+        """For the draws that NumPy makes."""
+        return self.seeding.rng
 
     @property
     def step_us(self) -> int:
@@ -109,6 +114,20 @@ class Settings:
     def delay_steps(self, delay_ms: Any) -> Any:
         return np.floor(np.multiply(delay_ms, 1 / self.file_ms(1)) + 0.5)
 
+    def delay_ms(self, steps: Any) -> Any:
+        """NEST rounds a connection's delay in another way than a time."""
+        return steps * self.file_ms(1)
+
+    def steps_reaching(self, time_ms: float) -> int:
+        steps = -(-round(time_ms / MS_PER_TIC) // self.step_us)
+        return int(steps + (self.nest_ms(steps) < time_ms))
+
+    def delay_limits(self) -> tuple[int | None, int | None]:
+        """The script's min_delay and max_delay in steps, which NEST rounds outwards."""
+        low, high = (self.values[key] for key in ("min_delay", "max_delay"))
+        least, most = (None if limit is None else self.steps_reaching(limit) for limit in (low, high))
+        return None if least is None else max(1, least - int(self.nest_ms(least) > low)), most
+
     def nest_ms(self, steps: Any) -> Any:
         """With NEST's rounding, so that a time prints as it does there."""
         return steps * self.step_us * MS_PER_TIC
@@ -118,12 +137,12 @@ class Settings:
         return steps * self.step_us / 1000
 
     def model_seed(self) -> int:
-        """A run has one seed: that of the script's first `Connect` or `Simulate`."""
+        """The one that `--seed` replaces in a written model: the first that the program draws with."""
         if self._model_seed is None:
-            self._model_seed = self.values["rng_seed"]
+            self._model_seed = self.seeding.seed
         return self._model_seed
 
-    def stream(self, number: int) -> int:
-        """For the n-th section of a kind. A later seed gives other draws from then on, as in NEST."""
-        seed = self.values["rng_seed"]
-        return number if seed == self.model_seed() else zlib.crc32(f"{seed} {number}".encode())
+    def draws(self, kind: str, first_id: int, streams: int = 1) -> Draws:
+        """The next of a kind: of a value, of wiring or of noise."""
+        seed = None if self.seeding.seed == self.model_seed() else self.seeding.seed
+        return Draws(seed, self.seeding.take_streams(kind, streams), first_id)

@@ -1,23 +1,31 @@
-"""Keeps a device's change between two Simulates from reaching into the past.
+"""Keeps a generator's change between two Simulates from reaching into the past.
 
 A branch treats a stimulus as if it had always been there, but in NEST what a generator has sent is sent. So a
-changed device's old section stops at the change, and a new one starts there.
+changed generator's old section stops at the change, and a new one starts there.
 """
 
-from collections.abc import Hashable, Mapping
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ..model import Table
-from ..toml_text import COMMENT
-from .errors import unsupported
+from ..nest_rules.sections import target_keys
+from .connect import MOST_DELAY_STEPS
+from .held_noise import HeldNoise, NoiseDraw
+from .links import Link
 from .model_files import content
+from .neurons import Neurons
+from .seeding import Draws
 from .settings import Settings
+from .windows import MOST_STEPS, Window, window_of
 
 # A section that stops so many steps after step s sends last in s, and one that starts there sends next.
 LAGS = {
     "spike_generator": 0,
-    "multimeter": 0,
     "poisson_generator": -1,
     "inhomogeneous_poisson_generator": -1,
     "dc_generator": 1,
@@ -26,62 +34,138 @@ LAGS = {
 }
 
 
-class Timeline:
+@dataclass(frozen=True, eq=False)
+class Feed:
+    """Connections from equal generators onto distinct, ascending neurons of one population."""
+
+    link: Link
+    rows: NDArray[Any]
+    population: Neurons
+    keys: Table  # What the generators send, and when.
+
+    def ids(self) -> NDArray[Any]:
+        """Of the targets, in the model."""
+        return self.link.targets[self.rows] + np.int32(self.population.first_id - self.population.first_node)
+
+    def table(self) -> Table:
+        weight, delay = (self.link.file_value(key) for key in ("weight", "delay"))
+        targets = target_keys(
+            self.ids(), weight, delay, self.rows, self.population.first_id, self.population.size
+        )
+        return self.keys | {"target": self.population.name, **targets}
+
+
+@dataclass(eq=False)
+class Section:
+    feed: Feed
+    table: Table
+    window: Window
+    draws: Draws | None = None
+    draws_start: int = 0
+    is_held: bool = False  # It only goes on with a noise_generator's last draw.
+    name: str = ""
+
+
+class Stimuli:
     def __init__(self, settings: Settings) -> None:
-        self.sections: list[tuple[Hashable, Table]] = []  # All so far, each with its key.
         self._settings = settings
-        self._open: dict[Hashable, tuple[str, Table | None]] = {}  # What was wanted, and its section.
+        self._sections: list[Section] = []
+        self._open: dict[tuple[Link, Hashable], list[Section]] = {}  # For each feed, by all that it says.
+        self._held = HeldNoise(settings)
+        self._names_given = 0
+        # Taking a name again spares a branch the search for the most similar stimulus.
+        self._free_names: dict[str, list[str]] = defaultdict(list)
 
-    def update(self, wanted: Mapping[Hashable, Table]) -> None:
-        """Makes these the sections from the next step on. A key always names the same device and targets."""
-        before, self._open = self._open, {}
-        for key, table in wanted.items():
-            text = content([table])
-            old_text, old = before.pop(key, ("", None))
-            self._open[key] = (text, old if text == old_text else self._replace(key, old, table))
-        for _, old in before.values():
-            if old is not None:
-                self._stop(old, self._next_step(old["model"]))
+    def tables(self) -> list[Table]:
+        return [self._table_of(section) for section in self._sections]
 
-    def _replace(self, key: Hashable, old: Table | None, table: Table) -> Table | None:
-        step = self._next_step(table["model"])
-        start, stop = self._window(table)
-        if old is not None:
-            self._stop(old, max(step, min(self._next_noise(old, table, step), stop)))
-            step = max(step, self._window(old)[1]) if table["model"] == "noise_generator" else step
-        start = max(start, step)
-        if start >= stop:
+    def update(self, feeds: Iterable[Feed], first_step: int) -> None:
+        """Makes these the feeds from the next step on. The model is to serve the steps after `first_step`."""
+        wanted: dict[tuple[Link, Hashable], tuple[Feed, Table]] = {}
+        for feed in feeds:
+            table = feed.table()
+            seeding = self._settings.seeding if self._first_draw(table, Window(0)) is not None else None
+            wanted[feed.link, (content([table | {"rows": feed.rows}]), seeding)] = feed, table
+        noisy = (feed.link for feed, table in wanted.values() if table["model"] == "noise_generator")
+        redrawn = self._held.rows_to_redraw(list(dict.fromkeys(noisy)))
+        ended = [key for key in self._open if key not in wanted or key[0] in redrawn]
+        for key in ended:
+            for section in self._open.pop(key):
+                self._stop(section)
+        for link, rows in redrawn.items():
+            self._held.hold(link, rows, None)
+        begun = {key: list(self._begin(*each)) for key, each in wanted.items() if key not in self._open}
+        if ended or begun:  # Dropping a section must not itself make a branch necessary.
+            self._drop_past(first_step)
+            self._add([section for sections in begun.values() for section in sections])
+            self._open |= begun
+
+    def _next_step(self, table: Table) -> int:
+        return self._settings.step and self._settings.step + LAGS[table["model"]]
+
+    def _stop(self, section: Section) -> None:
+        table = section.table
+        window = section.window = section.window.before(self._next_step(table))
+        first = max(window.start, 1)
+        if table["model"] == "noise_generator" and not section.is_held and first < window.stop:
+            dt = self._settings.steps_in(table["dt"], "dt")
+            last = first + (window.stop - 1 - first) // dt * dt
+            values = {key: table[key] for key in ("mean", "std", "dt")}
+            draw = NoiseDraw(values, section.draws, last - section.draws_start, last + dt)
+            self._held.hold(section.feed.link, section.feed.rows, draw)
+
+    def _begin(self, feed: Feed, table: Table) -> Iterator[Section]:
+        window = window_of(table, self._settings).after(self._next_step(table))
+        for rows, draw in self._held.draws_of(feed.link, feed.rows, window.start):
+            own = feed if len(rows) == len(feed.rows) else replace(feed, rows=rows)
+            own_table = table if own is feed else own.table()
+            if draw is not None:
+                rest = window.before(draw.next_step)
+                yield Section(own, own_table | draw.values, rest, draw.draws, rest.start - draw.counter, True)
+            yield Section(own, own_table, window if draw is None else window.after(draw.next_step))
+
+    def _add(self, sections: list[Section]) -> None:
+        """NEST draws only while a generator sends, so the same seed gives the same noise from there on."""
+        sections = [section for section in sections if section.window]
+        firsts = {each: self._first_draw(each.table, each.window) for each in sections if not each.is_held}
+        drawing = {each: first for each, first in firsts.items() if first is not None}
+        for section in sorted(drawing, key=drawing.__getitem__):
+            section.draws = self._settings.draws("noise", int(section.feed.ids()[0]))
+            section.draws_start = drawing[section]
+        for section in sections:
+            free = self._free_names[section.table["name"]]
+            self._names_given += not free
+            section.name = free.pop() if free else f"{section.table['name']}_{self._names_given}"
+        self._sections += sections
+
+    def _first_draw(self, table: Table, window: Window) -> int | None:
+        """The step in which a section first sends something random."""
+        if table["model"] == "noise_generator":
+            return max(window.start, 1) if table["std"] > 0 else None
+        if table["model"] == "poisson_generator":
+            return window.start + 2 if table["rate"] > 0 else None
+        if table["model"] != "inhomogeneous_poisson_generator":
             return None
-        name = f"{table['name']}_{len(self.sections) + 1}"
-        section = table | {"name": name, "start": self._settings.file_ms(start) or None}
-        if table["model"] != "multimeter":
-            stream = self._settings.stream(len(self.sections))
-            section["stream"] = None if stream == len(self.sections) else stream
-        self.sections.append((key, section))
-        return section
+        steps = np.rint(table["rate_times"] / self._settings.file_ms(1))
+        sends = (table["rate_values"] > 0) & (np.append(steps, np.inf)[1:] > window.start + 2)
+        return max(int(steps[sends][0]), window.start + 2) if sends.any() else None
 
-    def _stop(self, section: Table, step: int) -> None:
-        if isinstance(section.get("weight"), Mapping) or isinstance(section.get("delay"), Mapping):
-            raise unsupported(
-                f"changing a generator with many drawn weights or delays after Simulate ({section[COMMENT]})"
-            )
-        start, stop = self._window(section)
-        if step < stop:
-            section["stop"] = self._settings.file_ms(max(start, step))
+    def _drop_past(self, first_step: int) -> None:
+        kept = []
+        for section in self._sections:
+            if section.window and section.window.stop + 1 + self._longest_delay(section) > first_step:
+                kept.append(section)
+            else:
+                self._free_names[section.table["name"]].append(section.name)
+        self._sections = kept
 
-    def _next_step(self, model: str) -> int:
-        return self._settings.step and self._settings.step + LAGS[model]
+    def _longest_delay(self, section: Section) -> int:
+        delay = section.table["delay"]
+        return (
+            MOST_DELAY_STEPS if isinstance(delay, Mapping) else int(self._settings.delay_steps(np.max(delay)))
+        )
 
-    def _next_noise(self, old: Table, new: Table, step: int) -> int:
-        """A noise_generator holds its currents until its next draw, unless its synapses change."""
-        first = max(self._window(old)[0], 1)
-        if old["model"] != "noise_generator" or step <= first:
-            return step
-        if not all(np.array_equal(old[key], new[key]) for key in ("weight", "delay")):
-            return step
-        return step + (first - step) % self._settings.steps_in(old["dt"], "dt")
-
-    def _window(self, table: Table) -> tuple[int, int]:
-        start, stop = (table.get(key) for key in ("start", "stop"))
-        in_steps = self._settings.steps_in
-        return in_steps(start or 0, "start"), 1 << 62 if stop is None else in_steps(stop, "stop")
+    def _table_of(self, section: Section) -> Table:
+        start = {"start": self._settings.file_ms(min(section.draws_start, MOST_STEPS))}
+        draws = section.draws and section.draws.table() | start
+        return section.table | {"name": section.name, **section.window.keys(self._settings), "draws": draws}

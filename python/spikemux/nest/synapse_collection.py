@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from . import link_status
 from .catalog import is_sequence
 from .collection import as_output
-from .errors import NESTError, UnsupportedName, unsupported
+from .errors import NESTError, unknown_name, unsupported
 from .kernel import Kernel
 from .link_status import Rows
 from .links import Link
@@ -56,6 +56,15 @@ class SynapseCollection:
             self._kernel.listing.count(link) if rows is None else len(rows) for link, rows in self._parts
         )
 
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, SynapseCollection):
+            return NotImplemented
+        return len(self) == len(other) and self._identities() == other._identities()
+
+    def _identities(self) -> list[tuple[Link, int]]:
+        parts, rows = self._members
+        return [(self._parts[part][0], row) for part, row in zip(parts.tolist(), rows.tolist(), strict=True)]
+
     def __iter__(self) -> Iterator[SynapseCollection]:
         return (self[i] for i in range(len(self._members[0])))
 
@@ -68,7 +77,7 @@ class SynapseCollection:
 
     def __getattr__(self, key: str) -> Any:
         if key.startswith("_") or (self._parts and key not in self._keys()):
-            raise UnsupportedName(str(unsupported(f"{key} of these connections")))
+            raise unknown_name(f"{key} of these connections")
         return self.get(key)
 
     def __setattr__(self, key: str, value: Any) -> None:
@@ -132,14 +141,13 @@ def find_connections(
         mask[slice(None) if ids is None else ids] = True
 
     def inside(link: Link) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        return is_source[link.sources], is_target[link.targets]
+        has_label = label in (None, -1) or link.values.get("synapse_label", -1) == label
+        return is_source[link.sources] & has_label, is_target[link.targets]
 
     synapse = model and kernel.catalog[model]
     parts: list[tuple[Link, Rows]] = []
     for link in kernel.connector.links:
         if synapse not in (None, link.synapse):
-            continue
-        if label is not None and not np.all(link.values.get("synapse_label") == label):
             continue
         masks = inside(link)
         if all(mask.all() for mask in masks):

@@ -13,8 +13,10 @@ from ..nest_rules.synapses import MOST_PARAMETER_SETS, parameter_sets
 from ..toml_text import COMMENT
 from .catalog import NestModel
 from .errors import unsupported
-from .links import Link, Piece
+from .links import Link
 from .nodes import Nodes
+from .ratio import Ratio
+from .settings import Settings
 
 MOST_EDGE_FILES = 32  # Of one synapse type. More links share one file, and so one gain.
 
@@ -32,7 +34,8 @@ class Part:
 class Wiring:
     """Made at the first Simulate. From then on only gains and a model's common parameters can change."""
 
-    def __init__(self, links: list[Link], nodes: Nodes, stream_numbers: Iterator[int]) -> None:
+    def __init__(self, links: list[Link], nodes: Nodes, settings: Settings) -> None:
+        self._settings = settings
         kinds: dict[Kind, list[Part]] = defaultdict(list)
         for link in links:
             for params, rows in _own_parameter_sets(link):
@@ -43,20 +46,28 @@ class Wiring:
                     )
         names = synapse_type_names([synapse.name for synapse, _ in kinds])
         self._params = dict(zip(names, (params for _, params in kinds), strict=True))
-        self.parts = dict(zip(names, kinds.values(), strict=True))  # By the name of their synapse type.
+        # By the name of their synapse type, and in the order of their projections, as the program lists them.
+        self.parts = {
+            name: sorted(parts, key=lambda part: part.link.rule is None)
+            for name, parts in zip(names, kinds.values(), strict=True)
+        }
 
         type_of = {part.link: name for name, parts in self.parts.items() for part in parts}
         self._projections = [
             ([link], projection_of(link, piece, nodes) | {"synapse_type": type_of[link]})
             for link in links
-            for piece in link.pieces
+            for piece in range(len(link.pieces))
         ]
         for name, parts in self.parts.items():
             all_listed = [part for part in parts if part.link.rule is None]
             is_one_file = len(all_listed) > MOST_EDGE_FILES
             for listed in [all_listed] if is_one_file else [[part] for part in all_listed]:
-                keys = {"rule": "from_file", "file": _edges(listed, nodes), "synapse_type": name}
-                keys = {COMMENT: listed[0].link.line, **keys, "stream": next(stream_numbers)}
+                keys = {
+                    COMMENT: listed[0].link.line,
+                    "rule": "from_file",
+                    "file": _edges(listed, nodes),
+                    "synapse_type": name,
+                }
                 self._projections.append(([part.link for part in listed], keys))
 
     def synapse_types(self) -> list[Table]:
@@ -73,25 +84,32 @@ class Wiring:
 
     def projections(self) -> list[Table]:
         projections = []
-        for position, (links, keys) in enumerate(self._projections):
-            gain = links[0].gain
-            if any(link.gain != gain for link in links):
+        for links, keys in self._projections:
+            scaled = self._scaling_keys(links[0])
+            if any(self._scaling_keys(link) != scaled for link in links):
                 raise unsupported(
                     f"new weights after Simulate for only some listed connections of {keys['synapse_type']}"
                 )
-            stream = None if keys["stream"] == position else keys["stream"]
-            projections.append(keys | {"stream": stream, "gain": None if gain == 1 else gain})
+            projections.append(keys | scaled)
         return projections
 
+    def _scaling_keys(self, link: Link) -> Table:
+        gain, scaling = link.gain, link.scaling
+        keys: Table = {"gain": None if gain == Ratio() else gain.new if gain.old == 1 else gain.table()}
+        if link.learns and scaling and scaling.step > 0:
+            keys["rescale"] = {"at": self._settings.file_ms(scaling.step), **scaling.ratio.table()}
+        return keys
 
-def projection_of(link: Link, piece: Piece, nodes: Nodes) -> Table:
+
+def projection_of(link: Link, number: int, nodes: Nodes) -> Table:
     assert link.rule is not None
+    piece = link.pieces[number]
     ends = {"source": _neurons(piece.sources, nodes), "target": _neurons(piece.targets, nodes)}
     rule = {
         key: value for key, value in link.rule.items() if value is not True
     }  # True is the flags' default.
-    values = {key: link.file_value(key) for key in ("weight", "delay")}
-    return {COMMENT: link.line, **ends, **rule, **values, "stream": piece.stream}
+    values = {key: link.file_value(key, number) for key in ("weight", "delay")}
+    return {COMMENT: link.line, **ends, **rule, **values, "draws": piece.draws and piece.draws.table()}
 
 
 def _neurons(span: tuple[int, int], nodes: Nodes) -> Any:

@@ -75,13 +75,23 @@ def stimulus_targets(ids: NDArray[Any], weight: Any, delay: Any, first_id: int, 
     `weight` and `delay` are arrays beside `ids`, or values for all. A stimulus reaches a neuron once, so a
     neuron's second connection goes into a second stimulus.
     """
+    for rows in rounds_of(ids):
+        yield target_keys(ids[rows], weight, delay, rows, first_id, size)
+
+
+def rounds_of(ids: NDArray[Any]) -> Iterator[Any]:
+    """The positions of each id's first occurrence, by ascending id; then those of the second, and so on."""
     left: Any = slice(None) if (ids[1:] > ids[:-1]).all() else np.argsort(ids, kind="stable")
     while len(targets := ids[left]) > 0:
         is_first = np.concatenate([[True], targets[1:] != targets[:-1]])
-        taken = left if is_first.all() else left[is_first]
-        values = {"weight": _merged(weight, taken), "delay": _merged(delay, taken)}
-        yield {"neurons": chosen_neurons(ids[taken], first_id, size), **values}
+        yield left if is_first.all() else left[is_first]
         left = slice(0) if is_first.all() else left[~is_first]
+
+
+def target_keys(ids: NDArray[Any], weight: Any, delay: Any, rows: Any, first_id: int, size: int) -> Table:
+    """The same for one round. Its `rows` pick from the weights and delays, and have these `ids`."""
+    values = {"weight": _merged(weight, rows), "delay": _merged(delay, rows)}
+    return {"neurons": chosen_neurons(ids, first_id, size), **values}
 
 
 def _merged(values: Any, taken: Any) -> Any:

@@ -2,7 +2,10 @@
 
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
+from numbers import Real
 from typing import Any
+
+import numpy as np
 
 from ..model import Table
 
@@ -33,4 +36,6 @@ class ValueRules:
 def is_default(value: Any, default: Any) -> bool:
     if hasattr(default, "__len__"):  # Each such default is empty.
         return hasattr(value, "__len__") and len(value) == 0
-    return all(each == default for each in value) if hasattr(value, "__len__") else bool(value == default)
+    values = value if hasattr(value, "__len__") else [value]
+    # Only a number is compared: a Parameter's `==` gives a Parameter, which is true.
+    return all(isinstance(each, Real | np.bool_) and each == default for each in values)

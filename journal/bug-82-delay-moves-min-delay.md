@@ -1,0 +1,14 @@
+# Bug 82: a delay that was set by `GetConnections` moved `min_delay`
+
+**Found by.** A model that tested PyNEST scripts on 0.4.0 independently, beside NEST 3.10.
+
+**How it showed.** A voltmeter had 12 samples for NEST's 16. Drawn delays gave their distribution's bounds.
+
+**Cause.** The extremes were those of the present delays' descriptions, where NEST only ever widens them.
+
+**Fix.** `DelayRange` keeps the extremes of replaced delays, and lists drawn ones unless another delay lies beyond their
+bound or they are sure to reach it. A rule that is too large to list counts with its bound. A given `min_delay` and
+`max_delay` are rounded outwards, as in NEST. Of 121 random scripts, two then still differed from NEST. Both set a
+learning synapse's delay to a longer one, after which NEST's result is not that of a `Connect` with this delay; ours is.
+
+**Test.** `tests/data/pynest/defaults_and_delays.py`, beside what NEST prints for it.

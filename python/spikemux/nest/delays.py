@@ -1,0 +1,58 @@
+"""NEST's min_delay and max_delay: the extremes of all delays that there have ever been."""
+
+import numpy as np
+
+from .connect import MOST_LISTED, Connector
+from .links import Link
+from .listing import Listing
+from .pairs import expected_count
+from .parameters import Parameter
+from .settings import Settings
+
+SHORTEST, LONGEST = 0, 1
+# If a trial with a hundredth of a link's draws reaches a bound so often, the link all but surely reaches it.
+SURE_HITS = 4
+MOST_TRIED = 100_000
+
+
+class DelayRange:
+    def __init__(self, connector: Connector, listing: Listing, settings: Settings) -> None:
+        self._connector = connector
+        self._listing = listing
+        self._settings = settings
+        self._former: list[int] = []  # The extremes of delays that have been replaced.
+
+    def keep(self, link: Link) -> None:
+        """Before its delays change."""
+        self._former = [
+            pick([*self._former, self._reached(link, end)]) for end, pick in enumerate((min, max))
+        ]
+
+    def extreme(self, end: int) -> int:
+        """In steps. Drawn delays are looked at only if their bound lies beyond all that are known."""
+        if (limit := self._settings.delay_limits()[end]) is not None:
+            return limit
+        sign = 1 if end == SHORTEST else -1
+        found = [sign * steps for steps in self._former]
+        bounds = {link: sign * self._bound(link, end) for link in self._connector.links}
+        for link in sorted(
+            bounds, key=lambda link: (bounds[link], isinstance(link.values["delay"], Parameter))
+        ):
+            if found and bounds[link] >= min(found):
+                break
+            found.append(sign * self._reached(link, end))
+        return sign * min(found, default=sign)
+
+    def _bound(self, link: Link, end: int) -> int:
+        return int(self._settings.delay_steps(link.delay_extremes()[end]))
+
+    def _reached(self, link: Link, end: int) -> int:
+        bound, size = self._bound(link, end), len(link.targets)
+        if not isinstance(link.values["delay"], Parameter):
+            return bound
+        count = size if link.rule is None else expected_count(link.rule, len(link.sources), size)
+        tried = link.values["delay"].draw(np.random.default_rng(0), min(int(count) // 100, MOST_TRIED))
+        if count > MOST_LISTED or np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
+            return bound
+        listed = self._listing.listed(link)
+        return self._bound(listed, end) if len(listed.targets) > 0 else self._bound(link, 1 - end)

@@ -1,0 +1,39 @@
+"""What follows from `rng_seed`. As in NEST, a draw depends only on the last seed and on the calls since."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from ..model import Table
+
+SALT = 0x6E657374  # A script may well give NumPy the same seed, and must get other numbers from it.
+
+
+class Seeding:
+    """From one setting of `rng_seed` to the next, also of the same value."""
+
+    def __init__(self, seed: int) -> None:
+        self.seed = seed
+        self.rng = np.random.default_rng(np.random.SeedSequence(seed, spawn_key=[SALT]))
+        self._taken: Counter[str] = Counter()
+
+    def take_streams(self, kind: str, count: int) -> int:
+        """Returns the first."""
+        self._taken[kind] += count
+        return self._taken[kind] - count
+
+    def give_back(self, kind: str) -> None:
+        del self._taken[kind]
+
+
+@dataclass(frozen=True)
+class Draws:
+    """Names the random numbers that the program is to use."""
+
+    seed: int | None  # None is the model's.
+    stream: int
+    first_id: int  # Draws go by a neuron's place, so that the same seed gives twins.
+
+    def table(self) -> Table:
+        return {"seed": self.seed, "stream": self.stream, "first_id": self.first_id}

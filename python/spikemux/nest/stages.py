@@ -1,0 +1,59 @@
+"""The stretches of a script's time that each have one model, and the changes that reach back into them.
+
+NEST passes a slice's spikes through their synapses, and its samples to their multimeters, only when the
+next slice begins. So some changes also hold for the steps after the `passed_step`.
+"""
+
+from dataclasses import dataclass
+
+from ..model import Table
+from ..nest_rules.nodes import node_rules
+from .model_files import SYNAPSES, content, sections_of
+
+
+@dataclass
+class Stage:
+    """The steps after those of the stage before."""
+
+    document: Table
+    restarts: list[str]  # The keys of the initial values that the script has set again.
+    last_step: int
+
+
+def differ(first: Table, second: Table, kinds: tuple[str, ...]) -> bool:
+    return content(sections_of(first, kinds)) != content(sections_of(second, kinds))
+
+
+def carried_back(new: Table, old: Table) -> Table:
+    """The document for those last steps."""
+    document = old | {kind: new[kind] for kind in (*SYNAPSES, "recorder")}
+    if any(each["model"].startswith("stdp") for each in new["synapse_type"]):
+        document["population"] = list(map(_with_tau_minus, old["population"], new["population"]))
+    return document
+
+
+def reaches_back(new: Table, old: Table, now_ms: float) -> bool:
+    """Whether those steps have to be simulated again."""
+    sampled = {each["name"] for each in old["recorder"]}
+    lacks_samples = any(
+        each["name"] not in sampled and (each["start"] or 0) < now_ms for each in new["recorder"]
+    )
+    patched = carried_back(new, old)
+    changed = [
+        each
+        for each, before in zip(patched["population"], old["population"], strict=True)
+        if each is not before
+    ]
+    return lacks_samples or bool(changed) or differ(patched, old, SYNAPSES)
+
+
+def _with_tau_minus(old: Table, new: Table) -> Table:
+    """Synapses read the trace with the new value, but the neuron has added its spikes with the old one."""
+    before, now = (
+        {"tau_minus": (node_rules()[each["model"]].carried | (each["params"] or {}))["tau_minus"]}
+        for each in (old, new)
+    )
+    if content([before]) == content([now]):
+        return old
+    at_spikes = old.get("tau_minus_at_spikes", before["tau_minus"])
+    return old | {"params": (old["params"] or {}) | now, "tau_minus_at_spikes": at_spikes}
