@@ -32,6 +32,12 @@ std::size_t count_differences(const toml::table& a, const toml::table& b) {
 
 std::string name_of(const toml::table& section) { return section["name"].value_or(""); }
 
+/// Two names make two stimuli, unless nothing but the name was changed.
+bool may_be_one_stimulus(const toml::table& a, const toml::table& b) {
+  return agree_in("model", a, b) && agree_in("target", a, b) &&
+         (name_of(a).empty() || name_of(b).empty() || count_differences(a, b) == 1);
+}
+
 std::string text_of(const toml::table& section) {
   std::ostringstream text;
   text << toml::json_formatter(section);
@@ -62,14 +68,14 @@ class Pairing {
     }
   }
 
-  /// Among those of one model and target: the fewest differences first, and then the nearest.
+  /// The fewest differences first, and then the nearest.
   void by_similarity() {
     const std::vector<std::size_t> left = left_before();
     std::vector<std::array<std::size_t, 4>> candidates;
     for (std::size_t j = 0; j < now_.size(); ++j) {
       if (partners_[j]) continue;
       for (const std::size_t i : left) {
-        if (agree_in("model", *before_[i], *now_[j]) && agree_in("target", *before_[i], *now_[j]))
+        if (may_be_one_stimulus(*before_[i], *now_[j]))
           candidates.push_back(
               {count_differences(*before_[i], *now_[j]), std::max(i, j) - std::min(i, j), i, j});
       }
