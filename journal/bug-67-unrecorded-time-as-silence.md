@@ -12,4 +12,4 @@ limit for old branches. The plot says up to when there were fewer. The binary ex
 train of `to_neo` starts where its neuron's record does.
 
 **Test.** `tests/cli/test_sampled_records.py`: `test_the_plot_counts_no_unrecorded_time_as_silence`, and
-`tests/python/test_branch_trains.py`.
+`tests/python/test_trains.py`.

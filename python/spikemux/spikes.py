@@ -79,19 +79,29 @@ def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
     earlier = tuple(
         (each["last_step"], tuple(each["recorded"])) for each in header.get("recorded_earlier", ())
     )
-    ids, steps = _read_batch(export, batch_size or math.inf)
-    while True:
-        yield Spikes(
-            ids, steps, header["step_us"], header["first_step"], header["last_step"], populations, earlier
-        )
-        ids, steps = _read_batch(export, batch_size or math.inf)
-        if len(ids) == 0:
-            return
+    first_step = header["first_step"]
+    for ids, steps, until in _read_batches(export, batch_size or math.inf):
+        last_step = header["last_step"] if until is None else until
+        yield Spikes(ids, steps, header["step_us"], first_step, last_step, populations, earlier)
+        first_step = last_step + 1
 
 
-def _read_batch(export: IO[bytes], most: float) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+def _read_batches(
+    export: IO[bytes], size: float
+) -> Iterator[tuple[NDArray[np.int64], NDArray[np.int64], int | None]]:
+    """Ids and steps, and but for the last batch the step that it ends with. No step is in two batches."""
     ids, steps = np.empty(0, np.int64), np.empty(0, np.int64)
-    for portion in read_portions(export, ROW, most):
-        extend(ids, portion["id"])
-        extend(steps, portion["step"])
-    return ids, steps
+    wanted = size + 1
+    while True:
+        for portion in read_portions(export, ROW, wanted - len(ids)):
+            extend(ids, portion["id"])
+            extend(steps, portion["step"])
+        if len(ids) < wanted:
+            yield ids, steps, None
+            return
+        if whole := np.searchsorted(steps, steps[-1]):
+            yield ids[:whole], steps[:whole], int(steps[-1]) - 1
+            ids, steps = ids[whole:].copy(), steps[whole:].copy()
+            wanted = max(size, len(ids)) + 1
+        else:
+            wanted += size
