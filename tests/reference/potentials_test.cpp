@@ -60,21 +60,25 @@ TEST(Conductances, OfAnySizeKeepThePotentialBetweenTheReversals) {
       model_of(population("a", 2, "iaf_cond_exp", "V_th = inf, tau_syn_ex = [0.2, 1e-3]") +
                    generator("a", "1", "weight = 1e9") + generator("a", "5", "weight = -1e12"),
                10);
-  for (const Trace& trace : traces_of(model)) {
+  const std::vector<Trace> traces = traces_of(model);
+  EXPECT_NEAR(traces[0].potentials[11], 0, 1e-3);
+  EXPECT_NEAR(traces[1].potentials[11], -0.424,
+              1e-3);  // It leaks for the 0.091 ms after its conductance has gone.
+  for (const Trace& trace : traces) {
     EXPECT_THAT(trace.potentials, testing::Each(testing::AllOf(testing::Ge(-85 - 1e-9), testing::Le(1e-9))));
-    EXPECT_NEAR(trace.potentials[11], 0, 0.3);
     EXPECT_NEAR(trace.potentials.back(), -85, 1e-6);
   }
 }
 
 /// The default iaf_cond_exp with this threshold, by classical Runge-Kutta in steps of 0.1 microseconds.
-double true_potential(double ms, double ex, double in, double threshold) {
+double true_potential(double ms, double ex, double in, double threshold, double start = -70,
+                      double C_m = 250) {
   const auto slope = [&](double t, double potential) {
     const double v = std::min(potential, threshold);
-    return (-16.6667 * (v + 70) - ex * std::exp(-t / 0.2) * v - in * std::exp(-t / 2) * (v + 85)) / 250;
+    return (-16.6667 * (v + 70) - ex * std::exp(-t / 0.2) * v - in * std::exp(-t / 2) * (v + 85)) / C_m;
   };
   constexpr double h = 1e-4;
-  double v = -70;
+  double v = start;
   for (long i = 0; i < std::lround(ms / h); ++i) {
     const double t = static_cast<double>(i) * h, a = slope(t, v), b = slope(t + h / 2, v + h / 2 * a);
     const double c = slope(t + h / 2, v + h / 2 * b);
@@ -101,6 +105,32 @@ TEST(Conductances, AreAsExactAtLongStepsAsAtShortOnes) {
       EXPECT_NEAR(traces_of(model)[0].potentials[0], expected, error_mv) << params << ", step " << step_ms;
     }
   }
+}
+
+TEST(Conductances, FollowTheEquationAcrossTheThresholdAndUnderStrongInput) {
+  struct Case {
+    double ex, in, threshold, start, C_m;
+  };
+  for (const auto [ex, in, threshold, start, C_m] :
+       {Case{700, 1000, -55, -55.5, 250}, Case{330, 500, -55, -55.1, 250}, Case{0, 300, -55, -54, 250},
+        Case{100, 800, infinity, -70, 250}, Case{1000, 1000, infinity, -70, 250},
+        Case{1e4, 3e4, -55, -70, 250}, Case{20, 40, -55, -60, 5}}) {
+    for (const double step_ms : {0.1, 0.5}) {
+      const std::string params =
+          fmt::format("g_ex = {}, g_in = {}, V_th = {}, V_m = {}, C_m = {}", ex, in, threshold, start, C_m);
+      const Model model = model_of(population("a", 1, "iaf_cond_exp", params), step_ms, step_ms);
+      EXPECT_NEAR(traces_of(model)[0].potentials[0], true_potential(step_ms, ex, in, threshold, start, C_m),
+                  2e-5)
+          << params << ", step " << step_ms;
+    }
+  }
+}
+
+TEST(Conductances, ThatTurnANeuronBackJustAboveItsThresholdGiveNestsSpike) {
+  const std::string params = "E_L = -55.5, V_m = -55.5, g_ex = 700, g_in = [991, 1000]";
+  const std::vector<Trace> traces = traces_of(model_of(population("a", 2, "iaf_cond_exp", params), 1));
+  EXPECT_THAT(traces[0].spikes, testing::ElementsAre(1));
+  EXPECT_THAT(traces[1].spikes, testing::IsEmpty());
 }
 
 TEST(InitialValues, AreWhatAMultimeterWouldReadAtStep0) {
