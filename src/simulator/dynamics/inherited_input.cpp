@@ -15,21 +15,22 @@ void InheritedInput::set(std::uint32_t neuron, std::vector<StepInput> inputs) {
   inputs_[neuron] = std::move(inputs);
 }
 
-InputRows InheritedInput::add_to(const InputRows& sums, Interval interval) {
+InputRows InheritedInput::add_to(const InputRows& sums, Interval interval,
+                                 const std::function<bool(std::uint32_t)>& is_count) {
   const std::size_t width = padded(neurons_) + max_doubles;
   cells_.assign(2 * width * interval.steps(), 0);
   // The limit is for the new spikes alone, so a sum that has reached it becomes infinite here.
   const InputRows rows = {cells_.data(), cells_.data() + width, 2 * width, interval.steps(), infinity};
-  const auto take = [&](std::size_t cell, bool is_inhibitory) {
-    const double sum = sums.take(cell, is_inhibitory);
-    return std::abs(sum) < sums.limit ? sum : std::copysign(infinity, sum);
+  const auto take = [&](std::size_t row, std::uint32_t neuron, bool is_inhibitory) {
+    const double sum = sums.take(row + neuron, is_inhibitory);
+    return std::abs(sum) < sums.limit || is_count(neuron) ? sum : std::copysign(infinity, sum);
   };
   for (Step step = interval.first; step <= interval.last; ++step) {
     const std::size_t from = sums.offset_of(step);
     const std::size_t to = rows.offset_of(step);
-    for (std::size_t i = 0; i < neurons_; ++i) {
-      rows.excitatory[to + i] = take(from + i, false);
-      rows.inhibitory[to + i] = take(from + i, true);
+    for (std::uint32_t i = 0; i < neurons_; ++i) {
+      rows.excitatory[to + i] = take(from, i, false);
+      rows.inhibitory[to + i] = take(from, i, true);
     }
   }
   for (std::size_t i = 0; i < neurons_; ++i) {

@@ -4,6 +4,7 @@
 // totals, and adds them to the exact sums of the new spikes, as it does with a stimulus.
 #pragma once
 
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -31,8 +32,10 @@ class InheritedInput {
   void set(std::uint32_t neuron, std::vector<StepInput> inputs);
 
   /// Moves the interval's `sums` into rows of its own, and adds what arrives then. The rows are valid until
-  /// the next call of any function here.
-  InputRows add_to(const InputRows& sums, Interval interval);
+  /// the next call of any function here. `is_count` says which neurons' sums count spikes, and so have no
+  /// limit.
+  InputRows add_to(const InputRows& sums, Interval interval,
+                   const std::function<bool(std::uint32_t)>& is_count);
   void release_if_empty() {
     if (empty() && !inputs_.empty()) *this = InheritedInput(neurons_);
   }

@@ -69,7 +69,10 @@ class NeuronGroup::Impl {
   }
 
   Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired) {
-    const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval);
+    const auto is_parrot = [&](std::uint32_t index) {
+      return parts_[part_of(index)].subgroup.model->counts_spikes;
+    };
+    const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval, is_parrot);
     rows_.resize(interval.steps());
     for (Step i = 0, row = (interval.first - 1) % input.rows; i < rows_.size(); ++i) {
       rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
