@@ -54,6 +54,10 @@ def test_a_branch_goes_on_without_its_origin(lab):
         ("0.4.0", "template", "release 0.4.0 delivered wrong weights"),
         ("0.4.0", "template-branch", "release 0.4.0 delivered wrong weights"),
         ("0.4.0", "template-continued", "release 0.4.0 delivered wrong weights"),
+        ("0.4.0", "conductances", "computed iaf_cond_exp inexactly near its threshold"),
+        ("0.4.0", "round-jumps", "delivers onto iaf_psc_delta to float32"),
+        ("0.4.0", "small-releases", "dropped digits of the small releases"),
+        ("0.4.0", "cancelling", "where large ones cancel"),
         ("0.3.0", "conductances", "release 0.3.0 computed iaf_cond_exp inexactly"),
     ],
 )
@@ -81,6 +85,17 @@ def test_a_run_keeps_the_defaults_that_it_began_with_and_a_new_one_gets_nests(la
     lab.call("run", model, "--out", "new", "--duration", 90)
     assert_equals_reference(lab, "new", model, 90, "--set", f"{key}={now}")
     lab.call("compare", "run", "new", expect=1)
+
+
+def test_a_branch_that_would_meet_a_flaw_of_its_origins_arithmetic_is_refused(lab):
+    stored(lab, "0.4.0", "trained")
+    frozen = ("--duration", 50, "--set", "synapse_type.plastic.params.lambda=0")
+    lesion = ("--set", "projection.1.gain=0")
+    assert (
+        "rounded frozen weights"
+        in lab.call("branch", "run", "--out", "test", *frozen, *lesion, expect=2).stderr
+    )
+    lab.call("branch", "run", "--out", "test", *frozen)
 
 
 def test_noise_that_a_branch_adds_gets_nests_default(lab):

@@ -9,7 +9,8 @@ pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of i
 
 
 def write_model(lab, duration, size, neuron, *projections, more=""):
-    text = f'[simulation]\nduration_ms = {duration}\n[[population]]\nname = "E"\nsize = {size}\n{neuron}\n{more}\n'
+    text = f'[simulation]\nduration_ms = {duration}\n[[population]]\nname = "E"\nsize = {size}\n'
+    text += f"{neuron}\n{more}\n"
     for projection in projections:
         text += f'[[projection]]\nsource = "E"\ntarget = "E"\nrule = "fixed_indegree"\n{projection}\n'
     (lab.path / "model.toml").write_text(text)

@@ -105,9 +105,9 @@ def test_an_earlier_attempt_at_the_anchor_is_removed(lab):
 
 
 def test_a_weight_of_minus_zero_is_replayed_to_the_references_samples(lab):
-    sampler = '[[recorder]]\nname = "w"\nmodel = "weight_sampler"\ntarget = "E"\nsynapse_type = "learning"\ninterval = 50\n'
+    sampler = '[[recorder]]\nname = "w"\nmodel = "weight_sampler"\ntarget = "E"\nsynapse_type = "learning"\n'
     shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path)
-    (lab.path / "model.toml").write_text(MODEL.read_text() + sampler)
+    (lab.path / "model.toml").write_text(MODEL.read_text() + sampler + "interval = 50\n")
     odd = ("--set", "projection.0.weight=-0.0", "--set", "synapse_type.learning.params.lambda=-0.001")
     lab.call("reference", "model.toml", "--out", "reference", *odd)
     lab.call("run", "model.toml", "--out", "run", *odd, "--duration", 100, *BRIEF, 1000)

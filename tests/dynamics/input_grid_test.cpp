@@ -24,7 +24,7 @@ TEST(InputGrid, IsNarrowForTheExampleModels) {
     if (!entry.path().filename().string().starts_with("cortex") && entry.path().stem() != "microcircuit")
       continue;
     const InputGrid grid(load_model(entry.path()));
-    EXPECT_EQ(grid.planes(), 1U) << entry.path();
+    EXPECT_EQ(grid.first_plane().quantum, grid.quantum()) << entry.path();
     EXPECT_GT(grid.limit(), 1e7) << entry.path();
   }
 }
@@ -155,22 +155,25 @@ TEST(InputGrid, RoundsToTheNearestQuantumButNeverToZero) {
 }
 
 TEST(InputGrid, RoundsArraysAsSingleWeights) {
-  const InputGrid grid = grid_for({"0.1"});
+  const InputGrid grid(model_of(synapse_type("type", "tsodyks2_synapse") +
+                                population("a", 1000, "iaf_psc_exp") +
+                                all_to_all("a", "a", "0.1", "synapse_type = 'type'")));
   std::vector<double> doubles = {0, -0.0, infinity, -infinity, std::nan(""), 1e39, 1e-42, 1e-300};
   for (int i = 0; i < 1001; ++i) doubles.push_back(std::pow(-1.07, i - 600));
   std::vector<float> floats(doubles.begin() + 8, doubles.end());
   for_every_vector_target([&] {
     std::vector<float> rounded(doubles.begin(), doubles.end());
-    grid.round(rounded);
-    for (std::size_t i = 0; i < doubles.size(); ++i) ASSERT_EQ(rounded[i], grid.effective(doubles[i])) << i;
+    grid.round_plastic(rounded);
+    for (std::size_t i = 0; i < doubles.size(); ++i)
+      ASSERT_EQ(rounded[i], grid.effective_plastic(doubles[i])) << i;
     grid.round(floats, 0.37, rounded.data());
     for (std::size_t i = 0; i < floats.size(); ++i)
       ASSERT_EQ(rounded[i], grid.effective(floats[i] * 0.37)) << i;
     rounded = floats;
-    grid.round(rounded.data(), std::array{RowSpike{{.count = 3}}, RowSpike{{.count = 998}}},
-               std::array{0.37, 0.01});
+    grid.round_plastic(rounded.data(), std::array{RowSpike{{.count = 3}}, RowSpike{{.count = 998}}},
+                       std::array{0.37, 0.01});
     for (std::size_t i = 0; i < floats.size(); ++i)
-      ASSERT_EQ(rounded[i], grid.effective(floats[i] * (i < 3 ? 0.37 : 0.01))) << i;
+      ASSERT_EQ(rounded[i], grid.effective_plastic(floats[i] * (i < 3 ? 0.37 : 0.01))) << i;
   });
 }
 

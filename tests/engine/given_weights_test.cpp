@@ -64,6 +64,76 @@ TEST(GivenWeights, ThatArriveTogetherAreSummedExactly) {
   expect_first_of_each_pair(relays("relays", 15.7) + through({"15.7", "4", "-4"}));
 }
 
+TEST(GivenWeights, ThatAFloat32HoldsAreSummedExactlyToo) {
+  expect_first_of_each_pair(relays("relays", 0x1p-57) + all_to_all("input", "relays", "256") +
+                            all_to_all("input", "relays", "-256") +
+                            all_to_all("input", "relays", fmt::format("{:.17e}", 0x1p-57)));
+}
+
+TEST(GivenWeights, ThatAreRoundAreReleasedAsDoubles) {
+  const std::string type = synapse_type("type", "tsodyks2_synapse", "U = 0.7, u = 0.7");
+  expect_first_of_each_pair(
+      type + relays("one", 0.7) + all_to_all("input", "one", "1", "synapse_type = 'type'") +
+      relays("four", 4 * 0.7) + all_to_all("input", "four", "4", "synapse_type = 'type'"));
+}
+
+/// Neuron 1 gets one spike in step 21, and one in step 61, between which it has fired. Returns `quantity`
+/// then, and the weight.
+std::array<double, 2> after_second_spike(const std::string& target, const std::string& quantity,
+                                         const std::string& type, const std::string& weight) {
+  const Model model =
+      model_from(type + population("input", 1, "parrot_neuron") + generator("input", "1.0, 5.0") + target +
+                     all_to_all("input", "target", weight, "synapse_type = 'type'") +
+                     fmt::format("[[recorder]]\nname = 'm'\nmodel = 'multimeter'\ntarget = "
+                                 "'target'\nrecord_from = ['{}']\ninterval = 6.1\n",
+                                 quantity) +
+                     "[[recorder]]\nname = 'w'\nmodel = 'weight_sampler'\ntarget = 'target'\nsynapse_type = "
+                     "'type'\ninterval = 6.2\n",
+                 7);
+  const Outcome reference = reference_outcome(model);
+  for (const Layout& layout : layouts)
+    EXPECT_EQ(Trial(model).run_to(60, layout).run_to(70, layouts[1]).outcome, reference) << layout;
+  return {reference.samples.at(0).value, reference.samples.at(1).value};
+}
+
+TEST(GivenWeights, ThatAreRoundAreLearnedAndDeliveredAsDoubles) {
+  for (const char* weight : {"4"}) {
+    const auto [potential, learned] = after_second_spike(
+        population("target", 1, "iaf_psc_delta", "E_L = 0, V_m = 0, V_reset = 0, V_th = 20, t_ref = 0") +
+            generator("target", "3.0", "weight = 30"),
+        "V_m", synapse_type("type", "stdp_pl_synapse_hom", "mu = 0"), weight);
+    EXPECT_NE(learned, static_cast<float>(learned));
+    EXPECT_EQ(potential, learned) << weight;
+  }
+}
+
+TEST(PlasticWeights, KeepAFloat32sDigitsHoweverFarTheyFall) {
+  const std::string target = population("target", 1, "iaf_psc_exp", "tau_syn_ex = 0.001, tau_minus = 1e30") +
+                             generator("target", "3.0", "weight = 1e9");
+  const auto [current, learned] = after_second_spike(
+      target, "I_syn_ex",
+      synapse_type("type", "stdp_pl_synapse_hom", "lambda = 1e-20, alpha = 0.999999999e20"), "1e6");
+  EXPECT_GT(learned, 0);
+  EXPECT_LT(learned, 1e-2);
+  EXPECT_EQ(current, static_cast<float>(learned));
+}
+
+TEST(PlasticWeights, KeepAFloat32sDigitsOfAnyRelease) {
+  for (const double release : {1e-4, 1e-10, 1e-30}) {
+    const Model model =
+        model_from(synapse_type("type", "tsodyks2_synapse", fmt::format("U = {0}, u = {0}", release)) +
+                       input + population("target", 1, "iaf_psc_exp") +
+                       all_to_all("input", "target", "1e10", "synapse_type = 'type'") +
+                       "[[recorder]]\nname = 'm'\nmodel = 'multimeter'\ntarget = 'target'\nrecord_from = "
+                       "['I_syn_ex']\ninterval = 2.1\n",
+                   3);
+    const Outcome reference = reference_outcome(model);
+    EXPECT_EQ(reference.samples.at(0).value, static_cast<float>(1e10 * release));
+    for (const Layout& layout : layouts)
+      EXPECT_EQ(Trial(model).run_to(20, layout).run_to(30, layouts[1]).outcome, reference) << layout;
+  }
+}
+
 TEST(GivenWeights, AlsoArriveWhereLongDelaysMakeTheSumsLarge) {
   expect_first_of_each_pair(relays("relays", 15.7) + all_to_all("input", "relays", "15.7") +
                             all_to_all("relays", "relays", "1.1e-20", "delay = 6553"));

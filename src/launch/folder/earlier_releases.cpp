@@ -25,7 +25,6 @@ void infer_releases(const Path& folder, Manifest& manifest) {
 }
 
 void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model) {
-  if (manifest.simulated_by.contains(Release::current)) return;  // It was judged before it first went on.
   const std::string flaw = sim::past_flaw(model, manifest.simulated_by);
   if (flaw.empty()) return;
   throw InputError(

@@ -163,13 +163,23 @@ double unit_for(const Model& model, double quantum) {
 
 InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
   const Demand demand = demand_of(model);
-  if (demand.large == nullptr) return;
+  const bool has_fine_planes =
+      model.edition >= Release::v0_5 && std::ranges::any_of(model.projections, [&](const Projection& each) {
+        return has_trace(model.synapse_types[each.type]);
+      });
+  // A branch may hold learned weights although its model asks for none.
+  if (demand.large == nullptr && !has_fine_planes) return;
   if (!(demand.sum < std::ldexp(1.0, SumGrid::highest_limit))) {
     throw InputError(fmt::format("{}: weights of {:.3g} are too large to be summed", demand.large->origin,
                                  demand.of_large.largest));
   }
-  sums_ = SumGrid(demand.sum, demand.deliveries, demand.quantum);
-  float_quantum_ = sums_.quanta().back();
+  sums_ = demand.large == nullptr ? SumGrid(0x1p52, SumGrid::large_weights, 0)
+                                  : SumGrid(demand.sum, demand.deliveries, demand.quantum);
+  float_quantum_ = plastic_quantum_ = sums_.quanta().back();
+  if (has_fine_planes) {
+    sums_.refine(SumGrid::finest_quantum);
+    plastic_quantum_ = sums_.quanta().back();
+  }
   provide_for_doubles(model);
   if (planes() == 1 && !adds_up_all()) unit_ = unit_for(model, float_quantum_);
 }
@@ -178,7 +188,10 @@ void InputGrid::provide_for_doubles(const Model& model) {
   std::set<std::size_t> populations;
   for (const Projection& projection : model.projections) {
     for (const auto& [population, signs] : projection.given) {
-      if (signs[0].has_doubles() || signs[1].has_doubles()) populations.insert(population);
+      // In one plane, the sums of both signs already add exactly.
+      const bool must_cancel =
+          model.edition >= Release::v0_5 && planes() > 1 && jumps(model.populations[population]);
+      if (must_cancel || signs[0].has_doubles() || signs[1].has_doubles()) populations.insert(population);
     }
   }
   if (populations.empty()) return;
@@ -200,9 +213,8 @@ void InputGrid::provide_for_doubles(const Model& model) {
   if (counts) return;
   for (ExactTarget& target : exact_targets_) target.counted = {};
   sums_.refine(last);
-  has_any_doubles_ = true;
   for (const Projection& projection : model.projections) {
-    if (sim::has_doubles(projection)) has_doubles_[projection.type] = true;
+    if (sim::has_doubles(projection)) has_any_doubles_ = has_doubles_[projection.type] = true;
   }
 }
 

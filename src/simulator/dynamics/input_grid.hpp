@@ -1,7 +1,8 @@
 // A model's SumGrid, which makes the sum of a neuron's inputs independent of their order.
 //
-// An effective weight is a float32 that is a multiple of the grid's quantum. Excitation and inhibition are
-// summed apart. The grid depends on the model alone.
+// An effective weight is a float32 that is a multiple of the grid's quantum. That suits the model's static
+// weights. No bound is known for what a plastic synapse delivers, so for those it is the smallest normal
+// float32. Excitation and inhibition are summed apart. The grid depends on the model alone.
 #pragma once
 
 #include <array>
@@ -36,9 +37,11 @@ class InputGrid {
   float effective(double weight) const;
   /// effective() for arrays, with vector instructions.
   void round(std::span<const float> weights, double factor, float* effective) const;  ///< Of factor * weight.
-  /// The same in place, for the synapses of rows that each have a factor.
-  void round(float* weights, std::span<const RowSpike> rows, std::span<const double> factors) const;
-  void round(std::span<float> weights) const;  ///< In place.
+  /// The same for what plastic synapses deliver ...
+  float effective_plastic(double weight) const;
+  /// ... and that in place, for the synapses of rows that each have a factor.
+  void round_plastic(float* weights, std::span<const RowSpike> rows, std::span<const double> factors) const;
+  void round_plastic(std::span<float> weights) const;
 
   /// Whether the type's synapses deliver the weights that stay doubles (see given_weights.hpp) as such. If
   /// not, they deliver effective weights, and add_up() makes up for the difference.
@@ -48,7 +51,7 @@ class InputGrid {
   /// given ones.
   double effective_double(double weight) const { return sums_.round(weight); }
 
-  /// For synapses whose `given` double is not 0, effective_double() of factor * value; for the others,
+  /// For synapses whose `given` double has a bit set, effective_double() of factor * value; for the others,
   /// `effective`.
   void round_doubles(std::span<const double> given, const double* values, double factor,
                      const float* effective, double* weights) const;
@@ -77,7 +80,7 @@ class InputGrid {
               std::size_t stride) const;
 
  private:
-  /// A population whose potentials jump by doubles. Its two signs are added before any rounding.
+  /// A population whose potentials jump by given weights. Its two signs are added before any rounding.
   struct ExactTarget {
     NeuronRange neurons;
     CountedWeights counted = {};  ///< Used if there is one plane.
@@ -87,6 +90,7 @@ class InputGrid {
 
   SumGrid sums_;
   double float_quantum_ = 1;
+  double plastic_quantum_ = 1;
   double unit_ = 0;
   bool has_any_doubles_ = false;
   std::vector<bool> has_doubles_;           // by type

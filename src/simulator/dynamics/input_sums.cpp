@@ -33,7 +33,9 @@ void round_to_last_plane(std::span<const double> given, const double* values, do
         hn::IfThenElse(hn::Lt(hn::Abs(value), hn::Set(d, limit)),
                        hn::Round(value * hn::Set(d, inverse)) * hn::Set(d, quantum), hn::Inf(d));
     const auto plain = hn::PromoteTo(d, hn::LoadU(hn::Rebind<float, decltype(d)>(), effective + i));
-    hn::StoreU(hn::IfThenElse(hn::Eq(hn::LoadU(d, &given[i]), hn::Zero(d)), plain, rounded), d, weights + i);
+    const hn::RebindToUnsigned<decltype(d)> bits;
+    const auto is_plain = hn::Eq(hn::BitCast(bits, hn::LoadU(d, &given[i])), hn::Zero(bits));
+    hn::StoreU(hn::IfThenElse(hn::RebindMask(d, is_plain), plain, rounded), d, weights + i);
   });
 }
 

@@ -75,23 +75,31 @@ HWY_EXPORT(round_floats);
 HWY_EXPORT(round_rows);
 HWY_EXPORT(round_in_place);
 
-float InputGrid::effective(double weight) const {
+namespace {
+
+float on_grid(double weight, double quantum) {
   const hwy::HWY_NAMESPACE::CappedTag<double, 1> d;
   const hwy::HWY_NAMESPACE::Rebind<float, decltype(d)> floats;
   return GetLane(
-      HWY_NAMESPACE::to_grid(floats, DemoteTo(floats, Set(d, weight)), static_cast<float>(float_quantum_)));
+      HWY_NAMESPACE::to_grid(floats, DemoteTo(floats, Set(d, weight)), static_cast<float>(quantum)));
 }
+
+}  // namespace
+
+float InputGrid::effective(double weight) const { return on_grid(weight, float_quantum_); }
+float InputGrid::effective_plastic(double weight) const { return on_grid(weight, plastic_quantum_); }
 
 void InputGrid::round(std::span<const float> weights, double factor, float* effective) const {
   HWY_DYNAMIC_DISPATCH(round_floats)(weights, factor, static_cast<float>(float_quantum_), effective);
 }
 
-void InputGrid::round(float* weights, std::span<const RowSpike> rows, std::span<const double> factors) const {
-  HWY_DYNAMIC_DISPATCH(round_rows)(weights, rows, factors.data(), static_cast<float>(float_quantum_));
+void InputGrid::round_plastic(float* weights, std::span<const RowSpike> rows,
+                              std::span<const double> factors) const {
+  HWY_DYNAMIC_DISPATCH(round_rows)(weights, rows, factors.data(), static_cast<float>(plastic_quantum_));
 }
 
-void InputGrid::round(std::span<float> weights) const {
-  HWY_DYNAMIC_DISPATCH(round_in_place)(weights.data(), weights.size(), static_cast<float>(float_quantum_));
+void InputGrid::round_plastic(std::span<float> weights) const {
+  HWY_DYNAMIC_DISPATCH(round_in_place)(weights.data(), weights.size(), static_cast<float>(plastic_quantum_));
 }
 
 }  // namespace spikemux::sim

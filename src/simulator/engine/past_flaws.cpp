@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include "simulator/dynamics/input_grid.hpp"
 #include "simulator/dynamics/synapses.hpp"
 #include "simulator/engine/layout/row_types.hpp"
+#include "simulator/model/edge_file.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/time_grid.hpp"
+#include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -36,21 +40,103 @@ const SynapseTypeSpec* unused_template(const Model& model) {
   return nullptr;
 }
 
+/// Whether a given weight onto a potential went through a plastic synapse as a float32.
+bool rounds_plastic_jumps(const Model& model, const Projection& projection) {
+  const SynapseTypeSpec& type = model.synapse_types[projection.type];
+  const auto* rule = std::get_if<StdpSynapse>(&type.model);
+  const auto is_rounded = [&](SourceId target, double weight) {
+    const bool delivers = weight != 0 || (rule != nullptr && rule->mu == 0);
+    return delivers && weight == static_cast<float>(weight) && jumps(population_of(model, target));
+  };
+  if (!has_trace(type) || std::ranges::none_of(model.populations, jumps)) return false;
+  if (projection.rule != Rule::from_file) {
+    return projection.weight.kind == Distribution::Kind::constant &&
+           is_rounded(projection.targets.first, projection.weight.mean);
+  }
+  bool found = false;
+  read_edges(model, projection, [&](std::span<const Edge> edges) {
+    for (const Edge& edge : edges) found = found || is_rounded(edge.target, edge.weight);
+  });
+  return found;
+}
+
+/// Whether a release that the parameters name kept fewer than six digits.
+bool loses_digits(const Model& model, const InputGrid& grid, const Projection& projection) {
+  const auto* synapse = std::get_if<Tsodyks2Synapse>(&model.synapse_types[projection.type].model);
+  if (synapse == nullptr) return false;
+  return std::ranges::any_of(std::array{synapse->U, synapse->u * synapse->x}, [&](double release) {
+    const double delivered = std::abs(release) * bounds_of(model, projection).small_weight;
+    return delivered > 0 && delivered < grid.quantum() * 0x1p19 &&
+           !population_of(model, projection.targets.first).model->counts_spikes;
+  });
+}
+
+/// Whether given weights of both signs onto a potential were summed apart, and each sum rounded.
+bool rounds_before_cancelling(const Model& model, const InputGrid& grid) {
+  std::map<std::size_t, std::array<GivenWeights, 2>> onto;
+  for (const Projection& projection : model.projections) {
+    for (const auto& [population, signs] : projection.given) {
+      for (std::size_t sign = 0; sign < 2; ++sign) onto[population][sign].include(signs[sign]);
+    }
+  }
+  return grid.planes() > 1 && std::ranges::any_of(onto, [&](const auto& entry) {
+           const auto is_rounded = [](const GivenWeights& each) {
+             return each.largest > 0 && !each.has_doubles();
+           };
+           const double smallest = std::min(entry.second[0].smallest, entry.second[1].smallest);
+           return jumps(model.populations[entry.first]) && std::ranges::all_of(entry.second, is_rounded) &&
+                  smallest < grid.smallest_coarse_weight();
+         });
+}
+
+/// Whether a branch's grid has lost the digits of weights that were learned from 0, which ask nothing of it.
+bool coarsens_learned_weights(const Model& model, const InputGrid& grid) {
+  if (!model.origin || grid.quantum() <= InputGrid(model.origin->model).quantum()) return false;
+  return std::ranges::any_of(model.projections, [&](const Projection& each) {
+    const auto* rule = std::get_if<StdpSynapse>(&model.synapse_types[each.type].model);
+    return rule != nullptr && (rule->mu != 0 || rule->lambda == 0) && each.gain != 0 &&
+           bounds_of(model, each).largest_weight == 0;
+  });
+}
+
+/// Of all releases up to 0.4.0.
+std::string flaw_of_arithmetic(const Model& model) {
+  if (has_conductances(model))
+    return "computed iaf_cond_exp inexactly near its threshold and under strong input";
+  const InputGrid grid(model);
+  for (const Projection& projection : model.projections) {
+    if (rounds_plastic_jumps(model, projection))
+      return "rounded what a plastic synapse delivers onto iaf_psc_delta to float32";
+    if (loses_digits(model, grid, projection))
+      return "dropped digits of the small releases of a tsodyks2_synapse";
+  }
+  if (coarsens_learned_weights(model, grid))
+    return "rounded frozen weights after a change of another projection's gain";
+  if (rounds_before_cancelling(model, grid))
+    return "lost small weights onto iaf_psc_delta where large ones cancel";
+  return {};
+}
+
 }  // namespace
 
 std::string past_flaw(const Model& model, const std::set<Release>& releases) {
-  if (releases.contains(Release::up_to_0_3) && has_conductances(model) &&
-      in_microseconds(model.step_ms) > 100) {
+  // The earlier steps were judged before this release first went on.
+  const auto is_suspect = [&](Release each) {
+    return releases.contains(each) && !releases.contains(Release::current);
+  };
+  if (is_suspect(Release::up_to_0_3) && has_conductances(model) && in_microseconds(model.step_ms) > 100) {
     return "release 0.3.0 computed iaf_cond_exp inexactly at steps above 0.1 ms";
   }
-  if (releases.contains(Release::v0_4)) {
+  if (is_suspect(Release::v0_4)) {
     const Model first = first_of_its_line(model);
     if (const SynapseTypeSpec* type = unused_template(first)) {
       return fmt::format("release 0.4.0 delivered wrong weights through copies of the unused synapse type {}",
                          type->name);
     }
   }
-  return {};
+  // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
+  const std::string flaw = model.edition < Release::v0_5 ? flaw_of_arithmetic(model) : "";
+  return flaw.empty() ? flaw : "releases up to 0.4.0 " + flaw;
 }
 
 }  // namespace spikemux::sim

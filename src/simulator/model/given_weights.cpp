@@ -6,16 +6,20 @@
 namespace spikemux::sim {
 
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight) {
-  if (weight == static_cast<float>(weight) || target.model->counts_spikes) return false;
-  if (std::abs(weight) < FLT_MIN) return learns(model.synapse_types[type]);
+  const SynapseTypeSpec& spec = model.synapse_types[type];
+  if (target.model->counts_spikes) return false;
+  // What a plastic synapse makes of a float32 is none.
+  if (weight == static_cast<float>(weight))
+    return model.edition >= Release::v0_5 && jumps(target) && (weight == 0 ? learns(spec) : has_trace(spec));
+  if (std::abs(weight) < FLT_MIN) return learns(spec);
   return jumps(target);
 }
 
 void note_given_weight(const Model& model, std::size_t target_population, double weight,
                        Projection& projection) {
-  if (weight == 0) return;
-  const double size = std::abs(weight);
   const bool stays = stays_double(model, projection.type, model.populations[target_population], weight);
+  if (weight == 0 && !stays) return;
+  const double size = weight == 0 ? FLT_MIN : std::abs(weight);  // Learning may take it to any size.
   projection.given[target_population][weight < 0 ? 1 : 0].include({size, size, stays ? size : infinity});
 }
 

@@ -1,7 +1,8 @@
 // Which weights stay doubles. All others are rounded to float32.
 //
 // A user may give a weight that just reaches a threshold, so one that makes a potential jump must arrive as
-// that very number. Learning can also grow a weight that is too small for float32 to any size.
+// that very number, or as the double that a plastic synapse makes of it. Learning can also grow a weight that
+// is too small for float32 to any size.
 #pragma once
 
 #include "simulator/model/model.hpp"
@@ -11,6 +12,9 @@ namespace spikemux::sim {
 /// The float32 that a synapse gets. -0 is a spelling of 0: learning never makes one, and so no result depends
 /// on whether a term of 0 is added or left out.
 inline float as_weight(double weight) { return static_cast<float>(weight) + 0.0F; }
+
+/// A weight that stays a double, in a list whose other entries have no bit set.
+inline double listed_double(double weight) { return weight == 0 ? -0.0 : weight; }
 
 /// Whether a weight moves the potential of the population's neurons at once.
 inline bool jumps(const Population& population) {

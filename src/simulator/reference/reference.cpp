@@ -142,8 +142,8 @@ class Network {
       state.weight = stdp_->learn(*rule, state.trace, step, synapse.target, synapse.delay, state.weight);
     advance_trace(type, model_.step_ms, step, state.trace);
     const double factor = plasticity_of(type) == Plasticity::release ? release(state.trace) : 1;
-    const float rounded =
-        grid_.effective(rule != nullptr ? state.weight : static_cast<float>(state.weight) * factor);
+    const double weight = rule != nullptr ? state.weight : static_cast<float>(state.weight) * factor;
+    const float rounded = has_trace(type) ? grid_.effective_plastic(weight) : grid_.effective(weight);
     return {rounded, state.is_double ? grid_.effective_double(state.weight * factor) : rounded};
   }
 

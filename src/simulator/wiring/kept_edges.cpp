@@ -65,7 +65,9 @@ KeptEdges::KeptEdges(const Model& model, const Projection& projection,
       if (!wanted(edge.target)) continue;
       const float rounded = as_weight(edge.weight);
       kept.push_back({edge.target, {edge.source, rounded, static_cast<std::uint16_t>(edge.delay)}});
-      if (with_doubles) doubles.push_back(rounded == edge.weight ? 0 : edge.weight);
+      if (!with_doubles) continue;
+      const bool stays = stays_double(model, type_, population_of(model, edge.target), edge.weight);
+      doubles.push_back(stays ? listed_double(edge.weight) : 0);
     }
   });
 

@@ -17,11 +17,13 @@ struct ConnectionBatch {
   std::span<const std::uint32_t> targets;  ///< Positions in the list of targets that was asked for.
   std::span<const float> weights;
   std::span<const Step> delays;
-  /// The weights that stay doubles (see given_weights.hpp), and 0 for the others. Empty if none does.
+  /// listed_double() of the weights that stay doubles, and no bit set for the others. Empty if none does.
   std::span<const double> doubles = {};
 
-  bool is_double(std::size_t i) const { return !doubles.empty() && doubles[i] != 0; }
-  double weight(std::size_t i) const { return is_double(i) ? doubles[i] : weights[i]; }
+  bool is_double(std::size_t i) const {
+    return !doubles.empty() && std::bit_cast<std::uint64_t>(doubles[i]) != 0;
+  }
+  double weight(std::size_t i) const { return is_double(i) ? doubles[i] + 0.0 : weights[i]; }
 };
 
 /// The arrays that the caller needs. The others may be empty.

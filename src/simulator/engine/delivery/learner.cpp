@@ -77,7 +77,7 @@ void Learner::transmit(SynapseType type, std::span<const RowSpike> rows, const T
       DeliveryBatch& batch = batches_[i];
       prefetcher.fetch(lines_between_steps);
       rule_.depress(pieces_[i].rows.size(), batch.weights.data());
-      network_.grid().round({batch.weights.data(), batch.size});
+      network_.grid().round_plastic({batch.weights.data(), batch.size});
       prefetcher.fetch(lines_between_steps);
       take(pieces_[i].rows, batch);
     }

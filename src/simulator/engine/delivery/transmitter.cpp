@@ -55,7 +55,7 @@ std::span<const double> Transmitter::apply_release(SynapseStore& store, std::spa
                                                    DeliveryBatch& batch) {
   for (const RowSpike& row : rows) traces_.add(store.type(), row.step, store.traces()[row.id]);
   const std::span<const double> releases = traces_.advance_all();
-  network_.grid().round(batch.weights.data(), rows, releases);
+  network_.grid().round_plastic(batch.weights.data(), rows, releases);
   return releases;
 }
 

@@ -47,7 +47,7 @@ class SynapseStore {
 
   double* learned(Slot slot) { return learned_.data() + slot; }
   const double* learned(Slot slot) const { return learned_.data() + slot; }
-  /// By slot: the given weight if it stays a double, else 0. Empty unless InputGrid::has_doubles().
+  /// By slot: as in ConnectionBatch::doubles. Empty unless InputGrid::has_doubles().
   std::span<const double> doubles() const { return doubles_; }
   std::span<SourceTrace> traces() { return traces_; }
   /// By slot. Empty unless they are listed.

@@ -1,0 +1,93 @@
+"""Branches whose gains leave the model with weights of quite another size."""
+
+import pytest
+
+MODEL = """
+[simulation]
+duration_ms = 100
+[[synapse_type]]
+name = "additive"
+model = "stdp_pl_synapse_hom"
+params = {{ mu = 0, lambda = 0.25, alpha = 0 }}
+[[population]]
+name = "pre"
+size = 30
+model = "parrot_neuron"
+[[population]]
+name = "teacher"
+size = 30
+model = "parrot_neuron"
+[[population]]
+name = "post"
+size = 1
+model = "{neuron}"
+params = {{ C_m = 5 }}
+[[projection]]
+name = "teach"
+source = "teacher"
+target = "post"
+rule = "all_to_all"
+weight = {{ distribution = "uniform", min = 0, max = {strongest} }}
+delay = 5
+{more}
+"""
+TRAINING = """
+[[projection]]
+source = "pre"
+target = "post"
+rule = "all_to_all"
+synapse_type = "additive"
+weight = 0
+[[stimulus]]
+model = "spike_generator"
+target = "pre"
+spike_times = [10, 60, 600]
+[[stimulus]]
+model = "spike_generator"
+target = "teacher"
+spike_times = [15]
+[[recorder]]
+name = "V"
+model = "multimeter"
+target = "post"
+record_from = ["V_m"]
+start = 600
+stop = 610
+"""
+RELAYING = """
+[[projection]]
+source = "pre"
+target = "teacher"
+rule = "one_to_one"
+[[stimulus]]
+model = "poisson_generator"
+target = "pre"
+rate = 100
+"""
+
+
+def potentials(lab, folder):
+    return [
+        float(row.split(",")[2]) for row in lab.call("traces", folder, "--recorder", "V").stdout.split()[1:]
+    ]
+
+
+@pytest.mark.parametrize("neuron", ["iaf_psc_delta", "iaf_psc_exp"])
+def test_frozen_weights_keep_their_digits_when_a_silent_projection_is_cut(lab, neuron):
+    (lab.path / "model.toml").write_text(MODEL.format(neuron=neuron, strongest=20, more=TRAINING))
+    lab.call("run", "model.toml", "--out", "trained")
+    frozen = ("--duration", 610, "--set", "synapse_type.additive.params.lambda=0")
+    lab.call("branch", "trained", "--out", "whole", *frozen)
+    lab.call("branch", "trained", "--out", "cut", *frozen, "--set", "projection.teach.gain=0")
+    assert max(potentials(lab, "whole")) > -69.99
+    assert potentials(lab, "cut") == potentials(lab, "whole")
+
+
+def test_parrots_relay_spikes_however_small_a_gain_makes_the_other_weights(lab):
+    (lab.path / "model.toml").write_text(MODEL.format(neuron="iaf_psc_delta", strongest=0.1, more=RELAYING))
+    change = ("--duration", 200, "--set", "projection.teach.gain=1e-9")
+    lab.call("run", "model.toml", "--out", "whole", *change)
+    lab.call("run", "model.toml", "--out", "origin")
+    lab.call("branch", "origin", "--out", "branch", *change)
+    relayed = [lab.call("spikes", folder, "--population", "teacher").stdout for folder in ("whole", "branch")]
+    assert relayed[0] == relayed[1] != ""
