@@ -27,7 +27,9 @@ The largest distance in mV over 60 ms of random input, at 0.1 ms, from Runge-Kut
 NEST still passes them there. Only NEST's solver itself, with its step sizes, would have its error. That would give up the exact conductances that the same
 promise names, change every model's bits, and be less right. It was not built.
 
-**Cost.** Steps that are halved take several times as long. A stored run cannot show whether it met either cause, so every run of an earlier release with
-`iaf_cond_exp` is refused by name, and can still be read.
+**Cost.** Steps that are halved take several times as long.
+
+No parameter shows whether a stored run met either cause. Refusing all would have locked out right ones. So the first resume simulates the saved steps in the reference,
+with both kernels side by side, and goes on only if they never differ. A branch, or a run of over 10^7 synapses or 2·10^8 updates, is refused unchecked. All can still be read.
 
 **Tests.** `Conductances.FollowTheEquationAcrossTheThresholdAndUnderStrongInput` and `Conductances.ThatTurnANeuronBackJustAboveItsThresholdGiveNestsSpike`.

@@ -97,7 +97,7 @@ std::array<double, 2> after_second_spike(const std::string& target, const std::s
 }
 
 TEST(GivenWeights, ThatAreRoundAreLearnedAndDeliveredAsDoubles) {
-  for (const char* weight : {"4"}) {
+  for (const char* weight : {"4", "0"}) {
     const auto [potential, learned] = after_second_spike(
         population("target", 1, "iaf_psc_delta", "E_L = 0, V_m = 0, V_reset = 0, V_th = 20, t_ref = 0") +
             generator("target", "3.0", "weight = 30"),

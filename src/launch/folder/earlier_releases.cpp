@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "simulator/engine/past_flaws.hpp"
+#include "launch/folder/past_flaws.hpp"
 #include "simulator/model/lineage.hpp"
 #include "spikemux/record.hpp"
 
@@ -25,7 +25,9 @@ void infer_releases(const Path& folder, Manifest& manifest) {
 }
 
 void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model) {
-  const std::string flaw = sim::past_flaw(model, manifest.simulated_by);
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  const std::string flaw =
+      sim::past_flaw(model, manifest.simulated_by, std::max(stored.saved, stored.recorded));
   if (flaw.empty()) return;
   throw InputError(
       fmt::format("{} holds a run whose results may be wrong: {}. It can be read, but neither resumed nor "

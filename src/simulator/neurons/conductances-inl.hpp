@@ -88,10 +88,11 @@ struct ConductanceSpan {
   }
 
   /// The potential at the end, in the `wanted` lanes.
+  template <bool refines>
   HWY_INLINE V advance(D d, V v, M wanted) const {
     const V estimate = follow(d, v, wanted);
     const M rough = hn::And(wanted, is_rough(d));
-    return hn::AllFalse(d, rough) ? estimate : refine(d, v, estimate, rough, 0);
+    return !refines || hn::AllFalse(d, rough) ? estimate : refine(d, v, estimate, rough, 0);
   }
 
  private:

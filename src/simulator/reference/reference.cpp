@@ -80,6 +80,8 @@ class Network {
 
   std::uint64_t synapses() const { return adjacency_.size(); }
 
+  Neurons& neurons() { return neurons_; }
+
   std::span<const Sample> sample(Step step) { return recorders_.sample(step); }
 
   std::optional<Digest> weights_digest() {
@@ -180,6 +182,18 @@ ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& 
   result.simulate = std::chrono::steady_clock::now() - built;
   result.weights_digest = network.weights_digest();
   return result;
+}
+
+bool refines_conductances(const Model& model, Step last) {
+  reference::Network network(model, false);
+  network.neurons().watch_refinements();
+  ReferenceResult ignored;
+  std::vector<Spike> fired;
+  for (Step step = 1; step <= last && !network.neurons().has_refined(); ++step) {
+    fired.clear();
+    network.advance(step, fired, ignored);
+  }
+  return network.neurons().has_refined();
 }
 
 }  // namespace spikemux::sim

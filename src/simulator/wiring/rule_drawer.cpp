@@ -166,7 +166,7 @@ void RuleDrawer::write_weights(float* weights) {
   draw_values(projection_->weight, Purpose::connection_weight, weight_word);
   to_weights(sites_.size, values_, weights);
   if (has_doubles(*projection_))
-    std::fill_n(out_.doubles_of_last(sites_.size), sites_.size, projection_->weight.mean);
+    std::fill_n(out_.doubles_of_last(sites_.size), sites_.size, listed_double(projection_->weight.mean));
 }
 
 void RuleDrawer::write_delays(Step* delays) {

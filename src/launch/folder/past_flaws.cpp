@@ -1,4 +1,4 @@
-#include "simulator/engine/past_flaws.hpp"
+#include "launch/folder/past_flaws.hpp"
 
 #include <fmt/format.h>
 
@@ -9,6 +9,7 @@
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/time_grid.hpp"
+#include "simulator/reference/reference.hpp"
 #include "simulator/wiring/wiring.hpp"
 
 namespace spikemux::sim {
@@ -18,6 +19,17 @@ bool has_conductances(const Model& model) {
   return std::ranges::any_of(model.populations, [](const Population& each) {
     return each.model->weight_effect == WeightEffect::conductance;
   });
+}
+
+/// No parameter tells whether a neuron met the flaw, so the saved steps are simulated again, where that is
+/// quick.
+bool may_have_refined(const Model& model, Step saved) {
+  constexpr double most_updates = 2e8, most_synapses = 1e7;
+  double synapses = 0;
+  for (const Projection& each : model.projections) synapses += bounds_of(model, each).expected_connections;
+  return saved > 0 &&
+         (model.is_branch || synapses > most_synapses ||
+          static_cast<double>(model.neurons()) * saved > most_updates || refines_conductances(model, saved));
 }
 
 /// The model that the first of a line of branches may have had, as far as its synapse types go.
@@ -101,8 +113,6 @@ bool coarsens_learned_weights(const Model& model, const InputGrid& grid) {
 
 /// Of all releases up to 0.4.0.
 std::string flaw_of_arithmetic(const Model& model) {
-  if (has_conductances(model))
-    return "computed iaf_cond_exp inexactly near its threshold and under strong input";
   const InputGrid grid(model);
   for (const Projection& projection : model.projections) {
     if (rounds_plastic_jumps(model, projection))
@@ -119,7 +129,7 @@ std::string flaw_of_arithmetic(const Model& model) {
 
 }  // namespace
 
-std::string past_flaw(const Model& model, const std::set<Release>& releases) {
+std::string past_flaw(const Model& model, const std::set<Release>& releases, Step saved) {
   // The earlier steps were judged before this release first went on.
   const auto is_suspect = [&](Release each) {
     return releases.contains(each) && !releases.contains(Release::current);
@@ -134,6 +144,8 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases) {
                          type->name);
     }
   }
+  if (!releases.contains(Release::current) && has_conductances(model) && may_have_refined(model, saved))
+    return "releases up to 0.4.0 computed iaf_cond_exp inexactly near its threshold and under strong input";
   // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
   const std::string flaw = model.edition < Release::v0_5 ? flaw_of_arithmetic(model) : "";
   return flaw.empty() ? flaw : "releases up to 0.4.0 " + flaw;

@@ -8,7 +8,8 @@
 
 namespace spikemux::sim {
 
-/// What one of `releases` got wrong in this model, or in a run that it branched from. Empty if nothing.
-std::string past_flaw(const Model& model, const std::set<Release>& releases);
+/// What one of `releases` got wrong in this model up to step `saved`, or in a run that it branched from.
+/// Empty if nothing.
+std::string past_flaw(const Model& model, const std::set<Release>& releases, Step saved);
 
 }  // namespace spikemux::sim
