@@ -11,7 +11,7 @@ reached those filed under the template.
 **Fix.** It visits the row types of those types, each once. No other place takes a model's type for a row type: `list_by_type`, the stores and the
 deliverers already went through `RowTypes::of`.
 
-A stored run that 0.4.0 simulated this way is refused by name for `resume` and `branch` (`past_flaws.cpp`), and can still be read. For that,
+A stored run that 0.4.0 simulated this way is refused by name for `resume` and `branch` (`launch/folder/past_flaws.cpp`), and can still be read. For that,
 `run.json` now says which releases have worked on a run. An older `run.json` does not, so the folder's files tell: only 0.4.0 stored `given.toml`,
 and only it wrote marks of version 3. So a run of 0.3.0, which is right, goes on unless 0.4.0 has resumed it.
 
