@@ -3,6 +3,9 @@
 // After the handshake the higher rank offers the connection and the lower one commits to it or closes it, so
 // both settle on the same one when they dial at once. Between processes of one machine the connection is a
 // Unix socket, and offer and commitment carry the shared memory.
+//
+// Lists of endpoints may differ in spelling, or by a proxy. They may also be of another run, or from before a
+// machine was replaced. Where callers are verified, one with another list is therefore called back.
 #pragma once
 
 #include <map>
@@ -73,6 +76,14 @@ class Connector {
     bool was_refused = false;
   };
 
+  /// Of a rank whose callers must be verified.
+  struct Identity {
+    std::optional<std::uint32_t> found;   ///< The process that last answered at the rank's address.
+    std::optional<std::uint32_t> caller;  ///< The last other one that claimed the rank.
+    TimePoint found_at;
+    TimePoint first_call;
+  };
+
   // connector.cpp
   void accept_all(std::uint32_t listener, TimePoint now);
   AttemptId begin(Descriptor socket, bool is_local, std::optional<Rank> dialled, TimePoint now);
@@ -88,6 +99,8 @@ class Connector {
   bool on_connected(Attempt& attempt, TimePoint now);
   bool on_hello(Attempt& attempt, TimePoint now);
   bool on_proof(Attempt& attempt, TimePoint now);
+  bool is_verified(const Attempt& attempt) const;
+  bool call_back(const Attempt& attempt, TimePoint now);
   bool on_offer(Attempt& attempt);
   bool on_commitment(Attempt& attempt);
   bool has_proved(const Attempt& attempt, HashPurpose purpose) const;
@@ -110,6 +123,7 @@ class Connector {
   AttemptId last_id_ = 0;
   std::size_t incoming_ = 0;  ///< The attempts that others dialled.
   std::map<Rank, Dialling> dialling_;
+  std::map<Rank, Identity> identities_;
   std::map<Mismatch, TimePoint> next_report_;
   TimePoint next_damage_report_;
 };

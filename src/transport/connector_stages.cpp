@@ -1,12 +1,15 @@
 // The stages that take one connection to a link.
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "transport/connector.hpp"
 
 namespace spikemux {
 namespace {
 
 constexpr auto report_period = std::chrono::seconds(60);
+constexpr auto call_back_takes = std::chrono::seconds(2);
 
 /// A fresh socket has room for the whole handshake.
 template <Plain T>
@@ -66,6 +69,10 @@ bool Connector::on_hello(Attempt& attempt, TimePoint now) {
   }
   if (mismatch) return refuse(attempt, *mismatch, now);
   if (!attempt.dialled) return true;
+  if (options_.verifies_callers) {
+    identities_[attempt.peer()].found = attempt.hellos.theirs.process;
+    identities_[attempt.peer()].found_at = now;
+  }
   if (!owner_.needs_link(*attempt.dialled, attempt.started)) return false;
   if (!attempt.is_local && switch_to_local(*attempt.dialled, now)) return false;
   return say(attempt.socket, credentials_.prove(HashPurpose::membership, attempt.hellos));
@@ -73,6 +80,11 @@ bool Connector::on_hello(Attempt& attempt, TimePoint now) {
 
 bool Connector::on_proof(Attempt& attempt, TimePoint now) {
   const bool is_genuine = has_proved(attempt, HashPurpose::membership);
+  if (is_genuine && !is_verified(attempt)) return call_back(attempt, now);
+  if (!is_genuine && attempt.dialled && has_proved(attempt, HashPurpose::displacement)) {
+    if (options_.on_displaced) options_.on_displaced();
+    return false;
+  }
   if (!attempt.dialled) {
     const Proof own = is_genuine ? credentials_.prove(HashPurpose::membership, attempt.hellos) : Proof{};
     if (!say(attempt.socket, own)) return false;
@@ -85,6 +97,25 @@ bool Connector::on_proof(Attempt& attempt, TimePoint now) {
   attempt.stage = Stage::commitment;
   const int flag = sleep_flag_.get();
   return say_go_ahead(attempt, {&flag, attempt.is_local ? 1U : 0U});
+}
+
+bool Connector::is_verified(const Attempt& attempt) const {
+  const Hellos& hellos = attempt.hellos;
+  if (attempt.dialled || !options_.verifies_callers || hellos.theirs.endpoints == hellos.ours.endpoints)
+    return true;
+  const auto identity = identities_.find(attempt.peer());
+  return identity != identities_.end() && identity->second.found == hellos.theirs.process;
+}
+
+bool Connector::call_back(const Attempt& attempt, TimePoint now) {
+  Identity& identity = identities_[attempt.peer()];
+  const std::uint32_t caller = attempt.hellos.theirs.process;
+  if (std::exchange(identity.caller, caller) != caller) identity.first_call = now;
+  want(attempt.peer(), Duration::zero());
+  if (now - identity.first_call < call_back_takes) return false;
+  if (identity.found_at > identity.first_call && !owner_.needs_link(attempt.peer(), now))
+    say(attempt.socket, credentials_.prove(HashPurpose::displacement, attempt.hellos));
+  return refuse(attempt, Mismatch::address, now);
 }
 
 bool Connector::on_offer(Attempt& attempt) {

@@ -7,6 +7,13 @@ namespace {
 
 const unsigned char* chars(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
 
+std::uint32_t digest_of(const std::vector<Endpoint>& endpoints) {
+  Digest digest = 0;
+  for (const Endpoint& endpoint : endpoints)
+    digest = checksum(text_bytes(endpoint.host), mix(digest + endpoint.port));
+  return static_cast<std::uint32_t>(digest);
+}
+
 }  // namespace
 
 const char* describe(Mismatch mismatch) {
@@ -23,6 +30,8 @@ const char* describe(Mismatch mismatch) {
       return "it disagrees about which rank is where; check that all have the same list of hosts";
     case Mismatch::secret:
       return "it has another secret";
+    case Mismatch::address:
+      return "it has another list of hosts, and does not answer at the address that this one has for it";
   }
   return "";
 }
@@ -31,9 +40,12 @@ Credentials::Credentials(const TcpOptions& options)
     : own_{.processes = options.machines.processes(),
            .from = options.rank,
            .run = options.run,
-           .generation = options.generation} {
+           .generation = options.generation,
+           .endpoints = options.verifies_callers ? digest_of(options.endpoints) : 0},
+      subject_(options.subject) {
   static_assert(sizeof key_ == crypto_auth_KEYBYTES && sizeof(Proof) == crypto_auth_BYTES);
   if (sodium_init() < 0) throw Fault("cannot start libsodium");
+  own_.process = randombytes_random();
   crypto_generichash(key_.data(), key_.size(), chars(options.secret), options.secret.size(), nullptr, 0);
 }
 
@@ -63,6 +75,7 @@ Proof Credentials::prove(HashPurpose purpose, const Hellos& hellos) const {
   writer.put(hellos.ours);
   writer.put(hellos.theirs);
   writer.put(hellos.side);
+  if (purpose == HashPurpose::displacement) writer.put(subject_);
   return hash(std::move(transcript), purpose);
 }
 

@@ -16,7 +16,7 @@
 namespace spikemux {
 
 /// Raise it with any change to the handshake, the framing or the rings.
-inline constexpr std::uint32_t transport_version = 3;
+inline constexpr std::uint32_t transport_version = 4;
 
 /// The size, `magic` and `version` stay in all versions, so that a mismatch can be named.
 struct LinkHello {
@@ -27,15 +27,17 @@ struct LinkHello {
   Rank to = 0;
   Digest run = 0;
   Digest generation = 0;
-  std::array<unsigned char, 24> nonce{};
+  std::uint32_t endpoints = 0;  ///< Their digest, if callers are verified.
+  std::uint32_t process = 0;    ///< Random, and the same in all hellos of a transport.
+  std::array<unsigned char, 16> nonce{};
 };
 static_assert(sizeof(LinkHello) == 64);
 
 using Proof = std::array<unsigned char, 32>;
 enum class Side : std::uint8_t { dialler, acceptor };
 /// What a hash of the hellos is for. One hash tells nothing about that for another purpose.
-enum class HashPurpose : std::uint8_t { membership, go_ahead, stream, datagram };
-enum class Mismatch { protocol, version, run, generation, rank, secret };
+enum class HashPurpose : std::uint8_t { membership, go_ahead, stream, datagram, displacement };
+enum class Mismatch { protocol, version, run, generation, rank, secret, address };
 
 /// A connection's hellos, as one end sees them.
 struct Hellos {
@@ -74,6 +76,7 @@ class Credentials {
   Proof hash(Bytes transcript, HashPurpose purpose) const;
 
   LinkHello own_;
+  Digest subject_;
   std::array<unsigned char, 32> key_{};
 };
 
