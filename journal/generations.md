@@ -68,5 +68,5 @@ The code now calls the roll call `Agreement`, and a card `MemberState`: a rank's
 
 ## When a machine counts for a majority
 
-A machine counts once its ranks have joined all others, unless it crashed within 0.25 s of that. After the loss of its disk they must
+A machine counts once its ranks have joined all others, and they simulate nothing until that is on its disk. After the loss of its disk they must
 do so again.

@@ -5,10 +5,14 @@ import functools
 import socket
 import threading
 
-from lab import ENDLESS, MODEL
+from lab import ENDLESS, MODEL, send
 from ports import reserve_ports
 
 PORTS_PER_MACHINE = 8
+
+
+def signal_all(run, number):
+    send([run.pid, *run.children()], number)
 
 
 class Cluster:

@@ -19,7 +19,7 @@ class Gates:
 
     @contextlib.contextmanager
     def closed(self, call, part):
-        """`call` is sync or read. Gives a function that waits until a call with `part` is held."""
+        """`call` is sync, read or pread. Gives a function that waits until a call with `part` is held."""
         gate, reached = self.folder / call, self.folder / f"{call}.reached"
         reached.unlink(missing_ok=True)
         gate.symlink_to(part)

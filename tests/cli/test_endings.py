@@ -2,9 +2,12 @@
 
 import signal
 import time
+from pathlib import Path
 
+import pytest
+from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import MODEL, send
+from lab import MODEL, send, until
 
 
 @needs_gates
@@ -46,3 +49,51 @@ def test_the_last_lines_name_only_steps_that_are_saved(lab):
     send(run.when_running(2)["pids"][:1], signal.SIGSTOP)
     assert run.end() == 3
     assert "the last saved is interval 4 (steps 10-10, until 1 ms)" in run.log
+
+
+@pytest.mark.parametrize("machines", [1, 3])
+def test_a_launcher_whose_ranks_are_all_paused_sees_to_the_stop(lab, machines):
+    runs = Cluster(lab, machines).start_endless(machines)
+    send(runs[-1].status()["pids"], signal.SIGSTOP)
+    runs[-1].stop(signal.SIGTERM)
+    assert [run.end() for run in runs] == [3] * machines
+    assert all("without saving" in run.log and run.status()["state"] == "failed" for run in runs)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1])
+def test_a_stop_outlives_an_eviction(lab, number):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 3)
+    runs[2].crash()
+    send(runs[0].when_waiting_for([2])["pids"], number)
+    assert [run.end() for run in runs[:2]] == [3, 3]
+    cluster.finish()
+
+
+def test_a_stop_outlives_the_rank_that_was_asked(lab):
+    run = lab.start_endless(2)
+    asked, paused = run.when_saved_again()["pids"]
+    send([paused], signal.SIGSTOP)
+    run.when_waiting_for([1])
+    send([asked], signal.SIGUSR1)
+    until(lambda: "ShdPnd:\t0000000000000000" in Path(f"/proc/{asked}/status").read_text(), "it to be read")
+    time.sleep(0.5)
+    send([asked], signal.SIGKILL)
+    run.when_logged("starting it again")
+    send([paused], signal.SIGCONT)
+    assert run.end() == 3 and run.status()["state"] == "stopped"
+    lab.finish()
+
+
+@needs_gates
+def test_a_stop_that_all_have_agreed_on_outlives_the_machine_that_was_asked(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    gates = Gates(lab, monkeypatch)
+    runs = cluster.start_endless(3, "--evict-after", 2)
+    with gates.closed("sync", "disk2/report.json") as reached:
+        runs[2].process.send_signal(signal.SIGTERM)
+        reached()
+        runs[2].crash()
+    assert [run.end() for run in runs[:2]] == [3, 3]
+    assert lab.status()["state"] == "stopped" and lab.report()["last_step"] == lab.status()["done_step"]
+    cluster.finish()

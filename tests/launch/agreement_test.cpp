@@ -15,7 +15,7 @@ constexpr Machine machine_count = 1000;
 /// The network and the clock of one launcher that has just started.
 class Surroundings final : Transport, Scheduler {
  public:
-  explicit Surroundings(Machine self) : self_(self), agreement_(*this, *this, newcomer(), {}, {}) {}
+  explicit Surroundings(Machine self) : self_(self), agreement_(*this, *this, newcomer(), {}) {}
 
   /// From now on, `machine` sends its state in every tick.
   void hear_from(Machine machine) { heard_.push_back(machine); }

@@ -140,18 +140,13 @@ def waking_where_nobody_knows(client: Client) -> Claims:
     shutil.rmtree(other.folder)
     other.start(RESUME)
     sleeper.take_address()
-    sleeper.wake()
-    client.wait_for("running", other.folder)
+    yield from _is_turned_away(sleeper)
+    yield Claim(
+        "it says why", sleeper.command.finish().words, re.compile("cannot tell whether it was replaced")
+    )
     successor.take_address()
     successor.start(RESUME)
-    yield Claim("the successor takes its place back", sleeper.command.status, 3)
     yield from _all_go_on(client, subnet, saved, successor)
-    words = sleeper.command.finish().words
-    yield Claim(
-        "the run had said that one disk vouches for it",
-        words,
-        re.compile("only the disk of .* knows how far"),
-    )
 
 
 def waking_with_an_old_failure(client: Client) -> Claims:

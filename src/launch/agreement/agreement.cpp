@@ -1,6 +1,7 @@
 #include "launch/agreement/agreement.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace spikemux::launch {
@@ -14,6 +15,10 @@ constexpr std::uint32_t ticks_answering = 2;
 constexpr std::size_t most_backlog_bytes = 64 << 10;
 /// Beyond so many machines, a search that has had no answer at all widens slowly.
 constexpr Machine quick_search_width = 32;
+/// After an outage, links come back within this long of each other, unless --evict-after is shorter.
+constexpr Duration links_return_within = std::chrono::seconds(10);
+/// Ranks that wake can finish an interval or two on what had come before.
+constexpr std::uint64_t intervals_from_buffers = 3;
 
 void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 
@@ -32,28 +37,59 @@ History history_in(std::uint64_t run, const MemberState& state, Machine machine_
   return state.run == run ? state.history : History::blank(machine_count);
 }
 
+/// Of the newest generation that any of them knows to have run.
+bool is_majority(const std::map<Machine, const MemberState*>& present, std::uint64_t run) {
+  const Generation* newest = nullptr;
+  for (const auto& [machine, state] : present) {
+    const Generation& ran = state->history.ran;
+    if (state->run == run && (newest == nullptr || ran.number > newest->number)) newest = &ran;
+  }
+  return newest == nullptr || 2 * present.size() > newest->machines.size();
+}
+
 }  // namespace
 
-Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own,
-                     std::optional<Duration> evict_after, Callbacks callbacks)
+const char* describe(Dismissal dismissal) {
+  switch (dismissal) {
+    case Dismissal::none:
+      break;
+    case Dismissal::evicted:
+      return "this machine was evicted, and the run has gone on without it; it can take part again when the "
+             "run is next resumed on all machines";
+    case Dismissal::outdated:
+      return "the other machines have gone on to a later command, which has taken over from this one";
+    case Dismissal::displaced:
+      return "another machine has taken over this one's place in the list of hosts";
+    case Dismissal::only_witness:
+      return "this machine stood still while the other one was restarted, so it cannot tell whether it was "
+             "replaced meanwhile; if it was, resume its successor instead, which may have saved later steps";
+  }
+  return "";
+}
+
+Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own, Callbacks callbacks)
     : transport_(transport),
       scheduler_(scheduler),
       self_(transport.rank()),
       machine_count_(transport.machines().processes()),
       own_(std::move(own)),
-      evict_after_(evict_after),
       callbacks_(std::move(callbacks)),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {}
 
-void Agreement::wait() { transport_.wait(std::max(next_tick_ - scheduler_.now(), Duration()), false); }
+void Agreement::wait(Duration limit) {
+  transport_.wait(std::clamp(next_tick_ - scheduler_.now(), Duration(), limit), false);
+}
 
 void Agreement::turn() {
   transport_.poll(*this);
+  if (callbacks_.has_slept && callbacks_.has_slept()) woke_at_interval_ = intervals_;
+  if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
-  for (const Machine from : senders) consider(states_.at(from));
+  for (const Machine from : senders) consider(from, states_.at(from));
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) make_calls();
+  if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
   const std::optional<Machine> led_by = leader();
   if (led_by == self_ && is_active() && (is_tick || !own_.terms)) lead();
   if (led_by && led_by != self_) own_.missing = states_.at(*led_by).missing;
@@ -64,7 +100,10 @@ void Agreement::turn() {
 
 void Agreement::report(const RankHealth& ranks) {
   is_held_up_ = ranks.are_held_up || !ranks.are_working;
-  own_.has_working_ranks = ranks.are_working;
+  own_.has_working_ranks = ranks.are_working || !own_.evict_after;
+  intervals_ = ranks.intervals;
+  if (woke_at_interval_ && intervals_ > *woke_at_interval_ + intervals_from_buffers)
+    woke_at_interval_.reset();
   if (ranks.have_joined && own_.history.note_joining()) callbacks_.store(own_);
 }
 
@@ -73,8 +112,60 @@ void Agreement::set_folder_state(Bytes folder_state) {
   tell_all_present();
 }
 
-void Agreement::request_stop() {
-  if (!std::exchange(own_.wants_stop, true)) tell_all_present();
+void Agreement::set_phase(Phase phase) {
+  own_.phase = phase;
+  const Machine first = own_.history.latest().machines.front();
+  if (phase == Phase::ready && first != self_) tell(first);
+  if (phase != Phase::running || first != self_) return;
+  for (const auto& [machine, state] : states_) {
+    if (state.phase == Phase::ready) tell(machine);
+  }
+}
+
+void Agreement::request_stop(Stop stop) {
+  if (stop <= own_.stop) return;
+  own_.stop = stop;
+  tell_all_present();
+}
+
+Duration Agreement::longest_evict_after() const {
+  const Machine led_by = leader().value_or(self_);
+  return std::max(own_.evict_after, (led_by == self_ ? own_ : states_.at(led_by)).evict_after)
+      .value_or(Duration());
+}
+
+MachineSet Agreement::silent_at_start() const {
+  const Machine first = own_.history.latest().machines.front();
+  if (first == self_) return own_.unready;
+  return is_heard(first) && is_fellow(states_.at(first)) ? states_.at(first).unready : MachineSet{first};
+}
+
+// Under mpirun or srun, the first rank stops listening once it has started, and its last word may be lost.
+bool Agreement::may_start() const {
+  const auto has_started = [&](const auto& entry) {
+    return entry.second.phase >= Phase::running && is_fellow(entry.second);
+  };
+  if (std::ranges::any_of(states_, has_started)) return true;
+  const MachineSet& machines = own_.history.latest().machines;
+  if (machines.front() != self_) return transport_.is_vacant(machines.front());
+  return std::ranges::all_of(machines,
+                             [&](Machine machine) { return machine == self_ || is_ready(machine); });
+}
+
+// A member that is ready says no more unless it must, so that no message is left unread when all go on.
+void Agreement::keep_start_together() {
+  const MachineSet& machines = own_.history.latest().machines;
+  own_.unready.clear();
+  if (machines.front() != self_) {
+    if (silences_[machines.front()].since_message > ticks_answering) call(machines.front());
+    return;
+  }
+  for (const Machine machine : machines) {
+    if (machine != self_ && !is_ready(machine) && !is_heard(machine)) own_.unready.push_back(machine);
+  }
+  for (const Machine machine : machines) {
+    if (machine != self_) tell(machine, !is_ready(machine));
+  }
 }
 
 void Agreement::object(std::string reason) {
@@ -105,15 +196,27 @@ void Agreement::on_link(Rank peer) {
   if (is_active() || !own_.objection.empty()) tell(peer, own_.objection.empty());
 }
 
-void Agreement::consider(const MemberState& state) {
+Dismissal Agreement::judge(Machine from, const MemberState& state) const {
+  if (evicts(state, self_, own_)) return Dismissal::evicted;
+  if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
+  if (state.outdates(own_)) return Dismissal::outdated;
+  return !state.terms && is_only_witness() ? Dismissal::only_witness : Dismissal::none;
+}
+
+void Agreement::consider(Machine from, const MemberState& state) {
   if (!state.objection.empty() || !own_.objection.empty()) return;
-  if (state.wants_stop && !state.terms && !own_.terms) request_stop();
-  is_evicted_ |= evicts(state, self_, own_);
-  if (is_evicted_ || !state.terms || !contains(state.history.latest().machines, self_)) return;
+  if (dismissal_ == Dismissal::none) dismissal_ = judge(from, state);
+  if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
+  const bool stops_too = own_.terms ? is_fellow(state) && contains(own_.history.latest().machines, from) &&
+                                          (is_held_up_ || own_.phase < Phase::running)
+                                    : !state.terms;
+  if (stops_too) request_stop(state.stop);
+  if (!state.terms || !contains(state.history.latest().machines, self_)) return;
   if (own_.terms ? own_.terms->digest != state.terms->digest : state.terms->body.empty()) return;
   History history = history_in(state.run, own_, machine_count_);
   if (!history.follow(state.history, self_)) return;
   if (!own_.terms && callbacks_.check) callbacks_.check(*state.terms);
+  if (!own_.terms) own_.evict_after = state.evict_after;
   enter(history, own_.terms ? *own_.terms : *state.terms);
 }
 
@@ -130,6 +233,8 @@ void Agreement::lead() {
     if (state->terms && (settled == nullptr || state->history.latest() > settled->history.latest()))
       settled = state;
   }
+  take_newest_evict_after(present);
+  if (settled != nullptr && !is_majority(present, settled->run)) ticks_in_majority_ = 0;
   if (settled != nullptr && can_run(*settled, present)) return;
   if (!std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return;
   // A machine that fell silent just after the missing ones still counts as present, and must not make a
@@ -140,7 +245,13 @@ void Agreement::lead() {
   if (!own_.missing.empty() && !std::ranges::all_of(present, answers)) return;
 
   Terms terms = own_.terms ? *own_.terms : settled != nullptr ? *settled->terms : callbacks_.draft(present);
-  if (settled == nullptr) terms.drafted = scheduler_.now();
+  if (settled == nullptr) {
+    terms.drafted = scheduler_.now();
+    for (const auto& [machine, state] : present) {
+      if (state->run == terms.run)
+        terms.commands_ended = std::max(terms.commands_ended, state->history.commands_ended);
+    }
+  }
   if (terms.body.empty()) return;  // the body comes with the next message
   History proposal = History::blank(machine_count_);
   Generation next;
@@ -165,6 +276,20 @@ void Agreement::lead() {
   tell_all_present();
 }
 
+/// This member's folder may be old or empty.
+void Agreement::take_newest_evict_after(const std::map<Machine, const MemberState*>& present) {
+  if (own_.terms || own_.names_evict_after) return;
+  const auto age = [](const MemberState* state) {
+    return std::tuple(state->terms.has_value(), state->run != 0,
+                      state->terms ? state->terms->revision : state->revision);
+  };
+  const MemberState* newest = &own_;
+  for (const auto& [machine, state] : present) {
+    if (age(state) > age(newest)) newest = state;
+  }
+  own_.evict_after = newest->evict_after;
+}
+
 /// Whether the generation that `settled` works in may yet run.
 bool Agreement::can_run(const MemberState& settled,
                         const std::map<Machine, const MemberState*>& present) const {
@@ -179,6 +304,7 @@ void Agreement::make_calls() {
   next_tick_ = scheduler_.now() + tick;
   const std::optional<Machine> led_by = leader();
   const bool searches = is_active() && led_by.value_or(self_) == self_;
+  searches ? count_up(ticks_in_majority_) : void(ticks_in_majority_ = 0);
   search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
   for (Machine machine = 0; machine < machine_count_; ++machine) {
     Silence& silence = silences_[machine];
@@ -197,9 +323,9 @@ void Agreement::make_calls() {
 Machine Agreement::next_search_width() const {
   if (own_.terms && search_width_ >= self_) return machine_count_;
   // A newcomer that hears nobody may be on a network that is slow to connect, which more calls make slower.
-  const auto is_heard = [](const Silence& silence) { return silence.since_message <= ticks_present; };
+  const auto is_recent = [](const Silence& silence) { return silence.since_message <= ticks_present; };
   const bool holds_back =
-      !own_.terms && search_width_ >= quick_search_width && std::ranges::none_of(silences_, is_heard);
+      !own_.terms && search_width_ >= quick_search_width && std::ranges::none_of(silences_, is_recent);
   return holds_back ? search_width_ + search_width_ / 16 : std::max<Machine>(4 * search_width_, 2);
 }
 
@@ -212,41 +338,63 @@ void Agreement::enter(const History& history, const Terms& terms) {
 }
 
 void Agreement::tell(Machine machine, bool wants_answer) {
-  if (transport_.backlog(machine) > most_backlog_bytes) return;
+  if (dismissal_ != Dismissal::none || transport_.backlog(machine) > most_backlog_bytes) return;
   const auto known = states_.find(machine);
   own_.wants_answer = wants_answer;
   const bool is_newcomer = known != states_.end() && !known->second.terms;
   if (is_newcomer && callbacks_.refresh) callbacks_.refresh(own_);
-  const Bytes message = own_.encode(machine_count_, scheduler_.now(), is_newcomer);
+  const Bytes message = own_.encode(machine_count_, scheduler_.now(), is_newcomer && !is_only_witness());
   const ByteView part = message;
   transport_.send(machine, {&part, 1});
 }
 
 void Agreement::tell_all_present() {
   for (const auto& [machine, state] : states_) {
-    if (silences_[machine].since_message <= ticks_present) tell(machine);
+    if (is_heard(machine)) tell(machine);
   }
 }
 
 /// A call from a higher machine makes a member lead or look further down, so calls cannot keep each other
 /// going.
 bool Agreement::is_active() const {
-  if (is_evicted_ || !own_.objection.empty()) return false;
+  if (dismissal_ != Dismissal::none || !own_.objection.empty()) return false;
   if (!own_.terms) return true;
+  if (is_held_up_ && own_.stop != Stop::none) return true;
   const auto has_called = [](const Silence& silence) { return silence.since_call <= ticks_present; };
-  return evict_after_ && (is_held_up_ || std::any_of(silences_.begin() + self_, silences_.end(), has_called));
+  return own_.evict_after &&
+         (is_held_up_ || std::any_of(silences_.begin() + self_, silences_.end(), has_called));
 }
+
+bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_present; }
 
 bool Agreement::is_present(Machine machine) const {
   if (machine == self_) return own_.has_working_ranks;
-  if (silences_[machine].since_message > ticks_present) return false;
+  if (!is_heard(machine)) return false;
   const MemberState& state = states_.at(machine);
-  return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state);
+  return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state) &&
+         !own_.outdates(state) && !state.outdates(own_);
+}
+
+/// Whether `state` works for the same command as this settled member.
+bool Agreement::is_fellow(const MemberState& state) const {
+  return state.terms && state.terms->digest == own_.terms.value().digest && !own_.outdates(state);
+}
+
+bool Agreement::is_ready(Machine machine) const {
+  const auto state = states_.find(machine);
+  return state != states_.end() && state->second.phase >= Phase::ready && is_fellow(state->second);
+}
+
+/// A successor leaves its trace on all other machines. If there is only one, that may have lost it.
+bool Agreement::is_only_witness() const {
+  return woke_at_interval_ && own_.phase == Phase::running && own_.history.latest().machines.size() == 2;
 }
 
 bool Agreement::is_silent(Machine machine) const {
   const std::uint32_t calls = silences_[machine].unanswered_calls;
-  return evict_after_ && calls > ticks_present && (calls - 1) * tick >= *evict_after_;
+  if (!own_.evict_after || calls <= ticks_present || (calls - 1) * tick < *own_.evict_after) return false;
+  // What a minority misses says nothing: it may be the one that is cut off.
+  return ticks_in_majority_ * tick >= std::min(*own_.evict_after, links_return_within);
 }
 
 std::optional<Machine> Agreement::leader() const {

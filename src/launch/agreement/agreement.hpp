@@ -6,6 +6,9 @@
 // has answered, or has been silent for `evict_after`, the leader enters a generation of those present, if
 // their current generation cannot run. Every message shows its sender's generation, and a receiver that may
 // enter it does. Two leaders do no harm; see generation.hpp.
+//
+// No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
+// silent one. The first machine of the generation sees to that, and the others follow whoever has started.
 #pragma once
 
 #include <functional>
@@ -16,6 +19,18 @@
 #include "spikemux/transport.hpp"
 
 namespace spikemux::launch {
+
+/// Why a member must leave.
+enum class Dismissal : std::uint8_t {
+  none,
+  evicted,       ///< The run goes on in a generation without it.
+  outdated,      ///< Its command has been followed by another.
+  displaced,     ///< Another machine has its place in the others' list.
+  only_witness,  ///< It may have been replaced while it stood still, and nobody is left who would know.
+};
+
+/// For the user.
+const char* describe(Dismissal dismissal);
 
 class Agreement final : private Receiver {
  public:
@@ -34,6 +49,10 @@ class Agreement final : private Receiver {
     std::function<void(Machine from, ByteView message)> on_other_message = {};
     /// Brings `own.folder_state` up to date before a member without terms is sent it.
     std::function<void(MemberState& own)> refresh = {};
+    /// Whether the process has stood still since the last call, for long enough to be replaced.
+    std::function<bool()> has_slept = {};
+    /// Whether a peer has answered that another process has this one's place in its list.
+    std::function<bool()> is_displaced = {};
   };
 
   /// The condition of the ranks that a settled member has started.
@@ -41,22 +60,23 @@ class Agreement final : private Receiver {
     bool have_joined = false;  ///< They have joined all ranks of the member's latest generation.
     bool are_held_up = false;
     bool are_working = true;
+    std::uint64_t intervals = 0;  ///< Counts those that they simulate.
   };
 
-  /// `transport` has a rank for each machine. Without `evict_after`, nobody is ever left out.
-  Agreement(Transport& transport, Scheduler& scheduler, MemberState own, std::optional<Duration> evict_after,
-            Callbacks callbacks);
+  /// `transport` has a rank for each machine.
+  Agreement(Transport& transport, Scheduler& scheduler, MemberState own, Callbacks callbacks);
 
-  /// Blocks until a message has come or the next tick is due.
-  void wait();
+  /// Blocks until a message has come or the next tick is due, and at most for `limit`.
+  void wait(Duration limit = tick);
   /// Takes in what has come, and acts on it. Never waits for the network.
   void turn();
 
   /// Call it before a turn, and only with the ranks of the generation that own() shows.
   void report(const RankHealth& ranks);
   void set_folder_state(Bytes folder_state);
-  /// Ends the start for all members, unless they have terms.
-  void request_stop();
+  void set_phase(Phase phase);
+  /// Reaches the members that are starting, and those whose ranks are held up and so cannot pass it on.
+  void request_stop(Stop stop);
   void object(std::string reason);
   /// Asks `machine` for its state.
   void call(Machine machine);
@@ -64,8 +84,14 @@ class Agreement final : private Receiver {
   const MemberState& own() const { return own_; }
   /// The last state of each machine that has sent one.
   const std::map<Machine, MemberState>& states() const { return states_; }
-  /// The run goes on in a generation without this member.
-  bool is_evicted() const { return is_evicted_; }
+  Dismissal dismissal() const { return dismissal_; }
+  /// The longest --evict-after that this member or its leader goes by.
+  Duration longest_evict_after() const;
+
+  /// For a settled member that has not started its ranks: the silent machines that keep it from doing so.
+  MachineSet silent_at_start() const;
+  /// For one that is ready.
+  bool may_start() const;
 
  private:
   /// Counted in ticks, so that a member's own pause makes nobody else seem silent.
@@ -77,8 +103,11 @@ class Agreement final : private Receiver {
 
   void on_message(Rank from, ByteView message) override;
   void on_link(Rank peer) override;
-  void consider(const MemberState& state);
+  void consider(Machine from, const MemberState& state);
+  Dismissal judge(Machine from, const MemberState& state) const;
   void lead();
+  void take_newest_evict_after(const std::map<Machine, const MemberState*>& present);
+  void keep_start_together();
   void make_calls();
   Machine next_search_width() const;
   void enter(const History& history, const Terms& terms);
@@ -86,7 +115,11 @@ class Agreement final : private Receiver {
   void tell_all_present();
 
   bool is_active() const;
+  bool is_heard(Machine machine) const;
   bool is_present(Machine machine) const;
+  bool is_fellow(const MemberState& state) const;
+  bool is_ready(Machine machine) const;
+  bool is_only_witness() const;
   bool is_silent(Machine machine) const;
   std::optional<Machine> leader() const;
   bool can_run(const MemberState& settled, const std::map<Machine, const MemberState*>& present) const;
@@ -96,7 +129,6 @@ class Agreement final : private Receiver {
   Machine self_;
   Machine machine_count_;
   MemberState own_;
-  std::optional<Duration> evict_after_;
   Callbacks callbacks_;
   std::map<Machine, MemberState> states_;
   std::vector<Silence> silences_;
@@ -104,7 +136,10 @@ class Agreement final : private Receiver {
   TimePoint next_tick_;
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   bool is_held_up_ = false;
-  bool is_evicted_ = false;
+  std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
+  std::uint64_t intervals_ = 0;
+  std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again
+  Dismissal dismissal_ = Dismissal::none;
 };
 
 }  // namespace spikemux::launch

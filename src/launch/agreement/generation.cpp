@@ -43,7 +43,7 @@ void History::learn_that_it_ran(const Generation& generation) {
 
 bool History::note_joining() {
   if (votes && entered.empty()) return false;
-  *this = {.ran = latest(), .votes = true};
+  *this = {.ran = latest(), .votes = true, .commands_ended = commands_ended};
   return true;
 }
 
@@ -83,6 +83,7 @@ void put_history(ByteWriter& writer, const History& history, Machine count) {
   writer.varint(history.entered.size());
   for (const Generation& generation : history.entered) put_generation(writer, generation, count);
   writer.varint(history.votes ? 1 : 0);
+  writer.varint(history.commands_ended);
 }
 
 History get_history(ByteReader& reader, Machine count) {
@@ -90,6 +91,7 @@ History get_history(ByteReader& reader, Machine count) {
   for (std::size_t left = reader.count(); left > 0; --left)
     history.entered.push_back(get_generation(reader, count));
   history.votes = reader.varint() != 0;
+  history.commands_ended = reader.varint();
   return history;
 }
 

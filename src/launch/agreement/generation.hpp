@@ -34,6 +34,8 @@ struct History {
   /// False on a new or emptied disk, until the machine's ranks have joined all others: the machine may have
   /// voted before.
   bool votes = false;
+  /// How many commands had ended in order when this machine last saw one do so.
+  std::uint64_t commands_ended = 0;
 
   /// The history of a machine that knows of no run. Generation 0 has all machines.
   static History blank(Machine machine_count);

@@ -2,6 +2,15 @@
 
 namespace spikemux::launch {
 
+bool MemberState::outdates(const MemberState& settled) const {
+  if (!settled.terms) return false;
+  if (run != settled.run) return settled.phase == Phase::ending && (run != 0 || begins_run);
+  if (history.commands_ended > settled.terms->commands_ended) return true;
+  // Two leaders of one command may draft terms from different folders.
+  if (terms) return terms->digest != settled.terms->digest && terms->revision > settled.terms->revision;
+  return revision > settled.terms->revision;
+}
+
 Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) const {
   Bytes message;
   ByteWriter writer(message);
@@ -15,10 +24,18 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
     writer.put(terms->digest);
     writer.array(with_body ? ByteView(terms->body) : ByteView());
     writer.put(Duration(now - terms->drafted));
+    writer.varint(terms->revision);
+    writer.varint(terms->commands_ended);
   }
   put_machines(writer, missing, machine_count);
   writer.array(objection);
-  for (const bool flag : {has_working_ranks, wants_stop, wants_answer}) writer.varint(flag ? 1 : 0);
+  for (const bool flag : {has_working_ranks, wants_answer, begins_run, names_evict_after})
+    writer.varint(flag ? 1 : 0);
+  writer.put(stop);
+  writer.put(phase);
+  put_machines(writer, unready, machine_count);
+  writer.varint(revision);
+  writer.put(evict_after.value_or(Duration()));
   return message;
 }
 
@@ -28,12 +45,19 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   MemberState state{get_history(reader, machine_count), reader.get<std::uint64_t>(),
                     reader.array<std::byte>()};
   if (reader.varint() != 0)
-    state.terms = Terms{reader.get<std::uint64_t>(), reader.get<Digest>(), reader.array<std::byte>(),
-                        now - reader.get<Duration>()};
+    state.terms = Terms{reader.get<std::uint64_t>(),  reader.get<Digest>(), reader.array<std::byte>(),
+                        now - reader.get<Duration>(), reader.varint(),      reader.varint()};
   state.missing = get_machines(reader, machine_count);
   state.objection = reader.text();
-  for (bool* flag : {&state.has_working_ranks, &state.wants_stop, &state.wants_answer})
+  for (bool* flag :
+       {&state.has_working_ranks, &state.wants_answer, &state.begins_run, &state.names_evict_after})
     *flag = reader.varint() != 0;
+  state.stop = reader.get<Stop>();
+  state.phase = reader.get<Phase>();
+  state.unready = get_machines(reader, machine_count);
+  state.revision = reader.varint();
+  if (const auto evict_after = reader.get<Duration>(); evict_after > Duration())
+    state.evict_after = evict_after;
   return state;
 } catch (const FormatError&) {
   return {};

@@ -15,7 +15,19 @@ struct Terms {
   Digest digest = 0;       ///< Members with different digests cannot work together.
   Bytes body = {};         ///< Sent only to members that have no terms.
   TimePoint drafted = {};  ///< By this machine's clock. A message has the age.
+  /// With the next, tells which command the terms are of: one that a member has left behind binds nobody.
+  std::uint64_t revision = 0;
+  std::uint64_t commands_ended = 0;  ///< Before this one; see History.
 };
+
+enum class Phase : std::uint8_t {
+  preparing,  ///< It has no terms yet, or is getting or loading the model.
+  ready,      ///< It waits for the others to be so too.
+  running,    ///< It has started its ranks.
+  ending      ///< They have written the report.
+};
+
+enum class Stop : std::uint8_t { none, patient, urgent };
 
 struct MemberState {
   History history;
@@ -25,8 +37,17 @@ struct MemberState {
   MachineSet missing = {};          ///< The machines that the leader misses.
   std::string objection = {};       ///< Why the member will not take part.
   bool has_working_ranks = true;    ///< False if the member answers, but its ranks do not.
-  bool wants_stop = false;
+  Stop stop = Stop::none;
   bool wants_answer = false;
+  Phase phase = Phase::preparing;
+  MachineSet unready = {};     ///< The silent machines that the first of the generation awaits at the start.
+  std::uint64_t revision = 0;  ///< Of the options in the member's folder.
+  bool begins_run = false;     ///< Its command is to make a new run.
+  std::optional<Duration> evict_after = {};  ///< Without it, the member leaves nobody out.
+  bool names_evict_after = false;            ///< Its own command does, so no folder's value counts.
+
+  /// Whether this member has gone on to a later command than the one that `settled` works for.
+  bool outdates(const MemberState& settled) const;
 
   /// `machine_count` is the length of --hosts.
   Bytes encode(Machine machine_count, TimePoint now, bool with_body) const;

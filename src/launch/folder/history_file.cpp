@@ -35,13 +35,29 @@ std::optional<History> read_history(const Path& folder, const HostOptions& host_
   if (json.at("format") != format_version || json.at("run") != hex(run) ||
       json.at("list") != digest_of_list(host_options))
     return {};
-  History history{.ran = generation_from(json.at("ran")), .votes = json.at("votes")};
+  History history{.ran = generation_from(json.at("ran")),
+                  .votes = json.at("votes"),
+                  .commands_ended = json.value("commands_ended", std::uint64_t{0})};
   for (const Json& generation : json.at("entered")) history.entered.push_back(generation_from(generation));
   return history;
 } catch (const FormatError&) {
   return {};
 } catch (const Json::exception&) {
   return {};
+}
+
+History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
+                      Machine machine_count) {
+  if (const auto history = read_history(folder, host_options, run)) return *history;
+  History history = History::blank(machine_count);
+  // Release 0.2.1 had no generations, so its machines have no vote to forget.
+  const Path machine_file = folder / fmt::format("machine-{}.json", host_options.index.value_or(0));
+  const Json json = Json::parse(read_file(machine_file).value_or(""), nullptr, false);
+  const auto has = [&](const char* key, const Json& value) {
+    return json.contains(key) && json.at(key) == value;
+  };
+  history.votes = run != 0 && has("format", 1) && has("hosts", host_options.hosts);
+  return history;
 }
 
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
@@ -54,7 +70,8 @@ void write_history(const Path& folder, const HostOptions& host_options, std::uin
                                          {"list", digest_of_list(host_options)},
                                          {"ran", json_of(history.ran)},
                                          {"entered", entered},
-                                         {"votes", history.votes}});
+                                         {"votes", history.votes},
+                                         {"commands_ended", history.commands_ended}});
   if (read_file(history_file(folder, host_options)) != text)
     replace_file(history_file(folder, host_options), text);
 }

@@ -9,6 +9,10 @@ namespace spikemux::launch {
 /// Empty if the file is missing or damaged, or of another run or list of machines.
 std::optional<History> read_history(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
+/// What a machine starts with: the stored history, or else a blank one.
+History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
+                      Machine machine_count);
+
 /// Durable on return. Does nothing without --hosts.
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history);

@@ -36,9 +36,6 @@ constexpr std::array<OptionSpec, 15> specs{{
     {"progress-timeout", "SECONDS", "3600", "How long to wait for a peer that answers but is slow", true},
 }};
 
-/// Beyond --evict-after, for noticing the silence and agreeing. No shorter timeout may forestall that.
-constexpr Duration time_to_evict = std::chrono::seconds(5);
-
 std::optional<double> as_number(const std::string& text) {
   double number = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);

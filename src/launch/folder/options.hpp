@@ -23,6 +23,9 @@ struct OptionSpec {
 
 std::span<const OptionSpec> option_specs();
 
+/// Beyond --evict-after, for noticing the silence and agreeing. No shorter timeout may forestall that.
+inline constexpr Duration time_to_evict = std::chrono::seconds(5);
+
 struct Settings {
   Rank processes = 1;
   sim::EngineOptions engine;

@@ -1,7 +1,5 @@
 #include "launch/rank/monitor.hpp"
 
-#include <csignal>
-
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -13,10 +11,10 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration refresh_period = 100ms;
 /// Nothing is lost by stopping during the build, so only a short one is seen through.
 constexpr Duration patience_while_building = 2s;
-/// Saving needs all ranks. SIGINT and SIGTERM do not wait the whole timeout for a missing one.
-constexpr Duration patience_while_waiting = 10s;
 /// A rank is named about a second after its last sign. One that is named only for a moment costs no save.
-constexpr Duration missing_for_good = patience_while_waiting - 2s;
+constexpr Duration missing_for_good = patience_with_missing_ranks - 2s;
+/// The launcher needs a moment, unless its agreement process has failed.
+constexpr Duration patience_with_launcher = 2s;
 
 /// A folder that cannot be read is for the run to report.
 Step saved_step_in(const Path& folder) {
@@ -29,15 +27,16 @@ Step saved_step_in(const Path& folder) {
 
 }  // namespace
 
-Monitor::Monitor(Communicator& communicator, Path folder, StatusFile& status, Binding& binding,
-                 Progress progress, EndNow end_now)
+Monitor::Monitor(Communicator& communicator, Path folder, StatusFile& status, RankNotes& notes,
+                 Binding& binding, Progress progress, EndNow end_now)
     : communicator_(communicator),
       folder_(std::move(folder)),
       status_(status),
+      notes_(notes),
       binding_(binding),
       progress_(progress),
       end_now_(std::move(end_now)) {
-  if (const auto signal = signals_.wait(0s)) note_signal(*signal);
+  take_signal(0s);
   thread_ = std::jthread([this](const std::stop_token& end) {
     while (!end.stop_requested()) watch();
   });
@@ -45,15 +44,25 @@ Monitor::Monitor(Communicator& communicator, Path folder, StatusFile& status, Bi
 
 Monitor::~Monitor() { signals_.wake(); }
 
-void Monitor::finish(State state) {
+void Monitor::finish(const Outcome& outcome) {
   thread_.request_stop();
   signals_.wake();
   thread_.join();
   refresh_status();
-  status_.publish(state);
+  publish(outcome, status_);
 }
 
 void Monitor::on_start(Step step) {
+  // A crash must not cost the machine its vote once it has simulated.
+  notes_.has_joined = true;
+  for (const auto end = Clock::now() + patience_with_launcher;
+       notes_.joining_is_unnoted && Clock::now() < end;)
+    std::this_thread::sleep_for(1ms);
+  // Only ranks that have joined all others know that theirs is the newest generation.
+  if (!started_ && !notes_.has_reported &&
+      speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+    remove_report(folder_);
+  simulates_in_ = communicator_.liveness().epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step);
   on_saved(step);
   interval_began_ = Clock::now();
@@ -61,6 +70,7 @@ void Monitor::on_start(Step step) {
 
 void Monitor::on_interval(Interval /*interval*/) {
   const TimePoint now = Clock::now();
+  notes_.intervals.store(notes_.intervals.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
   interval_times_.add(now - std::exchange(interval_began_, now));
 }
 
@@ -77,13 +87,12 @@ void Monitor::watch() {
   binding_.review(Clock::now());
   give_up_if_stuck(liveness);
   give_up_if_failed(liveness);
-  if (const auto signal = signals_.wait(refresh_period)) note_signal(*signal);
+  take_signal(refresh_period);
 }
 
-void Monitor::note_signal(int number) {
-  stop_requested_ = true;
-  if (!signalled_at_) signalled_at_ = Clock::now();
-  stop_is_urgent_ |= number != SIGUSR1;
+void Monitor::take_signal(Duration limit) {
+  if (const auto signal = signals_.wait(limit)) notes_.ask_to_stop(stop_for(*signal));
+  if (!signalled_at_ && user_wants_stop()) signalled_at_ = Clock::now();
 }
 
 Liveness Monitor::refresh_status() {
@@ -97,7 +106,14 @@ Liveness Monitor::refresh_status() {
   status.waiting_for = liveness.waiting_for;
   if (is_usual_wait(liveness, status.state, progress_.last_step())) status.waiting_for.clear();
   std::sort(status.waiting_for.begin(), status.waiting_for.end());
+  // In a recovery, this machine may not yet know the last save.
+  if (started_ && liveness.epoch != simulates_in_) status.state = State::waiting;
   status_.publish();
+  notes_.last_sign = Clock::now();
+  notes_.done_step = status.done_step;
+  notes_.saved_step = status.last_saved_step;
+  notes_.is_held_up = !status.waiting_for.empty();
+  if (status.epoch != 0) notes_.has_joined = true;
   return liveness;
 }
 
@@ -120,10 +136,9 @@ void Monitor::give_up_if_stuck(const Liveness& liveness) {
   Outcome outcome;
   if (!started_ && asked > patience_while_building) {
     outcome = outcome_of(Interrupted("while building"));
-  } else if (stop_is_urgent_ && now - all_answered_at_ > missing_for_good &&
-             std::min(asked, liveness.waited) > patience_while_waiting) {
-    outcome = outcome_of(Fault("asked to stop, and gave up without saving while waiting for " +
-                               name_ranks(status_.status().waiting_for, communicator_.machines())));
+  } else if (notes_.stop == Stop::urgent && now - all_answered_at_ > missing_for_good &&
+             std::min(asked, liveness.waited) > patience_with_missing_ranks) {
+    outcome = outcome_of(GaveUpSaving(name_ranks(status_.status().waiting_for, communicator_.machines())));
   } else {
     return;
   }
@@ -142,7 +157,7 @@ void Monitor::give_up_if_failed(const Liveness& liveness) {
 }
 
 void Monitor::end_with(const Outcome& outcome) {
-  status_.publish(outcome.state);
+  publish(outcome, status_);
   end_now_(outcome);
 }
 

@@ -1,11 +1,12 @@
 // Watches a rank from a thread of its own: keeps its status file fresh, informs the user and takes signals.
-// An interval pays for one clock reading and one flag.
+// An interval pays for one clock reading, one count and one flag.
 #pragma once
 
 #include <atomic>
 #include <thread>
 
 #include "launch/rank/histogram.hpp"
+#include "launch/rank/rank_notes.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/progress.hpp"
 #include "launch/system/binding.hpp"
@@ -19,8 +20,8 @@ class Monitor final : public RunObserver {
   using EndNow = std::function<void(const Outcome&)>;
 
   /// Nobody else may use `status` until finish().
-  Monitor(Communicator& communicator, Path folder, StatusFile& status, Binding& binding, Progress progress,
-          EndNow end_now);
+  Monitor(Communicator& communicator, Path folder, StatusFile& status, RankNotes& notes, Binding& binding,
+          Progress progress, EndNow end_now);
   ~Monitor() override;
 
   /// While one lives, the main thread makes no call to the communicator, so the monitor looks out for it.
@@ -39,11 +40,11 @@ class Monitor final : public RunObserver {
 
   /// A move to other shares begins with a stop.
   void set_moving(bool moving) { moving_ = moving; }
-  bool user_wants_stop() const { return stop_requested_.load(std::memory_order_relaxed); }
+  bool user_wants_stop() const { return notes_.stop.load(std::memory_order_relaxed) != Stop::none; }
   /// After a stop: the rank that was asked for it may yet be replaced by one that was not.
-  void keep_stopping() { stop_requested_ = true; }
+  void keep_stopping() { notes_.ask_to_stop(Stop::patient); }
   /// The last call.
-  void finish(State state);
+  void finish(const Outcome& outcome);
 
   void on_start(Step step) override;
   void on_interval(Interval interval) override;
@@ -55,7 +56,7 @@ class Monitor final : public RunObserver {
 
  private:
   void watch();
-  void note_signal(int number);
+  void take_signal(Duration limit);
   Liveness refresh_status();
   Step step_while_held_up(const Liveness& liveness);
   void give_up_if_stuck(const Liveness& liveness);
@@ -65,13 +66,13 @@ class Monitor final : public RunObserver {
   Communicator& communicator_;
   Path folder_;
   StatusFile& status_;
+  RankNotes& notes_;
   Binding& binding_;
   Progress progress_;
   EndNow end_now_;
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;
   TimePoint all_answered_at_ = std::chrono::steady_clock::now();
-  bool stop_is_urgent_ = false;
   bool has_told_of_datagrams_ = false;
 
   Histogram interval_times_;
@@ -80,7 +81,7 @@ class Monitor final : public RunObserver {
 
   std::atomic<bool> building_{false};
   std::atomic<bool> started_{false};
-  std::atomic<bool> stop_requested_{false};
+  std::atomic<Epoch> simulates_in_{0};
   std::atomic<Step> saved_step_{0};
   std::jthread thread_;
 };

@@ -40,13 +40,13 @@ class RankRun {
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
                        job.settings.progress_timeout, job.launchers,
                        job.settings.traced_intervals > 0 ? &trace_ : nullptr}),
-        monitor_(communicator_, job.folder, context.status, binding_,
+        monitor_(communicator_, job.folder, context.status, context.notes, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now) {}
 
   Outcome run() {
     Outcome outcome = build_and_simulate();
-    monitor_.finish(outcome.state);  // now, since closing the links to a silent peer takes a while
+    monitor_.finish(outcome);  // now, since closing the links to a silent peer takes a while
     return outcome;
   }
 
@@ -90,6 +90,7 @@ class RankRun {
     job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
       write_report(job_.folder, report);
+    context_.notes.has_reported = true;
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
     ending_ = ending_of(report);
     communicator_.allow_departures();

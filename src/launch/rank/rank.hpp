@@ -10,6 +10,7 @@ namespace spikemux::launch {
 struct RankContext {
   Transport& transport;
   StatusFile& status;
+  RankNotes& notes;
   const Cores& cores;
   Rank core_share = 0;  ///< Which of the ranks that `cores` provides for this is.
   bool shows_progress = false;

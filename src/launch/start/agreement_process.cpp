@@ -2,31 +2,28 @@
 
 #include <csignal>
 
-#include "launch/agreement/agreement.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/start/model_transfer.hpp"
 #include "launch/start/terms.hpp"
 #include "launch/status/console.hpp"
-#include "launch/status/report_file.hpp"
 #include "launch/system/signals.hpp"
+#include "launch/system/sleep_watch.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
 
-/// A rank writes its status ten times a second.
-constexpr Duration longest_status_gap = std::chrono::seconds(2);
+constexpr Duration longest_gap_between_signs = std::chrono::seconds(2);
+/// The ranks simulate nothing until their joining is noted.
+constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 
-Agreement::RankHealth look_at_ranks(const AgreementProcess& process) {
-  Agreement::RankHealth ranks;
-  for (const Rank rank : process.ranks) {
-    const auto status = read_process_status(process.job.folder, Role::rank, rank);
-    const bool is_own = status && status->launcher == process.launcher;
-    ranks.have_joined |= is_own && status->epoch != 0;
-    ranks.are_held_up |= is_own && !status->waiting_for.empty();
-    ranks.are_working &= is_own && calendar_time() - status->written < longest_status_gap;
-  }
-  return ranks;
+Agreement::RankHealth look_at_ranks(std::span<const RankNotes> notes) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  const auto works = [&](const RankNotes& one) {
+    return now - one.last_sign.load() < longest_gap_between_signs;
+  };
+  return {any_in(notes, &RankNotes::has_joined), any_in(notes, &RankNotes::is_held_up),
+          std::ranges::all_of(notes, works), notes.front().intervals};
 }
 
 /// The newest epoch is above the numbers of the launchers that have joined since the terms were drafted.
@@ -39,51 +36,64 @@ void note_newest_epoch(const Path& folder, MemberState& own) try {
 
 }  // namespace
 
-bool AgreementProcess::serve(Transport& transport) const {
+Dismissal AgreementProcess::serve(Transport& transport) const {
   MemberState own = state;
-  own.history =
-      read_history(job.folder, host_options, own.run).value_or(own.history);  // its predecessor may have died
+  own.history = stored_history();  // its predecessor may have died
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
-  Agreement agreement(transport, *scheduler, std::move(own), job.settings.evict_after,
-                      {.store =
-                           [&](const MemberState& changed) {
-                             job.check_folder();
-                             write_history(job.folder, host_options, changed.run, changed.history);
-                           },
+  SleepWatch sleep_watch;
+  Agreement agreement(transport, *scheduler, std::move(own),
+                      {.store = [&](const MemberState& changed) { store(changed.history); },
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
-                       .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder))});
+                       .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder)),
+                       .has_slept = std::bind_front(&SleepWatch::has_slept, &sleep_watch),
+                       .is_displaced = is_displaced});
 
   SignalQueue signals;
-  Agreement::RankHealth seen;
-  for (TimePoint next_look; agreement.own().history.latest() == state.history.latest();) {
-    agreement.wait();
-    if (scheduler->now() >= next_look) {
-      next_look = scheduler->now() + Agreement::tick / 2;
-      seen = look_at_ranks(*this);
-      seen.are_working |= !job.settings.evict_after;
-      agreement.report(seen);
+  while (agreement.own().history.latest() == state.history.latest()) {
+    const bool is_unnoted = notes.front().joining_is_unnoted;
+    agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
+    const Agreement::RankHealth ranks = look_at_ranks(notes);
+    agreement.report(ranks);
+    if (is_unnoted && ranks.have_joined) {
+      on_joining();
+      for (RankNotes& one : notes) one.joining_is_unnoted = false;
     }
+    if (any_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
+    if (ranks.are_held_up || !ranks.are_working) agreement.request_stop(stop_in(notes));
     // A machine that has left may already have begun the next command, which must not take this one's terms.
-    const bool is_leaving = !seen.are_held_up && read_ending(job.folder);
+    const bool is_leaving = agreement.own().phase == Phase::ending && !ranks.are_held_up;
     if (!is_leaving) agreement.turn();
-    if (agreement.is_evicted()) return false;
+    if (agreement.dismissal() != Dismissal::none) return agreement.dismissal();
+    if (const Stop theirs = agreement.own().stop; theirs > stop_in(notes)) {
+      notes.front().ask_to_stop(theirs);
+      kill(launcher_pid, theirs == Stop::urgent ? SIGTERM : SIGUSR1);
+    }
     // SIGINT is passed on as SIGTERM, since the launcher may have had it too, and would take it for a second
     // Ctrl-C.
     if (const auto signal = signals.wait(is_leaving ? Agreement::tick : Duration()))
       kill(launcher_pid, signal == SIGINT ? SIGTERM : *signal);
   }
-  return true;
+  return Dismissal::none;
 }
 
-void AgreementProcess::look_a_last_time() const try {
-  job.check_folder();
-  History history = read_history(job.folder, host_options, state.run).value_or(state.history);
-  if (history.latest() == state.history.latest() && look_at_ranks(*this).have_joined &&
-      history.note_joining())
-    write_history(job.folder, host_options, state.run, history);
+void AgreementProcess::close(bool in_order) const try {
+  History history = stored_history();
+  if (history.latest() == state.history.latest() && any_in(notes, &RankNotes::has_joined))
+    history.note_joining();
+  if (in_order) history.commands_ended = state.terms.value().commands_ended + 1;
+  store(history);
 } catch (const DiskError&) {  // which must not hide the ranks' outcome
+}
+
+History AgreementProcess::stored_history() const {
+  return read_history(job.folder, host_options, state.run).value_or(state.history);
+}
+
+void AgreementProcess::store(const History& history) const {
+  job.check_folder();
+  write_history(job.folder, host_options, state.run, history);
 }
 
 }  // namespace spikemux::launch

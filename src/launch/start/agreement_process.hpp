@@ -4,9 +4,10 @@
 
 #include <sys/types.h>
 
-#include "launch/agreement/member_state.hpp"
+#include "launch/agreement/agreement.hpp"
 #include "launch/folder/host_options.hpp"
 #include "launch/rank/job.hpp"
+#include "launch/rank/rank_notes.hpp"
 #include "spikemux/transport.hpp"
 
 namespace spikemux::launch {
@@ -14,16 +15,21 @@ namespace spikemux::launch {
 struct AgreementProcess {
   const Job& job;
   const HostOptions& host_options;
-  MemberState state;            ///< With terms, and in the ranks' generation.
-  std::span<const Rank> ranks;  ///< The launcher's ranks.
-  std::uint64_t launcher = 0;   ///< The launcher's id in their status files.
+  MemberState state;           ///< With terms, and in the ranks' generation.
+  std::span<RankNotes> notes;  ///< Of the launcher's ranks.
   pid_t launcher_pid = 0;
+  std::function<bool()> is_displaced;
+  /// Called when it has been noted that the ranks have joined all others.
+  std::function<void()> on_joining;
 
-  /// Returns true once the folder's history is in another generation, and false if this machine is evicted.
-  bool serve(Transport& transport) const;
-  /// For the launcher, once the process has ended: a short run may have been over before its first look at
-  /// the ranks, and the machine would then have no vote on an eviction.
-  void look_a_last_time() const;
+  /// Returns why this machine must leave, or no reason once the folder's history is in another generation.
+  Dismissal serve(Transport& transport) const;
+  /// For the launcher, once the process has ended. Notes a joining that it has missed, and whether the
+  /// command has ended `in_order`, on all machines.
+  void close(bool in_order) const;
+
+  History stored_history() const;
+  void store(const History& history) const;
 };
 
 }  // namespace spikemux::launch

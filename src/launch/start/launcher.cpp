@@ -83,32 +83,42 @@ class Launcher {
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
     }
-    session_.status().publish(outcome.state);
+    return end_with(outcome);
+  }
+
+ private:
+  int end_with(const Outcome& outcome) {
+    publish(outcome, session_.status());
     session_.tell(outcome);
     return outcome.exit_status;
   }
 
- private:
   bool alone() const { return list_.count() == 1; }
 
-  Group group(const Request& request) const {
+  Group group(const Request& request) {
     Group group = group_of(list_, machine_);
     // The digest becomes a lock's position, which every user can see. So few bits cannot confirm a guessed
     // secret.
     group.command = alone() ? random_id() : mix(checksum(secret_, list_.count()) & 0xffff);
     group.resume_command = resume_command(request);
+    group.is_displaced = [this] { return is_displaced_; };
+    group.end_now = [this](const Outcome& outcome) { _exit(end_with(outcome)); };
     return group;
   }
 
-  std::unique_ptr<Transport> connect_launchers() const {
-    return make_tcp_transport({.rank = machine_,
-                               .machines = list_.machines(list_.count()),
-                               .endpoints = list_.launcher_endpoints(),
-                               .secret = secret_,
-                               .run = list_.count(),
-                               .shared_memory = false,
-                               .spin = false,
-                               .on_refusal = say});
+  std::unique_ptr<Transport> connect_launchers() {
+    return make_tcp_transport(
+        {.rank = machine_,
+         .machines = list_.machines(list_.count()),
+         .endpoints = list_.launcher_endpoints(),
+         .secret = secret_,
+         .run = list_.count(),
+         .shared_memory = false,
+         .spin = false,
+         .on_refusal = say,
+         .verifies_callers = true,
+         .on_displaced = [this] { is_displaced_ = true; },
+         .subject = readable_manifest(session_.job().folder).value_or(Manifest()).model});
   }
 
   Outcome run_generations() {
@@ -127,14 +137,31 @@ class Launcher {
     const auto machine =
         static_cast<Machine>(std::ranges::find(generation.machines, machine_) - generation.machines.begin());
     const Job job = job_in(generation, group_of(members, machine));
-    RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status());
-    const std::span<const Rank> ranks = starter.machines().ranks_on(machine);
-    if (generation.number > 0) tell_of(generation, ranks);
+    const Machines all = list_.machines(session_.job().settings.processes);
+    session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
+    session_.status().status().generation = generation.number;
+    RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
+                        all.ranks_on(machine_));
+    const bool is_noted = alone() || !History(state.history).note_joining();
+    for (RankNotes& notes : starter.notes()) {
+      notes.stop = stop_;
+      notes.joining_is_unnoted = !is_noted;
+    }
+    const auto tell = [&](const char* what) {
+      tell_of(what, generation, starter.machines().ranks_on(machine));
+    };
+    // Until all ranks have joined, a machine of the generation may yet turn out to be lost too.
+    tell(is_noted ? "going on" : "trying to go on");
 
-    Children children{job.folder, starter.machines(), machine,
+    Children children{job.folder, starter.machines(), machine, starter.notes(),
                       std::bind_front(&RankStarter::be_rank, &starter)};
-    const AgreementProcess agreement_process{
-        job, host_options_, state, ranks, session_.status().status().launcher, getpid()};
+    const AgreementProcess agreement_process{job,
+                                             host_options_,
+                                             state,
+                                             starter.notes(),
+                                             getpid(),
+                                             [this] { return is_displaced_; },
+                                             [&] { tell("going on"); }};
     if (!alone()) {
       children.agreement_process = [&] {
         session_.status().close();
@@ -143,7 +170,8 @@ class Launcher {
     }
     session_.status().publish(State::running);
     std::optional<Outcome> outcome = supervise(children);
-    if (outcome && !alone()) agreement_process.look_a_last_time();
+    stop_ = stop_in(starter.notes());
+    if (outcome && !alone()) agreement_process.close(outcome->in_order);
     return outcome;
   }
 
@@ -170,19 +198,13 @@ class Launcher {
     return job;
   }
 
-  /// Tells the user and `status` of a new generation: the ranks have new numbers, and an evicted machine may
-  /// still hold its files.
-  void tell_of(const Generation& generation, std::span<const Rank> ranks) {
-    const Path& folder = session_.job().folder;
+  void tell_of(const char* what, const Generation& generation, std::span<const Rank> ranks) const {
     MachineSet left_out;
     for (Machine machine = 0; machine < list_.count(); ++machine) {
       if (!contains(generation.machines, machine)) left_out.push_back(machine);
     }
-    for (const Machine machine : left_out) forget_process_status(folder, Role::launcher, machine);
-    for (const Rank rank : ranks) forget_process_status(folder, Role::rank, rank);
-    session_.status().status().launcher = random_id();
     if (left_out.empty()) return;
-    say(fmt::format("going on without {}; this machine now has {}, and the record ends up on {}",
+    say(fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
                     name_machines(left_out, list_.machines(list_.count())), name_ranks(ranks),
                     name_machines(std::span(generation.machines).first(1), list_.machines(list_.count()))));
   }
@@ -192,6 +214,8 @@ class Launcher {
   Machine machine_;
   Bytes secret_;
   Session session_;
+  bool is_displaced_ = false;
+  Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
 };
 
 }  // namespace

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::uint8_t request_message = 1;
 constexpr std::uint8_t chunk_message = 2;
-constexpr std::size_t chunk_bytes = 1 << 20;
 
 }  // namespace
 
@@ -25,11 +24,13 @@ void ModelTransfer::on_message(Rank from, ByteView message) try {
   return;  // Whoever waits for an answer turns to another member.
 }
 
-void ModelTransfer::ask_for_chunk(Rank source, const std::string& name, std::uint64_t offset) {
+void ModelTransfer::ask_for_chunk(Rank source, const std::string& name, std::uint64_t offset,
+                                  std::size_t size) {
   request_.clear();
   ByteWriter writer(request_);
   writer.array(name);
   writer.put(offset);
+  writer.varint(size);
   writer.put(source);  // a late answer of another source is then not taken for this one's
   chunk_.reset();
   transport_.send(source, std::array<ByteView, 2>{bytes_of(request_message), request_});
@@ -40,8 +41,9 @@ void ModelTransfer::give_chunk(Rank to, ByteView request) {
   const std::string name = reader.text();
   if (std::ranges::find(files_, name, &StoredFile::name) == files_.end()) return;
   const auto file = make_system_disk()->open(model_folder(folder_) / name);
-  Bytes chunk(chunk_bytes);
-  chunk.resize(file ? file->read(reader.get<std::uint64_t>(), chunk) : 0);
+  const auto offset = reader.get<std::uint64_t>();
+  Bytes chunk(std::min<std::uint64_t>(reader.varint(), longest_chunk));
+  chunk.resize(file ? file->read(offset, chunk) : 0);
   transport_.send(to, std::array<ByteView, 3>{bytes_of(chunk_message), request, chunk});
 }
 

@@ -11,6 +11,8 @@ namespace spikemux::launch {
 
 class ModelTransfer {
  public:
+  static constexpr std::size_t longest_chunk = 1 << 20;
+
   /// Gives out `files` from the copy in `folder`, and nothing else.
   ModelTransfer(Transport& transport, Path folder, std::vector<StoredFile> files)
       : transport_(transport), folder_(std::move(folder)), files_(std::move(files)) {}
@@ -19,7 +21,7 @@ class ModelTransfer {
   /// Answers a request, or keeps an answer. Never throws.
   void on_message(Rank from, ByteView message);
 
-  void ask_for_chunk(Rank source, const std::string& name, std::uint64_t offset);
+  void ask_for_chunk(Rank source, const std::string& name, std::uint64_t offset, std::size_t size);
   /// The answer to the last request, once.
   std::optional<Bytes> take_chunk() { return std::exchange(chunk_, {}); }
 

@@ -3,10 +3,11 @@
 namespace spikemux::launch {
 
 RankStarter::RankStarter(const Job& job, const MachineList& list, Machine machine, Bytes secret,
-                         Digest generation, StatusFile& launcher)
+                         Digest generation, StatusFile& launcher, std::span<const Rank> first_numbers)
     : job_(job),
       machine_(machine),
       launcher_(launcher),
+      first_numbers_(first_numbers.begin(), first_numbers.end()),
       cores_(list.sharers(machine, job.settings.processes), job.settings.engine.threads,
              job.settings.workers),
       options_{.machines = list.machines(job.settings.processes),
@@ -28,9 +29,12 @@ Outcome RankStarter::be_rank(Rank position, const Monitor::EndNow& end_now) {
   const Rank rank = machines().ranks_on(machine_)[position];
   launcher_.close();
   job_.check_folder();
-  StatusFile status(job_.folder, {.index = rank, .launcher = launcher_.status().launcher});
+  StatusFile status(
+      job_.folder,
+      {.index = rank, .launcher = launcher_.status().launcher, .generation = launcher_.status().generation},
+      first_numbers_[position]);
   const auto transport = connect(rank);
-  return run_rank(job_, {*transport, status, cores_, position, position == 0, end_now});
+  return run_rank(job_, {*transport, status, notes_[position], cores_, position, position == 0, end_now});
 }
 
 std::unique_ptr<Transport> RankStarter::connect(Rank rank) {

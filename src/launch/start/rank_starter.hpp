@@ -4,17 +4,20 @@
 #include "launch/rank/rank.hpp"
 #include "launch/start/machine_list.hpp"
 #include "launch/system/listener.hpp"
+#include "launch/system/shared_array.hpp"
 
 namespace spikemux::launch {
 
 class RankStarter {
  public:
-  /// `machine` is this one's position in `list`, and `generation` is TcpOptions::generation. Keeps `job` and
-  /// `launcher`.
+  /// `machine` is this one's position in `list`, and `generation` is TcpOptions::generation. `first_numbers`
+  /// are those that the machine's ranks have among all hosts. Keeps `job` and `launcher`.
   RankStarter(const Job& job, const MachineList& list, Machine machine, Bytes secret, Digest generation,
-              StatusFile& launcher);
+              StatusFile& launcher, std::span<const Rank> first_numbers);
 
   const Machines& machines() const { return options_.machines; }
+  /// By position.
+  std::span<RankNotes> notes() const { return notes_; }
   /// In a forked child. `position` is the rank's on this machine.
   Outcome be_rank(Rank position, const Monitor::EndNow& end_now);
 
@@ -24,6 +27,8 @@ class RankStarter {
   const Job& job_;
   Machine machine_;
   StatusFile& launcher_;
+  std::vector<Rank> first_numbers_;
+  SharedArray<RankNotes> notes_{first_numbers_.size()};
   Cores cores_;
   TcpOptions options_;
   std::vector<ListeningSocket>

@@ -51,8 +51,8 @@ std::optional<Ending> Session::own_finish() const {
 }
 
 std::optional<Ending> Session::start_with_others(Transport& transport) {
-  Startup startup(transport, job_.folder, first_state(), own_settings(), callbacks(transport.machines()),
-                  *status_, std::bind_front(&Session::ranks_of, this));
+  Startup startup(transport, group_, job_.folder, first_state(), own_settings(),
+                  callbacks(transport.machines()), *status_, std::bind_front(&Session::ranks_of, this));
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
     if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
@@ -67,6 +67,7 @@ std::optional<Ending> Session::start_with_others(Transport& transport) {
     throw;
   }
   state_ = startup.state();
+  state_.evict_after = job_.settings.evict_after;
   status_->publish(State::building);
   return {};
 }
@@ -76,8 +77,13 @@ MemberState Session::first_state() const {
   const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
                                  std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
   const std::uint64_t run = stored_ ? stored_->run : 0;
-  return {read_history(job_.folder, request_.host_options, run).value_or(History::blank(group_.members)), run,
-          folder_state.encode()};
+  return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
+          .run = run,
+          .folder_state = folder_state.encode(),
+          .revision = stored_ ? stored_->revision : 0,
+          .begins_run = new_run_,
+          .evict_after = own_settings().evict_after,
+          .names_evict_after = request_.options.contains("evict-after")};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
@@ -106,10 +112,10 @@ void Session::take_terms(Startup& startup) {
     startup.leave();
     throw InputError(damage_ + ", and no other machine has an intact copy of the model");
   }
+  if (group_.role == Role::launcher) job_.launchers = startup.launchers();
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  adopt(*terms.manifest);
-  if (group_.role == Role::rank) return startup.wait_until_all_hold(terms.manifest->model);
-  job_.launchers = startup.launchers();
+  startup.while_busy([&] { adopt(*terms.manifest); });
+  startup.start_together();
 }
 
 Manifest Session::decide(Manifest newest) const {

@@ -1,9 +1,13 @@
 #include "launch/start/startup.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <set>
+#include <thread>
 
+#include "launch/rank/rank_notes.hpp"
 #include "launch/start/terms.hpp"
 #include "launch/status/progress.hpp"
 
@@ -14,24 +18,32 @@ using namespace std::chrono_literals;
 
 constexpr Duration ask_again_after = 1s;
 constexpr Duration answered_within = 2s;
-constexpr int requests_per_source = 5;
+constexpr Duration longest_patience = 4s;
+constexpr std::size_t shortest_chunk = 16 << 10;
+/// A short start is seen through, so that the ranks can stop in order.
+constexpr Duration patience_while_loading = 1s;
 
 }  // namespace
 
-Startup::Startup(Transport& transport, const Path& folder, MemberState own, const Settings& settings,
-                 Agreement::Callbacks callbacks, StatusFile& status, RanksOf ranks_of)
-    : machines_(transport.machines()),
+Startup::Startup(Transport& transport, const Group& group, const Path& folder, MemberState own,
+                 const Settings& settings, Agreement::Callbacks callbacks, StatusFile& status,
+                 RanksOf ranks_of)
+    : transport_(transport),
+      group_(group),
+      machines_(transport.machines()),
       member_(transport.rank()),
       model_transfer_(transport, folder, FolderState::of(own).manifest.value_or(Manifest()).files),
-      agreement_(transport, *scheduler_, std::move(own), settings.evict_after,
-                 completed(std::move(callbacks))),
+      agreement_(transport, *scheduler_, std::move(own), completed(std::move(callbacks))),
       status_(status),
       timeout_(settings.timeout),
+      progress_timeout_(settings.progress_timeout),
       ranks_of_(std::move(ranks_of)) {}
 
 Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks) {
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
+  callbacks.has_slept = std::bind_front(&SleepWatch::has_slept, &sleep_watch_);
+  callbacks.is_displaced = group_.is_displaced;
   return callbacks;
 }
 
@@ -76,41 +88,65 @@ std::optional<std::vector<StoredFile>> Startup::files_held_by(Machine member, Di
 
 std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelCopyDraft& draft) {
   std::set<Machine> damaged;
-  for (Machine next = 0;; next = (next + 1) % machines_.processes()) {
+  for (;; look_for_holders()) {
     for (Machine source = 0; source < machines_.processes(); ++source) {
       const auto files = damaged.contains(source) ? std::nullopt : files_held_by(source, model);
-      const auto fetched = [&](const StoredFile& file) { return fetch_file(source, file, draft); };
+      const auto fetched = [&](const StoredFile& file) { return fetch_file(source, model, file, draft); };
       if (!files || !std::ranges::all_of(*files, fetched)) continue;
-      if (find_damage(draft.path(), *files).empty()) return *files;
+      bool is_intact = false;
+      while_busy([&] { is_intact = find_damage(draft.path(), *files).empty(); });
+      if (is_intact) return *files;
       damaged.insert(source);
     }
-    if (next == member_) continue;
-    agreement_.call(next);
-    for (const auto end = scheduler_->now() + Agreement::tick; scheduler_->now() < end;) turn({next});
   }
 }
 
+/// Asks one more member for its state, and takes a tick.
+void Startup::look_for_holders() {
+  last_asked_ = (last_asked_ + 1) % machines_.processes();
+  if (last_asked_ == member_) return;
+  agreement_.call(last_asked_);
+  for (const auto end = scheduler_->now() + Agreement::tick; scheduler_->now() < end;) turn({last_asked_});
+}
+
 /// False if the source stopped answering.
-bool Startup::fetch_file(Machine source, const StoredFile& file, const ModelCopyDraft& draft) {
+bool Startup::fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft) {
   const auto disk = make_system_disk();
   disk->remove(draft.path() / file.name);
   const auto copy = disk->create(draft.path() / file.name);
   for (std::uint64_t offset = 0; offset < file.size;) {
-    std::optional<Bytes> chunk;
-    for (int request = 0; !chunk; ++request) {
-      if (request == requests_per_source) return false;
-      model_transfer_.ask_for_chunk(source, file.name, offset);
-      for (const auto end = scheduler_->now() + ask_again_after; !chunk && scheduler_->now() < end;) {
-        turn({source});
-        chunk = model_transfer_.take_chunk();
-      }
-    }
-    last_news_ = scheduler_->now();
+    const std::optional<Bytes> chunk = fetch_chunk(source, model, file.name, offset);
+    if (!chunk) return false;
     if (chunk->empty()) break;  // the source's copy is cut short, which the checksum will show
     copy->write(offset, *chunk);
     offset += chunk->size();
   }
   return true;
+}
+
+// Many members may share the source's link. So chunks shrink until they hold no other message up, a request
+// is repeated ever more rarely, and a source is left only for another.
+std::optional<Bytes> Startup::fetch_chunk(Machine source, Digest model, const std::string& name,
+                                          std::uint64_t offset) {
+  chunk_bytes_ = std::clamp(chunk_bytes_, shortest_chunk, ModelTransfer::longest_chunk);
+  const TimePoint asked = scheduler_->now();
+  for (Duration patience = ask_again_after;; patience = std::min(2 * patience, longest_patience)) {
+    model_transfer_.ask_for_chunk(source, name, offset, chunk_bytes_);
+    for (const auto end = scheduler_->now() + patience; scheduler_->now() < end;) {
+      turn({source});
+      std::optional<Bytes> chunk = model_transfer_.take_chunk();
+      if (!chunk) continue;
+      silence_ = {};
+      chunk_bytes_ = scheduler_->now() - asked < Agreement::tick / 2 ? 2 * chunk_bytes_ : chunk_bytes_ / 2;
+      return chunk;
+    }
+    if (patience < longest_patience) continue;
+    look_for_holders();
+    const auto is_other_holder = [&](const auto& entry) {
+      return entry.first != source && files_held_by(entry.first, model);
+    };
+    if (std::ranges::any_of(agreement_.states(), is_other_holder)) return {};
+  }
 }
 
 void Startup::hold(const Manifest& manifest) {
@@ -121,16 +157,37 @@ void Startup::hold(const Manifest& manifest) {
   agreement_.turn();
 }
 
-// The first member stays for all others, and they for it.
-void Startup::wait_until_all_hold(Digest model) {
-  MachineSet awaited = member_ == 0 ? History::blank(machines_.processes()).ran.machines : MachineSet{0};
-  const auto is_ready = [&](Machine member) {
-    const auto theirs = agreement_.states().find(member);
-    return member == member_ ||
-           (theirs != agreement_.states().end() && theirs->second.terms && files_held_by(member, model));
-  };
-  if (member_ != 0) agreement_.call(0);
-  for (std::erase_if(awaited, is_ready); !awaited.empty(); std::erase_if(awaited, is_ready)) turn(awaited);
+void Startup::while_busy(const std::function<void()>& work) {
+  std::jthread deputy([this](const std::stop_token& end) {
+    const std::stop_callback wake(end, [this] { transport_.wake(); });
+    try {
+      turn_until([&] { return end.stop_requested(); });
+    } catch (const std::exception& error) {
+      group_.end_now(outcome_of(error));
+    }
+  });
+  work();
+}
+
+void Startup::start_together() {
+  agreement_.set_phase(Phase::ready);
+  const TimePoint ready = scheduler_->now();
+  turn_until([&] {
+    if (agreement_.may_start()) return true;
+    if (scheduler_->now() - ready < progress_timeout_) return false;
+    throw Fault("another machine is still loading the model after " + time_text(progress_timeout_));
+  });
+  agreement_.set_phase(Phase::running);
+  agreement_.turn();
+  if (signal_) kill(getpid(), signal_->first);  // for the ranks, which can stop in order
+}
+
+void Startup::turn_until(const std::function<bool()>& is_done) {
+  while (!is_done()) {
+    const MachineSet silent = state().terms ? agreement_.silent_at_start() : state().missing;
+    agreement_.report({.are_held_up = !silent.empty()});
+    turn(silent);
+  }
 }
 
 void Startup::leave(const std::string& objection) {
@@ -142,25 +199,40 @@ void Startup::leave(const std::string& objection) {
 }
 
 void Startup::turn(const MachineSet& awaited) {
-  if (signals_.wait(0s)) agreement_.request_stop();
-  if (state().wants_stop) {
-    leave();
-    throw Interrupted("before the run started");
-  }
-  const TimePoint now = scheduler_->now();
-  if (awaited.size() < std::exchange(awaited_, awaited).size()) last_news_ = now;
-  status_.status().waiting_for = ranks_of_(awaited_);
-  if (now - last_news_ > timeout_) {
-    throw Fault(fmt::format("no word from {} for {}, before the first interval", describe(awaited_),
-                            time_text(now - last_news_)));
-  }
-  if (speaks_for_machine(member_, machines_, awaited_) && next_complaint_.due(now - began_)) {
-    say(fmt::format("waiting for {} to start, {} so far", describe(awaited_), time_text(now - began_)));
-  }
-  status_.publish(now - began_ > Agreement::tick ? State::waiting : State::building);
+  heed_signals();
+  show_waiting(awaited);
   agreement_.wait();
   agreement_.turn();
-  if (agreement_.is_evicted()) throw Evicted();
+  if (agreement_.dismissal() != Dismissal::none) throw Fault(launch::describe(agreement_.dismissal()));
+}
+
+void Startup::heed_signals() {
+  const TimePoint now = scheduler_->now();
+  if (const auto number = signals_.wait(0s); number && !signal_) signal_.emplace(*number, now);
+  if (signal_ && (!state().terms || now - signal_->second > patience_while_loading))
+    agreement_.request_stop(stop_for(signal_->first));
+  if (state().stop == Stop::none) return;
+  leave();
+  throw Interrupted("before the run started");
+}
+
+void Startup::show_waiting(const MachineSet& awaited) {
+  const TimePoint now = scheduler_->now();
+  const bool waits = !state().terms || !awaited.empty();
+  silence_ += std::min<Duration>(now - std::exchange(last_turn_, now), 2 * Agreement::tick);
+  if (awaited.size() < std::exchange(awaited_, awaited).size() || !waits) silence_ = {};
+  status_.status().waiting_for = ranks_of_(awaited_);
+  const Duration evict_after = agreement_.longest_evict_after();
+  if (silence_ > (evict_after > 0s ? std::max(timeout_, evict_after + time_to_evict) : timeout_)) {
+    throw Fault(fmt::format("no word from {} for {}, before the first interval", describe(awaited_),
+                            time_text(silence_)));
+  }
+  if (!waits) next_complaint_.reset();
+  const Duration waited = state().terms ? silence_ : now - began_;
+  if (waits && speaks_for_machine(member_, machines_, awaited_) && next_complaint_.due(waited)) {
+    say(fmt::format("waiting for {} to start, {} so far", describe(awaited_), time_text(waited)));
+  }
+  status_.publish(waits && waited > Agreement::tick ? State::waiting : State::building);
 }
 
 std::string Startup::describe(const MachineSet& members) {

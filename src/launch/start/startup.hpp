@@ -4,10 +4,12 @@
 
 #include "launch/agreement/agreement.hpp"
 #include "launch/folder/model_copy.hpp"
+#include "launch/start/group.hpp"
 #include "launch/start/model_transfer.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/signals.hpp"
+#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 
@@ -17,45 +19,63 @@ class Startup {
   /// Gives the ranks that members stand for, as far as it can tell.
   using RanksOf = std::function<std::vector<Rank>(const MachineSet& members)>;
 
-  /// Adds its own on_objection and on_other_message to `callbacks`.
-  Startup(Transport& transport, const Path& folder, MemberState own, const Settings& settings,
-          Agreement::Callbacks callbacks, StatusFile& status, RanksOf ranks_of);
+  /// `callbacks` needs only store, draft and check.
+  Startup(Transport& transport, const Group& group, const Path& folder, MemberState own,
+          const Settings& settings, Agreement::Callbacks callbacks, StatusFile& status, RanksOf ranks_of);
 
   const MemberState& state() const { return agreement_.own(); }
 
   /// False if no other member is heard of within `limit`.
   bool hears_from_another(Duration limit);
   void wait_for_terms();
-  /// The launcher numbers of the terms, with a number for this member above its predecessors'.
+  /// The launcher numbers of the terms, with a number for this member above its predecessors'. Call it as
+  /// soon as the terms are there.
   Launchers launchers() const;
   /// Fetches the model from whichever member has it, and returns its files.
   std::vector<StoredFile> fetch_model(Digest model, const ModelCopyDraft& draft);
   /// Tells the others that this member now has the model.
   void hold(const Manifest& manifest);
-  /// Waits until all members have the model, for ranks of mpirun or srun, which cannot fetch it later.
-  void wait_until_all_hold(Digest model);
+  /// Runs `work`, while another thread answers the members, refreshes the status and heeds signals. What a
+  /// wait would throw then ends the process.
+  void while_busy(const std::function<void()>& work);
+  /// Waits until all members have loaded the model, or one has started its ranks.
+  void start_together();
   /// Call it before leaving early, so that this member's last message gets out.
   void leave(const std::string& objection = {});
 
  private:
   Agreement::Callbacks completed(Agreement::Callbacks callbacks);
   std::optional<std::vector<StoredFile>> files_held_by(Machine member, Digest model) const;
-  bool fetch_file(Machine source, const StoredFile& file, const ModelCopyDraft& draft);
+  bool fetch_file(Machine source, Digest model, const StoredFile& file, const ModelCopyDraft& draft);
+  std::optional<Bytes> fetch_chunk(Machine source, Digest model, const std::string& name,
+                                   std::uint64_t offset);
+  void look_for_holders();
   void turn(const MachineSet& awaited);
+  void turn_until(const std::function<bool()>& is_done);
+  void heed_signals();
+  void show_waiting(const MachineSet& awaited);
   std::string describe(const MachineSet& members);
 
+  Transport& transport_;
+  const Group& group_;
   const Machines& machines_;
   Machine member_;
+  SleepWatch sleep_watch_;
   std::unique_ptr<Scheduler> scheduler_ = make_system_scheduler();
   ModelTransfer model_transfer_;
   Agreement agreement_;
   StatusFile& status_;
   Duration timeout_;
+  Duration progress_timeout_;
   RanksOf ranks_of_;
   SignalQueue signals_;
   MachineSet awaited_;
   TimePoint began_ = scheduler_->now();
-  TimePoint last_news_ = began_;
+  TimePoint last_turn_ = began_;
+  Duration silence_{};  // since the last news, without this member's own pauses
+  std::optional<std::pair<int, TimePoint>> signal_;
+  std::size_t chunk_bytes_ = 0;
+  Machine last_asked_ = 0;
   Reminder next_complaint_{std::chrono::seconds(1)};
 };
 

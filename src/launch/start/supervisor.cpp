@@ -9,6 +9,7 @@
 
 #include "launch/start/crash_count.hpp"
 #include "launch/start/shared_outcomes.hpp"
+#include "launch/system/signals.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -23,9 +24,10 @@ constexpr Duration grace = 3s;
 /// Some programs send one Ctrl-C twice: to the process, and to its group.
 constexpr Duration second_interrupt_after = 100ms;
 
-/// Exit statuses that no error gives.
-constexpr int exit_in_next_generation = 10;
-constexpr int exit_evicted = 11;
+constexpr Duration look_period = 250ms;
+
+/// The agreement process adds its Dismissal to this exit status, which no error gives.
+constexpr int exit_of_agreement = 10;
 
 /// `body` must end the child.
 pid_t fork_child(const std::function<void()>& body) {
@@ -56,29 +58,49 @@ class Supervisor {
     if (children_.agreement_process) start_agreement_process();
     for (Rank position = 0; position < ranks_.size(); ++position) start_rank(position);
     while (!positions_.empty() && !generation_is_over_ && Clock::now() < deadline_) {
-      const auto signal = signals_.wait(std::min<Duration>(deadline_ - Clock::now(), 1h));
+      const bool is_urgent = stop_in(children_.notes) == Stop::urgent;
+      if (is_urgent) give_up_if_all_are_paused();
+      const auto signal =
+          signals_.wait(std::min<Duration>(deadline_ - Clock::now(), is_urgent ? look_period : 1h));
       if (signal == SIGCHLD) {
         reap();
       } else if (signal) {
         pass_on(*signal);
       }
     }
-    if (generation_is_over_) {
-      if (stop_signal_ != 0) raise(stop_signal_);  // for the next generation's ranks
-      return {};
-    }
+    if (generation_is_over_) return {};
     // With the report written, whatever went wrong afterwards came too late to matter.
-    const auto ending = read_ending(children_.folder);
-    const bool too_late = ending && (!outcome_ || outcome_->exit_status == exit_resumable);
-    return too_late ? outcome_of(*ending) : outcome_.value();
+    const auto ending = has_reported() ? read_ending(children_.folder) : std::nullopt;
+    if (!ending && !outcome_)
+      return outcome_of(Fault("a rank died as the run ended, and the others have left"));
+    if (!ending || (outcome_ && outcome_->exit_status != exit_resumable)) return outcome_;
+    Outcome outcome = outcome_of(*ending);
+    outcome.in_order = outcome_ && outcome_->in_order;
+    return outcome;
   }
 
  private:
+  bool has_reported() const { return any_in(children_.notes, &RankNotes::has_reported); }
+
+  /// Any rank that runs sees to a stop by itself, and knows a slow save from a missing rank.
+  void give_up_if_all_are_paused() {
+    const TimePoint now = Clock::now();
+    const Duration elapsed = std::min<Duration>(now - std::exchange(last_look_, now), 2 * look_period);
+    const auto is_paused = [&](const auto& child) {
+      return now - children_.notes[child.second].last_sign.load() > look_period && is_stopped(child.first);
+    };
+    all_paused_for_ = std::ranges::all_of(positions_, is_paused) ? all_paused_for_ + elapsed : Duration();
+    if (all_paused_for_ > patience_with_missing_ranks)
+      end_with(outcome_of(GaveUpSaving(name_ranks(ranks_, children_.machines))), 0s);
+  }
+
   void start_rank(Rank position) {
     const Monitor::EndNow end_now = [this, position](const Outcome& outcome) {
       outcomes_.put(position, outcome);
       _exit(outcome.exit_status);
     };
+    children_.notes[position].ask_to_stop(stop_in(children_.notes));
+    children_.notes[position].done_step = 0;
     const pid_t pid = fork_child([&] {
       try {
         end_now(children_.rank(position, end_now));
@@ -87,13 +109,12 @@ class Supervisor {
       }
     });
     positions_[pid] = position;
-    if (stop_signal_ != 0) kill(pid, stop_signal_);
   }
 
   void start_agreement_process() {
     agreement_process_ = fork_child([&] {
       try {
-        _exit(children_.agreement_process() ? exit_in_next_generation : exit_evicted);
+        _exit(exit_of_agreement + static_cast<int>(children_.agreement_process()));
       } catch (const std::exception& error) {
         say(fmt::format("no machine can rejoin through this one: {}", error.what()));
       }
@@ -115,9 +136,10 @@ class Supervisor {
       return end_with(outcome_of(Interrupted("at once, without saving")), 0s);
     }
     if (signal == SIGINT && !first_interrupt_) first_interrupt_ = Clock::now();
-    if (stop_signal_ == 0)
+    if (!std::exchange(has_told_of_stop_, true))
       say(signal == SIGINT ? "saving and stopping; Ctrl-C again stops at once" : "saving and stopping");
-    signal_ranks(stop_signal_ = signal);
+    for (RankNotes& notes : children_.notes) notes.ask_to_stop(stop_for(signal));
+    signal_ranks(signal);
   }
 
   void reap() {
@@ -135,8 +157,13 @@ class Supervisor {
   }
 
   void on_agreement_process_exit(int exit_status) {
-    if (exit_status == exit_in_next_generation) generation_is_over_ = true;
-    if (exit_status == exit_evicted) end_with(outcome_of(Evicted()), 0s);
+    if (exit_status < exit_of_agreement) return;
+    const auto dismissal = static_cast<Dismissal>(exit_status - exit_of_agreement);
+    if (dismissal == Dismissal::none) {
+      generation_is_over_ = true;
+    } else if (dismissal <= Dismissal::only_witness) {
+      end_with(outcome_of(Fault(describe(dismissal))), 0s);
+    }
   }
 
   void on_exit(Rank position, int exit_status) {
@@ -151,20 +178,20 @@ class Supervisor {
 
   void on_death(Rank position, int signal) {
     if (outcome_) return;
-    const ProcessStatus last =
-        read_process_status(children_.folder, Role::rank, ranks_[position]).value_or(ProcessStatus());
-    const Step saved = std::max(last.last_saved_step, last_saved_step(*make_system_disk(), children_.folder));
+    const Step done = children_.notes[position].done_step;
+    const Step saved = std::max(children_.notes[position].saved_step.load(),
+                                last_saved_step(*make_system_disk(), children_.folder));
     const std::string death = fmt::format("{} died ({})", name(position), strsignal(signal));
-    if (!crashes_[position].note(signal, last.done_step, saved)) {
+    if (!crashes_[position].note(signal, done, saved)) {
       return end_with(
           outcome_of(Fault(fmt::format("{} after step {}; giving up after {} deaths with nothing new saved",
-                                       death, last.done_step, crashes_[position].deaths()))),
+                                       death, done, crashes_[position].deaths()))),
           0s);
     }
     say(death + "; starting it again");
     start_rank(position);
     // The others may have left already, and then nobody would answer the new one.
-    if (read_ending(children_.folder)) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);
+    if (has_reported()) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);
   }
 
   void end_with(const Outcome& outcome, Duration wait) {
@@ -185,7 +212,9 @@ class Supervisor {
   std::map<pid_t, Rank> positions_;
   pid_t agreement_process_ = 0;
   bool generation_is_over_ = false;
-  int stop_signal_ = 0;
+  bool has_told_of_stop_ = false;
+  TimePoint last_look_ = Clock::now();
+  Duration all_paused_for_{};
   std::optional<TimePoint> first_interrupt_;
   std::optional<Outcome> outcome_;
   TimePoint deadline_ = TimePoint::max();

@@ -123,7 +123,7 @@ class StartedRank {
                     processes->second, task_.size));
   }
 
-  Group group() const {
+  Group group() {
     const std::string transport = !request_.interface.empty()
                                       ? " --interface " + shell_word(request_.interface)
                                   : task_.offers_mpi && !mpi_ ? " --transport tcp"
@@ -136,7 +136,9 @@ class StartedRank {
             mix(task_.size),
             resume,
             task_.threads,
-            [here = task_.size_here](Rank) { return here; }};
+            [here = task_.size_here](Rank) { return here; },
+            {},
+            end_now()};
   }
 
   std::unique_ptr<Transport> connect(Rendezvous::Stage stage, Digest run, bool spin) {
@@ -153,14 +155,18 @@ class StartedRank {
     const Job& job = session_->job();
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
-    const auto end_now = [this](const Outcome& outcome) { _exit(fail(outcome)); };
-    return run_rank(job, {*transport_, session_->status(), cores, 0, task_.rank == 0, end_now});
+    RankNotes notes;
+    return run_rank(job, {*transport_, session_->status(), notes, cores, 0, task_.rank == 0, end_now()});
   } catch (const std::exception& error) {
     return outcome_of(error);
   }
 
+  Monitor::EndNow end_now() {
+    return [this](const Outcome& outcome) { _exit(fail(outcome)); };
+  }
+
   int fail(const Outcome& outcome) {
-    if (session_) session_->status().publish(outcome.state);
+    if (session_) publish(outcome, session_->status());
     if (!outcome.first_hand) {
       let_others_speak();
     } else if (session_) {

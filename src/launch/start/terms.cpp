@@ -49,6 +49,7 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
 
 Terms RunTerms::encode() const {
   Terms terms = manifest ? Terms{manifest->run, agreement_digest(*manifest)} : Terms();
+  if (manifest) terms.revision = manifest->revision;
   ByteWriter writer(terms.body);
   put_manifest(writer, manifest);
   writer.put(origin);

@@ -11,10 +11,13 @@ constexpr const char* interrupted = "stopped on request ";
 
 Interrupted::Interrupted(const std::string& when) : Fault(interrupted + when) {}
 
-Evicted::Evicted()
-    : Fault(
-          "this machine was evicted, and the run has gone on without it; it can take part again when the run "
-          "is next resumed on all machines") {}
+GaveUpSaving::GaveUpSaving(const std::string& missing_ranks)
+    : Fault("asked to stop, and gave up without saving while waiting for " + missing_ranks) {}
+
+void publish(const Outcome& outcome, StatusFile& status) {
+  status.status().was_refused = outcome.exit_status == exit_bad_input;
+  status.publish(outcome.state);
+}
 
 Outcome outcome_of(const std::exception& error) {
   const bool out_of_memory = dynamic_cast<const std::bad_alloc*>(&error) != nullptr;

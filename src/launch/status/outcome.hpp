@@ -26,10 +26,14 @@ struct Interrupted : Fault {
   explicit Interrupted(const std::string& when);
 };
 
-/// The run has gone on without this machine.
-struct Evicted : Fault {
-  Evicted();
+/// Saving needs all ranks. SIGINT and SIGTERM do not wait the whole timeout for missing ones.
+inline constexpr Duration patience_with_missing_ranks = std::chrono::seconds(10);
+struct GaveUpSaving : Fault {
+  explicit GaveUpSaving(const std::string& missing_ranks);
 };
+
+/// Shows in `status` how its process has ended.
+void publish(const Outcome& outcome, StatusFile& status);
 
 Outcome outcome_of(const std::exception& error);
 Outcome outcome_of(const Ending& ending);

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "launch/status/report_file.hpp"
-#include "launch/system/files.hpp"
+#include "launch/system/signals.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -18,12 +18,6 @@ struct ObservedStatus : ProcessStatus {
   bool is_absent = false;  ///< The process is dead or paused, and has not ended.
 };
 using Statuses = std::vector<ObservedStatus>;
-
-bool is_stopped(int pid) {
-  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
-  const std::size_t name_end = stat.rfind(") ");
-  return name_end != std::string::npos && (stat[name_end + 2] == 'T' || stat[name_end + 2] == 't');
-}
 
 /// A rank writes ten times a second. Another machine's writes arrive later, and by another clock.
 bool is_paused(const ProcessStatus& rank, Digest boot, Duration now) {
@@ -58,6 +52,15 @@ Step newest_done_step(const Statuses& statuses) {
   return newest.second;
 }
 
+/// In a shared folder, an evicted machine may live on or be resumed. Its ranks' numbers are now others'.
+void drop_earlier_generations(Statuses& statuses) {
+  std::uint64_t newest = 0;
+  for (const ObservedStatus& status : statuses) {
+    if (status.role == Role::rank && !status.is_absent) newest = std::max(newest, status.generation);
+  }
+  std::erase_if(statuses, [&](const ProcessStatus& status) { return status.generation < newest; });
+}
+
 /// The processes of the commands that are going on, launchers first and ranks in order. A launcher vouches
 /// for its ranks, also for one that it is about to restart, and takes them along when it dies. Ranks without
 /// one vouch for each other.
@@ -68,6 +71,7 @@ Statuses current_of(Statuses statuses) {
     if (vouches && status.alive && !has_ended(status.state)) commands.insert(status.launcher);
   }
   std::erase_if(statuses, [&](const ProcessStatus& status) { return !commands.contains(status.launcher); });
+  drop_earlier_generations(statuses);
   std::sort(statuses.begin(), statuses.end(), [](const ProcessStatus& a, const ProcessStatus& b) {
     return std::pair(a.role, a.index) < std::pair(b.role, b.index);
   });
@@ -76,6 +80,14 @@ Statuses current_of(Statuses statuses) {
 
 bool any_in(const Statuses& statuses, State state) {
   return std::any_of(statuses.begin(), statuses.end(), [&](const auto& one) { return one.state == state; });
+}
+
+/// Such a command leaves the last one's report in place.
+bool has_failed_to_start(const Statuses& all) {
+  const auto has_got_further = [](const ProcessStatus& status) {
+    return status.epoch != 0 || status.state == State::stopped || status.was_refused;
+  };
+  return !all.empty() && std::ranges::none_of(all, has_got_further);
 }
 
 /// Whether only launchers are left, with nothing more to do than to see their ranks off.
@@ -89,11 +101,15 @@ bool is_over(const Statuses& current, bool reported) {
   return current.empty() || a_rank_ended || reported;
 }
 
+bool has_started(const ProcessStatus& rank) {
+  return rank.state == State::running || (rank.state == State::waiting && rank.epoch != 0);
+}
+
 /// Whether `rank` has yet to join others that were running before it last wrote, and waits for nobody itself.
 bool is_rebuilding(const ProcessStatus& rank, const Statuses& current) {
   return rank.state == State::building && rank.epoch == 0 && rank.waiting_for.empty() &&
          std::any_of(current.begin(), current.end(), [&](const ProcessStatus& other) {
-           return other.role == Role::rank && other.state == State::running && other.boot == rank.boot &&
+           return other.role == Role::rank && has_started(other) && other.boot == rank.boot &&
                   other.written < rank.written;
          });
 }
@@ -113,7 +129,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
     }
     awaited.insert(status.waiting_for.begin(), status.waiting_for.end());
     if (is_rank && status.state == State::building) builders.insert(status.index);
-    started |= is_rank && status.state == State::running;
+    started |= is_rank && has_started(status);
   }
   if (any_in(current, State::failed)) {  // one rank's failure is the run's, though a paused one may linger
     run.state = State::failed;
@@ -142,7 +158,7 @@ RunStatus read_run_status(const Path& folder) {
   if (const Statuses current = current_of(all); !is_over(current, ending.has_value())) {
     describe_live_run(current, run);
   } else if (ending) {
-    run.state = ending->state;
+    run.state = ending->state == State::stopped && has_failed_to_start(all) ? State::failed : ending->state;
     run.done_step = std::max(run.done_step, ending->last_step);
   } else {
     run.state = any_in(all, State::stopped) ? State::stopped : State::failed;

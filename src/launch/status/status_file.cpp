@@ -59,6 +59,8 @@ Bytes encode(const ProcessStatus& status) {
   for_each_field(status, [&](const auto& field) { fields.put(field); });
   fields.array(status.waiting_for);
   fields.put(status.folder);
+  fields.put(status.generation);
+  fields.varint(status.was_refused ? 1 : 0);
   Bytes whole;
   ByteWriter(whole).put(checksum(body));
   ByteWriter(whole).array(body);
@@ -76,7 +78,10 @@ std::optional<ProcessStatus> decode(ByteView bytes) try {
   for_each_field(status, [&]<class Field>(Field& field) { field = fields.get<Field>(); });
   if (format == 1) status.written = fields.get<Duration>();  // which had one more field before the time
   status.waiting_for = fields.array<Rank>();
-  if (!fields.rest().empty()) status.folder = fields.get<std::uint64_t>();
+  if (fields.rest().empty()) return status;
+  status.folder = fields.get<std::uint64_t>();
+  status.generation = fields.get<std::uint64_t>();
+  status.was_refused = fields.varint() != 0;
   return status;
 } catch (const FormatError&) {
   return {};
@@ -108,14 +113,15 @@ const char* name_of(State state) {
   return names.at(static_cast<std::size_t>(state));
 }
 
-StatusFile::StatusFile(const Path& folder, ProcessStatus status)
-    : folder_(folder), status_(std::move(status)) {
-  const Path path = path_of(folder, status_.role, status_.index);
+StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<Rank> first_number)
+    : folder_(folder),
+      path_(path_of(folder, status.role, first_number.value_or(status.index))),
+      status_(std::move(status)) {
   status_.pid = getpid();
   status_.boot = this_boot();
   status_.folder = Inode(folder).number;
   make_system_disk()->make_folder(status_folder(folder));
-  file_ = open_own_file(path);
+  file_ = open_own_file(path_);
   publish();  // before the lock, or the last process's words would pass for this one's
   try_lock(file_, sign_of_life, LockMode::shared);
 }
@@ -137,12 +143,8 @@ void StatusFile::publish(State state) {
 void StatusFile::supersede_others() {
   const auto disk = make_system_disk();
   for (const Path& path : status_files(folder_)) {
-    if (path != path_of(folder_, status_.role, status_.index)) disk->remove(path);
+    if (path != path_) disk->remove(path);
   }
-}
-
-std::optional<ProcessStatus> read_process_status(const Path& folder, Role role, std::uint32_t index) {
-  return read_status_file(folder, path_of(folder, role, index));
 }
 
 std::vector<ProcessStatus> read_process_statuses(const Path& folder) {
@@ -151,10 +153,6 @@ std::vector<ProcessStatus> read_process_statuses(const Path& folder) {
     if (auto status = read_status_file(folder, path)) statuses.push_back(std::move(*status));
   }
   return statuses;
-}
-
-void forget_process_status(const Path& folder, Role role, std::uint32_t index) {
-  make_system_disk()->remove(path_of(folder, role, index));
 }
 
 Digest this_boot() { return checksum(text_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""))); }

@@ -27,6 +27,8 @@ struct ProcessStatus {
   Step done_step = 0;
   Step last_saved_step = 0;  ///< As this process knows it. `status` shows the folder's.
   std::vector<Rank> waiting_for = {};
+  std::uint64_t generation = 0;
+  bool was_refused = false;  ///< Its command has ended with bad input, and changed nothing.
 
   // Filled in by StatusFile.
   std::int32_t pid = 0;
@@ -38,8 +40,9 @@ struct ProcessStatus {
 
 class StatusFile {
  public:
-  /// Takes over from the last process in this role.
-  StatusFile(const Path& folder, ProcessStatus status);
+  /// Takes over from the last process in this role. A rank whose number an eviction has changed gives its
+  /// first one, so that no two machines ever use one file.
+  StatusFile(const Path& folder, ProcessStatus status, std::optional<Rank> first_number = {});
 
   ProcessStatus& status() { return status_; }
   /// Never fails: a run must not end because it cannot be watched.
@@ -53,15 +56,13 @@ class StatusFile {
 
  private:
   Path folder_;
+  Path path_;
   Descriptor file_;
   ProcessStatus status_;
   Duration flushed_{};
 };
 
-std::optional<ProcessStatus> read_process_status(const Path& folder, Role role, std::uint32_t index);
 std::vector<ProcessStatus> read_process_statuses(const Path& folder);
-/// If the process still lives, what it writes is no longer seen.
-void forget_process_status(const Path& folder, Role role, std::uint32_t index);
 
 Digest this_boot();
 Duration calendar_time();

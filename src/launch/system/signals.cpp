@@ -1,5 +1,6 @@
 #include "launch/system/signals.hpp"
 
+#include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
@@ -10,6 +11,8 @@
 #include <array>
 #include <csignal>
 #include <cstdlib>
+
+#include "launch/system/files.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -36,6 +39,12 @@ void stop_with_parent() {
   prctl(PR_SET_PDEATHSIG, SIGTERM);
   const bool has_ended_already = kill(std::atoi(parent), 0) != 0 && errno == ESRCH;
   if (has_ended_already) raise(SIGTERM);
+}
+
+bool is_stopped(int pid) {
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  const std::size_t name_end = stat.rfind(") ");
+  return name_end != std::string::npos && (stat[name_end + 2] == 'T' || stat[name_end + 2] == 't');
 }
 
 SignalQueue::SignalQueue(ChildExits child_exits) {

@@ -16,6 +16,9 @@ void hold_signals();
 /// ends.
 void stop_with_parent();
 
+/// By a signal or a debugger.
+bool is_stopped(int pid);
+
 class SignalQueue {
  public:
   enum class ChildExits { ignored, reported };

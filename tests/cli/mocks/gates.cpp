@@ -51,3 +51,9 @@ extern "C" ssize_t read(int fd, void* buf, size_t nbytes) {
   if (nbytes >= 4096) pass("read", path_of(fd));
   return real(fd, buf, nbytes);
 }
+
+extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
+  static const auto real = systems<ssize_t(int, void*, size_t, off_t)>("pread");
+  pass("pread", path_of(fd));
+  return real(fd, buf, nbytes, offset);
+}

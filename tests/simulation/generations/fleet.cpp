@@ -70,16 +70,19 @@ void Fleet::launch(Machine machine, Process& process) {
       ++node.messages;
       take_step(machine, process);
     });
-    Agreement agreement(transport, *scheduler, state, evict_after_, {store, draft});
+    state.evict_after = evict_after_;
+    Agreement agreement(transport, *scheduler, state, {store, draft});
     const MemberState& own = agreement.own();
-    while (!agreement.is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
+    const auto is_evicted = [&] { return agreement.dismissal() != Dismissal::none; };
+    while (!is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
       agreement.wait();
       if (own.terms) agreement.report(process.ranks);
       agreement.turn();
     }
     state = {own.history, own.run, {}, own.terms};
+    state.phase = Phase::running;
     network_.detach(process, false);
-    if (agreement.is_evicted()) break;
+    if (is_evicted()) break;
     timeline_.sleep(timeline_.chance().spread(1ms, 200ms));  // meanwhile the old ranks live on
     process.works_in = state.history.latest();
     process.ranks = {};

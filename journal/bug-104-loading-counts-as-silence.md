@@ -1,0 +1,19 @@
+# Bug 104: loading a large model counted as silence
+
+**Found** by a model that tested 0.4.0 independently, in its test of jobs under MPI, Slurm and `--hosts`, and in that of the running
+cluster.
+
+**How it showed.** Rank 0 timed out on its own loading, a machine that had rejoined in time was evicted, and `status` named all ranks.
+
+**Cause.** Nothing answered peers or refreshed the status while the model was read, and the timeout was checked before the messages that had
+come.
+
+**Fix.** A second thread turns the start's loop during the work (`Startup::while_busy`). No member starts its ranks before all have loaded,
+unless some run already. The timeout counts only while a member is silent, and not this member's own pauses. A machine that loads is waited
+for up to `--progress-timeout`. A launcher's number is now taken before the loading, which had counted as a late answer.
+
+A machine that rejoins a waiting run must still have loaded within the `--timeout` of the others' ranks. Otherwise they exit with 3, and a
+`resume` on all machines goes on.
+
+**Test.** `tests/cli/test_slow_starts.py`: `a_machine_that_loads_for_longer_than_the_timeout_is_waited_for`,
+`a_machine_that_loads_is_not_evicted` and `a_signal_ends_all_while_one_loads`.

@@ -1,0 +1,43 @@
+// What a rank and its launcher tell each other during one generation. It lies in shared memory, so it
+// outlives the rank, needs no disk, and cannot be mistaken for another machine's.
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+
+#include "launch/agreement/member_state.hpp"
+
+namespace spikemux::launch {
+
+struct alignas(64) RankNotes {
+  std::atomic<TimePoint> last_sign{};  ///< Ten a second.
+  std::atomic<std::uint64_t> intervals{0};
+  std::atomic<Step> done_step{0};
+  std::atomic<Step> saved_step{0};
+  std::atomic<bool> has_joined{false};
+  std::atomic<bool> is_held_up{false};
+  std::atomic<bool> has_reported{false};  ///< The folder's report is of this generation.
+  std::atomic<Stop> stop{Stop::none};     ///< Either side raises it.
+  /// The launcher has yet to put on its disk that the ranks have joined.
+  std::atomic<bool> joining_is_unnoted{false};
+
+  void ask_to_stop(Stop how) {
+    for (Stop known = stop; known < how && !stop.compare_exchange_weak(known, how);) continue;
+  }
+};
+
+inline Stop stop_for(int signal) { return signal == SIGUSR1 ? Stop::patient : Stop::urgent; }
+
+/// The most urgent that any of `notes` has.
+inline Stop stop_in(std::span<const RankNotes> notes) {
+  Stop stop = Stop::none;
+  for (const RankNotes& one : notes) stop = std::max(stop, one.stop.load());
+  return stop;
+}
+
+inline bool any_in(std::span<const RankNotes> notes, std::atomic<bool> RankNotes::*flag) {
+  return std::ranges::any_of(notes, [&](const RankNotes& one) { return (one.*flag).load(); });
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,83 @@
+"""Who is evicted, and who goes on: a majority does, and leaves out nobody that it can reach."""
+
+import json
+import shutil
+import signal
+import time
+
+from cluster import Cluster, signal_all
+from gates import Gates, needs_gates
+from lab import ENDLESS, send
+
+EVICT = ("--evict-after", 2)
+
+
+def all_end_well(runs):
+    assert [run.end() for run in runs] == [0] * len(runs)
+
+
+def test_evict_after_outlives_the_first_folder(lab):
+    cluster = Cluster(lab, 5)
+    all_end_well([cluster.run(machine, *EVICT) for machine in cluster.all])
+    shutil.rmtree(lab.path / "run")
+    all_end_well([cluster.resume(machine, "--duration", 300, "--timeout", 20) for machine in (0, 1, 3, 4)])
+    lab.check()
+
+
+def test_evict_after_on_the_first_machine_lengthens_the_timeout_of_all(lab):
+    cluster = Cluster(lab, 3)
+    all_end_well([cluster.run(machine) for machine in cluster.all])
+    first = cluster.resume(0, "--duration", 300, "--evict-after", 5)
+    first.when_logged("waiting for")
+    all_end_well([cluster.resume(1, "--timeout", 3), first])
+    lab.check()
+
+
+def test_the_vote_is_on_disk_before_the_first_save(lab):
+    cluster = Cluster(lab, 3)
+    runs = [cluster.run(machine, *ENDLESS, *EVICT, "--checkpoint-every", 0.3) for machine in cluster.all]
+    while not any((lab.path / "run/checkpoints").glob("*/part*.state")):
+        assert runs[0].process.poll() is None
+    for machine, folder in enumerate(cluster.folders):
+        assert json.loads((lab.path / folder / f"generation-{machine}.json").read_text())["votes"]
+
+
+@needs_gates
+def test_half_of_the_machines_never_say_that_they_go_on(lab, monkeypatch):
+    cluster = Cluster(lab, 4)
+    gates = Gates(lab, monkeypatch)
+    runs = cluster.start_endless(4, *EVICT, "--timeout", 1)
+    time.sleep(0.5)
+    with gates.closed("sync", "run/generation-0") as reached:
+        runs[3].crash()
+        reached()
+        signal_all(runs[1], signal.SIGSTOP)
+    assert [runs[0].end(), runs[2].end()] == [3, 3]
+    assert not any("going on without" in run.log for run in runs)
+
+
+def test_a_machine_that_wakes_in_an_old_generation_harms_no_shared_folder(lab):
+    cluster = Cluster(lab, 5, shared_folder=True)
+    runs = cluster.start_endless(5, *EVICT)
+    time.sleep(0.5)
+    send([runs[1].pid], signal.SIGSTOP)  # it enters the next generation, and starts no ranks for it
+    runs[0].process.kill()
+    runs[2].when_logged(f"going on without 127.0.0.1:{cluster.ports[0]}, ")
+    pids = runs[2].when(lambda s: s["state"] == "running" and len(s["pids"]) == 3, "three ranks")["pids"]
+    send([runs[1].pid], signal.SIGCONT)
+    assert runs[1].end() == 3
+    time.sleep(1)
+    assert runs[2].when_saved_again()["pids"] == pids
+    cluster.stop(runs[2:])
+    cluster.finish()
+
+
+def test_an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder(lab):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    runs = cluster.start_endless(3, *EVICT)
+    runs[2].process.kill()
+    runs[0].when_logged("going on without")
+    runs[0].when_saved_again()
+    cluster.ports_seen_by[2][:2] = cluster.new_ports(), cluster.new_ports()
+    cluster.resume(2).when_logged("waiting for")
+    runs[0].when(lambda status: status["state"] == "running" and not status["waiting_for"], "the truth")

@@ -1,0 +1,153 @@
+"""Launchers of another command, list or run: they are no members, and get their way in nothing."""
+
+import json
+import shutil
+import signal
+import time
+
+from cluster import Cluster, signal_all
+from gates import Gates, needs_gates
+from lab import send, until
+
+EVICT = ("--evict-after", 2)
+
+
+def stored_duration(lab, folder):
+    return json.loads((lab.path / folder / "run.json").read_text())["options"]["duration"]
+
+
+def replace(cluster, machine):
+    """With a machine of another name, and an empty disk."""
+    port = cluster.new_ports()
+    cluster.ports_seen_by = {each: [*ports] for each, ports in cluster.ports_seen_by.items()}
+    for ports in cluster.ports_seen_by.values():
+        ports[machine] = port
+    cluster.folders[machine] += "-successor"
+
+
+def test_a_woken_machine_takes_no_extension_back(lab):
+    cluster = Cluster(lab, 3)
+    *runs, sleeper = cluster.start_endless(3, *EVICT)
+    signal_all(sleeper, signal.SIGSTOP)
+    runs[0].when_logged("going on without")
+    cluster.stop(runs)
+    replace(cluster, 2)
+    runs = [cluster.resume(machine, "--duration", 200_000_000) for machine in cluster.all]
+    runs[2].when_saved_again()
+    cluster.stop(runs)
+
+    signal_all(sleeper, signal.SIGCONT)
+    runs = [cluster.resume(machine) for machine in (0, 1)]
+    time.sleep(1)
+    runs.append(cluster.resume(2))
+    runs[2].when_saved_again()
+    assert [stored_duration(lab, folder) for folder in cluster.folders] == ["200000000"] * 3
+    assert sleeper.end() == 3
+    cluster.stop(runs)
+    cluster.finish()
+
+
+def test_a_woken_launcher_in_the_same_list_takes_no_extension_back(lab):
+    cluster = Cluster(lab, 2)
+    first, sleeper = cluster.start_endless(2)
+    signal_all(sleeper, signal.SIGSTOP)
+    first.crash()
+    longer = lab.start("resume", "run", "--hosts", "localhost", "--duration", 200_000_000)
+    longer.when_logged("going on from")
+    longer.stop()
+    first = cluster.resume(0)
+    signal_all(sleeper, signal.SIGCONT)
+    until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
+    assert sleeper.process.poll() == 3 and "a later command" in sleeper.log
+    runs = [first, cluster.resume(1)]
+    runs[1].when_saved_again()
+    assert [stored_duration(lab, folder) for folder in cluster.folders] == ["200000000"] * 2
+    cluster.stop(runs)
+    cluster.finish()
+
+
+def test_a_woken_machine_of_an_earlier_list_throws_nobody_out(lab):
+    cluster = Cluster(lab, 3)
+    first, evicted, sleeper = cluster.start_endless(3, *EVICT)
+    evicted.crash()
+    sleeper.when_logged("going on without")
+    sleeper.when_saved_again()
+    signal_all(sleeper, signal.SIGSTOP)
+    first.crash()
+    replace(cluster, 2)
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    runs[2].when_saved_again()
+    signal_all(sleeper, signal.SIGCONT)
+    until(lambda: any(run.process.poll() for run in [sleeper, *runs]), "one of them to give way")
+    assert sleeper.process.poll() == 3
+    runs[1].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+def test_a_launcher_of_another_run_is_no_member(lab):
+    cluster = Cluster(lab, 2)
+    assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
+    shutil.rmtree(lab.path / "disk1")
+    other = Cluster(lab, 2)
+    other.folders[0], other.ports_seen_by[0][1] = "other", cluster.ports[1]
+    stranger = other.run(0, "--seed", 1)
+    second = cluster.resume(1)
+    until(lambda: "turned away" in second.log or "getting the model" in second.log, "the two to meet")
+    assert [cluster.resume(0, "--duration", 300).end(), second.end()] == [0, 0]
+    lab.check()
+    assert stranger.process.poll() is None
+
+
+@needs_gates
+def test_a_launcher_that_missed_the_end_gives_way_to_the_next_command(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    gates = Gates(lab, monkeypatch)
+    with gates.closed("sync", "disk1/report.json") as reached:
+        runs = [cluster.run(machine) for machine in cluster.all]
+        reached()
+        until((lab.path / "disk2/report.json").exists, "the report")
+        time.sleep(1)  # for its part in the barrier after the report
+        send([runs[2].pid], signal.SIGSTOP)
+        send(runs[2].status()["pids"], signal.SIGKILL)
+    assert [run.end() for run in runs[:2]] == [0, 0]
+    send([runs[2].pid], signal.SIGCONT)
+    runs[2].when(lambda status: status["waiting_for"] == [0, 1], "its new rank to wait")
+    following = [cluster.resume(machine, "--duration", 300) for machine in (0, 1)]
+    assert runs[2].end() == 0
+    following.append(cluster.resume(2, "--duration", 300))
+    assert [run.end() for run in following] == [0, 0, 0]
+    lab.check()
+
+
+def test_a_machine_that_stood_still_is_not_the_only_witness(lab):
+    """Its successor's steps are on a disk that is away, and on one that is lost."""
+    cluster = Cluster(lab, 2)
+    first, sleeper = cluster.start_endless(2)
+    signal_all(sleeper, signal.SIGSTOP)
+    first.crash()
+    shutil.rmtree(lab.path / "run")
+    time.sleep(1.5)
+    first = cluster.resume(0)
+    signal_all(sleeper, signal.SIGCONT)
+    until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
+    assert sleeper.process.poll() == 3 and "cannot tell whether it was replaced" in sleeper.log
+    runs = [first, cluster.resume(1)]
+    first.when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+def test_a_pause_that_the_other_machine_has_seen_through_is_forgotten(lab):
+    cluster = Cluster(lab, 2)
+    first, second = cluster.start_endless(2)
+    signal_all(second, signal.SIGSTOP)
+    time.sleep(1.5)
+    signal_all(second, signal.SIGCONT)
+    time.sleep(1)
+    second.when_saved_again()
+    first.crash()
+    runs = [cluster.resume(0), second]
+    runs[0].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()

@@ -1,0 +1,99 @@
+"""A start that takes long: a busy machine answers, is waited for, and heeds signals."""
+
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from cluster import Cable, Cluster
+from gates import Gates, needs_gates
+from lab import MODEL, send
+
+
+def finished_cluster(lab, machines):
+    cluster = Cluster(lab, machines)
+    assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0] * machines
+    return cluster
+
+
+@needs_gates
+@pytest.mark.parametrize("slow", [0, 2])
+def test_a_machine_that_loads_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch, slow):
+    cluster = finished_cluster(lab, 3)
+    with Gates(lab, monkeypatch).closed("read", f"{cluster.folders[slow]}/model/edges") as reached:
+        runs = [cluster.resume(machine, "--duration", 300, "--timeout", 3) for machine in cluster.all]
+        reached()
+        time.sleep(5)
+        for run in runs:
+            run.when(lambda status: status["state"] == "building", "the word that nobody is missing")
+    assert [run.end() for run in runs] == [0, 0, 0]
+    lab.check()
+
+
+@needs_gates
+def test_a_machine_that_loads_is_not_evicted(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 3)
+    with Gates(lab, monkeypatch).closed("read", "disk2/model/edges") as reached:
+        runs[2].crash()
+        runs[2] = cluster.resume(2)
+        reached()
+        time.sleep(6)
+    runs[2].when_saved_again()
+    assert not any("without" in run.log for run in runs)
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@needs_gates
+@pytest.mark.parametrize("signalled", [0, 1, 2])
+def test_a_signal_ends_all_while_one_loads(lab, monkeypatch, signalled):
+    cluster = finished_cluster(lab, 3)
+    with Gates(lab, monkeypatch).closed("read", "disk1/model/edges") as reached:
+        runs = [cluster.resume(machine, "--duration", 300) for machine in cluster.all]
+        reached()
+        runs[signalled].stop(signal.SIGTERM)
+        assert [run.end() for run in runs] == [3, 3, 3]
+    cluster.finish()
+
+
+def test_the_model_arrives_over_a_slow_link(lab):
+    def throttle(offset, position, data):
+        time.sleep(len(data) / 150_000 if offset == 0 else 0)
+        return data
+
+    model = Path(shutil.copy(MODEL, lab.path))
+    rows = (f"{row % 73 + 1},{row % 47 + 1},0.0625,{row % 9 + 1}\n" for row in range(80_000))
+    (lab.path / "plastic_edges.csv").write_text("source,target,weight,delay\n" + "".join(rows))
+    cluster = Cluster(lab, 2)
+    Cable(cluster, throttle)
+    runs = [cluster.run(0, "--duration", 30, "--timeout", 5, model=model), cluster.resume(1, "--timeout", 5)]
+    assert [run.end() for run in runs] == [0, 0]
+    lab.check(model=model)
+
+
+def test_a_resume_that_times_out_has_failed(lab):
+    cluster = Cluster(lab, 2)
+    cluster.stop(cluster.start_endless(2))
+    assert cluster.resume(0, "--timeout", 1).end() == 3
+    assert lab.status()["state"] == "failed"
+
+
+@needs_gates
+def test_survivors_wait_while_a_recovery_lasts(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2)
+    paused = runs[1].status()["pids"]
+    send(paused, signal.SIGSTOP)
+    runs[0].when_waiting_for([1])
+    time.sleep(0.5)
+    with gates.closed("pread", "run/checkpoints") as reached:
+        send(paused, signal.SIGKILL)
+        reached()
+        time.sleep(1)
+        assert runs[0].status()["state"] == "waiting"
+    runs[0].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
