@@ -100,6 +100,18 @@ def test_a_branch_of_release_0_4_0_keeps_its_origins_samples(lab):
         assert [float(row.split(",")[2]) for row in samples(lab, folder)[::2]] == times
 
 
+@pytest.mark.xfail(reason="bug 65: release 0.4.0 did not keep what an origin's origin recorded", strict=True)
+def test_a_branch_of_a_branch_of_release_0_4_0_keeps_the_first_samples(lab):
+    shutil.copytree(ROOT / "tests/data/release-0.4.0/resampled-branch", lab.path / "old")
+    assert [float(row.split(",")[2]) for row in samples(lab, "old", "--to", 100)[::2]] == [
+        20,
+        40,
+        60,
+        80,
+        100,
+    ]
+
+
 @pytest.mark.parametrize("name", ["saved-with.toml", "origin.toml", "recorded-before.toml"])
 def test_readers_refuse_a_branch_whose_past_is_damaged(lab, name):
     run(lab, 0, "projection.0.gain=2.5")
