@@ -45,10 +45,9 @@ std::vector<SourceId> SampleTable::sources_of(std::span<const Sample> portion) {
 }
 
 void SampleTable::for_each_target(
-    const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit) {
-  for (std::size_t first = 0; first < recorder_.neurons.size(); first += targets_at_once) {
-    for (const SourceId target : load_targets_from(recorder_.neurons, first))
-      visit(target, synapses_.at(target));
+    const NeuronSet& neurons, const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit) {
+  for (std::size_t first = 0; first < neurons.size(); first += targets_at_once) {
+    for (const SourceId target : load_targets_from(neurons, first)) visit(target, synapses_.at(target));
   }
 }
 

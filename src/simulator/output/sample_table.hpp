@@ -20,9 +20,9 @@ class SampleTable {
   std::span<const Sample> next();
   /// The source of each synapse in such a portion.
   std::vector<SourceId> sources_of(std::span<const Sample> portion);
-  /// Visits the neurons that this run's model samples, with their synapses. A branch's origin may have had
-  /// others.
-  void for_each_target(const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit);
+  /// Visits some neurons with their synapses.
+  void for_each_target(const NeuronSet& neurons,
+                       const std::function<void(SourceId, std::span<const SampledSynapse>)>& visit);
 
  private:
   std::span<const Sample> next_given_weights();

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <numeric>
 
 #include "simulator/output/optional/hdf5.hpp"
 #include "simulator/output/optional/sonata.hpp"
@@ -56,25 +57,59 @@ class CellWriter {
   std::vector<T> cells_;
 };
 
+/// A report has one grid of times and one set of neurons. This recorder's also hold the selected samples of a
+/// branch's origins, which may have had others.
+Recorder with_origins_samples(const Selection& selection, const Recorder& own) {
+  const std::span<const Recording> recordings = selection.recordings();
+  if (recordings.size() == 1) return own;
+  const Step branched = recordings[recordings.size() - 2].until;
+  const NeuronRange population = selection.model().populations[own.population].neurons;
+  Recorder all = own;
+  std::vector<bool> was_sampled(population.size);
+  SampleTable past(selection, own);
+  for (auto portion = past.next(); !portion.empty() && portion.front().step <= branched;
+       portion = past.next()) {
+    const Step step = portion.front().step;
+    all.interval = std::gcd(all.interval, step);
+    all.start = std::min(all.start, step - 1);
+    all.stop = std::max(all.stop, step);
+    for (const Sample& sample : portion) {
+      if (!population.contains(sample.source)) {
+        throw InputError(fmt::format(
+            "a SONATA report has one population, and this recorder had another before the branch; "
+            "give --from {}, or another format",
+            selection.time().milliseconds(branched + 1)));
+      }
+      was_sampled[sample.source - population.first] = true;
+    }
+  }
+  std::vector<SourceId> listed;
+  for (SourceId neuron = population.first; population.contains(neuron); ++neuron) {
+    if (was_sampled[neuron - population.first] || own.neurons.contains(neuron)) listed.push_back(neuron);
+  }
+  all.neurons = {{listed.front(), listed.back() - listed.front() + 1}, std::move(listed)};
+  return all;
+}
+
 /// A column of the data is an *element* of a node: one of its recorded values, or a synapse onto it.
 struct Columns {
-  explicit Columns(SampleTable& table) {
+  Columns(SampleTable& table, const NeuronSet& all) : sampled(all) {
     const auto add = [&](SourceId neuron, std::size_t elements) {
       if (elements == 0) return;
       neurons.push_back(neuron);
       starts.push_back(starts.back() + elements);
     };
     if (table.has_synapses()) {
-      table.for_each_target([&](SourceId target, auto synapses) { add(target, synapses.size()); });
+      table.for_each_target(sampled, [&](SourceId target, auto synapses) { add(target, synapses.size()); });
     } else {
-      const NeuronSet& sampled = table.recorder().neurons;
       for (std::size_t nth = 0; nth < sampled.size(); ++nth) add(sampled[nth], table.names().size());
     }
   }
 
   std::uint64_t count() const { return starts.back(); }
 
-  std::vector<SourceId> neurons;
+  const NeuronSet& sampled;
+  std::vector<SourceId> neurons;            ///< Those that have elements.
   std::vector<std::uint64_t> starts = {0};  ///< Each neuron's first column, and then the end.
 };
 
@@ -82,9 +117,10 @@ void write_element_ids(hid_t mapping, SampleTable& table, const Columns& columns
   const Handle dataset = create_dataset(mapping, "element_ids", H5T_NATIVE_UINT32, columns.count());
   CellWriter<std::uint32_t> ids(dataset, H5T_NATIVE_UINT32, columns.count());
   if (table.has_synapses()) {
-    table.for_each_target([&](SourceId /*target*/, std::span<const SampledSynapse> synapses) {
-      for (const SampledSynapse& synapse : synapses) ids.add(synapse.source);
-    });
+    table.for_each_target(columns.sampled,
+                          [&](SourceId /*target*/, std::span<const SampledSynapse> synapses) {
+                            for (const SampledSynapse& synapse : synapses) ids.add(synapse.source);
+                          });
   } else {
     while (ids.size() < columns.count()) ids.add(ids.size() % table.names().size());
   }
@@ -107,13 +143,14 @@ void write_mapping(hid_t report, SampleTable& table, const Columns& columns, Sou
   create_dataset(mapping, "element_pos", H5T_IEEE_F32LE, columns.count());
 }
 
-/// NaN stands where the record lacks a sample. The frames are those of the recorder's steps from `first` on.
-void write_frames(hid_t data, SampleTable& table, const Columns& columns, Step first, hsize_t frames) {
+/// NaN stands where the record lacks a sample. The frames are those of every `interval`-th step from `first`
+/// on.
+void write_frames(hid_t data, SampleTable& table, const Columns& columns, Step first, Step interval,
+                  hsize_t frames) {
   CellWriter<float> cells(data, H5T_NATIVE_FLOAT, columns.count());
   const auto skip_to = [&](hsize_t cell) {
     while (cells.size() < cell) cells.add(std::numeric_limits<float>::quiet_NaN());
   };
-  const Step interval = table.recorder().interval;
   for (auto portion = table.next(); !portion.empty(); portion = table.next()) {
     const Step step = portion.front().step;
     if (step < first || (step - first) % interval != 0) continue;
@@ -144,11 +181,11 @@ std::string units_of(const Recorder& recorder) {
 }  // namespace
 
 void write_sonata_report(const Selection& selection, SampleTable& table, const Path& file) {
-  const Recorder& recorder = table.recorder();
+  const Recorder recorder = with_origins_samples(selection, table.recorder());
   const Population& population = selection.model().populations[recorder.population];
   const Step last = std::min(selection.steps().last, recorder.stop);
   const std::uint64_t first = recorder.next_sample(selection.steps().first);
-  const Columns columns(table);
+  const Columns columns(table, recorder.neurons);
   if (first > last || columns.count() == 0)
     throw InputError("there is no sample to export, and SONATA needs one");
   const std::array<hsize_t, 2> size = {(last - first) / recorder.interval + 1, columns.count()};
@@ -166,7 +203,7 @@ void write_sonata_report(const Selection& selection, SampleTable& table, const P
         H5Dcreate2(report, "data", H5T_IEEE_F32LE, in_file, H5P_DEFAULT, H5P_DEFAULT, H5P_DEFAULT));
     set_text_attribute(data, "variable", fmt::format("{}", fmt::join(table.names(), ",")).c_str());
     set_text_attribute(data, "units", units_of(recorder).c_str());
-    write_frames(data, table, columns, first, size[0]);
+    write_frames(data, table, columns, first, recorder.interval, size[0]);
   }
   checked(H5Fclose(root.release()));
 }
