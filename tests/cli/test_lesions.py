@@ -91,3 +91,55 @@ def test_parrots_relay_spikes_however_small_a_gain_makes_the_other_weights(lab):
     lab.call("branch", "origin", "--out", "branch", *change)
     relayed = [lab.call("spikes", folder, "--population", "teacher").stdout for folder in ("whole", "branch")]
     assert relayed[0] == relayed[1] != ""
+
+
+APART = """
+[simulation]
+duration_ms = 20
+[[population]]
+name = "post"
+size = 1
+model = "iaf_psc_delta"
+params = { tau_m = 0.01 }
+[[population]]
+name = "silent"
+size = 1
+model = "iaf_psc_exp"
+[[projection]]
+name = "teach"
+source = "silent"
+target = "silent"
+rule = "all_to_all"
+"""
+
+
+def volley(name, size, time, delay, weight):
+    return f"""
+        [[population]]
+        name = "{name}"
+        size = {size}
+        model = "parrot_neuron"
+        [[stimulus]]
+        model = "spike_generator"
+        target = "{name}"
+        spike_times = [{time}]
+        [[projection]]
+        source = "{name}"
+        target = "post"
+        rule = "all_to_all"
+        weight = {weight}
+        delay = {delay}
+        """
+
+
+@pytest.mark.parametrize("more", ["", volley("third", 1, 1, 1, 1e-9)], ids=["one weight", "several"])
+def test_jumps_in_flight_and_new_ones_are_summed_exactly_after_a_change_of_gain(lab, more):
+    """Rounded apart, 9 and 41 times 0.3 make 14.999999999999998."""
+    volleys = volley("early", 9, 8, 5, 0.3) + volley("late", 41, 12, 1, 0.3) + more
+    (lab.path / "model.toml").write_text(APART + volleys)
+    lab.call("run", "model.toml", "--out", "origin", "--duration", 10)
+    lab.call("branch", "origin", "--out", "first", "--duration", 11, "--set", "projection.teach.gain=0.5")
+    lab.call("branch", "first", "--out", "second", "--duration", 20, "--set", "projection.teach.gain=2")
+    lab.call("resume", "first", "--duration", 20, "--processes", 2)
+    for branch in ("first", "second"):
+        assert lab.call("spikes", branch, "--population", "post").stdout == "1 131\n"

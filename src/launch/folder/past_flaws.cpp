@@ -32,6 +32,14 @@ bool may_have_refined(const Model& model, Step saved) {
           static_cast<double>(model.neurons()) * saved > most_updates || refines_conductances(model, saved));
 }
 
+/// Whether a branch with other gains rounded its origin's doubles in flight apart from the new ones.
+bool rounds_inherited_jumps(const Model& model) {
+  if (!model.origin) return false;
+  const std::vector<Projection>& before = model.origin->model.projections;
+  return !std::ranges::equal(model.projections, before, {}, &Projection::gain, &Projection::gain) &&
+         (std::ranges::any_of(model.projections, has_doubles) || std::ranges::any_of(before, has_doubles));
+}
+
 /// The model that the first of a line of branches may have had, as far as its synapse types go.
 Model first_of_its_line(const Model& model) {
   Model first = model.origin ? model.origin->model : model;
@@ -138,6 +146,8 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
     return "release 0.3.0 computed iaf_cond_exp inexactly at steps above 0.1 ms";
   }
   if (is_suspect(Release::v0_4)) {
+    if (rounds_inherited_jumps(model))
+      return "release 0.4.0 summed weights onto iaf_psc_delta inexactly after a change of a gain";
     const Model first = first_of_its_line(model);
     if (const SynapseTypeSpec* type = unused_template(first)) {
       return fmt::format("release 0.4.0 delivered wrong weights through copies of the unused synapse type {}",

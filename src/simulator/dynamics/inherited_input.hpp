@@ -1,7 +1,8 @@
 // The input that was on its way when a branch changed a gain.
 //
 // It has the origin's weights, which the branch's InputGrid may be unable to hold. So each neuron keeps its
-// totals, and adds them to the exact sums of the new spikes, as it does with a stimulus.
+// totals, and adds them to the exact sums of the new spikes. Where that moves a potential, neither is rounded
+// before.
 #pragma once
 
 #include <functional>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "simulator/dynamics/input_rows.hpp"
+#include "simulator/neurons/neuron_model.hpp"
 
 namespace spikemux::sim {
 
@@ -17,6 +19,10 @@ struct StepInput {
   Step step = 0;
   double excitatory = 0;
   double inhibitory = 0;
+
+  /// A potential jumps by the sum of both. For such a model, the first becomes the rounded total, and the
+  /// second its rest.
+  void add(const NeuronModel& model, double more_excitatory, double more_inhibitory, double rest);
 };
 
 /// Of a group of neurons. It takes no memory once all has arrived.
@@ -32,10 +38,10 @@ class InheritedInput {
   void set(std::uint32_t neuron, std::vector<StepInput> inputs);
 
   /// Moves the interval's `sums` into rows of its own, and adds what arrives then. The rows are valid until
-  /// the next call of any function here. `is_count` says which neurons' sums count spikes, and so have no
+  /// the next call of any function here. `model_of` gives a neuron's model. Sums that count spikes have no
   /// limit.
   InputRows add_to(const InputRows& sums, Interval interval,
-                   const std::function<bool(std::uint32_t)>& is_count);
+                   const std::function<const NeuronModel&(std::uint32_t)>& model_of);
   void release_if_empty() {
     if (empty() && !inputs_.empty()) *this = InheritedInput(neurons_);
   }

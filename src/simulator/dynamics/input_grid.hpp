@@ -75,9 +75,10 @@ class InputGrid {
   bool adds_up_all() const { return has_any_doubles_ || !exact_targets_.empty(); }
   void add_up(double* sum, std::size_t stride) const { sums_.add_up(sum, 1, stride); }
   /// Turns one step's sums for some ascending neurons into what those get, in the first plane, and zeroes the
-  /// other planes. A sum that is not exact ends up past the limit.
-  void add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory,
-              std::size_t stride) const;
+  /// other planes. A sum that is not exact ends up past the limit. A jump by given weights is all in
+  /// `excitatory`, and `rests`, if given, gets what its rounding has left out.
+  void add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory, std::size_t stride,
+              double* rests = nullptr) const;
 
  private:
   /// A population whose potentials jump by given weights. Its two signs are added before any rounding.

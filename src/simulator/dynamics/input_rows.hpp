@@ -17,7 +17,8 @@ struct InputRows {
   double* inhibitory = nullptr;
   std::size_t stride = 0;  ///< From row to row.
   Step rows = 0;
-  double limit = 0;  ///< A sum of weights is exact only while its magnitude is below this.
+  double limit = 0;               ///< A sum of weights is exact only while its magnitude is below this.
+  const double* rests = nullptr;  ///< If not null, laid out like `excitatory`: see InputGrid::add_up().
   /// If set, these take the place of the two rows above: the sums' magnitudes in `unit`s, a power of two.
   std::uint32_t* excitatory_units = nullptr;
   std::uint32_t* inhibitory_units = nullptr;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "simulator/dynamics/input_grid.hpp"
+#include "simulator/dynamics/long_sum.hpp"
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/dynamics/input_sums.cpp"
@@ -64,7 +65,7 @@ void cancel_signs(double quantum, std::size_t count, double* excitatory, double*
 
 /// Replaces each excitatory sum by the exact total of both signs. Sums at or past `limit` stay as they are.
 void add_counted(const CountedWeights& weights, double limit, std::size_t count, double* excitatory,
-                 double* inhibitory) {
+                 double* inhibitory, double* rests) {
   for_all_lanes(count, [=, signs = weights.signs](auto d, std::size_t i) HWY_ATTR {
     const auto up = hn::LoadU(d, excitatory + i);
     const auto down = hn::LoadU(d, inhibitory + i);
@@ -74,7 +75,9 @@ void add_counted(const CountedWeights& weights, double limit, std::size_t count,
         (up + down) + (ups * hn::Set(d, signs[0].coarse) + downs * hn::Set(d, signs[1].coarse));
     const auto fine = ups * hn::Set(d, signs[0].fine) + downs * hn::Set(d, signs[1].fine);
     const auto exact = hn::And(hn::Lt(up, hn::Set(d, limit)), hn::Gt(down, hn::Set(d, -limit)));
-    hn::StoreU(hn::IfThenElse(exact, coarse + fine, up), d, excitatory + i);
+    const auto total = coarse + fine, taken = total - coarse;
+    if (rests != nullptr) hn::StoreU((coarse - (total - taken)) + (fine - taken), d, rests + i);
+    hn::StoreU(hn::IfThenElse(exact, total, up), d, excitatory + i);
     hn::StoreU(hn::IfThenZeroElse(exact, down), d, inhibitory + i);
   });
 }
@@ -112,8 +115,9 @@ void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, doubl
 }
 
 void InputGrid::add_up(std::span<const SourceId> neurons, double* excitatory, double* inhibitory,
-                       std::size_t stride) const {
+                       std::size_t stride, double* rests) const {
   if (neurons.empty()) return;
+  std::vector<std::pair<std::size_t, LongSum>> unrounded;
   auto target = std::ranges::partition_point(exact_targets_, [&](const ExactTarget& each) {
     return each.neurons.first + each.neurons.size <= neurons.front();
   });
@@ -124,13 +128,19 @@ void InputGrid::add_up(std::span<const SourceId> neurons, double* excitatory, do
     double* up = excitatory + (first - neurons.begin());
     double* down = inhibitory + (first - neurons.begin());
     if (planes() == 1) {
-      HWY_DYNAMIC_DISPATCH(add_counted)(target->counted, limit(), count, up, down);
+      HWY_DYNAMIC_DISPATCH(add_counted)
+      (target->counted, limit(), count, up, down, rests == nullptr ? nullptr : rests + (up - excitatory));
       continue;
     }
     for (std::size_t plane = 0; plane < planes(); ++plane) HWY_DYNAMIC_DISPATCH(cancel_signs)
     (sums_.quanta()[plane], count, up + plane * stride, down + plane * stride);
+    for (std::size_t i = 0; rests != nullptr && i < count; ++i) {
+      LongSum& sum = unrounded.emplace_back(up + i - excitatory, LongSum()).second;
+      for (std::size_t plane = 0; plane < planes(); ++plane) sum += up[plane * stride + i];
+    }
   }
   for (double* sums : {excitatory, inhibitory}) sums_.add_up(sums, neurons.size(), stride);
+  for (const auto& [i, sum] : unrounded) rests[i] = sum.beyond(excitatory[i]);
 }
 
 }  // namespace spikemux::sim

@@ -68,11 +68,13 @@ class NeuronGroup::Impl {
     parts_.shrink_to_fit();
   }
 
+  bool has_inherited_input() const { return !inherited_.empty(); }
+
   Spike update(Interval interval, const InputRows& sums, std::vector<Spike>& fired) {
-    const auto is_parrot = [&](std::uint32_t index) {
-      return parts_[part_of(index)].subgroup.model->counts_spikes;
+    const auto model_of = [&](std::uint32_t index) -> const NeuronModel& {
+      return *parts_[part_of(index)].subgroup.model;
     };
-    const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval, is_parrot);
+    const InputRows input = inherited_.empty() ? sums : inherited_.add_to(sums, interval, model_of);
     rows_.resize(interval.steps());
     for (Step i = 0, row = (interval.first - 1) % input.rows; i < rows_.size(); ++i) {
       rows_[i] = {static_cast<std::ptrdiff_t>(row * input.stride), static_cast<double>(interval.first + i)};
@@ -167,6 +169,7 @@ Spike NeuronGroup::update(Interval interval, const InputRows& input, std::vector
   return impl_->update(interval, input, fired);
 }
 
+bool NeuronGroup::has_inherited_input() const { return impl_->has_inherited_input(); }
 bool NeuronGroup::draw_ahead(Interval interval) { return impl_->draw_ahead(interval); }
 void NeuronGroup::save(std::uint32_t index, ByteWriter& out) const { impl_->save(index, out); }
 void NeuronGroup::load(std::uint32_t index, ByteReader& in) { impl_->load(index, in); }

@@ -28,6 +28,9 @@ class NeuronGroup {
   /// parrot would fire more often than max_multiplicity; its step is 0 if there is none.
   Spike update(Interval interval, const InputRows& input, std::vector<Spike>& fired);
 
+  /// Then update() needs InputRows::rests.
+  bool has_inherited_input() const;
+
   /// Draws a little of the interval's random input ahead of update(), in under a microsecond for each
   /// stimulus. False when no more can be.
   bool draw_ahead(Interval interval);

@@ -126,7 +126,7 @@ void PendingInput::add_ahead(Worker worker) {
 }
 
 InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
-                             std::span<const SourceId> neurons) {
+                             std::span<const SourceId> neurons, bool with_rests) {
   const std::uint32_t queue = geometry_.queue_of(steps.first, tile);
   // A rare cut, as at the end of a run, must not leave every tile with a block. So its queue stays as it is.
   const bool borrows =
@@ -138,7 +138,7 @@ InputRows PendingInput::take(Worker worker, std::uint32_t tile, Interval steps,
       borrows ? queues_.peek(worker, queue, use) : queues_.drain(worker, queue, use);
     });
   }
-  return block.take(steps, neurons);
+  return block.take(steps, neurons, with_rests);
 }
 
 void PendingInput::end_taking(Worker worker, std::uint32_t tile, Interval steps) {

@@ -58,7 +58,8 @@ class PendingInput {
   /// Once an interval, before the worker's first take().
   void begin_taking(Worker worker) { queues_.share_spare_chunks(worker); }
   /// The sums of a tile for `steps`, which lie in one window. The caller zeroes those rows ...
-  InputRows take(Worker worker, std::uint32_t tile, Interval steps, std::span<const SourceId> neurons);
+  InputRows take(Worker worker, std::uint32_t tile, Interval steps, std::span<const SourceId> neurons,
+                 bool with_rests = false);
   /// ... and then calls this.
   void end_taking(Worker worker, std::uint32_t tile, Interval steps);
 

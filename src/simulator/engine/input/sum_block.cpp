@@ -68,7 +68,7 @@ bool SumBlock::is_among(Interval steps, std::uint32_t row) const {
   return (row + rows - (steps.first - 1) % rows) % rows < steps.steps();
 }
 
-InputRows SumBlock::take(Interval steps, std::span<const SourceId> neurons) {
+InputRows SumBlock::take(Interval steps, std::span<const SourceId> neurons, bool with_rests) {
   InputRows rows = {.stride = std::size_t{2} * geometry_.sign_cells,
                     .rows = geometry_.window_steps,
                     .limit = grid_.limit()};
@@ -80,11 +80,13 @@ InputRows SumBlock::take(Interval steps, std::span<const SourceId> neurons) {
     return rows;
   }
 
+  rests_ = std::vector<double>(with_rests && adds_up_all_ ? plane_cells_ : 0);
+  if (!rests_.empty()) rows.rests = rests_.data();
   for (Step step = steps.first; step <= steps.last; ++step) {
     move_counts(step);
     if (!adds_up_all_) continue;
     grid_.add_up(neurons, &doubles_[geometry_.row_of(step, false)], &doubles_[geometry_.row_of(step, true)],
-                 plane_cells_);
+                 plane_cells_, rests_.empty() ? nullptr : &rests_[geometry_.row_of(step, false)]);
   }
   std::erase_if(carried_rows_, is_due);
   std::erase_if(fine_cells_, [&](Cell cell) {

@@ -63,7 +63,7 @@ class SumBlock {
   void add_sum(Cell cell, std::size_t plane, double sum);
 
   /// What the tile's neurons get in `steps`. The caller zeroes those rows.
-  InputRows take(Interval steps, std::span<const SourceId> neurons);
+  InputRows take(Interval steps, std::span<const SourceId> neurons, bool with_rests);
   const double* sums_of(Step step, bool inhibitory, std::size_t plane);
   void copy_from(const SumBlock& other);
   void clear();
@@ -85,6 +85,7 @@ class SumBlock {
   bool adds_up_all_;
   std::span<std::uint32_t> counts_;
   std::span<double> doubles_;                // plane by plane
+  std::vector<double> rests_;                // of the last take(), if that asked for them
   std::vector<double> carried_;              // holds those if there are counts, once it is needed
   std::vector<std::uint32_t> carried_rows_;  // that may not be zero there
   std::vector<Cell> fine_cells_;             // with digits in a further plane, unless all are added up

@@ -65,7 +65,8 @@ void Neurons::update_tile(Worker worker, std::uint32_t tile, Interval interval) 
   Results& results = results_[worker];
   for (Interval part{0, interval.first - 1}; part.last < interval.last;) {
     part = geometry_.part_of_window(part.last + 1, interval.last);
-    const InputRows input = input_.take(worker, tile, part, neurons_of(tile));
+    const InputRows input =
+        input_.take(worker, tile, part, neurons_of(tile), tiles_[tile]->has_inherited_input());
     results.overflow = first_overflow(results.overflow, tiles_[tile]->update(part, input, results.fired));
     input_.end_taking(worker, tile, part);
   }

@@ -95,9 +95,10 @@ void OriginSynapses::add_input(SourceId neuron, ByteReader& saved, std::vector<S
   for (const StepInput& input : inputs) totals[input.step] = input;
   for (auto& [arrival, planes] : sums) {
     double* inhibitory = &planes[grid_.planes()];
-    grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1);
-    StepInput& total = totals[arrival];
-    total = {arrival, total.excitatory + planes.front(), total.inhibitory + *inhibitory};
+    double rest = 0;
+    grid_.add_up({&neuron, 1}, planes.data(), inhibitory, 1, &rest);
+    totals.try_emplace(arrival, StepInput{arrival})
+        .first->second.add(*population_of(origin_, neuron).model, planes.front(), *inhibitory, rest);
   }
   inputs.clear();
   for (const auto& [arrival, total] : totals) inputs.push_back(total);
