@@ -19,8 +19,8 @@ struct DiskError : Fault {
   using Fault::Fault;
 };
 
-/// A file or folder cannot be opened, read, listed or removed because it is broken. A lack of descriptors,
-/// memory or permission says nothing about the file, and is a plain DiskError.
+/// A file or folder cannot be opened, read, listed, renamed or removed because it is broken. A lack of
+/// descriptors, memory or permission says nothing about the file, and is a plain DiskError.
 struct BrokenFile : DiskError {
   using DiskError::DiskError;
 };

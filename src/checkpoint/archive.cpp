@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 namespace spikemux::checkpoint {
 namespace {
@@ -46,17 +48,20 @@ void Archive::compact(Step through) {
 }
 
 void Archive::verify(Step through) const {
-  std::vector<SegmentId> segments = list_segments();
-  std::erase_if(segments, [&](const SegmentId& id) {
+  std::set<SegmentId> seen;
+  // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
+  for (bool vanished = true; std::exchange(vanished, false);) {
+    const std::vector<SegmentId> segments = list_segments();
     try {
-      SegmentReader(context_.disk, folder_, id).verify();
-      return false;
+      for (const SegmentPiece& piece : whole_cover(segments, through)) {
+        const SegmentId& id = segments[piece.segment];
+        if (seen.insert(id).second) SegmentReader(context_.disk, folder_, id).verify();
+      }
     } catch (const Damage& damage) {
-      if (has_vanished(context_.disk, damage.file)) return true;  // a replaced process may still be merging
-      throw;
+      vanished = has_vanished(context_.disk, damage.file) && list_segments() != segments;
+      if (!vanished) throw;
     }
-  });
-  whole_cover(segments, through);
+  }
 }
 
 /// Leaves out a later epoch's segments: this process may have been paused and replaced.
@@ -114,7 +119,7 @@ void Archive::remove_needless(std::span<const SegmentId> segments, Step through)
   for (const SegmentPiece& piece : whole_cover(segments, through)) needed[piece.segment] = true;
   for (std::size_t i = 0; i < segments.size(); ++i) {
     if (needed[i] || segments[i].range.last > through) continue;
-    context_.disk.remove(folder_ / segments[i].name());
+    discard(context_.disk, folder_ / segments[i].name());
     sizes_.erase(segments[i]);
   }
 }
@@ -123,7 +128,7 @@ void Archive::remove_damaged(Step through) const {
   for (const Path name : context_.disk.list(folder_)) {
     if (name.extension() != damaged_suffix) continue;
     const std::optional<SegmentId> id = SegmentId::parse(name.stem().string());
-    if (id && id->epoch < context_.epoch && id->range.last <= through) context_.disk.remove(folder_ / name);
+    if (id && id->epoch < context_.epoch && id->range.last <= through) discard(context_.disk, folder_ / name);
   }
 }
 

@@ -22,7 +22,7 @@ class Archive {
   void prune(Step through);
   /// Merges small segments among those steps.
   void compact(Step through);
-  /// Reads every segment. Throws Damage for one that is not intact, or if a step up to `through` has none.
+  /// Reads the steps up to `through`. Throws Damage if one has no segment, or one that is not intact.
   void verify(Step through) const;
 
  private:

@@ -30,6 +30,10 @@ std::optional<ReplayStart> find_replay_start(const Context& context, const Searc
       newest_whole(context, folders, StateKind::base, {logged.after, logged.last}, distrusted, observer);
   if (!start) start = anchor;
   if (start) start->has_safe_anchor = anchor && (!anchor->id || anchor->parts.in_place);
+  if (start && anchor) {
+    start->anchor = anchor->id;
+    start->has_doubled_anchor = anchor->parts.is_doubled;
+  }
   return start;
 }
 

@@ -12,6 +12,8 @@ struct ReplayStart {
   PartSurvey parts = {};
   /// The anchor is step 0, or in place. Otherwise the next lost disk could take the checkpoint with it.
   bool has_safe_anchor = true;
+  std::optional<CheckpointId> anchor = {};  ///< Unless it is step 0, or lost.
+  bool has_doubled_anchor = false;
 
   Step step() const { return id ? id->step : 0; }
 };

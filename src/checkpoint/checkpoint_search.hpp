@@ -10,8 +10,9 @@ namespace spikemux::checkpoint {
 struct CheckpointChoice {
   std::optional<CheckpointId> id;
   PartSurvey parts;
-  ReplayStart replay;                     ///< If it is brief.
-  std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
+  ReplayStart replay;                         ///< If it is brief.
+  std::string loss = "no disk holds it";      ///< Why it is not the saved one, if it is an earlier one.
+  std::vector<CheckpointId> incomplete = {};  ///< Of those that are newer.
 
   Step step() const { return id ? id->step : 0; }
 };

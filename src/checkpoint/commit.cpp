@@ -53,7 +53,7 @@ bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile
 /// A later epoch's files are never touched: this process may have been paused and replaced.
 template <class Name>
 std::vector<Name> of_earlier_epochs(const Context& context, const Path& folder) {
-  std::vector<Name> names = parse_all<Name>(context.disk.list(folder));
+  std::vector<Name> names = parse_all<Name>(list_unless_broken(context.disk, folder));
   std::erase_if(names, [&](const Name& name) { return name.epoch >= context.epoch; });
   return names;
 }
@@ -120,9 +120,11 @@ void declare_saved(const Context& context, Mark mark) {
 
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind) {
   const Path folder = context.folder_of(id, kind);
-  context.disk.remove(folder / PartName{context.rank()}.name());
-  for (const Rank rank : context.copied_ranks()) context.disk.remove(folder / PartName{rank, true}.name());
-  context.disk.remove(folder);  // the last process to get here succeeds
+  discard(context.disk, folder / PartName{context.rank()}.name());
+  const std::vector<Rank> copied =
+      context.sites.count() == 1 ? std::vector{context.rank()} : context.copied_ranks();
+  for (const Rank rank : copied) discard(context.disk, folder / PartName{rank, true}.name());
+  discard(context.disk, folder);  // the last process to get here succeeds
 }
 
 void remove_earlier_checkpoints(const Context& context,
@@ -131,8 +133,11 @@ void remove_earlier_checkpoints(const Context& context,
   for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
     if (!outdated(id)) continue;
     const Path folder = context.folder_of(id, kind);
-    for (const std::string& name : context.disk.list(folder)) context.disk.remove(folder / name);
-    context.disk.remove(folder);
+    discard(context.disk, folder);  // If it is a link, what that leads to may be another run's.
+    for (const std::string& name : list_unless_broken(context.disk, folder)) {
+      if (PartName::parse(name) || writer_of_unfinished(name, id)) discard(context.disk, folder / name);
+    }
+    discard(context.disk, folder);
   }
 }
 
@@ -141,15 +146,18 @@ void remove_unfinished_files(const Context& context) {
   Disk& disk = context.disk;
   const Path checkpoints = checkpoints_in(context.folder);
   for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, checkpoints)) {
-    disk.remove(checkpoints / probe.name());
+    discard(disk, checkpoints / probe.name());
   }
   for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) {
     for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {
       const Path folder = context.folder_of(id, kind);
-      for (const Path name : disk.list(folder)) {
-        if (name.extension() == unfinished_suffix) disk.remove(folder / name);
-      }
-      disk.remove(folder);
+      std::vector<std::string> names = list_unless_broken(disk, folder);
+      std::erase_if(names, [&](const std::string& name) {
+        const bool is_left_over = writer_of_unfinished(name, id).value_or(context.epoch) < context.epoch;
+        if (is_left_over) discard(disk, folder / name);
+        return is_left_over;
+      });
+      if (names.empty()) discard(disk, folder);  // a link would go even if its folder is not empty
     }
   }
   for (const Path name : disk.list(record_in(context.folder))) {
@@ -157,7 +165,7 @@ void remove_unfinished_files(const Context& context) {
     const std::optional<SegmentId> segment = SegmentId::parse(name.stem().string());
     const std::optional<SummaryId> summary = SummaryId::parse(name.stem().string());
     if ((segment && segment->epoch < context.epoch) || (summary && summary->epoch < context.epoch)) {
-      disk.remove(record_in(context.folder) / name);
+      discard(disk, record_in(context.folder) / name);
     }
   }
 }

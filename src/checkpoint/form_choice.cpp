@@ -27,7 +27,9 @@ constexpr std::uint64_t least_long_log_bytes = 1 << 20;
 constexpr int base_period_per_cost = 50;
 
 /// A recovery may have replayed a brief checkpoint and stored it as a whole one.
-bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) { return checkpoint && !checkpoint->anchor; }
+bool is_whole(const std::optional<SavedCheckpoint>& checkpoint) {
+  return checkpoint && !checkpoint->is_brief;
+}
 
 }  // namespace
 

@@ -91,7 +91,7 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView att
   file->sync();
   disk.sync_folder(folder);
   for (const MarkFile& old : read_marks(disk, run_folder, earlier)) {
-    if (old.mark < mark) disk.remove(old.path);
+    if (old.mark < mark) discard(disk, old.path);
   }
 }
 

@@ -7,6 +7,8 @@
 #include <charconv>
 #include <tuple>
 
+#include "checkpoint/sealed_file.hpp"
+
 namespace spikemux::checkpoint {
 namespace {
 
@@ -67,6 +69,18 @@ std::string PartName::name() const { return fmt::format("{}{}.state", copy ? "co
 std::optional<PartName> PartName::parse(std::string_view name) {
   return if_named(PartName{narrow(numbers_in<1>(name)[0]), name.starts_with("copy")}, name);
 }
+
+std::optional<Epoch> writer_of_unfinished(std::string_view name, const CheckpointId& id) {
+  if (!name.ends_with(unfinished_suffix)) return {};
+  name.remove_suffix(unfinished_suffix.size());
+  const auto [rank, epoch] = numbers_in<2>(name);
+  const std::string part = PartName{narrow(rank), name.starts_with("copy")}.name();
+  if (name == part + writer_tag(epoch)) return epoch;
+  const bool is_scratch = name == fmt::format("base{}", rank) || name == fmt::format("brief{}", rank);
+  return name == part || is_scratch ? std::optional(id.epoch) : std::nullopt;
+}
+
+std::string writer_tag(Epoch epoch) { return fmt::format(".epoch{}", epoch); }
 
 std::string SegmentId::name() const {
   return fmt::format("steps{:010}-{:010}-epoch{}.spikes", range.after + 1, range.last, epoch);

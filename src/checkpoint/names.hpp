@@ -36,11 +36,16 @@ struct CheckpointId {
 /// A file in a checkpoint's folder.
 struct PartName {
   Rank part = 0;
-  bool copy = false;  ///< Of another machine's file.
+  bool copy = false;  ///< Of another machine's file, or on one disk of an anchor's.
 
   std::string name() const;
   static std::optional<PartName> parse(std::string_view name);
 };
+
+/// For a file that is being written in the folder of `id`: the epoch that writes it. None for any other name.
+std::optional<Epoch> writer_of_unfinished(std::string_view name, const CheckpointId& id);
+/// Goes between the name and the suffix of an unfinished file in an earlier epoch's folder.
+std::string writer_tag(Epoch epoch);
 
 /// A file with all processes' recorded spikes of some steps.
 struct SegmentId {

@@ -26,6 +26,7 @@ struct Holding {
   std::uint32_t supplier = none;  ///< 0 if the part is at hand for the rank that wrote it, else 1 + a rank.
   Machine first_site = none;
   Machine last_site = 0;
+  std::uint32_t own_files = 0;
   Step tail_after = 0;
   Step first_logged = 0;  ///< 0 for a whole part.
 
@@ -33,6 +34,7 @@ struct Holding {
     supplier = std::min(supplier, other.supplier);
     first_site = std::min(first_site, other.first_site);
     last_site = std::max(last_site, other.last_site);
+    own_files += other.own_files;
     tail_after = std::max(tail_after, other.tail_after);
     first_logged = std::max(first_logged, other.first_logged);
   }
@@ -50,8 +52,8 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
   std::map<Rank, Bytes> lists;
   for (const SearchedFolder& folder : folders) {
     if (folder.of_origin && id.step > context.origin_step()) continue;
-    for (const auto& name :
-         parse_all<PartName>(context.disk.list(states_in(folder.path(context), kind) / id.name()))) {
+    for (const auto& name : parse_all<PartName>(
+             list_unless_broken(context.disk, states_in(folder.path(context), kind) / id.name()))) {
       if (name.part >= id.parts) continue;
       ByteWriter output(lists[examiner_of(context, name.part)]);
       output.put(name.part);
@@ -125,6 +127,7 @@ Holding holding_of(const Context& context, const PartFile& file) {
   return {.supplier = at_hand ? 0 : 1 + context.rank(),
           .first_site = file.is_adopted() ? Holding::none : context.site(),
           .last_site = file.is_adopted() ? 0 : context.site(),
+          .own_files = file.is_adopted() ? 0U : 1U,
           .tail_after = file.header.tail_after,
           .first_logged = file.anchor ? *file.anchor + 1 : 0};
 }
@@ -137,16 +140,19 @@ PartSurvey tally(const Context& context, const CheckpointId& id, const std::vect
   });
 
   PartSurvey survey;
-  survey.at_hand = survey.in_place = true;
+  survey.at_hand = survey.is_safe = survey.is_doubled = true;
   for (Rank part = 0; part < id.parts; ++part) {
     const Holding& holding = holdings[part];
     if (holding.supplier == Holding::none) survey.missing.push_back(part);
     survey.needs_record_through = std::max(survey.needs_record_through, holding.tail_after);
-    const bool safe = context.sites.count() == 1 || holding.first_site < holding.last_site;
+    const bool safe =
+        context.sites.count() == 1 ? holding.own_files > 0 : holding.first_site < holding.last_site;
     if (holding.first_logged > 0) survey.anchor = holding.first_logged - 1;
     survey.at_hand = survey.at_hand && holding.supplier == 0;
-    survey.in_place = survey.in_place && survey.at_hand && safe;
+    survey.is_safe = survey.is_safe && safe;
+    survey.is_doubled = survey.is_doubled && holding.own_files > 1;
   }
+  survey.in_place = survey.at_hand && survey.is_safe;
   for (const PartFile& file : files) {
     std::uint32_t& supplier = holdings[file.part].supplier;
     if (supplier != holding_of(context, file).supplier) continue;
@@ -162,7 +168,8 @@ std::vector<CheckpointId> list_checkpoints(const Context& context, const SearchP
                                            StateKind kind) {
   std::vector<CheckpointId> ids;
   for (const SearchedFolder& folder : folders) {
-    for (const auto& id : parse_all<CheckpointId>(context.disk.list(states_in(folder.path(context), kind)))) {
+    for (const auto& id :
+         parse_all<CheckpointId>(list_unless_broken(context.disk, states_in(folder.path(context), kind)))) {
       if (folder.of_origin ? id.step <= context.origin_step() : id.epoch < context.epoch) ids.push_back(id);
     }
   }
@@ -187,11 +194,13 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
   return tally(context, id, files);
 }
 
-std::optional<Step> anchor_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
+Interval anchor_steps_of(const Context& context, const SearchPath& folders, const CheckpointId& id) {
   std::vector<PartFile> files = files_to_examine(context, folders, id, StateKind::checkpoint);
   RunObserver unheard;
   keep_passing(files, unheard, [&](PartFile& file) { return read_header(context, id, file); });
-  return tally(context, id, files).anchor;
+  const PartSurvey survey = tally(context, id, files);
+  if (survey.missing.size() == id.parts) return {0, id.step - 1};
+  return survey.anchor ? Interval{*survey.anchor, *survey.anchor} : Interval{id.step + 1, id.step};
 }
 
 }  // namespace spikemux::checkpoint

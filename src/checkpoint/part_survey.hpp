@@ -19,7 +19,9 @@ struct PartSurvey {
   Step needs_record_through = 0;
   std::optional<Step> anchor;  ///< If the checkpoint is brief.
   bool at_hand = false;        ///< Every process has its own part.
-  bool in_place = false;       ///< So has a second site, where there is one.
+  bool is_safe = false;        ///< The run's own folders have every part, on two sites if there are two.
+  bool in_place = false;       ///< Both.
+  bool is_doubled = false;     ///< They have two files of every part.
   std::vector<Path> supplied;  ///< Over all processes, one file for each part.
 };
 
@@ -28,7 +30,8 @@ PartSurvey survey_parts(const Context& context, const SearchPath& folders, const
                         const std::set<Path>& distrusted, RunObserver& observer,
                         StateKind kind = StateKind::checkpoint);
 
-/// Collective. That of a brief checkpoint, from whatever descriptions are left.
-std::optional<Step> anchor_of(const Context& context, const SearchPath& folders, const CheckpointId& id);
+/// Collective. The steps of which a checkpoint's anchor may be, as far as the descriptions that are left
+/// tell. Empty for a whole one.
+Interval anchor_steps_of(const Context& context, const SearchPath& folders, const CheckpointId& id);
 
 }  // namespace spikemux::checkpoint

@@ -8,11 +8,25 @@
 #include "checkpoint/streaming.hpp"
 
 namespace spikemux::checkpoint {
+namespace {
+
+std::vector<StepRange> united(std::vector<StepRange> ranges) {
+  std::sort(ranges.begin(), ranges.end());
+  std::vector<StepRange> apart;
+  for (const StepRange range : ranges) {
+    if (apart.empty() || apart.back().last < range.after) apart.push_back(range);
+    apart.back().last = std::max(apart.back().last, range.last);
+  }
+  return apart;
+}
+
+}  // namespace
 
 RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer)
     : context_(context), folders_(std::move(folders)) {
   for (std::uint32_t i = 0; i < folders_.size(); ++i) examine_folder(i, observer);
   found_ = concatenate_all(context.communicator, found_);
+  damaged_ = concatenate_all(context.communicator, damaged_);
   std::sort(found_.begin(), found_.end());
   for (const Found& found : found_) ids_.push_back({{found.id.range.after, found.last_step}, found.id.epoch});
 }
@@ -35,7 +49,7 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observe
           continue;
         }
         observer.on_notice(damage.what());
-        if (run_folder == 0) damaged_.push_back(damage.file);
+        if (run_folder == 0) damaged_.push_back({id, run_folder, context_.site()});
       }
     }
   }
@@ -54,7 +68,14 @@ void RecordSurvey::examine(const Found& segment) {
 }
 
 void RecordSurvey::restore(const Archive& archive, Step through) const {
-  for (const Path& file : damaged_) context_.disk.rename(file, Path(file) += damaged_suffix);
+  for (const Found& damaged : damaged_) {
+    if (!context_.leads() || damaged.site != context_.site()) continue;
+    const Path file = record_folder(0) / damaged.id.name();
+    try {
+      context_.disk.rename(file, Path(file) += damaged_suffix);
+    } catch (const BrokenFile&) {  // this epoch's segments will outrank it
+    }
+  }
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
   for (Machine site = 0; site < context_.keeper_sites(); ++site) {
     for (const StepRange gap : gaps_on(site, through)) {
@@ -72,7 +93,13 @@ std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
     held = std::max(held, found.id.range.last);
   }
   if (held < through) gaps.push_back({held, through});
-  return gaps;
+  // A damaged segment that cannot be renamed would still outrank an earlier epoch's.
+  for (const Found& damaged : damaged_) {
+    const StepRange range = damaged.id.range;
+    if (damaged.site == site && range.after < through)
+      gaps.push_back({range.after, std::min(range.last, through)});
+  }
+  return united(std::move(gaps));
 }
 
 void RecordSurvey::copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const {

@@ -15,7 +15,7 @@ class RecordSurvey {
   /// All steps up to this one are on some disk.
   Step whole_through() const { return covered_through(ids_, {0, max_step}); }
 
-  /// Collective. Afterwards each keeper holds the steps up to `through`, and none holds a damaged segment.
+  /// Collective. Afterwards each keeper holds the steps up to `through`, and no damaged segment counts.
   void restore(const Archive& archive, Step through) const;
 
  private:
@@ -38,7 +38,7 @@ class RecordSurvey {
 
   const Context& context_;
   SearchPath folders_;
-  std::vector<Path> damaged_;
+  std::vector<Found> damaged_;  // in the sites' own folders
   std::vector<Found> found_;
   std::vector<SegmentId> ids_;  // of found_, with the steps that count
 };

@@ -4,10 +4,12 @@
 
 #include <algorithm>
 
+#include "checkpoint/anchor_copy.hpp"
 #include "checkpoint/checkpoint_search.hpp"
 #include "checkpoint/collect.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
+#include "checkpoint/failure.hpp"
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
 #include "checkpoint/replaying.hpp"
@@ -64,6 +66,20 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
                      choice.id ? fmt::format("step {}", choice.step()) : "the start");
 }
 
+/// Frees the room of the save, or the rewriting, that a crash has interrupted. Only the mark shows that it
+/// was never saved, so this comes before the next one, and only if nothing is lost.
+void remove_interrupted(const Context& context, const CheckpointChoice& choice, const Mark& mark) {
+  std::vector<CheckpointId> unsaved = choice.incomplete;
+  std::erase_if(unsaved, [&](const CheckpointId& id) {
+    return id.epoch == mark.epoch ? id.step <= mark.saved : id.epoch < mark.epoch || id.step != choice.step();
+  });
+  if (unsaved.empty() || choice.step() < mark.saved || !context.leads()) return;
+  throw_if_overtaken(context);
+  remove_earlier_checkpoints(context,
+                             [&](const CheckpointId& id) { return std::ranges::count(unsaved, id) > 0; });
+  context.disk.sync_folder(checkpoints_in(context.folder));
+}
+
 /// Gets the record up to `step` to both keepers: first from segments, then from the tails of `parts`.
 void restore_record(const Context& context, const RecordSurvey& record, Step step,
                     std::span<const Path> parts) {
@@ -118,8 +134,22 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
     });
   }
   if (!parts.in_place) saved.id = rewrite_checkpoint(context, choice.step(), parts);
-  saved.anchor = parts.anchor;
+  saved.is_brief = parts.anchor.has_value();
+  saved.anchor = choice.replay.anchor;
+  if (saved.anchor && !choice.replay.has_doubled_anchor) keep_anchor_twice(context, *saved.anchor);
   if (choice.replay.kind == StateKind::base) saved.base = choice.replay.id;
+}
+
+/// A branch falls back to its first checkpoint, so that must outlast lost disks and subfolders too. It may
+/// stay in another layout.
+std::optional<CheckpointId> restore_first(const Context& context, const RecoveryOptions& options,
+                                          RunObserver& observer) {
+  const std::optional<ReplayStart> first =
+      find_anchor(context, search_path(context, false), context.origin_step(), options.distrusted, observer);
+  if (!first) return std::nullopt;
+  if (!first->id || first->parts.is_safe) return first->id;
+  context.communicator.barrier(Channel::main);  // every folder now has a mark
+  return rewrite_checkpoint(context, first->step(), first->parts);
 }
 
 void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
@@ -136,7 +166,8 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
 }
 
 StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
-                         Step saved, Step held, RunObserver& observer) {
+                         const Mark& mark, Step held, RunObserver& observer) {
+  const Step saved = mark.saved;
   const auto [record, summary, choice] = search_folders(context, options, saved, observer);
   if (choice.step() < saved && !summary && !options.may_recompute) {
     throw Fault(
@@ -155,8 +186,12 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
 
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
+  remove_interrupted(context, choice, mark);
   restore_record(context, record, start.held, choice.parts.supplied);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
+  if (choice.id)
+    start.reserve.first = choice.step() == context.origin_step() ? start.checkpoint.value().id
+                                                                 : restore_first(context, options, observer);
   if (summary) {
     if (context.rank() == 0) start.counts = *summary;
   } else if (start.checkpoint) {
@@ -184,30 +219,41 @@ std::optional<CheckpointId> best_of(const Context& context, const SearchPath& fo
   return newest_first.front();
 }
 
-/// Keeps one checkpoint before `newest`, and all after it. There are others only if `newest` was rewritten,
-/// or if a crash came between a save and its clean-up.
-void remove_outdated(const Context& context, const SavedCheckpoint& newest, bool may_be_brief,
+/// The one of `all` that the brief checkpoint `id` builds on. An old disk can bring back another epoch's of
+/// the anchor's step.
+std::optional<CheckpointId> anchor_among(const Context& context, const SearchPath& folders,
+                                         std::vector<CheckpointId> all, const CheckpointId& id,
+                                         const RecoveryOptions& options, RunObserver& observer) {
+  const Interval steps = anchor_steps_of(context, folders, id);
+  std::erase_if(all, [&](const CheckpointId& each) { return steps != Interval{each.step, each.step}; });
+  if (all.empty()) return std::nullopt;
+  if (all.size() == 1) return all.front();
+  const std::optional<ReplayStart> whole =
+      find_anchor(context, folders, steps.first, options.distrusted, observer);
+  return whole ? whole->id : all.front();
+}
+
+/// Keeps one checkpoint before the loaded one, and all after it, which it adds to the reserve. There are
+/// others only if the loaded one was rewritten, or if a crash came between a save and its clean-up.
+void remove_outdated(const Context& context, StartingPoint& start, bool may_be_brief,
                      const RecoveryOptions& options, RunObserver& observer) {
   const SearchPath folders = search_path(context, false);
   std::vector<CheckpointId> older = list_checkpoints(context, folders);
+  for (const CheckpointId& id : older) {
+    if (may_be_brief && id.step > start.saved)
+      start.reserve.later.push_back({id, anchor_steps_of(context, folders, id)});
+  }
+  if (!start.checkpoint) return;
   std::erase_if(older, [&](const CheckpointId& id) {
-    return id.step >= newest.id.step || id.step <= context.origin_step();
+    return id.step >= start.saved || id.step <= context.origin_step();
   });
   std::optional<SavedCheckpoint> kept;
   if (const auto id = best_of(context, folders, older, options, observer)) {
-    kept = {*id, may_be_brief ? anchor_of(context, folders, *id) : std::nullopt};
+    kept = {.id = *id,
+            .anchor =
+                may_be_brief ? anchor_among(context, folders, older, *id, options, observer) : std::nullopt};
   }
-  remove_leftovers(context, newest, kept);
-
-  // Retention knows an anchor only by its step, and an old disk can bring back another epoch's of that step.
-  for (const Step step : std::set{newest.anchor.value_or(0), kept ? kept->anchor.value_or(0) : 0}) {
-    if (std::ranges::count(older, step, &CheckpointId::step) < 2) continue;
-    const std::optional<ReplayStart> anchor =
-        find_anchor(context, folders, step, options.distrusted, observer);
-    remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
-      return anchor && id.step == step && id != anchor->id && id != kept.value().id;
-    });
-  }
+  remove_leftovers(context, *start.checkpoint, kept, start.reserve);
 }
 
 }  // namespace
@@ -223,7 +269,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
   StartingPoint start =
-      find_start(context, simulation, options, std::max(mark, reported).saved, mark.held, observer);
+      find_start(context, simulation, options, std::max(mark, reported), mark.held, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   // This collective also shows that all have restored their files.
   start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
@@ -231,8 +277,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries});
   remove_probe(context);
-  if (start.checkpoint)
-    remove_outdated(context, *start.checkpoint, simulation.replayer() != nullptr, options, observer);
+  remove_outdated(context, start, simulation.replayer() != nullptr, options, observer);
   return start;
 }
 

@@ -23,6 +23,7 @@ struct StartingPoint {
   Step saved = 0;  ///< Below `step` only for a run that has finished without a checkpoint.
   Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
   std::optional<SavedCheckpoint> checkpoint = {};
+  Reserve reserve = {};
   Counts counts = {};  ///< This process's share.
   std::uint64_t recoveries = 0;
   std::optional<SpikeLog> log = {};  ///< Up to `step`, if the epoch needs one.

@@ -1,5 +1,6 @@
 #include "checkpoint/retention.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "checkpoint/commit.hpp"
@@ -7,26 +8,38 @@
 namespace spikemux::checkpoint {
 namespace {
 
+bool may_serve_a_later_one(const CheckpointId& id, StateKind kind, Step saved, const Reserve& reserve) {
+  return std::ranges::any_of(reserve.later, [&](const OtherCheckpoint& later) {
+    const Step last = kind == StateKind::base ? later.id.step : later.anchor_steps.last;
+    return later.id.step > saved && id.epoch <= later.id.epoch && id.step >= later.anchor_steps.first &&
+           id.step <= last;
+  });
+}
+
 bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckpoint& newest,
-               const std::optional<SavedCheckpoint>& older) {
-  const auto needs = [&](const SavedCheckpoint& saved) { return id == saved.id || id.step == saved.anchor; };
-  const bool is_origins = id.step == context.origin_step() && id.step < newest.id.step;
-  return id.step > newest.id.step || is_origins || needs(newest) || (older && needs(*older));
+               const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
+  const auto needs = [&](const SavedCheckpoint& saved) { return id == saved.id || id == saved.anchor; };
+  const bool is_first = reserve.first ? id == reserve.first : id.step == context.origin_step();
+  return id.step > newest.id.step || is_first || needs(newest) || (older && needs(*older)) ||
+         may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);
 }
 
 }  // namespace
 
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
-                      const std::optional<SavedCheckpoint>& older) {
-  remove_earlier_checkpoints(context,
-                             [&](const CheckpointId& id) { return !is_needed(context, id, newest, older); });
+                      const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   remove_earlier_checkpoints(
-      context, [&](const CheckpointId& id) { return id.step <= newest.id.step && id != newest.base; },
+      context, [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
+  remove_earlier_checkpoints(
+      context,
+      [&](const CheckpointId& id) {
+        return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
+      },
       StateKind::base);
 }
 
-Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start)
-    : context_(context), newest_(start) {
+Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve)
+    : context_(context), newest_(start), reserve_(std::move(reserve)) {
   if (start && start->id.epoch == context.epoch) own_.push_back(start->id);
 }
 
@@ -34,14 +47,14 @@ void Retention::keep(const SavedCheckpoint& newest) {
   const std::optional<SavedCheckpoint> older = std::exchange(newest_, newest);
   own_.push_back(newest.id);
   std::erase_if(own_, [&](const CheckpointId& id) {
-    if (is_needed(context_, id, newest, older)) return false;
+    if (is_needed(context_, id, newest, older, reserve_)) return false;
     remove_own_files(context_, id);
     return true;
   });
   if (older && older->base && older->base != newest.base && older->base->epoch == context_.epoch) {
     remove_own_files(context_, *older->base, StateKind::base);
   }
-  remove_leftovers(context_, newest, older);
+  remove_leftovers(context_, newest, older, reserve_);
 }
 
 }  // namespace spikemux::checkpoint

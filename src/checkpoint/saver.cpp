@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "checkpoint/anchor_copy.hpp"
 #include "checkpoint/collect.hpp"
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
@@ -64,7 +65,7 @@ Saver::Saver(const Context& context, const StartingPoint& start)
       saved_step_(start.saved),
       packed_counts_(start.counts),
       packed_step_(start.step),
-      retention_(context, start.checkpoint),
+      retention_(context, start.checkpoint, start.reserve),
       collected_step_(start.step) {
   for (auto& signal : signals_) signal = context.communicator.scheduler().make_signal();
 }
@@ -213,7 +214,8 @@ void Saver::commit_jobs() {
 
 void Saver::commit(Commit commit) {
   SaveJob& job = commit.job;
-  const std::optional<Step> anchor = job.part ? job.part->anchor() : std::nullopt;
+  const bool is_brief = job.part && job.part->anchor();
+  std::optional<CheckpointId> anchor;
   std::optional<CheckpointId> stored;
   if (job.part) {
     Backlog tail;
@@ -228,6 +230,10 @@ void Saver::commit(Commit commit) {
     if (!stored) return update([&] { given_up_step_ = job.step; });
     const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
     part_bytes_ = file ? file->size() : 0;
+    // Only now is the whole checkpoint before this one known to be an anchor.
+    const std::optional<SavedCheckpoint>& before = retention_.newest();
+    if (is_brief && before) anchor = before->is_brief ? before->anchor : before->id;
+    if (anchor && !before.value().is_brief) keep_anchor_twice(context_, *anchor);
   }
 
   Mark mark{.epoch = context_.epoch,
@@ -250,7 +256,7 @@ void Saver::commit(Commit commit) {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;
   });
-  if (stored) retention_.keep({*stored, anchor, job.base});
+  if (stored) retention_.keep({*stored, is_brief, anchor, job.base});
   if (job.ends_run) remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
 }
 

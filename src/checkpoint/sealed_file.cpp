@@ -30,6 +30,13 @@ std::span<std::byte> writable_bytes_of(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
 }
 
+template <class Access>
+auto damage_if_broken(const Path& file, const Access& access) try {
+  return access();
+} catch (const BrokenFile& error) {
+  throw Damage(file, error.what());
+}
+
 }  // namespace
 
 Damage::Damage(const Path& path, std::string_view reason)
@@ -37,6 +44,19 @@ Damage::Damage(const Path& path, std::string_view reason)
 
 bool has_vanished(Disk& disk, const Path& file) try { return !disk.open(file); } catch (const BrokenFile&) {
   return false;
+}
+
+void discard(Disk& disk, const Path& path) {
+  try {
+    disk.remove(path);
+  } catch (const BrokenFile&) {
+  }
+}
+
+std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder) try {
+  return disk.list(folder);
+} catch (const BrokenFile&) {
+  return {};
 }
 
 void refuse_other_model(const Path& file) {
@@ -67,7 +87,9 @@ void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView descriptio
   file.write(body_end + description.size(), bytes_of(Footer{body_end, checksum(description, body_end)}));
 }
 
-NewFile::NewFile(Disk& disk, Path path) : disk_(disk), path_(std::move(path)), unfinished_(path_) {
+NewFile::NewFile(Disk& disk, Path path, std::string_view tag)
+    : disk_(disk), path_(std::move(path)), unfinished_(path_) {
+  unfinished_ += tag;
   unfinished_ += unfinished_suffix;
   file_ = disk_.create(unfinished_);
 }
@@ -88,10 +110,10 @@ void NewFile::publish() {
 }
 
 SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
-    : path_(std::move(path)), file_(disk.open(path_)) {
+    : path_(std::move(path)), file_(damage_if_broken(path_, [&] { return disk.open(path_); })) {
   if (!file_) throw Damage(path_, "it is missing");
   read_prefix(kind);
-  const std::uint64_t size = file_->size();
+  const std::uint64_t size = damage_if_broken(path_, [&] { return file_->size(); });
   if (size < body_offset + sizeof(Footer)) throw Damage(path_, "it ends too early");
   const std::uint64_t footer_offset = size - sizeof(Footer);
   Footer footer;
@@ -103,6 +125,8 @@ SealedFile::SealedFile(Disk& disk, Path path, FileKind kind)
   description_bytes_ = footer_offset - body_end_;
   description_checksum_ = footer.description_checksum;
 }
+
+std::uint64_t SealedFile::size() const { return body_end_ + description_bytes_ + sizeof(Footer); }
 
 Bytes SealedFile::read_description() const {
   Bytes description(description_bytes_);
@@ -120,11 +144,8 @@ void SealedFile::read(std::uint64_t offset, std::uint64_t size, Bytes& into) con
 }
 
 void SealedFile::read_exactly(std::uint64_t offset, std::span<std::byte> into) const {
-  try {
-    if (file_->read(offset, into) != into.size()) throw Damage(path_, "it ends too early");
-  } catch (const DiskError& error) {
-    throw Damage(path_, error.what());
-  }
+  if (damage_if_broken(path_, [&] { return file_->read(offset, into); }) != into.size())
+    throw Damage(path_, "it ends too early");
 }
 
 void SealedFile::read_prefix(FileKind kind) {

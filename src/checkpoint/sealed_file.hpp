@@ -24,6 +24,11 @@ struct Damage : FormatError {
 /// Whether Damage came only from a file that was removed after it was listed.
 bool has_vanished(Disk& disk, const Path& file);
 
+/// For what is no longer needed. A broken one may stay, since no run could go on otherwise.
+void discard(Disk& disk, const Path& path);
+/// A broken folder holds nothing.
+std::vector<std::string> list_unless_broken(Disk& disk, const Path& folder);
+
 /// For a file that was written under another digest from Simulation::connect.
 [[noreturn]] void refuse_other_model(const Path& file);
 
@@ -52,7 +57,8 @@ void seal(File& file, FileKind kind, std::uint64_t body_end, ByteView descriptio
 /// A file that gets its name only once its content is synced. Unless published, it is removed.
 class NewFile {
  public:
-  NewFile(Disk& disk, Path path);
+  /// Until then, `tag` sets it apart from another writer's.
+  NewFile(Disk& disk, Path path, std::string_view tag = {});
   NewFile(const NewFile&) = delete;
   NewFile& operator=(const NewFile&) = delete;
   ~NewFile();
@@ -78,14 +84,16 @@ class SealedFile {
   const Path& path() const { return path_; }
   std::uint32_t version() const { return version_; }
   std::uint64_t body_end() const { return body_end_; }
+  std::uint64_t size() const;
   Bytes read_description() const;
   /// Replaces `into` by a piece of the body.
   void read(std::uint64_t offset, std::uint64_t size, Bytes& into) const;
+  /// Any piece of the file, unchecked.
+  void read_exactly(std::uint64_t offset, std::span<std::byte> into) const;
   /// For a file that someone may have copied here.
   void sync() const { file_->sync(); }
 
  private:
-  void read_exactly(std::uint64_t offset, std::span<std::byte> into) const;
   void read_prefix(FileKind kind);
 
   Path path_;

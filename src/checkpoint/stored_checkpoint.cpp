@@ -22,7 +22,7 @@ class AllItems final : public ItemReader {
       : disk_(disk), parts_(id.parts) {
     for (const Path& root : run_folders) {
       const Path folder = states_in(root, kind) / id.name();
-      for (const PartName& name : parse_all<PartName>(disk.list(folder))) {
+      for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, folder))) {
         if (name.part < id.parts) add_file(id, name.part, folder / name.name());
       }
     }
@@ -100,7 +100,7 @@ class AllItems final : public ItemReader {
 /// Lists only the checkpoints that the folder itself has a share of: a subfolder may hold some other run's.
 std::vector<CheckpointId> candidates(Disk& disk, const Path& folder, Interval steps,
                                      StateKind kind = StateKind::checkpoint) {
-  std::vector<CheckpointId> ids = parse_all<CheckpointId>(disk.list(states_in(folder, kind)));
+  std::vector<CheckpointId> ids = parse_all<CheckpointId>(list_unless_broken(disk, states_in(folder, kind)));
   std::erase_if(ids, [&](const CheckpointId& id) { return id.step < steps.first || id.step > steps.last; });
   sort_newest_first(ids);
   return ids;
@@ -193,7 +193,7 @@ Origin origin_in(Disk& disk, const Path& folder) {
   const Step saved = last_saved_step(disk, folder);
   for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
     const Path parts = checkpoints_in(folder) / id.name();
-    for (const PartName& name : parse_all<PartName>(disk.list(parts))) {
+    for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
       try {
         return {folder, saved, PartReader(disk, parts / name.name()).header().model};
       } catch (const Damage&) {  // another part will do

@@ -34,7 +34,7 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   seal(file.file(), FileKind::summary, body_offset, description);
   file.publish();
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
-    if (id.epoch < context.epoch) context.disk.remove(folder / id.name());
+    if (id.epoch < context.epoch) discard(context.disk, folder / id.name());
   }
 }
 

@@ -151,7 +151,7 @@ class SystemDisk final : public Disk {
     const int error = errno;
     // An NFS server that repeats a rename whose answer was lost reports that the file is missing.
     const bool done = error == ENOENT && ::access(to.c_str(), F_OK) == 0;
-    if (!done) fail("rename", from, error);
+    if (!done) fail_on_stored("rename", from, error);
   }
 
   void remove(const Path& path) override {
@@ -176,7 +176,8 @@ class SystemDisk final : public Disk {
 bool shows_broken_file(int error) {
   // File systems report a wrong checksum as EBADMSG, and a wrong structure as EUCLEAN. The last three are
   // for a name that has become another kind of file.
-  constexpr std::array errors{EIO, EBADMSG, EUCLEAN, ENODATA, ELOOP, EISDIR, ENXIO};
+  constexpr std::array errors{EIO,     EREMOTEIO, ENODATA, EILSEQ, ESTALE,
+                              EBADMSG, EUCLEAN,   ELOOP,   EISDIR, ENXIO};
   return std::ranges::count(errors, error) > 0;
 }
 

@@ -106,12 +106,12 @@ TEST_F(Forms, NeedNoBaseAfterARecoveryThatStoredAWholeCheckpoint) {
   host.bytes = 7'000'000'000;
   const auto first_form = [&](std::optional<Step> anchor) {
     step = 1000;
-    choice.emplace(
-        context, policy, host,
-        checkpoint::StartingPoint{.step = step,
-                                  .checkpoint = checkpoint::SavedCheckpoint{context.id_at(step), anchor},
-                                  .replayed_steps = step,
-                                  .replay = 60s});
+    choice.emplace(context, policy, host,
+                   checkpoint::StartingPoint{
+                       .step = step,
+                       .checkpoint = checkpoint::SavedCheckpoint{context.id_at(step), anchor.has_value()},
+                       .replayed_steps = step,
+                       .replay = 60s});
     return after(9s);
   };
   for (const Step base_period : {0, 600}) {

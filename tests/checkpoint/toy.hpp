@@ -17,9 +17,10 @@ struct ToyModel {
   Step first_sampled_step = 1;
   Step crowded_step = 0;        ///< If an interval ends with it, each source then has 3,000 samples more.
   Step kicked_from = max_step;  ///< From this step on it behaves otherwise. It changes the digest.
+  bool replays = false;         ///< It lets checkpoints be brief, though they leave nothing out.
 };
 
-class Toy final : public Simulation {
+class Toy final : public Simulation, Replayer {
  public:
   /// Without a communicator it is the only process.
   Toy(const ToyModel& model, Placement placement, Communicator* communicator)
@@ -55,6 +56,7 @@ class Toy final : public Simulation {
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
     samples_.clear();
+    fired_.clear();
     crowding_ = interval.last == model_.crowded_step ? 0 : states_.size();
     for (std::uint32_t i = 0; i < states_.size(); ++i) {
       for (Step step = interval.first; step <= interval.last; ++step) {
@@ -66,11 +68,12 @@ class Toy final : public Simulation {
           }
         }
         if (states_[i] % model_.fires_one_in != 0) continue;
-        record.push_back({step, source(i)});
+        fired_.push_back({step, source(i)});
         totals_[0] += 1;
         totals_[1] += states_[i];
       }
     }
+    record.insert(record.end(), fired_.begin(), fired_.end());
     return exchange(ballot);
   }
 
@@ -88,8 +91,24 @@ class Toy final : public Simulation {
 
   void close() override { exchange({}); }
   Totals totals() const override { return totals_; }
+  Replayer* replayer() override { return model_.replays ? this : nullptr; }
 
  private:
+  std::uint64_t replayable_bytes() const override { return 0; }
+  std::span<const Spike> fired() const override { return fired_; }
+  void save_brief(ItemWriter& items) override { save(items); }
+  void load_brief(Step step, ItemReader& items) override { load(step, items); }
+
+  void replay(const Past& past) override {
+    if (past.base != nullptr) load(past.base_step, *past.base);
+    while (past.next_spikes() != nullptr) continue;
+  }
+
+  void make_whole(ItemReader& brief, ItemWriter& whole) override {
+    load(0, brief);
+    save(whole);
+  }
+
   SourceId source(std::uint32_t index) const { return placement_.source_at(rank_, index); }
 
   Bytes item_of(std::uint32_t index) const {
@@ -119,6 +138,7 @@ class Toy final : public Simulation {
   Rank rank_;
   std::vector<std::uint64_t> states_;
   Totals totals_;
+  std::vector<Spike> fired_;
   std::vector<Sample> samples_;
   std::size_t crowding_ = 0;  // the source whose portion of the crowded step is next
 };

@@ -13,22 +13,25 @@ class WatchedDisk final : public Disk {
   using Hook = std::function<void(std::string_view operation, const Path& path)>;
   explicit WatchedDisk(Hook hook) : hook_(std::move(hook)) {}
 
+  /// Such a file or folder, and all in it, can no longer be reached.
+  std::function<bool(const Path&)> is_broken = [](const Path&) { return false; };
+
   std::unique_ptr<File> create(const Path& file) override {
     hook_("create", file);
     return std::make_unique<WatchedFile>(disk_->create(file), file, hook_);
   }
   void rename(const Path& from, const Path& to) override {
     hook_("rename", from);
-    disk_->rename(from, to);
+    disk_->rename(reach(from), reach(to));
   }
   void sync_folder(const Path& folder) override { hook_("sync_folder", folder); }
 
-  std::unique_ptr<File> open(const Path& file) override { return disk_->open(file); }
+  std::unique_ptr<File> open(const Path& file) override { return disk_->open(reach(file)); }
   void make_folder(const Path& folder) override { disk_->make_folder(folder); }
-  std::vector<std::string> list(const Path& folder) override { return disk_->list(folder); }
+  std::vector<std::string> list(const Path& folder) override { return disk_->list(reach(folder)); }
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
-  void remove(const Path& path) override { disk_->remove(path); }
+  void remove(const Path& path) override { disk_->remove(reach(path)); }
 
  private:
   /// Syncs are left out: these tests cut no power, and should not depend on the speed of the disk.
@@ -52,6 +55,11 @@ class WatchedDisk final : public Disk {
     Path path_;
     const Hook& hook_;
   };
+
+  const Path& reach(const Path& path) const {
+    if (is_broken(path) || is_broken(path.parent_path())) throw BrokenFile("cannot reach " + path.string());
+    return path;
+  }
 
   std::unique_ptr<Disk> disk_ = make_system_disk();
   Hook hook_;

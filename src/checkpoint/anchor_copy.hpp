@@ -1,0 +1,12 @@
+// Both kept checkpoints may build on one anchor. So on one disk, where nothing else has a copy, that has one.
+#pragma once
+
+#include "checkpoint/context.hpp"
+
+namespace spikemux::checkpoint {
+
+/// For an anchor in this layout. On one site, makes this process's part and its copy intact and durable, one
+/// from the other. Throws Damage if neither is. It asks nothing of other processes.
+void keep_anchor_twice(const Context& context, const CheckpointId& anchor);
+
+}  // namespace spikemux::checkpoint

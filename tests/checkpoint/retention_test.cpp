@@ -1,0 +1,187 @@
+// What stays on the disks: enough for every saved step, and no more than the stated room.
+#include "checkpoint/names.hpp"
+#include "checkpoint/toy_run.hpp"
+
+namespace spikemux::test {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Replayable = CheckpointPolicy::Replayable;
+
+class Retention : public ToyRun {
+ protected:
+  std::vector<Step> kept_steps(Machine machine = 0) const {
+    std::vector<Step> steps;
+    for (const Path& each : checkpoints(machine)) {
+      if (const auto id = checkpoint::CheckpointId::parse(each.filename().string()))
+        steps.push_back(id->step);
+    }
+    return steps;
+  }
+
+  /// A whole checkpoint of step 20, and brief ones from there on.
+  void run_on_an_anchor(Rank processes, Machine machines, Step last_step) {
+    model.replays = true;
+    policy = {When::periodic, 20, Replayable::copied};
+    finish(processes, machines, 20);
+    policy = {When::periodic, 20, Replayable::replayed, 1000};
+    finish(processes, machines, last_step);
+  }
+
+  /// Ends the run when rank 0's part of `step` is stored, and rank 1's is not.
+  void crash_in_the_save_of(Step step, Step last_step) {
+    const auto is_of_step = [=](const Path& path) {
+      const auto id = checkpoint::CheckpointId::parse(path.parent_path().filename().string());
+      return id && id->step == step;
+    };
+    before_disk = [&](std::string_view operation, const Path& path) {
+      if (operation != "rename" || path.filename() != "part1.state.tmp" || !is_of_step(path)) return;
+      while (!fs::exists(path.parent_path() / "part0.state")) scheduler.sleep(std::chrono::milliseconds(1));
+      throw Fault("a test's crash");
+    };
+    EXPECT_EQ(run_all(2, 1, last_step)[1].error, "a test's crash");
+    before_disk = [](std::string_view, const Path&) {};
+  }
+
+  /// Runs `body` once for each path in `folder()`, on a fresh copy of all machines' folders.
+  void for_each_stored(const std::function<bool(const Path&)>& counts,
+                       const std::function<void(const Path&)>& body) {
+    const Scratch backup;
+    fs::copy(scratch.path(), backup.path(), fs::copy_options::recursive);
+    std::vector<Path> paths;
+    for (const auto& entry : fs::recursive_directory_iterator(folder())) {
+      if (counts(entry.path())) paths.push_back(entry.path());
+    }
+    ASSERT_FALSE(paths.empty());
+    for (const Path& path : paths) {
+      SCOPED_TRACE(path);
+      fs::remove_all(scratch.path());
+      fs::copy(backup.path(), scratch.path(), fs::copy_options::recursive);
+      body(path);
+    }
+  }
+};
+
+TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
+  finish(2, 1, 40);
+  for (int crash = 0; crash < 3; ++crash) {
+    crash_in_the_save_of(60, 100);
+    EXPECT_THAT(kept_steps(), ElementsAre(20, 40, 60));
+  }
+  EXPECT_EQ(finish(2, 1, 50).result.first_step, 40U);
+  EXPECT_THAT(kept_steps(), ElementsAre(40, 50));
+}
+
+TEST_F(Retention, AnInterruptedMoveToAnotherLayoutDoesToo) {
+  finish(3, 1, 40);
+  for (int crash = 0; crash < 3; ++crash) {
+    crash_in_the_save_of(40, 100);
+    EXPECT_THAT(kept_steps(), ElementsAre(20, 40, 40));
+  }
+  EXPECT_EQ(finish(2, 1, 100).result.first_step, 40U);
+}
+
+TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
+  run_on_an_anchor(4, 4, 200);
+  for (const Machine machine : {2, 3}) fs::rename(folder(machine), folder(10 + machine));
+  for (const Step stop : {50, 110}) {
+    wants_stop = [=](Rank, Step step) { return step == stop; };
+    EXPECT_EQ(run_all(4, 4, 200)[0].result.last_saved_step, stop + 5);
+  }
+  for (const Machine machine : {2, 3}) {
+    fs::remove_all(folder(machine));
+    fs::rename(folder(10 + machine), folder(machine));
+  }
+  EXPECT_EQ(finish(4, 4, 240).result.first_step, 200U);
+}
+
+TEST_F(Retention, ALostCheckpointAndItsAnchorGoOnceTheRunHasPassedIt) {
+  run_on_an_anchor(4, 4, 100);
+  for (const Machine machine : {2, 3}) fs::remove_all(folder(machine));
+  EXPECT_EQ(finish(4, 4, 120).result.first_step, 0U);
+  EXPECT_THAT(kept_steps(), ElementsAre(100, 120));
+}
+
+TEST_F(Retention, OnOneDiskNoDamagedPartCostsBothCheckpoints) {
+  run_on_an_anchor(2, 1, 100);
+  for_each_stored([](const Path& path) { return path.extension() == ".state"; },
+                  [&](const Path& file) {
+                    spoil(file);
+                    EXPECT_GE(finish(2, 1, 120).result.first_step, 80U);
+                  });
+}
+
+TEST_F(Retention, OnOneDiskOneFileOfAnAnchorAfterTheOtherMayBeDamaged) {
+  run_on_an_anchor(2, 1, 100);
+  for (const char* name : {"part1.state", "copy1.state", "part1.state"}) {
+    spoil(checkpoints().front() / name);
+    EXPECT_EQ(finish(2, 1, 100).result.first_step, 100U);
+  }
+  policy.replayable = Replayable::copied;
+  finish(2, 1, 140);
+  EXPECT_THAT(files_in(folder(), ".state"), testing::SizeIs(4));
+}
+
+TEST_F(Retention, AnyBrokenFileOrCheckpointOnOneOfSeveralDisksIsMended) {
+  run_on_an_anchor(3, 3, 60);
+  policy.base_period = 20;
+  finish(3, 3, 100);
+  const auto can_break = [&](const Path& path) {
+    return path.parent_path() != folder() && path.filename() != "bases";
+  };
+  for_each_stored(can_break, [&](const Path& broken) {
+    disk.is_broken = [&](const Path& path) { return path == broken; };
+    EXPECT_EQ(finish(3, 3, 160).result.first_step, 100U);
+    EXPECT_EQ(finish(3, 3, 180).result.first_step, 160U);
+    disk.is_broken = [](const Path&) { return false; };
+  });
+}
+
+TEST_F(Retention, ASummaryThatCannotBeOpenedComesFromTheOtherKeeper) {
+  policy.when = When::never;
+  finish(2, 2, 50);
+  const Path summary = files_in(folder(), ".summary").at(0);
+  fs::remove(summary);
+  fs::create_symlink(summary, summary);
+  EXPECT_THAT(finish(2, 2, 50).intervals, IsEmpty());
+}
+
+TEST_F(Retention, ABranchsFirstCheckpointOutlastsSubfoldersAndLostDisks) {
+  finish(3, 3, 40);
+  const Origin origin = origin_in(disk, folder());
+  origin_on = [&](Machine machine) {
+    return Origin{scratch.path() / std::to_string(machine), origin.step, origin.model};
+  };
+  folder_of = [](Machine machine) { return 10 + machine; };
+  finish(3, 3, 120);
+  for (const char* machine : {"0", "1", "2"}) fs::remove_all(scratch.path() / machine);
+  for (const Machine machine : {1, 2}) {
+    fs::remove_all(folder(machine));
+    finish(3, 3, 120);
+  }
+  fs::create_directory(folder() / "left");
+  for (const Machine machine : {1, 2})
+    fs::rename(folder(machine), folder() / "left" / std::to_string(machine));
+  finish(2, 1, 160);
+  fs::remove_all(folder() / "left");
+  EXPECT_THAT(kept_steps(), ElementsAre(40, 140, 160));
+
+  for (const Path& newer : {checkpoints()[1], checkpoints()[2]}) fs::remove_all(newer);
+  EXPECT_EQ(finish(2, 1, 180).result.first_step, 40U);
+}
+
+TEST_F(Retention, RemovesNoForeignFileAndFollowsNoLink) {
+  finish(2, 1, 40);
+  const std::vector<Path> old = checkpoints();
+  for (const char* name : {"notes.txt", "notes.tmp"}) disk.create(old[0] / name);
+  fs::rename(old[1], scratch.path() / "elsewhere");
+  fs::create_directory_symlink(scratch.path() / "elsewhere", old[1]);
+  EXPECT_THAT(finish(2, 1, 100).starts, ElementsAre(40));
+  EXPECT_THAT(disk.list(old[0]), ElementsAre("notes.tmp", "notes.txt"));
+  EXPECT_THAT(disk.list(scratch.path() / "elsewhere"), ElementsAre("part0.state", "part1.state"));
+}
+
+}  // namespace
+}  // namespace spikemux::test
