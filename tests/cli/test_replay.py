@@ -61,6 +61,8 @@ def test_a_run_of_the_last_release_goes_on_from_its_weights(lab):
     # Without the checkpoint that they build on, the later ones are lost, and say so.
     damaged = shutil.copytree(run, lab.path / "damaged")
     next(damaged.glob("checkpoints/step0000000602*/part1.state")).unlink()
+    assert weights(lab, "damaged") == weights(lab, "new")
+    next(damaged.glob("checkpoints/step0000000602*/copy1.state")).unlink()
     assert "missing or damaged" in lab.call("weights", damaged, "--synapse-type", "learning", expect=2).stderr
     assert "builds on that of step 602" in lab.call("resume", damaged, "--duration", 300).stderr
     lab.check("damaged")
