@@ -115,7 +115,8 @@ TEST(HistoryFile, AMachineOfTheReleaseWithoutGenerationsVotes) {
   replace_file(folder.path() / "machine-1.json", R"({"format": 1, "hosts": "a,b,c", "host_index": 1})");
   EXPECT_TRUE(first_history(folder.path(), own, 7, 3).votes);
   EXPECT_FALSE(first_history(folder.path(), {"a,b,d", 1, "secret"}, 7, 3).votes);
-  remember_host_options(folder.path(), own);
+  EarlierFiles earlier;
+  remember_host_options(folder.path(), own, earlier);
   EXPECT_FALSE(first_history(folder.path(), own, 7, 3).votes);
 }
 

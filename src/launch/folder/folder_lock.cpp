@@ -97,6 +97,8 @@ void FolderLock::with_change_lock(const std::function<void()>& change) {
 
 bool FolderLock::alone() const { return !locked_by_another(file_, {first_member, 0}); }
 
+void FolderLock::leave() { unlock(file_, {first_member, 0}); }
+
 // Both are kept open, so that no new file or folder can get their numbers.
 bool FolderLock::holds_folder() const {
   return Inode(lock_file(folder_)).is(Inode(file_)) && Inode(folder_).is(Inode(opened_folder_));

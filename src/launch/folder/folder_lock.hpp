@@ -21,6 +21,8 @@ class FolderLock {
   void exclusively(const std::function<void()>& change);
   /// Meaningful inside exclusively().
   bool alone() const;
+  /// Inside exclusively(): no longer counts as a member, so that the last to leave finds itself alone.
+  void leave();
 
   /// Whether the folder's name still leads to the folder that was locked.
   bool holds_folder() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/identity.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 
@@ -23,27 +24,27 @@ std::optional<HostOptions> read_host_options(const Path& file) try {
   return {};
 }
 
-/// The machine-N.json files in `folder`, and in the folders up to `depth` below it.
-std::vector<Path> machine_files(const Path& folder, int depth = 0) {
-  const auto disk = make_system_disk();
+std::vector<Path> machine_files(const Path& folder) {
   std::vector<Path> files;
-  if (!disk->is_folder(folder)) return files;
-  for (const std::string& name : disk->list(folder)) {
-    if (is_numbered(name, "machine-", ".json")) {
-      files.push_back(folder / name);
-    } else if (depth > 0) {
-      for (Path& file : machine_files(folder / name, depth - 1)) files.push_back(std::move(file));
-    }
+  for (const std::string& name : make_system_disk()->list(folder)) {
+    if (is_numbered(name, "machine-", ".json")) files.push_back(folder / name);
   }
   return files;
 }
 
 bool holds_another_machine(const Path& folder, const HostOptions& own) {
-  const std::vector<Path> files = machine_files(folder, 2);
-  return std::any_of(files.begin(), files.end(), [&](const Path& file) {
+  const auto is_of_another = [&](const Path& file) {
     const auto host_options = read_host_options(file);
     return host_options && host_options->hosts == own.hosts && host_options->index != own.index;
-  });
+  };
+  const auto holds_one = [&](const Path& each) {
+    try {
+      return std::ranges::any_of(machine_files(each), is_of_another);
+    } catch (const DiskError&) {  // someone else's, such as lost+found
+      return false;
+    }
+  };
+  return holds_one(folder) || std::ranges::any_of(subfolders_of_run(folder), holds_one);
 }
 
 }  // namespace
@@ -70,12 +71,15 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) {
   return given;
 }
 
-void remember_host_options(const Path& folder, const HostOptions& host_options) {
+void remember_host_options(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier) {
   // All machine files in a folder are of one list, so the first speaks for the others.
   const std::vector<Path> files = machine_files(folder);
   if (!files.empty() &&
       read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != host_options.hosts) {
-    for (const Path& file : files) make_system_disk()->remove(file);
+    for (const Path& file : files) {
+      earlier.keep(file);
+      make_system_disk()->remove(file);
+    }
   }
   if (host_options.hosts.empty()) return;
   const Json json = {{"format", format_version},
@@ -84,7 +88,9 @@ void remember_host_options(const Path& folder, const HostOptions& host_options) 
                      {"secret_file", std::filesystem::absolute(host_options.secret_file).string()}};
   const std::string text = checked_text(json);
   const Path file = machine_file(folder, *host_options.index);
-  if (read_file(file) != text) replace_file(file, text);
+  if (read_file(file) == text) return;
+  earlier.keep(file);
+  replace_file(file, text);
 }
 
 }  // namespace spikemux::launch

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "launch/folder/take_back.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/machines.hpp"
 
@@ -21,6 +22,6 @@ struct HostOptions {
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
 /// Also forgets the files of other lists of machines.
-void remember_host_options(const Path& folder, const HostOptions& host_options);
+void remember_host_options(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier);
 
 }  // namespace spikemux::launch

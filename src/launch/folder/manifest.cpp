@@ -18,8 +18,6 @@ namespace {
 
 constexpr int format_version = 3;
 
-Path manifest_file(const Path& folder) { return folder / "run.json"; }
-
 Digest from_hex(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
 
 StoredFile stored_file_from(const Json& json) {
@@ -45,9 +43,12 @@ std::string to_text(const Manifest& manifest) {
                {"edition", manifest.edition},
                {"simulated_by", manifest.simulated_by}};
   if (const auto& origin = manifest.origin) {
-    json["origin"] = {
-        {"folder", origin->folder.string()}, {"step", origin->step}, {"digest", hex(origin->model)}};
+    json["origin"] = {{"folder", origin->folder.string()},
+                      {"step", origin->step},
+                      {"digest", hex(origin->model)},
+                      {"changes", hex(origin->changes)}};
   }
+  if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   return checked_text(json);
 }
 
@@ -64,14 +65,18 @@ Manifest manifest_from(std::string_view text) try {
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   if (const auto origin = json.find("origin"); origin != json.end()) {
     manifest.origin = {origin->at("folder").get<std::string>(), origin->at("step"),
-                       from_hex(origin->at("digest"))};
+                       from_hex(origin->at("digest")), from_hex(origin->value("changes", Json("0")))};
   }
+  if (json.contains("restarts")) manifest.restarts = from_hex(json.at("restarts"));
+  manifest.has_checksum = json.at("format") != 1;
   return manifest;
 } catch (const LaterFormat&) {
   throw;
 } catch (const std::exception& error) {
   throw FormatError(error.what());
 }
+
+Path manifest_file(const Path& folder) { return folder / "run.json"; }
 
 bool has_manifest(const Path& folder) {
   std::error_code ignored;

@@ -31,6 +31,8 @@ struct Manifest {
   sim::Release edition = sim::Release::current;  ///< The one that began the run, or the run's first origin.
   /// Those that have simulated steps of the run or its origins, or were about to.
   std::set<sim::Release> simulated_by = {sim::Release::current};
+  std::optional<Digest> restarts = {};  ///< Of a branch: sim::Restarts::digest(). Empty before format 3.
+  bool has_checksum = true;             ///< False in format 1.
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 
@@ -38,6 +40,7 @@ std::string to_text(const Manifest& manifest);
 /// Throws FormatError. A text from before format 3 leaves `simulated_by` empty.
 Manifest manifest_from(std::string_view text);
 
+Path manifest_file(const Path& folder);
 bool has_manifest(const Path& folder);
 /// Empty if there is none. Throws FormatError if it is damaged, and InputError for a later format.
 std::optional<Manifest> read_manifest(const Path& folder);

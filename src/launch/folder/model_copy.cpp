@@ -123,7 +123,7 @@ void remove_model_copy(const Path& folder) {
   disk->remove(copy);
 }
 
-std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) {
+std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) try {
   for (const StoredFile& file : files) {
     const auto found = describe(copy, file.name);
     if (found == file) continue;
@@ -131,6 +131,8 @@ std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) 
                        found ? "was changed after the run started" : "is missing");
   }
   return {};
+} catch (const BrokenFile& error) {
+  return error.what();
 }
 
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,

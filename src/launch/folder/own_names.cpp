@@ -38,16 +38,20 @@ bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == f
 /// leaves marks, and users copy a run's model.
 bool has_held_a_run(const Path& folder) {
   if (readable_manifest(folder)) return true;
+  const auto copy_has = [&](const char* name) {
+    return type_of(folder / "model" / name) == file_type::regular;
+  };
   const int signs = static_cast<int>(is_locked_folder(folder)) +
                     static_cast<int>(format_of_mark(*make_system_disk(), folder) != 0) +
-                    static_cast<int>(type_of(folder / "model" / sim::given_name) == file_type::regular);
+                    static_cast<int>(copy_has(sim::given_name) || copy_has(sim::origin_name));
   return signs >= 2;
 }
 
 /// For a folder that has held no run, where a command may yet have left its files.
 bool is_foreign(const Path& folder, const std::string& name) {
   const Path path = folder / name;
-  if (name == "run.json" || name == "model" || name == "trace.json") return true;
+  if (name == "run.json" || name == "trace.json") return true;
+  if (name == "model") return !is_locked_folder(folder) || !is_directory(path) || !is_empty(path);
   if (name == "lock") return !is_file_of_at_most(path, 0);
   if (name == "lock-probe") return !is_locked_folder(folder) || !is_file_of_at_most(path, 8);
   if (name == "status" || name == "rendezvous" || is_numbered(name, "model.", ".tmp"))

@@ -2,6 +2,7 @@
 
 #include "launch/folder/finish.hpp"
 #include "launch/folder/guarded_disk.hpp"
+#include "launch/folder/identity.hpp"
 #include "launch/rank/balanced_engine.hpp"
 #include "launch/rank/learning_report.hpp"
 #include "launch/rank/report.hpp"
@@ -72,7 +73,8 @@ class RankRun {
                              job_.model.last_step,
                              checkpoint_policy(job_.settings, job_.model.step_ms),
                              job_.manifest.origin,
-                             !job_.lacks_machines};
+                             !job_.lacks_machines,
+                             subfolder_filter(job_.folder, job_.manifest.run)};
     RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;

@@ -10,6 +10,7 @@
 #include "simulator/model/branch_limits.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/migration.hpp"
+#include "simulator/model/restarts.hpp"
 #include "simulator/model/wiring_difference.hpp"
 #include "spikemux/record.hpp"
 #include "spikemux/stored_checkpoint.hpp"
@@ -60,6 +61,14 @@ void inherit(Request& request, const sim::Inheritance& inheritance, const sim::M
   }
 }
 
+std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
+  std::set<sim::Restart> restarts;
+  for (const sim::Change& change : changes) {
+    if (change.restart) restarts.insert(*change.restart);
+  }
+  return restarts;
+}
+
 /// An origin may have been moved, or else extended or removed, since the branch began.
 bool is_origin(const Path& folder, const Origin& origin) {
   std::error_code ignored;
@@ -82,15 +91,17 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
   });
   if (!state) return nullptr;
   if (!has_ended(*state)) {
-    throw InputError(folder.string() +
-                     " is in use; stop its run, or let it finish, before you branch from it");
+    throw OriginOutOfStep(folder.string() +
+                          " is in use; stop its run, or let it finish, before you branch from it");
   }
   const auto read = [&] {
     const Manifest manifest = read_manifest(folder).value();
     if (const std::string damage = find_damage(model_folder(folder), manifest.files); !damage.empty())
       throw InputError(damage);
-    auto point = std::make_unique<BranchPoint>(folder, manifest);
-    point->find_last_step(members);
+    const std::vector<MachinesFolder> leavers = leavers_in(folder, manifest);
+    auto point = std::make_unique<BranchPoint>(folder, with_latest_options(manifest, leavers));
+    point->doubt_ = doubt_about_duration(folder, manifest);
+    point->find_last_step(members, leavers);
     return point;
   };
   auto point = unless_left_to_others(members, read).value_or(nullptr);
@@ -98,18 +109,29 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
   return point;
 }
 
-void BranchPoint::find_last_step(Rank members) {
+void BranchPoint::find_last_step(Rank members, const std::vector<MachinesFolder>& leavers) {
   const Step last_step = stored_.model().last_step;
   if (last_step == 0) return;
-  require_saved_end(folder_, manifest_, last_step);
   const auto disk = make_system_disk();
-  if (members == 1) open_checkpoint(*disk, folder_);  // to refuse before the build if a part is missing
-  origin_ = origin_in(*disk, std::filesystem::absolute(folder_));
+  Path latest = folder_;  // This machine's disk may be an old one.
+  for (const MachinesFolder& leaver : leavers) {
+    if (last_saved_step(*disk, leaver.folder) > last_saved_step(*disk, latest)) latest = leaver.folder;
+  }
+  require_saved_end(latest, manifest_, last_step);
+  // To refuse before the build if a part is missing.
+  if (members == 1 && latest == folder_)
+    open_checkpoint(*disk, folder_, subfolder_filter(folder_, manifest_.run));
+  origin_ = origin_in(*disk, latest);
+  origin_->folder = absolute(folder_);
 }
 
 Options BranchPoint::complete(Request& request, Rank members) const {
   Options inherited = manifest_.options;
-  if (sets_duration(request)) inherited.erase("duration");
+  if (sets_duration(request)) {
+    inherited.erase("duration");
+  } else if (!doubt_.empty() && !request.options.contains("duration")) {
+    throw InputError(doubt_);
+  }
   if (settings_from(inherited).processes < members)
     inherited = changed(inherited, {{"processes", std::to_string(members)}});
   const Step first_step = manifest_.origin.value_or(Origin()).step;
@@ -130,46 +152,57 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   }
   const Step step = origin_.value_or(Origin()).step;
   if (step > model.last_step) {
-    throw InputError(
+    throw OriginOutOfStep(
         fmt::format("a duration of {:.10g} ms is less than the {:.10g} ms from which the branch begins",
                     model.last_step * model.step_ms, step * model.step_ms));
   }
   const std::vector<sim::Change> changes = sim::list_changes(before, model, request.overrides);
-  if (step > 0) sim::check_changes(before, model, step, changes, request.allows_no_effect);
+  try {
+    if (step > 0) sim::check_changes(before, model, step, changes, request.allows_no_effect);
+  } catch (const InputError& error) {
+    throw OriginOutOfStep(error.what());
+  }
+  request.overrides.inheritance.value().restarts = restarts_among(changes);
   std::string text = fmt::format("branching from {} at {:.10g} ms, with {}", folder_.string(),
                                  step * model.step_ms, changes.empty() ? "the same model" : "these changes:");
-  for (const sim::Change& change : changes) {
-    text += "\n  " + change.text;
-    if (change.restart) request.overrides.inheritance.value().restarts.insert(*change.restart);
-  }
+  for (const sim::Change& change : changes) text += "\n  " + change.text;
   if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
   return text;
 }
 
-void resume_branch(Request& request) {
-  Request asked = request;
-  request.model_file.reset();
+Digest BranchPoint::restarts(const Request& request) const {
+  sim::Restarts restarts = {request.overrides.inheritance.value().restarts, {}};
+  if (const auto& before = stored_.model().origin) restarts.of_origin = before->restarts;
+  return restarts.digest();
+}
+
+std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest) {
   const Path& folder = request.folder;
-  const std::optional<Manifest> manifest = readable_manifest(folder);
-  // Other machines may repair a damaged folder, and those check the request.
-  if (!manifest || !find_damage(model_folder(folder), manifest->files).empty()) return;
-  const std::optional<sim::Inheritance> inheritance = sim::inheritance_of(model_folder(folder));
-  if (!inheritance && manifest->origin) {
+  const Path copy = model_folder(folder);
+  const std::optional<sim::Inheritance> inheritance = sim::inheritance_of(copy);
+  if (!inheritance && manifest.origin) {
     throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
                                  folder.string(), request.program, shell_word(folder)));
   }
-  if (!inheritance || (manifest->origin && !is_origin(request.origin.value(), *manifest->origin))) {
+  if (!inheritance || (manifest.origin && !is_origin(request.origin.value(), *manifest.origin))) {
     throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
                                  request.origin.value().string()));
   }
-  const bool has_duration = sets_duration(asked);
-  const StoredModel stored(folder, *manifest);
-  inherit(asked, *inheritance, stored.model());
-  const sim::Model model = sim::load_model(asked.model_file.value(), asked.overrides);
-  if (model.digest != manifest->model)
-    throw InputError(
-        fmt::format("{} holds a branch with another model than this command gives", folder.string()));
-  if (has_duration) request.options.emplace("duration", number_text(model.last_step * model.step_ms));
+  const bool has_duration = sets_duration(request);
+  const StoredModel stored(folder, manifest);
+  inherit(request, *inheritance, stored.model());
+  const sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
+  Manifest wanted = manifest;
+  wanted.model = model.digest;
+  if (manifest.origin && model.digest == manifest.model) {
+    // At its own first step, an origin that is a branch would give the values of the origin before it.
+    const auto origin = sim::load_origin_model(copy, model, max_step);
+    sim::Restarts restarts = sim::restarts_in(copy);
+    restarts.own = restarts_among(sim::list_changes(origin->model, model, request.overrides));
+    wanted.restarts = restarts.digest();
+  }
+  refuse_other_run(folder, wanted, with_restarts(folder, manifest));
+  return has_duration ? std::optional(number_text(model.last_step * model.step_ms)) : std::nullopt;
 }
 
 }  // namespace spikemux::launch

@@ -1,10 +1,16 @@
 // The run that `branch` starts from, as one machine's folder shows it.
 #pragma once
 
+#include "launch/folder/identity.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/start/request.hpp"
 
 namespace spikemux::launch {
+
+/// A refusal that rests on how far the origin has come, which is of no concern to a branch that has begun.
+struct OriginOutOfStep : InputError {
+  using InputError::InputError;
+};
 
 class BranchPoint {
  public:
@@ -21,21 +27,25 @@ class BranchPoint {
   /// Throws InputError unless the request's `model` can go on from here. Notes its restarts in the request,
   /// and returns what differs, for the user.
   std::string check(Request& request, const sim::Model& model) const;
+  /// Their digest, after check().
+  Digest restarts(const Request& request) const;
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
   std::set<sim::Release> simulated_by() const { return manifest_.simulated_by; }
 
  private:
-  void find_last_step(Rank members);
+  void find_last_step(Rank members, const std::vector<MachinesFolder>& leavers);
 
   Path folder_;
   Manifest manifest_;
   StoredModel stored_;
   std::optional<Origin> origin_;
+  std::string doubt_;  ///< About the duration that the origin passes on.
 };
 
-/// Turns a `branch --resume` whose folder holds a run into a `resume`. Throws InputError if that run is not
-/// the branch that the request describes. The origin need not be there any more.
-void resume_branch(Request& request);
+/// Throws InputError unless the run in the request's folder, whose copy of the model is intact, is the branch
+/// that the request describes. The origin need not be there any more. Returns the duration, if the request's
+/// model gives it.
+std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest);
 
 }  // namespace spikemux::launch

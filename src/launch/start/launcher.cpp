@@ -89,6 +89,7 @@ class Launcher {
  private:
   int end_with(const Outcome& outcome) {
     publish(outcome, session_.status());
+    session_.take_back_if_refused(outcome);
     session_.tell(outcome);
     return outcome.exit_status;
   }

@@ -9,6 +9,7 @@
 #include "launch/start/request.hpp"
 #include "launch/start/startup.hpp"
 #include "launch/status/report_file.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 
@@ -29,19 +30,21 @@ class Session {
   /// The request's timeout, or else the folder's.
   Duration timeout() const { return own_settings().timeout; }
 
+  /// Leaves the folder as it was, if `outcome` is a refusal and the ranks have changed nothing.
+  void take_back_if_refused(const Outcome& outcome);
   /// Tells the user of `outcome`, and how to go on from it.
   void tell(const Outcome& outcome) const;
 
  private:
-  void open_origin();
-  sim::Model load_requested_model();
+  sim::Model load_requested_model(Request& request, const Options& defaults);
   void check_new_run();
   void check_resumption();
+  std::optional<std::string> check_request(const Manifest& held);
   void refuse_if_taken(bool alone) const;
   void enter(bool alone);
   void create_run();
   void inspect_folder();
-  void take_back_new_run();
+  bool speaks() const;
 
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport);
@@ -51,7 +54,7 @@ class Session {
   Manifest decide(Manifest newest) const;
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
-  void adopt(Manifest agreed);
+  void adopt(Manifest agreed, Step saved_elsewhere);
   std::vector<Rank> ranks_of(const MachineSet& members) const;
   Settings own_settings() const;
   std::string describe_saved() const;
@@ -59,15 +62,26 @@ class Session {
   Request request_;
   Group group_;
   bool reference_;
-  bool new_run_ = false;
   Job job_;
   MemberState state_{History::blank(1)};
   std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
   std::optional<Digest> requested_model_;
   std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
-  Options defaults_;                ///< For a new run: what the machines need not have chosen alike.
-  std::optional<Manifest> stored_;  ///< The folder's manifest.
-  std::string damage_;              ///< Why the folder cannot give the model, if it cannot.
+  std::optional<Manifest> wanted_;                      ///< For a new run.
+  std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with the run.
+  std::string cannot_begin_;          ///< See FolderState.
+  std::string doubt_;                 ///< Likewise.
+  std::optional<Manifest> stored_;    ///< The folder's manifest.
+  std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
+
+  // What a refusal goes back to.
+  bool made_folder_ = false;
+  bool found_no_run_ = false;
+  bool has_left_ = false;
+  std::optional<std::string> found_manifest_;
+  EarlierFiles earlier_;
+  StoredSteps adopted_at_;
+
   std::optional<FolderLock> lock_;
   std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.
   std::optional<StatusFile> status_;

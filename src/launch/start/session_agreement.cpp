@@ -4,31 +4,34 @@
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/finish.hpp"
 #include "launch/folder/history_file.hpp"
+#include "launch/folder/identity.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
 #include "launch/start/terms.hpp"
+#include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+Step saved_in(const Path& folder) {
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  return std::max(stored.saved, stored.recorded);
+}
+
+}  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
   if (group_.members > 1) return start_with_others(*connect());
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with");
-  adopt(decide(*stored_));
+  if (!doubt_.empty()) throw InputError(doubt_);
+  adopt(decide(*stored_), 0);
   return {};
-} catch (const InputError&) {
-  if (new_run_) take_back_new_run();
+} catch (const InputError& error) {
+  take_back_if_refused(outcome_of(error));
   throw;
-}
-
-/// Removes the manifest of a run that never began, so that the corrected command finds the folder free.
-void Session::take_back_new_run() {
-  lock_->exclusively([&] {
-    const auto stored = readable_manifest(job_.folder);
-    if (lock_->alone() && stored && stored->run == 0) remove_manifest(job_.folder);
-  });
 }
 
 /// The run's ending, if this launcher's folder holds all that the command asks for. Without --duration it
@@ -36,6 +39,8 @@ void Session::take_back_new_run() {
 std::optional<Ending> Session::own_finish() const {
   if (group_.role != Role::launcher || !damage_.empty()) return {};
   if (!disagreement(request_.options, stored_->options).empty()) return {};
+  // A leaver's folder may show that the run went on.
+  if (readable_manifest(job_.folder).value_or(Manifest()).revision != stored_->revision) return {};
   std::optional<Ending> ending = read_ending(job_.folder);
   if (!ending || ending->state != State::finished) return {};
   std::string doubt = find_damage_in_record(job_.folder, group_.member == 0 ? ending->last_step : 0);
@@ -75,13 +80,17 @@ std::optional<Ending> Session::start_with_others(Transport& transport) {
 MemberState Session::first_state() const {
   const Epoch epoch = newest_epoch(*make_system_disk(), job_.folder);
   const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
-                                 std::max<std::uint64_t>(calendar_time().count(), epoch + 1), epoch};
+                                 std::max<std::uint64_t>(calendar_time().count(), epoch + 1),
+                                 epoch,
+                                 saved_in(job_.folder),
+                                 doubt_,
+                                 cannot_begin_};
   const std::uint64_t run = stored_ ? stored_->run : 0;
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
           .run = run,
           .folder_state = folder_state.encode(),
           .revision = stored_ ? stored_->revision : 0,
-          .begins_run = new_run_,
+          .begins_run = wanted_ && found_no_run_,
           .evict_after = own_settings().evict_after,
           .names_evict_after = request_.options.contains("evict-after")};
 }
@@ -96,7 +105,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
   };
   callbacks.draft = [this, check](const auto& states) {
-    RunTerms terms = RunTerms::draft(states, group_.members);
+    RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
     if (terms.manifest) terms.manifest = decide(*terms.manifest);
     terms.origin = group_.member;
@@ -110,11 +119,13 @@ void Session::take_terms(Startup& startup) {
   const RunTerms terms = RunTerms::of(startup.state().terms.value());
   if (!terms.manifest) {
     startup.leave();
-    throw InputError(damage_ + ", and no other machine has an intact copy of the model");
+    throw InputError(!terms.refusal.empty()
+                         ? terms.refusal
+                         : damage_ + ", and no other machine has an intact copy of the model");
   }
   if (group_.role == Role::launcher) job_.launchers = startup.launchers();
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
-  startup.while_busy([&] { adopt(*terms.manifest); });
+  startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
   startup.start_together();
 }
 
@@ -135,6 +146,8 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
     throw InputError(fmt::format("this machine and {} have different models or seeds (digests {} and {})",
                                  whose, hex(stored_->model), hex(theirs.model)));
   }
+  if (const std::string other = stored_ ? other_identity(*stored_, theirs) : ""; !other.empty())
+    throw InputError(fmt::format("this machine and {} have different runs: there it is {}", whose, other));
   if (stored_ && stored_->run != 0 && stored_->run != theirs.run) {
     throw InputError(fmt::format("{} holds another run than the folder on {}", folder, whose));
   }
@@ -152,7 +165,8 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   manifest.files = startup.fetch_model(agreed.model, draft);
   lock_->exclusively([&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
-    if (shared && find_damage(model_folder(job_.folder), shared->files).empty()) {
+    if (shared && other_identity(agreed, *shared).empty() &&
+        find_damage(model_folder(job_.folder), shared->files).empty()) {
       manifest.files = shared->files;
       return;
     }
@@ -163,13 +177,18 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   startup.hold(manifest);
 }
 
-void Session::adopt(Manifest agreed) {
+void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
   agreed.files = stored_->files;
   if (agreed.origin && stored_->origin) {
     agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
   }
+  // A machine without the origin need not have the file that --model names either.
+  const auto lacks_file = [](const Request& request) {
+    return request.model_file && !exists(*request.model_file);
+  };
+  if (unchecked_ && !lacks_file(*unchecked_)) check_request(agreed);
   job_.settings = settings_from(agreed.options);
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
@@ -178,16 +197,20 @@ void Session::adopt(Manifest agreed) {
   job_.manifest = agreed;
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
-  const StoredSteps stored = stored_steps(*make_system_disk(), job_.folder);
-  const Step saved = std::max({stored.saved, stored.recorded, agreed.origin.value_or(Origin()).step});
+  const Step saved =
+      std::max({saved_in(job_.folder), saved_elsewhere, agreed.origin.value_or(Origin()).step});
   if (saved > job_.model.last_step) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
   lock_->exclusively([&] {
+    adopted_at_ = stored_steps(*make_system_disk(), job_.folder);
+    // Of the members that share a folder, only the first sees it as it was.
+    if (exists(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
+    if (read_file(manifest_file(job_.folder)) == found_manifest_) earlier_.keep(manifest_file(job_.folder));
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
-    remember_host_options(job_.folder, request_.host_options);
+    remember_host_options(job_.folder, request_.host_options, earlier_);
   });
 }
 

@@ -167,6 +167,7 @@ class StartedRank {
 
   int fail(const Outcome& outcome) {
     if (session_) publish(outcome, session_->status());
+    if (session_) session_->take_back_if_refused(outcome);
     if (!outcome.first_hand) {
       let_others_speak();
     } else if (session_) {
@@ -174,6 +175,8 @@ class StartedRank {
     } else {
       say(outcome.message);
     }
+    // The ranks on other disks take a refusal back too.
+    if (session_ && outcome.first_hand && outcome.exit_status == exit_bad_input) let_others_speak();
     if (mpi_) mpi_->abort(outcome.exit_status);  // an orderly end would wait for a paused rank without limit
     return outcome.exit_status;
   }

@@ -1,5 +1,7 @@
 #include "launch/start/terms.hpp"
 
+#include "launch/folder/identity.hpp"
+
 namespace spikemux::launch {
 namespace {
 
@@ -12,8 +14,14 @@ std::optional<Manifest> get_manifest(ByteReader& reader) {
   return text.empty() ? std::optional<Manifest>() : manifest_from(text);
 }
 
-/// A run that has started comes before one that has not, and then the later revision.
-auto precedence(const Manifest& manifest) { return std::pair(manifest.run != 0, manifest.revision); }
+/// A run that has begun comes before one that has not, and then the later revision.
+bool supersedes(const FolderState& one, const FolderState& other) {
+  const auto precedence = [](const FolderState& state) {
+    return std::tuple(state.manifest->run != 0, state.manifest->revision, state.doubt.empty());
+  };
+  if (one.manifest->run == 0 && !other_identity(*other.manifest, *one.manifest).empty()) return false;
+  return precedence(one) > precedence(other);
+}
 
 }  // namespace
 
@@ -23,27 +31,44 @@ Bytes FolderState::encode() const {
   put_manifest(writer, manifest);
   writer.put(launcher);
   writer.put(newest_epoch);
+  writer.put(saved);
+  writer.array(doubt);
+  writer.array(cannot_begin);
   return bytes;
 }
 
 FolderState FolderState::of(const MemberState& state) {
   ByteReader reader(state.folder_state);
-  return {get_manifest(reader), reader.get<std::uint64_t>(), reader.get<Epoch>()};
+  return {get_manifest(reader), reader.get<std::uint64_t>(),
+          reader.get<Epoch>(),  reader.get<Step>(),
+          reader.text(),        reader.text()};
 }
 
-RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count) {
+RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
+                         bool is_duration_given) {
   RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
+  std::vector<FolderState> folders;
+  std::optional<std::size_t> newest;
   for (const auto& [machine, state] : states) {
-    FolderState folder_state = FolderState::of(*state);
-    terms.launchers[machine] = folder_state.launcher;
-    terms.newest_epoch = std::max(terms.newest_epoch, folder_state.newest_epoch);
-    if (!folder_state.manifest ||
-        (terms.manifest && precedence(*folder_state.manifest) <= precedence(*terms.manifest)))
-      continue;
-    terms.manifest = std::move(folder_state.manifest);
-    terms.manifest->files.clear();
+    const FolderState& folder = folders.emplace_back(FolderState::of(*state));
+    terms.launchers[machine] = folder.launcher;
+    terms.newest_epoch = std::max(terms.newest_epoch, folder.newest_epoch);
+    if (!folder.manifest || (newest && !supersedes(folder, folders[*newest]))) continue;
+    newest = folders.size() - 1;
     terms.origin = machine;
   }
+  const Manifest manifest = newest ? folders[*newest].manifest.value() : Manifest();
+  std::size_t witnesses = 0;
+  for (const FolderState& folder : folders) {
+    if (manifest.run == 0 && terms.refusal.empty()) terms.refusal = folder.cannot_begin;
+    if (manifest.run == 0 || !folder.manifest || folder.manifest->run != manifest.run) continue;
+    terms.saved = std::max(terms.saved, folder.saved);
+    witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
+  }
+  if (witnesses == 1 && !is_duration_given) terms.refusal = folders[newest.value()].doubt;
+  if (!newest || !terms.refusal.empty()) return terms;
+  terms.manifest = manifest;
+  terms.manifest->files.clear();
   return terms;
 }
 
@@ -55,12 +80,15 @@ Terms RunTerms::encode() const {
   writer.put(origin);
   writer.array(launchers);
   writer.put(newest_epoch);
+  writer.put(saved);
+  writer.array(refusal);
   return terms;
 }
 
 RunTerms RunTerms::of(const Terms& terms) {
   ByteReader reader(terms.body);
-  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(), reader.get<Epoch>()};
+  return {get_manifest(reader), reader.get<Machine>(), reader.array<std::uint64_t>(),
+          reader.get<Epoch>(),  reader.get<Step>(),    reader.text()};
 }
 
 }  // namespace spikemux::launch

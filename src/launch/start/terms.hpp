@@ -11,6 +11,9 @@ struct FolderState {
   std::optional<Manifest> manifest;  ///< Empty unless the folder has an intact copy of the model.
   std::uint64_t launcher = 0;        ///< See Launchers.
   Epoch newest_epoch = 0;            ///< In the folder.
+  Step saved = 0;                    ///< The run of `manifest` cannot end before it.
+  std::string doubt = {};            ///< Why the manifest's duration needs a second witness, if it does.
+  std::string cannot_begin = {};     ///< Why the member joins only a run that has already begun, if so.
 
   Bytes encode() const;
   static FolderState of(const MemberState& state);
@@ -21,9 +24,13 @@ struct RunTerms {
   Machine origin = 0;                ///< The member that the manifest came from.
   Launchers launchers = {};          ///< By machine.
   Epoch newest_epoch = 0;            ///< On any disk.
+  Step saved = 0;                    ///< Likewise.
+  std::string refusal = {};          ///< Why there is no manifest, unless no member has one.
 
-  /// Terms with the newest manifest that any of `states` holds.
-  static RunTerms draft(const std::map<Machine, const MemberState*>& states, Machine machine_count);
+  /// Terms with the newest manifest that any of `states` holds. Where a new run is not the same on all
+  /// machines, the first counts.
+  static RunTerms draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
+                        bool is_duration_given);
   Terms encode() const;
   static RunTerms of(const Terms& terms);
 };

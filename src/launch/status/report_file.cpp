@@ -13,8 +13,6 @@ namespace {
 
 constexpr int format_version = 1;
 
-Path report_file(const Path& folder) { return folder / "report.json"; }
-
 /// A backup that was refreshed without deleting keeps an earlier command's report.
 bool fits_manifest(const Report& report, const Manifest& manifest) {
   if (report.at("model_digest") != hex(manifest.model)) return false;
@@ -65,6 +63,8 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
   report["real_time_factor"] = simulated_s > 0 ? to_seconds(result.simulate) / simulated_s : 0.0;
   return report;
 }
+
+Path report_file(const Path& folder) { return folder / "report.json"; }
 
 void write_report(const Path& folder, const Report& report) {
   replace_file(report_file(folder), checked_text(report));

@@ -16,6 +16,7 @@ using Report = nlohmann::ordered_json;
 Report common_report(const sim::Model& model, const RunResult& result, std::uint64_t synapses,
                      Duration build);
 
+Path report_file(const Path& folder);
 void write_report(const Path& folder, const Report& report);
 void remove_report(const Path& folder);
 

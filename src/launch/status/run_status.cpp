@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <set>
 
+#include "launch/folder/model_copy.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/signals.hpp"
 #include "spikemux/record.hpp"
@@ -175,6 +177,18 @@ void require_saved_end(const Path& folder, const Manifest& manifest, Step last_s
   throw InputError(fmt::format(
       "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
       folder.string()));
+}
+
+std::string doubt_about_duration(const Path& folder, const Manifest& manifest) {
+  if (manifest.has_checksum || read_ending(folder)) return {};
+  const std::string& duration = manifest.options.at("duration");
+  if (manifest.revision == 0) {  // or a later command may have changed it
+    const sim::Model model = sim::load_populations(model_folder(folder) / "model.toml");
+    if (std::abs(model.last_step * model.step_ms - std::stod(duration)) < model.step_ms / 2) return {};
+  }
+  return fmt::format(
+      "{} is from a release without checksums, and nothing confirms its duration of {} ms; give --duration",
+      manifest_file(folder).string(), duration);
 }
 
 }  // namespace spikemux::launch

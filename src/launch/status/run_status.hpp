@@ -20,4 +20,8 @@ RunStatus read_run_status(const Path& folder);
 /// For a reader of the last saved state. Throws InputError if the run reached `last_step` without saving it.
 void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step);
 
+/// A run.json of format 1 has no checksum, and of its options only the duration changes the record. This says
+/// why that cannot be believed, unless the report or the copy of the model confirms it.
+std::string doubt_about_duration(const Path& folder, const Manifest& manifest);
+
 }  // namespace spikemux::launch

@@ -140,6 +140,11 @@ void StatusFile::publish(State state) {
   publish();
 }
 
+void StatusFile::remove() {
+  close();
+  make_system_disk()->remove(path_of(folder_, status_.role, status_.index));
+}
+
 void StatusFile::supersede_others() {
   const auto disk = make_system_disk();
   for (const Path& path : status_files(folder_)) {

@@ -53,6 +53,8 @@ class StatusFile {
 
   /// Removes the files of all other processes. No other process may be alive.
   void supersede_others();
+  /// Nothing is published afterwards.
+  void remove();
 
  private:
   Path folder_;

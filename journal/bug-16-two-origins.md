@@ -1,0 +1,13 @@
+# Bug 16: hosts with different origins branched together
+
+**Found by.** A model that tested the operator's work on the folders of 0.4.0 independently.
+
+**How it showed.** One host's origin was an earlier warm-up with another gain. All exited with 0, and it scaled its
+weights by another factor.
+
+**Cause.** The hosts compared only the branch's model.
+
+**Fix.** They compare the whole identity. Among new runs that differ, the first host's counts, also if another's origin
+has gone further. A branch that 0.4.0 has mixed in this way is not recognised.
+
+**Test.** `tests/cli/test_identity.py`: `test_a_machine_with_another_branch_is_turned_away`.

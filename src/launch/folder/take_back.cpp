@@ -1,0 +1,40 @@
+#include "launch/folder/take_back.hpp"
+
+#include "launch/folder/model_copy.hpp"
+#include "launch/folder/own_names.hpp"
+#include "launch/system/files.hpp"
+
+namespace spikemux::launch {
+
+void EarlierFiles::keep(const Path& file) { texts_.emplace_back(file, read_file(file)); }
+
+void EarlierFiles::put_back() {
+  for (; !texts_.empty(); texts_.pop_back()) {
+    const auto& [file, text] = texts_.back();
+    if (!text) {
+      make_system_disk()->remove(file);
+    } else if (read_file(file) != text) {
+      replace_file(file, *text);
+    }
+  }
+}
+
+void remove_unbegun_run(const Path& folder) {
+  const auto disk = make_system_disk();
+  remove_manifest(folder);
+  remove_model_copy(folder);
+  bool is_clear = true;
+  for (const std::string& name : disk->list(folder)) {
+    const Path path = folder / name;
+    if (is_numbered(name, "machine-", ".json") || is_numbered(name, "generation-", ".json"))
+      disk->remove(path);
+    if (name != "status" && name != "checkpoints" && name != "record") continue;
+    std::error_code ignored;
+    if (!is_symlink(path, ignored)) disk->remove(path);  // if it is empty
+  }
+  for (const char* name : {"status", "rendezvous", "lock-probe"}) is_clear &= !exists(folder / name);
+  if (is_clear) disk->remove(folder / "lock");  // which shows whose those are
+  disk->sync_folder(folder);
+}
+
+}  // namespace spikemux::launch

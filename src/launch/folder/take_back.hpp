@@ -1,0 +1,28 @@
+// A command that is refused leaves its folder as it found it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "spikemux/disk.hpp"
+
+namespace spikemux::launch {
+
+/// The small files that a command changes before its ranks can judge the folder, as they were.
+class EarlierFiles {
+ public:
+  /// Call it before the file is changed.
+  void keep(const Path& file);
+  /// In the opposite order, which shows no state that the changes did not.
+  void put_back();
+
+ private:
+  std::vector<std::pair<Path, std::optional<std::string>>> texts_;
+};
+
+/// For a folder in which no run has begun, and no other command or member is at work. Removes all that
+/// commands have made in it.
+void remove_unbegun_run(const Path& folder);
+
+}  // namespace spikemux::launch

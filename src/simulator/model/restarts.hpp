@@ -1,0 +1,20 @@
+// The initial values that a branch sets anew. Its model file does not show them, though they change its
+// record.
+#pragma once
+
+#include "simulator/model/model_file.hpp"
+
+namespace spikemux::sim {
+
+struct Restarts {
+  std::set<Restart> own;
+  std::set<Restart> of_origin;  ///< The digest of a stored origin from before format 3 leaves them out.
+
+  /// 0 if there are none.
+  Digest digest() const;
+};
+
+/// Of the branch whose copy of the model is in that folder.
+Restarts restarts_in(const std::filesystem::path& copy);
+
+}  // namespace spikemux::sim
