@@ -22,9 +22,13 @@ int simulate(Request request) {
         "--interface is for TCP under mpirun or srun; MPI chooses its own network, and with --hosts their "
         "addresses do");
   }
-  // A single task, or one for each machine with --hosts, is a launcher like any other.
+  // A single task of srun, one of mpirun that is asked for more processes, and one for each machine with
+  // --hosts are launchers like any other.
+  const bool wants_more =
+      request.options.contains("processes") && settings_from(request.options).processes > 1;
+  const bool is_task = task.size > 1 || (task.by_mpirun && !wants_more);
   const bool is_rank =
-      request.transport == TransportChoice::mpi || (task.size > 1 && request.host_options.hosts.empty());
+      request.transport == TransportChoice::mpi || (is_task && request.host_options.hosts.empty());
   return is_rank ? run_as_task(std::move(request), task) : run_as_launcher(std::move(request));
 }
 

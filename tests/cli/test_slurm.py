@@ -4,17 +4,19 @@ import ctypes
 import fcntl
 import os
 import pty
+import shlex
 import signal
 import struct
 import subprocess
 from pathlib import Path
 
 import pytest
-from lab import ENDLESS, MOCKS, MODEL, PROGRAM, ROOT, SANITIZED, Command, Lab, send, until
+from lab import ENDLESS, MOCKS, MODEL, PATIENCE_S, PROGRAM, ROOT, SANITIZED, Command, Lab, send, until
 
 IN_OPEN, IN_CLOSE = 0x20, 0x18  # inotify merges two opens of a file unless it also reports the close between
 needs_preloading = pytest.mark.skipif(SANITIZED, reason="a sanitizer's library must be loaded first")
 RUN = ("run", MODEL, "--out", "run", "--audit", "--threads", 1, "--duration", 50)
+COMMAND = shlex.join(map(str, (PROGRAM, *RUN)))
 
 
 def start_task(
@@ -26,17 +28,47 @@ def start_task(
     )
 
 
-@pytest.mark.parametrize("on_terminal", [False, True])
-def test_an_interactive_shell_is_no_rank_but_its_steps_are(lab: Lab, on_terminal: bool) -> None:
-    ends = pty.openpty() if on_terminal else os.pipe()
-    for end in ends:
+def start_as_first_task(lab: Lab, *words: object, typed: str = "", **more: object) -> subprocess.Popen:
+    """Like task 0 of `srun -n 3 --pty WORDS`."""
+    keyboard, terminal = pty.openpty()
+    for end in (keyboard, terminal):
         lab.callback(os.close, end)
-    task = lab.enter_context(subprocess.Popen(["sleep", "600"], stdin=ends[on_terminal]))
+    os.write(keyboard, typed.encode())
+    step = {"SLURM_PROCID": 0, "SLURM_STEP_NUM_TASKS": 3, "SLURM_STEP_NUM_NODES": 1, "HISTFILE": ""} | more
+    task = subprocess.Popen(
+        ["setsid", "--ctty", "sh", "-c", 'SLURM_TASK_PID=$$ exec "$@"', "sh", *map(str, words)],
+        stdin=terminal,
+        cwd=lab.path,
+        env=os.environ | {key: str(value) for key, value in step.items()},
+    )
+    lab.enter_context(task)
     lab.callback(task.kill)
-    started = 1 if on_terminal else 4
-    runs = [start_task(lab, i, 4, *RUN, SLURM_PTY_PORT=1, SLURM_TASK_PID=task.pid) for i in range(started)]
-    assert [run.end() for run in runs] == [0] * started
-    assert lab.report()["layout"]["processes"] == started
+    return task
+
+
+@pytest.mark.parametrize("task", ["exec bash --norc -i", "bash --norc -i; exit", "exec sh -i"])
+@pytest.mark.parametrize("more", [{}, {"PMI_RANK": 0, "PMI_SIZE": 3}])
+def test_a_command_in_an_interactive_shell_is_no_rank(lab: Lab, task: str, more: dict[str, int]) -> None:
+    shell = start_as_first_task(lab, "sh", "-c", task, typed=f"{COMMAND}; exit\n", **more)
+    assert shell.wait(PATIENCE_S) == 0 and lab.report()["layout"]["processes"] == 1
+    lab.check()
+
+
+@pytest.mark.parametrize("wrapper", ["{}; exit", "timeout 600 {}; exit"])
+def test_a_wrapper_on_a_terminal_is_a_rank(lab: Lab, wrapper: str) -> None:
+    first = start_as_first_task(lab, "bash", "-c", wrapper.format(COMMAND))
+    others = [start_task(lab, i, 3, *RUN, SLURM_PTY_PORT=1) for i in (1, 2)]
+    assert first.wait(PATIENCE_S) == 0 and lab.report()["layout"]["processes"] == 3
+    assert [run.end() for run in others] == [0, 0]
+    lab.check()
+
+
+@pytest.mark.parametrize("daemon", ["slurmstepd: [7.batch]", "hidden"])
+def test_a_batch_script_is_no_task_of_the_step_that_submitted_it(lab: Lab, daemon: str) -> None:
+    (lab.path / "slurm_script").write_text('export SLURM_TASK_PID=$$\n"$@"\nexit\n')
+    below_daemon = ("bash", "-c", 'exec -a "$0" bash -c \'"$@"; exit\' - "$@"', daemon)
+    run = start_task(lab, 0, 4, *RUN, "--timeout", 20, through=(*below_daemon, "sh", "./slurm_script"))
+    assert run.end() == 0 and lab.report()["layout"]["processes"] == 1
     lab.check()
 
 

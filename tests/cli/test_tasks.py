@@ -83,6 +83,60 @@ def test_bad_input_under_mpirun(lab):
 
 
 @needs_mpi
+def test_a_single_task_of_mpirun_is_a_rank(lab, monkeypatch):
+    monkeypatch.setenv("OMP_NUM_THREADS", "11")
+    assert mpirun(lab, 1, "run", MODEL, "--out", "run", "--audit", "--duration", 10).end() == 0
+    assert lab.report()["layout"]["threads"] == 11
+    for duration, options, processes in ((20, ("--processes", 3), 3), (30, (), 1)):
+        assert mpirun(lab, 1, "resume", "run", "--duration", duration, *options).end() == 0
+        assert lab.report()["layout"]["processes"] == processes
+    lab.check()
+
+
+def on_nodes(lab, nodes, *words):
+    """One rank on each node, which is a daemon of Open MPI with a working folder of its own."""
+    if "Open" not in subprocess.run([MPIEXEC, "--version"], capture_output=True, text=True).stdout:
+        pytest.skip("needs Open MPI")
+    agent = lab.path / "agent"
+    if not agent.exists():
+        agent.write_text(
+            f'#!/bin/sh\nexport NODE={lab.path}/$1; shift; mkdir -p $NODE; TMPDIR=$NODE exec sh -c "$*"\n'
+        )
+        agent.chmod(0o755)
+    settings = {"plm_rsh_agent": str(agent), "plm_rsh_no_tree_spawn": "1", "btl": "self,tcp", "pml": "ob1"}
+    settings |= {"oob_tcp_if_include": "lo", "btl_tcp_if_include": "lo", "if_base_do_not_resolve": "1"}
+    settings |= {"rtc": "^hwloc"}  # whose shared memory the daemons of one machine would take from each other
+    variables = os.environ | OPEN_MPI | {f"OMPI_MCA_{name}": value for name, value in settings.items()}
+    through = (
+        MPIEXEC,
+        "--bind-to",
+        "none",
+        "--host",
+        ",".join(nodes),
+        "sh",
+        "-c",
+        'cd $NODE; exec "$@"',
+        "sh",
+    )
+    job = lab.start(*words, through=through, env=variables, folder=f"{nodes[0]}/run")
+    for node in nodes:
+        lab.callback(
+            lambda node=node: send((lab.status(f"{node}/run") or {"pids": []})["pids"], signal.SIGKILL)
+        )
+    return job
+
+
+@needs_mpi
+def test_a_second_job_is_kept_out_of_local_folders(lab):
+    first = on_nodes(lab, ("a", "b"), "run", MODEL, "--out", "run", *ENDLESS, "--checkpoint-every", 30)
+    first.when_saved_again()
+    second = on_nodes(lab, ("b", "a"), "resume", "run")
+    until(lambda: second.process.poll() is not None or first.process.poll() is not None)
+    assert second.process.poll() == 2 and "in use by a run that is still going on" in second.log
+    first.when_saved_again()
+
+
+@needs_mpi
 def test_a_signal_under_mpirun(lab):
     run, pids = start_endless(lab)
     assert "in use" in lab.call("resume", "run", expect=2).stderr

@@ -11,6 +11,7 @@
 #include "launch/start/session.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
+#include "launch/system/secret.hpp"
 #include "spikemux/mpi_session.hpp"
 
 namespace spikemux::launch {
@@ -60,7 +61,9 @@ class StartedRank {
 
  private:
   void prepare() {
-    const bool prefers_mpi = task_.offers_mpi && built_with_mpi && request_.interface.empty();
+    // A task can start MPI only once, so a single one leaves it alone.
+    const bool prefers_mpi =
+        task_.offers_mpi && built_with_mpi && request_.interface.empty() && task_.size > 1;
     if (request_.transport == TransportChoice::mpi ||
         (request_.transport == TransportChoice::automatic && prefers_mpi)) {
       join_mpi();
@@ -111,6 +114,7 @@ class StartedRank {
     // These calls come now, while all ranks have just met, since they wait for a missing rank without a limit
     // or a word.
     bindings_ = mpi_->gather(own_binding());
+    task_.job = mpi_->gather(random_id()).at(0);
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
   }
 
@@ -126,14 +130,14 @@ class StartedRank {
   Group group() {
     const std::string transport = !request_.interface.empty()
                                       ? " --interface " + shell_word(request_.interface)
-                                  : task_.offers_mpi && !mpi_ ? " --transport tcp"
-                                                              : "";
+                                  : task_.offers_mpi && !mpi_ && task_.size > 1 ? " --transport tcp"
+                                                                                : "";
     const std::string resume = fmt::format("{}{} resume {}{}", task_.starter, request_.program,
                                            shell_word(request_.folder), transport);
     return {Role::rank,
             task_.rank,
             task_.size,
-            mix(task_.size),
+            mix(task_.job + task_.size),
             resume,
             task_.threads,
             [here = task_.size_here](Rank) { return here; },

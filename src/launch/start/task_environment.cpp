@@ -6,10 +6,10 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
-#include <filesystem>
 #include <sstream>
 
 #include "launch/start/machine_list.hpp"
+#include "launch/system/ancestors.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -28,14 +28,23 @@ std::optional<Rank> tasks_on_node(const char* counts, std::optional<std::uint32_
   return {};
 }
 
-/// Whether this process was started from a shell that `srun --pty` or `salloc` opened, and so only inherits
-/// that task's variables. SLURM_PTY_PORT does not tell: the steps that are started from such a shell inherit
-/// it too.
-bool is_below_a_task_on_a_terminal(std::optional<std::uint32_t> task_pid) {
-  if (!task_pid || *task_pid == static_cast<std::uint32_t>(getpid())) return false;
-  std::error_code ignored;
-  const auto input = std::filesystem::read_symlink(fmt::format("/proc/{}/fd/0", *task_pid), ignored);
-  return input.parent_path() == "/dev/pts";
+/// Whether this process was typed into a shell that `srun --pty` or `salloc` opened, and is not run by a
+/// script that all tasks run. SLURM_PTY_PORT does not tell: the steps that are started from such a shell
+/// inherit it.
+bool is_below_an_interactive_shell(int task) {
+  if (task == getpid() || !reads_a_terminal(task)) return false;
+  for (int pid = getppid(); pid > 1 && pid != task; pid = parent_of(pid)) {
+    if (controls_jobs(pid)) return true;
+  }
+  return controls_jobs(task);
+}
+
+/// `sbatch` passes on all variables of the step from which it is called. The daemon above a task names its
+/// true step, unless /proc hides other users' processes.
+bool is_batch_script(int task) {
+  const std::string daemon = command_line_of(parent_of(task));
+  if (daemon.starts_with("slurmstepd")) return daemon.find(".batch]") != std::string::npos;
+  return command_line_of(task).find("/slurm_script") != std::string::npos;
 }
 
 }  // namespace
@@ -55,6 +64,15 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.size = *number(size);
     return true;
   };
+  const auto text = [&](const char* name) { return std::string(variable(name) ? variable(name) : ""); };
+  const auto digest_of = [&](std::initializer_list<const char*> names) {
+    std::string values;
+    for (const char* name : names) values += text(name) + '\n';
+    return values.size() == names.size() ? 0 : checksum(text_bytes(values));
+  };
+  const auto slurm_task = static_cast<int>(number("SLURM_TASK_PID").value_or(0));
+  const bool only_inherits =
+      slurm_task != 0 && (is_below_an_interactive_shell(slurm_task) || is_batch_script(slurm_task));
 
   // mpirun inside a job inherits Slurm's variables.
   const bool by_open_mpi = take("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE");
@@ -63,16 +81,19 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.size_here = number(by_hydra ? "MPI_LOCALNRANKS" : "OMPI_COMM_WORLD_LOCAL_SIZE").value_or(1);
     task.one_machine = task.size_here == task.size;
     task.offers_mpi = true;
+    task.by_mpirun = true;
+    if (by_open_mpi) task.job = digest_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
     task.starter = fmt::format("mpirun -n {} ", task.size);
-  } else if (!is_below_a_task_on_a_terminal(number("SLURM_TASK_PID")) &&
-             take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
+  } else if (!only_inherits && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
     const Rank nodes = std::max(number("SLURM_STEP_NUM_NODES").value_or(task.size), 1U);
     task.size_here = tasks_on_node(variable("SLURM_STEP_TASKS_PER_NODE"), number("SLURM_NODEID"))
                          .value_or((task.size + nodes - 1) / nodes);
     task.one_machine = nodes == 1;
-    task.offers_mpi = variable("PMI_RANK") != nullptr || variable("PMIX_RANK") != nullptr;
+    // A step without MPI inherits the ranks of one with it.
+    task.offers_mpi = (number("PMI_RANK") || number("PMIX_RANK")) && text("SLURM_MPI_TYPE") != "none";
+    task.job = digest_of({"SLURM_CLUSTER_NAME", "SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"});
     task.starter = "srun ";
-  } else if (take("PMI_RANK", "PMI_SIZE")) {
+  } else if (!only_inherits && take("PMI_RANK", "PMI_SIZE")) {
     task.one_machine = false;
     task.offers_mpi = true;
     task.starter = fmt::format("mpiexec -n {} ", task.size);

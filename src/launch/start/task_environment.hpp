@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "spikemux/digest.hpp"
 #include "spikemux/types.hpp"
 
 namespace spikemux::launch {
@@ -15,6 +16,9 @@ struct TaskEnvironment {
   Rank size_here = 1;  ///< Tasks on this machine; an even share if that is not told.
   bool one_machine = true;
   bool offers_mpi = false;
+  bool by_mpirun = false;
+  Digest job =
+      0;  ///< Equal for the tasks that were started together; 0 if they are told nothing of the kind.
   std::optional<Thread> threads;
   std::string host_name;
   std::string starter;  ///< What to put before a command to start it like this one.

@@ -1,0 +1,13 @@
+# Bug 115: a batch job waited for the ranks of the step that submitted it
+
+**Found** by a model that tested 0.4.0 independently, in its test of cluster jobs.
+
+**How it showed.** After `sbatch` from the shell of `srun -n 4 --pty bash`, a plain `spikemux run` in the script took itself for rank 0 of 4, and
+timed out.
+
+**Cause.** `sbatch` passes on all of the step's variables, and a batch script has `SLURM_PROCID=0`.
+
+**Fix.** No variable tells the two apart, `SLURM_NTASKS` included, if the sizes are equal. The title of the `slurmstepd` above the task does, and
+where `/proc` hides it, the name `slurm_script` of the task.
+
+**Test.** `tests/cli/test_slurm.py`: `a_batch_script_is_no_task_of_the_step_that_submitted_it`.

@@ -1,0 +1,19 @@
+// What /proc tells of the processes that this one stems from.
+#pragma once
+
+#include <string>
+
+namespace spikemux::launch {
+
+/// 0 if the process cannot be seen.
+int parent_of(int pid);
+
+/// Its arguments, or the title that it has put in their place. Empty if the process cannot be seen.
+std::string command_line_of(int pid);
+
+bool reads_a_terminal(int pid);
+
+/// Whether it is an interactive shell, which alone ignores the signal that suspends its commands.
+bool controls_jobs(int pid);
+
+}  // namespace spikemux::launch
