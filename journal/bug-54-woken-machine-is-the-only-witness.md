@@ -7,7 +7,8 @@ went on from its last step.
 
 **Cause.** Of two machines, only the other one knows of a successor, and it had forgotten.
 
-**Fix.** A launcher sees from its clock, which counts suspensions too, that it has stood still for over 1 s. Until its ranks have simulated
+**Fix.** A launcher sees from its clock, which counts suspensions too, that it has stood still for over 1 s,
+or 0.3 s if SIGCONT confirms it. Until its ranks have simulated
 with the other machine again, it gives a restarted other machine no terms: it exits with 3, and says that the operator must choose between
 it and a successor. The other machine waits for either. This holds whatever the other disk shows, since an old disk from the time of the
 freeze looks like a current one. The cost is one `resume` by hand when one of two machines is restarted while the other is paused.

@@ -34,9 +34,9 @@ struct TcpOptions {
   bool spin = true;  ///< False where processes outnumber cores.
   /// Told why a peer or a message was turned away, or this process was; rarely, however often it happens.
   std::function<void(const std::string&)> on_refusal = {};
-  /// A caller with other `endpoints` is let in only if it also answers at this process's address for its
-  /// rank.
-  bool verifies_callers = false;
+  /// Which callers are called back at this process's address for their rank. One with other `endpoints` must
+  /// answer there. One with the same is turned away only if another process does.
+  enum class CallsBack { nobody, other_lists, all } calls_back = CallsBack::nobody;
   /// Told when such a peer of the same `subject` answers that another process has this one's place.
   std::function<void()> on_displaced = {};
   Digest subject = 0;  ///< What the process works on. Unlike `run`, it may be unknown to a newcomer.

@@ -99,7 +99,7 @@ class Connector {
   bool on_connected(Attempt& attempt, TimePoint now);
   bool on_hello(Attempt& attempt, TimePoint now);
   bool on_proof(Attempt& attempt, TimePoint now);
-  bool is_verified(const Attempt& attempt) const;
+  bool is_verified(const Attempt& attempt, TimePoint now) const;
   bool call_back(const Attempt& attempt, TimePoint now);
   bool on_offer(Attempt& attempt);
   bool on_commitment(Attempt& attempt);

@@ -8,6 +8,8 @@
 namespace spikemux {
 namespace {
 
+using CallsBack = TcpOptions::CallsBack;
+
 constexpr auto report_period = std::chrono::seconds(60);
 constexpr auto call_back_takes = std::chrono::seconds(2);
 
@@ -69,7 +71,7 @@ bool Connector::on_hello(Attempt& attempt, TimePoint now) {
   }
   if (mismatch) return refuse(attempt, *mismatch, now);
   if (!attempt.dialled) return true;
-  if (options_.verifies_callers) {
+  if (options_.calls_back != CallsBack::nobody) {
     identities_[attempt.peer()].found = attempt.hellos.theirs.process;
     identities_[attempt.peer()].found_at = now;
   }
@@ -80,7 +82,7 @@ bool Connector::on_hello(Attempt& attempt, TimePoint now) {
 
 bool Connector::on_proof(Attempt& attempt, TimePoint now) {
   const bool is_genuine = has_proved(attempt, HashPurpose::membership);
-  if (is_genuine && !is_verified(attempt)) return call_back(attempt, now);
+  if (is_genuine && !is_verified(attempt, now)) return call_back(attempt, now);
   if (!is_genuine && attempt.dialled && has_proved(attempt, HashPurpose::displacement)) {
     if (options_.on_displaced) options_.on_displaced();
     return false;
@@ -99,12 +101,17 @@ bool Connector::on_proof(Attempt& attempt, TimePoint now) {
   return say_go_ahead(attempt, {&flag, attempt.is_local ? 1U : 0U});
 }
 
-bool Connector::is_verified(const Attempt& attempt) const {
-  const Hellos& hellos = attempt.hellos;
-  if (attempt.dialled || !options_.verifies_callers || hellos.theirs.endpoints == hellos.ours.endpoints)
+bool Connector::is_verified(const Attempt& attempt, TimePoint now) const {
+  const LinkHello& theirs = attempt.hellos.theirs;
+  const bool has_same_list = theirs.endpoints == attempt.hellos.ours.endpoints;
+  if (attempt.dialled || options_.calls_back < (has_same_list ? CallsBack::all : CallsBack::other_lists))
     return true;
-  const auto identity = identities_.find(attempt.peer());
-  return identity != identities_.end() && identity->second.found == hellos.theirs.process;
+  const auto known = identities_.find(attempt.peer());
+  if (known == identities_.end()) return false;
+  const Identity& identity = known->second;
+  const bool nobody_answers = identity.caller == theirs.process && identity.found_at < identity.first_call &&
+                              now - identity.first_call > call_back_takes / 2;
+  return identity.found == theirs.process || (has_same_list && nobody_answers);
 }
 
 bool Connector::call_back(const Attempt& attempt, TimePoint now) {

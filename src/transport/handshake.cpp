@@ -31,7 +31,7 @@ const char* describe(Mismatch mismatch) {
     case Mismatch::secret:
       return "it has another secret";
     case Mismatch::address:
-      return "it has another list of hosts, and does not answer at the address that this one has for it";
+      return "it does not answer at the address of its rank; check its list of hosts and its place in it";
   }
   return "";
 }
@@ -41,7 +41,8 @@ Credentials::Credentials(const TcpOptions& options)
            .from = options.rank,
            .run = options.run,
            .generation = options.generation,
-           .endpoints = options.verifies_callers ? digest_of(options.endpoints) : 0},
+           .endpoints =
+               options.calls_back != TcpOptions::CallsBack::nobody ? digest_of(options.endpoints) : 0},
       subject_(options.subject) {
   static_assert(sizeof key_ == crypto_auth_KEYBYTES && sizeof(Proof) == crypto_auth_BYTES);
   if (sodium_init() < 0) throw Fault("cannot start libsodium");

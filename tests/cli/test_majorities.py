@@ -1,13 +1,16 @@
 """Who is evicted, and who goes on: a majority does, and leaves out nobody that it can reach."""
 
 import json
+import os
+import pty
 import shutil
 import signal
 import time
 
+import pytest
 from cluster import Cluster, signal_all
 from gates import Gates, needs_gates
-from lab import ENDLESS, send
+from lab import ENDLESS, MODEL, send, until
 
 EVICT = ("--evict-after", 2)
 
@@ -81,3 +84,57 @@ def test_an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder
     cluster.ports_seen_by[2][:2] = cluster.new_ports(), cluster.new_ports()
     cluster.resume(2).when_logged("waiting for")
     runs[0].when(lambda status: status["state"] == "running" and not status["waiting_for"], "the truth")
+
+
+def resume_from_before_an_eviction(lab, copy):
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3, *EVICT))
+    shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=copy)
+    runs = [cluster.resume(machine) for machine in (0, 1)]
+    runs[1].when_saved_again()
+    cluster.stop(runs)
+    for entry in (lab.path / "disk1").iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    shutil.copytree(lab.path / "backup", lab.path / "disk1", copy_function=copy, dirs_exist_ok=True)
+    runs = [cluster.resume(machine, "--timeout", 1) for machine in (1, 2)]
+    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
+    assert runs[0].process.poll() == 3
+    assert runs[1].end() == 3
+    cluster.finish("--timeout", 300)
+
+
+def test_a_folder_from_before_an_eviction_makes_no_majority(lab):
+    resume_from_before_an_eviction(lab, shutil.copy2)
+
+
+@pytest.mark.xfail(reason="bug 151: a snapshot keeps the inodes, and so its vote", strict=True)
+def test_a_snapshot_from_before_an_eviction_makes_no_majority(lab):
+    resume_from_before_an_eviction(lab, os.link)
+
+
+def test_a_terminal_that_takes_no_output_holds_nothing_up(lab):
+    cluster = Cluster(lab, 3)
+    keyboard, terminal = pty.openpty()
+    for end in (keyboard, terminal):
+        lab.callback(os.close, end)
+    through = ("sh", "-c", f'exec "$@" 2>{os.ttyname(terminal)}', "sh")
+    words = ("run", MODEL, "--audit", *ENDLESS, "--checkpoint-every", 30, *EVICT)
+    runs = [
+        lab.start(
+            *words,
+            "--out",
+            folder,
+            *cluster.host_options(machine),
+            folder=folder,
+            through=through * (machine == 1),
+        )
+        for machine, folder in enumerate(cluster.folders)
+    ]
+    runs[1].when_saved_again()
+    os.write(keyboard, b"\x13")  # Ctrl-S
+    time.sleep(6)
+    runs[1].when_saved_again()
+    runs[1].process.send_signal(signal.SIGTERM)
+    assert [runs[0].end(), runs[2].end()] == [3, 3] and "without" not in runs[0].log
+    os.write(keyboard, b"\x11")
+    assert runs[1].end() == 3 and lab.status("disk1")["state"] == "stopped"

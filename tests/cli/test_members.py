@@ -56,8 +56,9 @@ def test_a_woken_launcher_in_the_same_list_takes_no_extension_back(lab):
     longer.when_logged("going on from")
     longer.stop()
     first = cluster.resume(0)
-    signal_all(sleeper, signal.SIGCONT)
-    until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
+    send({sleeper.pid, *sleeper.children()} - {*sleeper.status()["pids"]}, signal.SIGCONT)  # but no rank
+    until(lambda: sleeper.process.poll() or first.children(), "an outcome")
+    assert stored_duration(lab, "run") == "200000000"
     assert sleeper.process.poll() == 3 and "a later command" in sleeper.log
     runs = [first, cluster.resume(1)]
     runs[1].when_saved_again()

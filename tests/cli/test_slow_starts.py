@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from cluster import Cable, Cluster
 from gates import Gates, needs_gates
-from lab import MODEL, send
+from lab import MOCKS, MODEL, send, until
 
 
 def finished_cluster(lab, machines):
@@ -95,5 +95,24 @@ def test_survivors_wait_while_a_recovery_lasts(lab, monkeypatch):
         time.sleep(1)
         assert runs[0].status()["state"] == "waiting"
     runs[0].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@needs_gates
+def test_a_replacement_with_a_slow_clock_and_a_slow_start_rejoins(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3)
+    runs[2].crash()
+    shutil.rmtree(lab.path / "disk2")
+    answerers = [pid for run in runs[:2] for pid in {*run.children()} - {*run.status()["pids"]}]
+    send(answerers, signal.SIGSTOP)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(MOCKS / "libclock.so"))
+        runs[2] = cluster.resume(2)
+    time.sleep(3)
+    send(answerers, signal.SIGCONT)
+    until(lambda: runs[2].process.poll() or "going on from" in runs[2].log, "an outcome")
+    assert runs[2].process.poll() is None
     cluster.stop(runs)
     cluster.finish()

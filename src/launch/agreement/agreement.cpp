@@ -59,7 +59,7 @@ const char* describe(Dismissal dismissal) {
     case Dismissal::outdated:
       return "the other machines have gone on to a later command, which has taken over from this one";
     case Dismissal::displaced:
-      return "another machine has taken over this one's place in the list of hosts";
+      return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
     case Dismissal::only_witness:
       return "this machine stood still while the other one was restarted, so it cannot tell whether it was "
              "replaced meanwhile; if it was, resume its successor instead, which may have saved later steps";

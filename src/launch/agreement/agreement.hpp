@@ -85,6 +85,8 @@ class Agreement final : private Receiver {
   /// The last state of each machine that has sent one.
   const std::map<Machine, MemberState>& states() const { return states_; }
   Dismissal dismissal() const { return dismissal_; }
+  /// Whether it has stood still, and its ranks have not worked with the others since.
+  bool has_slept() const { return woke_at_interval_.has_value(); }
   /// The longest --evict-after that this member or its leader goes by.
   Duration longest_evict_after() const;
 

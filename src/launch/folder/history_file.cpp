@@ -1,6 +1,10 @@
 #include "launch/folder/history_file.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <array>
 
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/manifest.hpp"
@@ -27,6 +31,28 @@ std::string digest_of_list(const HostOptions& host_options) {
   return hex(checksum(text_bytes(host_options.hosts)));
 }
 
+/// Differs for any copy of the file or of its folder, by their inodes and times of birth.
+std::string identity_of(const Path& file) {
+  Digest digest = 0;
+  for (const Path& path : {file, file.parent_path()}) {
+    struct statx status {};
+    statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
+    if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+    const std::array<std::uint64_t, 3> words{
+        status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
+    digest = checksum(std::as_bytes(std::span(words)), digest);
+  }
+  return hex(digest);
+}
+
+Json json_in(const Path& file) { return Json::parse(read_file(file).value_or(""), nullptr, false); }
+
+/// Earlier releases did not note it.
+bool is_original(const Path& file) {
+  const Json json = json_in(file);
+  return !json.contains("file") || json.at("file") == identity_of(file);
+}
+
 }  // namespace
 
 std::optional<History> read_history(const Path& folder, const HostOptions& host_options,
@@ -48,11 +74,15 @@ std::optional<History> read_history(const Path& folder, const HostOptions& host_
 
 History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                       Machine machine_count) {
-  if (const auto history = read_history(folder, host_options, run)) return *history;
+  if (auto history = read_history(folder, host_options, run)) {
+    // A restored backup has forgotten the votes that the machine has given since.
+    history->votes &= is_original(history_file(folder, host_options));
+    return *history;
+  }
   History history = History::blank(machine_count);
   // Release 0.2.1 had no generations, so its machines have no vote to forget.
   const Path machine_file = folder / fmt::format("machine-{}.json", host_options.index.value_or(0));
-  const Json json = Json::parse(read_file(machine_file).value_or(""), nullptr, false);
+  const Json json = json_in(machine_file);
   const auto has = [&](const char* key, const Json& value) {
     return json.contains(key) && json.at(key) == value;
   };
@@ -63,17 +93,19 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history) {
   if (host_options.hosts.empty()) return;
+  if (read_history(folder, host_options, run) == history) return;
   Json entered = Json::array();
   for (const Generation& generation : history.entered) entered.push_back(json_of(generation));
-  const std::string text = checked_text({{"format", format_version},
-                                         {"run", hex(run)},
-                                         {"list", digest_of_list(host_options)},
-                                         {"ran", json_of(history.ran)},
-                                         {"entered", entered},
-                                         {"votes", history.votes},
-                                         {"commands_ended", history.commands_ended}});
-  if (read_file(history_file(folder, host_options)) != text)
-    replace_file(history_file(folder, host_options), text);
+  replace_file(history_file(folder, host_options), [&](const Path& draft) {
+    return checked_text({{"format", format_version},
+                         {"run", hex(run)},
+                         {"list", digest_of_list(host_options)},
+                         {"ran", json_of(history.ran)},
+                         {"entered", entered},
+                         {"votes", history.votes},
+                         {"commands_ended", history.commands_ended},
+                         {"file", identity_of(draft)}});
+  });
 }
 
 }  // namespace spikemux::launch

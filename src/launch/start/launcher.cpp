@@ -17,6 +17,8 @@
 namespace spikemux::launch {
 namespace {
 
+using CallsBack = TcpOptions::CallsBack;
+
 /// Gives empty options for a single machine.
 HostOptions checked_host_options(const Request& request) {
   const bool goes_on = request.origin || !request.model_file;
@@ -78,7 +80,8 @@ class Launcher {
     if (!alone()) say(fmt::format("host {} of {}, over TCP", machine_, list_.count()));
     Outcome outcome;
     try {
-      const std::optional<Ending> ending = session_.agree([this] { return connect_launchers(); });
+      const std::optional<Ending> ending =
+          session_.agree([this] { return connect_launchers(CallsBack::other_lists); });
       outcome = ending ? outcome_of(*ending) : run_generations();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
@@ -107,7 +110,7 @@ class Launcher {
     return group;
   }
 
-  std::unique_ptr<Transport> connect_launchers() {
+  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back) {
     return make_tcp_transport(
         {.rank = machine_,
          .machines = list_.machines(list_.count()),
@@ -116,8 +119,8 @@ class Launcher {
          .run = list_.count(),
          .shared_memory = false,
          .spin = false,
-         .on_refusal = say,
-         .verifies_callers = true,
+         .on_refusal = mention,
+         .calls_back = calls_back,
          .on_displaced = [this] { is_displaced_ = true; },
          .subject = readable_manifest(session_.job().folder).value_or(Manifest()).model});
   }
@@ -166,7 +169,8 @@ class Launcher {
     if (!alone()) {
       children.agreement_process = [&] {
         session_.status().close();
-        return agreement_process.serve(*connect_launchers());
+        // A newcomer displaces the ranks of its place in the list, so it must really be there.
+        return agreement_process.serve(*connect_launchers(CallsBack::all));
       };
     }
     session_.status().publish(State::running);
@@ -205,7 +209,8 @@ class Launcher {
       if (!contains(generation.machines, machine)) left_out.push_back(machine);
     }
     if (left_out.empty()) return;
-    say(fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
+    mention(
+        fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,
                     name_machines(left_out, list_.machines(list_.count())), name_ranks(ranks),
                     name_machines(std::span(generation.machines).first(1), list_.machines(list_.count()))));
   }

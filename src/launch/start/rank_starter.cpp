@@ -16,7 +16,7 @@ RankStarter::RankStarter(const Job& job, const MachineList& list, Machine machin
                .run = agreement_digest(job.manifest),
                .generation = generation,
                .spin = cores_.plentiful(),
-               .on_refusal = say} {
+               .on_refusal = mention} {
   if (list.count() > 1) options_.endpoints = list.rank_endpoints(machines());
   if (list.count() > 1 || machines().processes() == 1) return;
   for (Rank rank = 0; rank < machines().processes(); ++rank) {

@@ -17,7 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration ask_again_after = 1s;
-constexpr Duration answered_within = 2s;
 constexpr Duration longest_patience = 4s;
 constexpr std::size_t shortest_chunk = 16 << 10;
 /// A short start is seen through, so that the ranks can stop in order.
@@ -64,10 +63,9 @@ Launchers Startup::launchers() const {
   const std::uint64_t wish = FolderState::of(state()).launcher;
   std::uint64_t& number = terms.launchers.at(member_);
   // A member that has slept through the agreement must not go above its successor. It knows that from terms
-  // that are younger than itself and name another, or from a late answer: a run that is going answers at
-  // once.
+  // that are younger than itself and name another, or from its own clock.
   const bool is_overtaken = state().terms.value().drafted > began_ && number > wish;
-  if (is_overtaken || (number != wish && scheduler_->now() - began_ > answered_within)) {
+  if (is_overtaken || (number != wish && agreement_.has_slept())) {
     number = wish;
     return terms.launchers;
   }
@@ -230,7 +228,7 @@ void Startup::show_waiting(const MachineSet& awaited) {
   if (!waits) next_complaint_.reset();
   const Duration waited = state().terms ? silence_ : now - began_;
   if (waits && speaks_for_machine(member_, machines_, awaited_) && next_complaint_.due(waited)) {
-    say(fmt::format("waiting for {} to start, {} so far", describe(awaited_), time_text(waited)));
+    mention(fmt::format("waiting for {} to start, {} so far", describe(awaited_), time_text(waited)));
   }
   status_.publish(waits && waited > Agreement::tick ? State::waiting : State::building);
 }

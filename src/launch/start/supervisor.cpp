@@ -137,7 +137,7 @@ class Supervisor {
     }
     if (signal == SIGINT && !first_interrupt_) first_interrupt_ = Clock::now();
     if (!std::exchange(has_told_of_stop_, true))
-      say(signal == SIGINT ? "saving and stopping; Ctrl-C again stops at once" : "saving and stopping");
+      mention(signal == SIGINT ? "saving and stopping; Ctrl-C again stops at once" : "saving and stopping");
     for (RankNotes& notes : children_.notes) notes.ask_to_stop(stop_for(signal));
     signal_ranks(signal);
   }
@@ -188,7 +188,7 @@ class Supervisor {
                                        death, done, crashes_[position].deaths()))),
           0s);
     }
-    say(death + "; starting it again");
+    mention(death + "; starting it again");
     start_rank(position);
     // The others may have left already, and then nobody would answer the new one.
     if (has_reported()) deadline_ = std::min(deadline_, Clock::now() + 10 * grace);

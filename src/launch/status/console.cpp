@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
 
@@ -16,6 +17,11 @@ constexpr std::string_view clear_line = "\r\033[K";
 
 void print(const std::string& text) { std::fwrite(text.data(), 1, text.size(), stderr); }
 
+bool takes_output() {
+  pollfd console{STDERR_FILENO, POLLOUT, 0};
+  return poll(&console, 1, 10) != 0;
+}
+
 std::string name_some(const std::vector<std::string>& names) {
   const std::size_t shown = std::min<std::size_t>(names.size(), 12);
   std::string text = fmt::to_string(fmt::join(std::span(names).first(shown), ", "));
@@ -29,9 +35,14 @@ void say(std::string_view text) {
   print(fmt::format("{}spikemux: {}\n", console_is_terminal() ? clear_line : "", text));
 }
 
+void mention(std::string_view text) {
+  if (takes_output()) say(text);
+}
+
 bool console_is_terminal() { return isatty(STDERR_FILENO) == 1; }
 
 void show_in_place(std::string_view text) {
+  if (!takes_output()) return;
   winsize window{};
   if (ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 0) {
     text = text.substr(0, window.ws_col - 1);  // a line that wraps cannot be replaced
@@ -63,7 +74,7 @@ std::string name_ranks(std::span<const Rank> ranks, const Machines& machines) {
 }
 
 void tell_of_objection(const Machines& machines, Rank member, const std::string& objection) {
-  say(fmt::format("{} will not take part, and says: {}", machines.name(machines.of(member)), objection));
+  mention(fmt::format("{} will not take part, and says: {}", machines.name(machines.of(member)), objection));
 }
 
 std::string time_text(Duration duration) {

@@ -12,9 +12,13 @@ namespace spikemux::launch {
 /// One line in one write, so that those of several processes never mix. It replaces the progress line.
 void say(std::string_view text);
 
+/// For what can be done without, from a thread that must not be held up. Says nothing while the console takes
+/// no output, as after Ctrl-S.
+void mention(std::string_view text);
+
 bool console_is_terminal();
 
-/// On a terminal: a line that the next one replaces.
+/// On a terminal: a line that the next one replaces. Like mention(), it never waits.
 void show_in_place(std::string_view text);
 
 /// Such as "rank 3" or "ranks 0-7, 12". They must ascend.

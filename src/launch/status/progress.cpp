@@ -41,7 +41,7 @@ void Progress::update(const ProcessStatus& status, Duration waited, TimePoint no
   if (on_terminal_) {
     show_in_place(line(status, now));
   } else if (status.waiting_for.empty() && next_line_.due(now - *began_)) {
-    say(line(status, now));
+    mention(line(status, now));
   }
 }
 
@@ -51,7 +51,7 @@ void Progress::tell_of_start(Step step) const {
 
 void Progress::tell_of_blocked_datagrams() const {
   if (!speaks_for_machine(rank_, machines_, {})) return;
-  say(fmt::format(
+  mention(fmt::format(
       "{} answers no UDP datagram on the ranks' ports; the run goes on, but in a fault it will have "
       "to open connections to many machines to tell which are missing",
       machines_.name((machines_.of(rank_) + 1) % machines_.count())));
@@ -74,7 +74,7 @@ std::string Progress::line(const ProcessStatus& status, TimePoint now) const {
 
 void Progress::tell_of_waiting(const ProcessStatus& status, Duration waited) {
   if (status.waiting_for.empty()) {
-    if (next_complaint_.reset()) say("the wait is over");
+    if (next_complaint_.reset()) mention("the wait is over");
     return;
   }
   if (!speaks_for_machine(rank_, machines_, status.waiting_for) || !next_complaint_.due(waited)) return;
@@ -84,8 +84,8 @@ void Progress::tell_of_waiting(const ProcessStatus& status, Duration waited) {
                             : status.done_step >= model_.last_step
                                 ? "after the last interval"
                                 : "at " + name_interval(model_, next_boundary);
-  say(fmt::format("waiting for {} {}, {} so far", name_ranks(status.waiting_for, machines_), where,
-                  time_text(waited)));
+  mention(fmt::format("waiting for {} {}, {} so far", name_ranks(status.waiting_for, machines_), where,
+                      time_text(waited)));
 }
 
 }  // namespace spikemux::launch

@@ -21,11 +21,15 @@ std::optional<std::string> read_file(const Path& file) {
 }
 
 void replace_file(const Path& file, std::string_view text) {
+  replace_file(file, [text](const Path&) { return std::string(text); });
+}
+
+void replace_file(const Path& file, const std::function<std::string(const Path&)>& text_for) {
   const auto disk = make_system_disk();
   const Path draft = fmt::format("{}.{:x}.tmp", file.string(), random_id());
   try {
     const auto opened = disk->create(draft);
-    opened->write(0, text_bytes(text));
+    opened->write(0, text_bytes(text_for(draft)));
     opened->sync();
     disk->rename(draft, file);
   } catch (const DiskError&) {

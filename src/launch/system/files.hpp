@@ -1,6 +1,7 @@
 // Small files, read whole and replaced whole.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,6 +15,8 @@ std::optional<std::string> read_file(const Path& file);
 
 /// Readers, and a machine that loses power, see the old text or the new. Several processes may do it at once.
 void replace_file(const Path& file, std::string_view text);
+/// For a text that depends on the file that it is written into, which has another name until then.
+void replace_file(const Path& file, const std::function<std::string(const Path& draft)>& text_for);
 
 /// Makes this machine see what others have added to `folder`. NFS otherwise remembers for up to a minute that
 /// a name was missing.

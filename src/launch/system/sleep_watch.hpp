@@ -1,8 +1,5 @@
-// Tells a process that looks several times a second that it has stood still, as when paused or suspended.
+// Tells a process that looks four times a second that it has stood still, as when paused or suspended.
 #pragma once
-
-#include <ctime>
-#include <utility>
 
 #include "spikemux/types.hpp"
 
@@ -10,21 +7,13 @@ namespace spikemux::launch {
 
 class SleepWatch {
  public:
+  /// Keeps SIGCONT pending in this thread, and in those started later.
+  SleepWatch();
   /// Since the last call.
-  bool has_slept() {
-    const Duration before = std::exchange(looked_, time_since_boot());
-    return looked_ - before > std::chrono::seconds(1);
-  }
+  bool has_slept();
 
  private:
-  /// Unlike the steady clock, it counts a suspension.
-  static Duration time_since_boot() {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
-    return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-  }
-
-  Duration looked_ = time_since_boot();
+  Duration looked_;
 };
 
 }  // namespace spikemux::launch

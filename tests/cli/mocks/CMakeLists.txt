@@ -6,6 +6,7 @@ function(add_mock name source)
   target_link_libraries(mock_${name} PRIVATE ${CMAKE_DL_LIBS})
 endfunction()
 
+add_mock(clock clock.cpp)
 add_mock(gates gates.cpp)
 add_mock(nfs nfs.cpp)
 add_mock(ucs ucx.cpp)
