@@ -45,7 +45,7 @@ def test_a_rank_that_ends_without_its_weights_spoils_no_digest(lab, monkeypatch)
 
 def test_the_last_lines_name_only_steps_that_are_saved(lab):
     lab.call("run", MODEL, "--out", "run", "--processes", 2, "--duration", 1)
-    run = lab.start("resume", "run", "--duration", 1e8, "--checkpoint-every", 1e8, "--timeout", 1)
+    run = lab.start("resume", "run", "--duration", 1e8, "--checkpoint-every", 1e8, "--timeout", 4)
     send(run.when_running(2)["pids"][:1], signal.SIGSTOP)
     assert run.end() == 3
     assert "the last saved is interval 4 (steps 10-10, until 1 ms)" in run.log

@@ -138,3 +138,20 @@ def test_a_terminal_that_takes_no_output_holds_nothing_up(lab):
     assert [runs[0].end(), runs[2].end()] == [3, 3] and "without" not in runs[0].log
     os.write(keyboard, b"\x11")
     assert runs[1].end() == 3 and lab.status("disk1")["state"] == "stopped"
+
+
+def test_a_machine_that_wakes_in_time_stays(lab):
+    """Its ranks wake after its launcher, as they may for lack of a core."""
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 6)
+    ranks = runs[2].status()["pids"]
+    signal_all(runs[2], signal.SIGSTOP)
+    runs[0].when_waiting_for([2])
+    time.sleep(3)
+    send({runs[2].pid, *runs[2].children()} - {*ranks}, signal.SIGCONT)
+    time.sleep(4.5)
+    send(ranks, signal.SIGCONT)
+    runs[2].when_saved_again()
+    time.sleep(1)
+    cluster.stop(runs)
+    assert "without" not in runs[0].log

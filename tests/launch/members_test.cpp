@@ -90,6 +90,21 @@ TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
   EXPECT_EQ(members[0].own().history.latest().machines, (MachineSet{0, 1, 2, 3}));
 }
 
+TEST(Agreement, AMachineIsGivenAllItsTime) {
+  for (Duration phase = 0s; phase < 2 * Agreement::tick; phase += Agreement::tick / 5) {
+    Members members(3, 3s);
+    members.run_for(1s);
+    for (Machine machine = 0; machine < 3; ++machine) {
+      members[machine].set_phase(Phase::running);
+      members[machine].report({.have_joined = true, .are_held_up = true});
+    }
+    members.run_for(5s + phase);
+    members.cut_off = {2};
+    members.run_for(3s);
+    EXPECT_EQ(members[0].own().history.latest().machines.size(), 3);
+  }
+}
+
 TEST(Agreement, AMemberWhoseLastWordWasLostIsAskedAgain) {
   Members members(3, {});
   members.run_for(1s);

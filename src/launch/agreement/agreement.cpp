@@ -392,7 +392,8 @@ bool Agreement::is_only_witness() const {
 
 bool Agreement::is_silent(Machine machine) const {
   const std::uint32_t calls = silences_[machine].unanswered_calls;
-  if (!own_.evict_after || calls <= ticks_present || (calls - 1) * tick < *own_.evict_after) return false;
+  // It may have lived on for a tick after its last answer.
+  if (!own_.evict_after || calls <= ticks_present || (calls - 2) * tick < *own_.evict_after) return false;
   // What a minority misses says nothing: it may be the one that is cut off.
   return ticks_in_majority_ * tick >= std::min(*own_.evict_after, links_return_within);
 }

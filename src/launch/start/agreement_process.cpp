@@ -17,10 +17,11 @@ constexpr Duration longest_gap_between_signs = std::chrono::seconds(2);
 /// The ranks simulate nothing until their joining is noted.
 constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 
-Agreement::RankHealth look_at_ranks(std::span<const RankNotes> notes) {
+/// What the ranks did before `woke` says nothing: the whole machine may have stood still.
+Agreement::RankHealth look_at_ranks(std::span<const RankNotes> notes, TimePoint woke) {
   const TimePoint now = std::chrono::steady_clock::now();
   const auto works = [&](const RankNotes& one) {
-    return now - one.last_sign.load() < longest_gap_between_signs;
+    return now - std::max(one.last_sign.load(), woke) < longest_gap_between_signs;
   };
   return {any_in(notes, &RankNotes::has_joined), any_in(notes, &RankNotes::is_held_up),
           std::ranges::all_of(notes, works), notes.front().intervals};
@@ -51,10 +52,14 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                        .is_displaced = is_displaced});
 
   SignalQueue signals;
+  TimePoint looked = scheduler->now();
+  TimePoint woke = looked;
   while (agreement.own().history.latest() == state.history.latest()) {
     const bool is_unnoted = notes.front().joining_is_unnoted;
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
-    const Agreement::RankHealth ranks = look_at_ranks(notes);
+    const TimePoint now = scheduler->now();
+    if (now - std::exchange(looked, now) > longest_gap_between_signs / 2) woke = now;
+    const Agreement::RankHealth ranks = look_at_ranks(notes, woke);
     agreement.report(ranks);
     if (is_unnoted && ranks.have_joined) {
       on_joining();
