@@ -10,7 +10,7 @@ import tempfile
 import threading
 import warnings
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache
 from pathlib import Path
@@ -21,11 +21,13 @@ import numpy as np
 from .cores import on_all_cores
 from .errors import SpikemuxError, error_for
 from .exit_statuses import keeping_exit_statuses
+from .sigterm import is_main_thread, sigterm_passed_on_to
 
 PathLike = str | os.PathLike[str]
 
 POLL_S = 0.5
 KEPT_LINES = 20
+MOST_COMMAND_BYTES = 100_000  # Linux takes 128 kB in one argument.
 
 
 def program_path(more_packages: Iterable[Path] = ()) -> str:
@@ -61,12 +63,23 @@ def pass_on_notes(messages: str) -> None:
         warnings.warn(messages.strip(), stacklevel=2)
 
 
+@contextmanager
+def _command(arguments: Sequence[PathLike]) -> Iterator[tuple[list[PathLike], IO[bytes] | int]]:
+    """With its standard input, which takes the arguments if they are too long, as arrays can make them."""
+    words = b"".join(os.fsencode(each) + b"\0" for each in arguments)
+    if len(words) <= MOST_COMMAND_BYTES:
+        yield [program_path(), *arguments], subprocess.DEVNULL
+        return
+    with tempfile.TemporaryFile() as file:
+        file.write(words)
+        file.seek(0)
+        yield [program_path(), "--arguments-on-stdin"], file
+
+
 @keeping_exit_statuses()
 def attempt(*arguments: PathLike) -> subprocess.CompletedProcess[str]:
-    command = [program_path(), *arguments]
-    return subprocess.run(
-        command, stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
-    )
+    with _command(arguments) as (command, stdin):
+        return subprocess.run(command, stdin=stdin, capture_output=True, encoding="utf-8", errors="replace")
 
 
 def call(*arguments: PathLike) -> str:
@@ -99,29 +112,6 @@ def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
         pass_on_notes(messages.read())
 
 
-@contextmanager
-def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
-    """A SIGTERM that would end this process at once goes to `process`, and ends this one after the block."""
-    is_main_thread = threading.current_thread() is threading.main_thread()
-    if not is_main_thread or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
-        yield
-        return
-    came = threading.Event()
-
-    def pass_on(*_: object) -> None:
-        came.set()
-        process.terminate()
-
-    signal.signal(signal.SIGTERM, pass_on)
-    try:
-        yield
-    finally:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        if came.is_set():
-            signal.raise_signal(signal.SIGTERM)
-
-
-@keeping_exit_statuses()
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)
@@ -132,16 +122,17 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
             if echo:
                 print(line, end="", file=sys.stderr, flush=True)
 
-    # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice.
-    with on_all_cores():
+    # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice. But Python
+    # tells only its main thread of one, so another thread's program must hear it by itself.
+    with on_all_cores(), _command(arguments) as (command, stdin):
         process = subprocess.Popen(
-            [program_path(), *arguments],
-            stdin=subprocess.DEVNULL,
+            command,
+            stdin=stdin,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             encoding="utf-8",
             errors="replace",
-            process_group=0,
+            process_group=0 if is_main_thread() else None,
             env=os.environ | {"SPIKEMUX_PARENT": str(os.getpid())},  # it stops if this process is killed
         )
     with sigterm_passed_on_to(process), process:

@@ -2,8 +2,10 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <iostream>
 
 #include "cli/commands.hpp"
 #include "launch/status/console.hpp"
@@ -14,6 +16,14 @@
 
 namespace spikemux::cli {
 namespace {
+
+/// For arguments that are too long for a command. Each ends with a zero byte. CLI11 takes the last first.
+std::vector<std::string> read_arguments() {
+  std::vector<std::string> arguments;
+  for (std::string word; std::getline(std::cin, word, '\0');) arguments.push_back(word);
+  std::ranges::reverse(arguments);
+  return arguments;
+}
 
 /// CLI11 would read 010 as octal, and let -1 wrap.
 template <class Whole>
@@ -60,7 +70,8 @@ class CommandLine {
   int run(int count, char** words) {
     request_.program = launch::shell_word(words[0]);
     try {
-      app_.parse(count, words);
+      count == 2 && words[1] == std::string_view("--arguments-on-stdin") ? app_.parse(read_arguments())
+                                                                         : app_.parse(count, words);
     } catch (const CLI::ParseError& error) {
       return app_.exit(error) == 0 ? launch::exit_finished : launch::exit_bad_input;
     }

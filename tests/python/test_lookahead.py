@@ -154,6 +154,21 @@ def test_a_script_prints_the_same_as_with_runs_that_stay_behind(tmp_path):
     assert ahead.stdout == behind.stdout
 
 
+@pytest.mark.parametrize(
+    "first", ["neuron.V_m", "nest.GetConnections(neuron, neuron).weight", "neuron.set(I_e=0.0)"]
+)
+def test_without_checkpoints_a_script_may_still_read_and_change(first):
+    def script(**run_options):
+        neuron, recorder = driven_neuron(run_options={"threads": 1, **run_options})
+        nest.Connect(neuron, neuron, syn_spec="stdp_pl_synapse_hom")
+        nest.Simulate(40)
+        read = eval(first, {"nest": nest, "neuron": neuron})
+        nest.Simulate(40)
+        return read, neuron.V_m, recorder.events["times"].tolist()
+
+    assert script(checkpoint_every="never") == script()
+
+
 def test_a_script_prints_the_same_as_in_nest(tmp_path):
     pytest.importorskip("nest")
     assert run_text(SERIES, folder=tmp_path).stdout == python("script.py", folder=tmp_path).stdout != ""

@@ -1,5 +1,7 @@
 """What spikemux.nest makes of random values and rules, and what it refuses."""
 
+import collections
+
 import numpy as np
 import pytest
 import spikemux
@@ -157,6 +159,8 @@ def test_drawn_values_can_be_read_and_are_the_ones_simulated():
         ("nest.Connect(nest.Create('multimeter', {'record_from': ['g_ex']}), a)", "recording g_ex"),
         ("nest.set(tics_per_ms=2000)", "tics_per_ms"),
         ("nest.Disconnect", "nest.Disconnect"),
+        ("nest.random.poisson", "nest.random.poisson"),
+        ("nest.random.uniform().apply(a)", "Parameter.apply"),
         ("nest.Simulate(1), nest.Create('iaf_psc_exp')", "new neurons after Simulate"),
         ("nest.Simulate(1), nest.Connect(a, a)", "new connections between neurons after Simulate"),
         ("nest.Simulate(1), nest.set(biological_time=0)", "biological_time"),
@@ -188,3 +192,81 @@ def test_what_it_cannot_do_is_refused_by_name(call, named):
 def test_a_mistake_is_an_error_as_in_nest(call):
     with pytest.raises(nest.NESTError):
         eval(call, {"nest": nest, "a": nest.Create("iaf_psc_exp", 2)})
+
+
+class Column:
+    """Like a DataFrame's: it is no list, and its index is not the position."""
+
+    def __init__(self, values):
+        self._values = list(values)
+
+    def __len__(self):
+        return len(self._values)
+
+    def __iter__(self):
+        return iter(self._values)
+
+    def __contains__(self, label):
+        return False
+
+    def __array__(self, dtype=None, copy=None):
+        return np.array(self._values)
+
+
+@pytest.mark.parametrize("container", [Column, collections.deque])
+def test_any_container_gives_each_member_the_value_at_its_position(container):
+    neurons = nest.Create("iaf_psc_exp", 2) + nest.Create("iaf_psc_exp", 2)
+    nest.Connect(neurons[:2], neurons[2:], syn_spec={"weight": np.ones((2, 2))})
+    currents = nest.Create("dc_generator", 2) + nest.Create("dc_generator", 2)
+    for members, key in ((nest.GetConnections(), "weight"), (neurons, "I_e"), (currents, "amplitude")):
+        members.set({key: container([1.0, 2.0, 3.0, 4.0])})
+        assert list(members.get(key)) == [1, 2, 3, 4]
+
+
+def test_a_refused_value_changes_nothing():
+    nest.set(min_delay=1.0, max_delay=5.0)
+    neurons = nest.Create("iaf_psc_exp", 2, {"I_e": 300.0})
+    nest.Connect(neurons, neurons)
+    with pytest.raises(nest.NESTError):
+        nest.GetConnections().delay = 7.0
+    assert nest.GetConnections().delay == [1.0] * 4
+    nest.Simulate(10)
+    before = neurons.V_m
+    with pytest.raises(nest.NESTError):
+        neurons.set(I_e=0.0, V_m=nest.math.redraw(uniform() * uniform(), 5, 6))
+    assert (neurons.V_m, neurons.I_e) == (before, (300.0, 300.0))
+
+
+def test_a_parameter_is_divided_as_a_number_is():
+    tenths = nest.Create("iaf_psc_exp", 500, {"I_e": nest.random.uniform_int(10) / 10}).I_e
+    assert sorted(set(tenths)) == [each / 10 for each in range(10)]
+    assert (3 / nest.CreateParameter("constant", {"value": 10.0})).GetValue() == 0.3
+
+
+def test_delays_are_judged_by_what_is_drawn():
+    nest.set(min_delay=0.1, max_delay=10.0)
+    neurons = nest.Create("iaf_psc_exp", 10)
+    nest.Connect(neurons, neurons, syn_spec={"delay": nest.math.max(normal(3, 1.2), 0.5)})
+    assert 4 < max(nest.GetConnections().delay) < 10
+
+
+def test_weights_that_are_set_at_random_follow_the_seed():
+    def weights(seed):
+        nest.ResetKernel()
+        neurons = nest.Create("iaf_psc_exp", 3) + nest.Create("iaf_psc_alpha", 3)
+        nest.Connect(neurons, neurons, syn_spec={"weight": normal()})
+        nest.rng_seed = seed
+        nest.GetConnections().weight = normal()
+        return nest.GetConnections().weight
+
+    assert weights(1) == weights(1) != weights(2)
+    assert len(set(weights(1))) == 36
+
+
+def test_the_state_of_thousands_of_creates_is_set_again():
+    nest.CopyModel("iaf_psc_delta", name := "a name, which is long: " + "n" * 200)
+    neurons = sum(nest.Create(name) for _ in range(700))
+    nest.Simulate(1)
+    neurons.V_m = -60.0
+    nest.Simulate(1)
+    assert neurons[-1].V_m == pytest.approx(-70 + 10 * np.exp(-0.1))

@@ -2,6 +2,7 @@
 
 import os
 import shlex
+import signal
 import subprocess
 import sys
 import tomllib
@@ -31,11 +32,14 @@ print(*recorder.events["times"][-50:].round(1), recorder.n_events)
 """
 
 
-def python(*arguments, folder):
+def environment():
     path = os.pathsep.join([str(Path(spikemux.__file__).parents[1]), os.environ.get("PYTHONPATH", "")])
-    environment = os.environ | {"PYTHONPATH": path, "PYNEST_QUIET": "1"}
+    return os.environ | {"PYTHONPATH": path, "PYNEST_QUIET": "1"}
+
+
+def python(*arguments, folder):
     command = [sys.executable, "-W", "error::ResourceWarning", *arguments]
-    return subprocess.run(command, cwd=folder, env=environment, capture_output=True, text=True)
+    return subprocess.run(command, cwd=folder, env=environment(), capture_output=True, text=True)
 
 
 def run_text(text, *options, arguments=(), folder):
@@ -65,6 +69,21 @@ def test_a_refusal_names_the_feature_and_the_line_of_the_script(tmp_path):
         "    nest.Create('hh_psc_alpha')",
         "UnsupportedError: spikemux.nest does not support the model hh_psc_alpha",
     ]
+
+
+@pytest.mark.parametrize(
+    "line, named",
+    [
+        ("import nest.visualization", "nest.visualization"),
+        ("import nest.lib.hl_api_types", "nest.lib"),
+        ("from nest import Disconnect", "nest.Disconnect"),
+        ("from nest.math import tan", "nest.math.tan"),
+    ],
+)
+def test_an_import_of_what_is_lacking_is_refused_by_name(line, named, tmp_path):
+    result = run_text(f"try:\n    {line}\nexcept ImportError:\n    print('caught')\n{line}", folder=tmp_path)
+    assert (result.returncode, result.stdout) == (2, "caught\n")
+    assert result.stderr.endswith(f"    {line}\nUnsupportedError: spikemux.nest does not support {named}\n")
 
 
 def test_what_only_the_program_refuses_leads_to_the_line_that_asked_for_it(tmp_path):
@@ -131,3 +150,36 @@ def test_a_branch_restarts_only_initial_values(network, tmp_path):
     origin = spikemux.run(network, tmp_path / "origin", duration=5, progress=False)
     with pytest.raises(spikemux.InputError, match="--restart population.E.params.I_e: name an initial value"):
         spikemux.branch(origin, tmp_path / "branch", restart=["population.E.params.I_e"], progress=False)
+
+
+POOL = """
+import multiprocessing
+import nest
+
+def trial(current):
+    nest.ResetKernel()
+    neuron, recorder = nest.Create("iaf_psc_exp", params={"I_e": current}), nest.Create("spike_recorder")
+    nest.Connect(neuron, recorder)
+    nest.Simulate(100)
+    return recorder.n_events
+
+with multiprocessing.get_context("fork").Pool(2) as pool:
+    print(pool.map(trial, [0.0, 400.0, 500.0, 600.0], 1))
+"""
+
+
+@pytest.mark.parametrize("options", [(), ("--out", "kept")])
+def test_a_pools_workers_leave_only_the_runs_that_are_to_be_kept(options, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    assert run_text(POOL, "--threads", "1", *options, folder=tmp_path).stdout == "[0, 3, 6, 8]\n"
+    assert not list(tmp_path.glob("spikemux-*"))
+    assert len(list(tmp_path.glob("kept/run-*/report.json"))) == (4 if options else 0)
+
+
+@pytest.mark.parametrize("end", ["nest.Simulate(1e8)", "time.sleep(600)"])
+def test_sigterm_leaves_no_runs(end, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    text = "import os, signal, threading, time, nest\nnest.Create('iaf_psc_exp')\nnest.Simulate(1)\n"
+    text += f"threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGTERM]).start()\n{end}"
+    assert run_text(text, "--threads", "1", folder=tmp_path).returncode == -signal.SIGTERM
+    assert not list(tmp_path.glob("spikemux-*"))

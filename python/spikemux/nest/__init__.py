@@ -6,8 +6,9 @@ From the script to the program:
 - kernel: holds all that follows. attributes, node_status and link_status get and set its values.
 - settings, catalog, nodes (neurons, devices), connect (conn_spec, links, pieces, pairs): what was asked for.
 - description (wiring, stimuli, meters): the same as a model.
-- runner or model_writer: simulates or saves that model.
-- recorders (recording), listing: bring spikes, samples and weights back.
+- runner or model_writer (stages): simulates or saves that model.
+- recorders (recording), readings, listing: bring spikes, samples and weights back.
+- hosts (crew, host_link): the scripts of several machines.
 """
 
 import sys
@@ -48,6 +49,7 @@ from .functions import (
     message,
     set_verbosity,
 )
+from .other_names import refuse_other_names
 from .parameters import Parameter
 from .settings import VerbosityLevel
 from .synapse_collection import SynapseCollection
@@ -118,3 +120,4 @@ class _NestModule(ModuleType):
 
 
 sys.modules[__name__].__class__ = _NestModule
+refuse_other_names(logic, math, random, raster_plot, voltage_trace)

@@ -8,8 +8,8 @@ import traceback
 from itertools import dropwhile, takewhile
 from pathlib import Path
 
-from ..errors import InputError, RunStopped, SpikemuxError
-from .errors import PACKAGE, ResultsNeeded
+from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
+from .errors import PACKAGE, ResultsNeeded, say
 from .kernel import current, start
 from .options import Options
 
@@ -71,12 +71,7 @@ def script_frames(error: BaseException) -> list[traceback.FrameSummary]:
     """From the script down to its call into this package."""
     frames = traceback.extract_tb(error.__traceback__)
     in_script = dropwhile(lambda each: each.filename.startswith((PACKAGE, "<frozen", runpy.__file__)), frames)
-    return list(takewhile(lambda each: not each.filename.startswith(PACKAGE), in_script))
-
-
-def say(text: str) -> None:
-    sys.stdout.flush()
-    print(f"spikemux.nest: {text}", file=sys.stderr)
+    return list(takewhile(lambda each: not each.filename.startswith((PACKAGE, "<frozen")), in_script))
 
 
 def write_model(command: list[str]) -> None:
@@ -103,16 +98,34 @@ def write_model(command: list[str]) -> None:
     say(summary)
 
 
+def simulate(command: list[str]) -> None:
+    hosts = current().options.hosts
+    try:
+        try:
+            run_script(command)
+        except SystemExit as end:
+            if end.code:
+                raise
+        if hosts.are_several:
+            current().close()
+        hosts.check_results()
+    except BaseException:
+        hosts.leave()
+        current().keep_lost_results()
+        raise
+
+
 def main() -> int:
     options, command = parse_arguments()
     try:
         start(options)
-        (write_model if options.write_model else run_script)(command)
+        (write_model if options.write_model else simulate)(command)
     except SpikemuxError as error:
         sys.stdout.flush()
         if frames := script_frames(error):
             sys.stderr.writelines(["Traceback (most recent call last):\n", *traceback.format_list(frames)])
-        print(f"{type(error).__name__}: {error}", file=sys.stderr)
+        kind = UnsupportedError if isinstance(error, UnsupportedError) else type(error)
+        print(f"{kind.__name__}: {error}", file=sys.stderr)
         return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1
     return 0
 

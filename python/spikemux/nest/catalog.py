@@ -1,7 +1,7 @@
 """The models that a script can name, with their defaults. Checks the values that it gives them."""
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from numbers import Real
 from typing import Any
@@ -34,15 +34,26 @@ class NestModel:
                 )
         for key in self.rules.obstacles(values):
             raise unsupported(f"{key} of {self.name}, other than its default")
-        return {key: _converted(key, value, self.defaults[key]) for key, value in values.items()}
+        return {key: _converted(key, by_position(value), self.defaults[key]) for key, value in values.items()}
 
 
 def is_sequence(value: Any) -> bool:
     return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
 
 
-def _converted(key: str, value: Any, default: Any) -> Any:
+def by_position(value: Any) -> Any:
+    """Any other container of values, such as a DataFrame's column, as an array or a list."""
     refuse_units(value)
+    if (
+        is_sequence(value)
+        or isinstance(value, str | Mapping | np.ndarray)
+        or not isinstance(value, Collection)
+    ):
+        return value
+    return np.asarray(value) if hasattr(value, "__array__") else list(value)
+
+
+def _converted(key: str, value: Any, default: Any) -> Any:
     if isinstance(default, str):
         if not isinstance(value, str):
             raise NESTError(f"{key} must be a string, not {value!r}")

@@ -55,17 +55,23 @@ class Connector:
         """The Parameter as the program can draw it for a weight or a delay, or else None."""
         law = value.law if key in ("weight", "delay") else None
         if law and key == "delay":
-            law = law.as_delay(self._settings.file_ms(1))
+            least, most = self._delay_limits()
+            shortest, longest = self._settings.delay_steps(law.extremes())
+            # Otherwise only the draws themselves can tell whether NEST would take them.
+            law = law.as_delay() if least <= shortest and longest <= most else None
         return law and Parameter(value.draw, law)
 
     def check_delays(self, shortest_ms: float, longest_ms: float) -> None:
         settings = self._settings
-        low, high = settings.delay_limits()
-        least, most = low or 1, high or MOST_DELAY_STEPS
+        least, most = self._delay_limits()
         for delay_ms in (shortest_ms, longest_ms):
             if not least <= settings.delay_steps(delay_ms) <= most:
                 allowed = f"from {settings.file_ms(least)} to {settings.file_ms(most)} ms"
                 raise NESTError(f"a delay must be {allowed}, not {delay_ms}")
+
+    def _delay_limits(self) -> tuple[int, int]:
+        low, high = self._settings.delay_limits()
+        return low or 1, high or MOST_DELAY_STEPS
 
     def _read_synapse(self, syn_spec: Any) -> tuple[NestModel, Table]:
         given = {"synapse_model": syn_spec} if isinstance(syn_spec, str) else dict(syn_spec or {})

@@ -13,7 +13,7 @@ from ..program import known_models
 from .catalog import NestModel, is_sequence
 from .errors import NESTError, script_line, unsupported
 from .parameters import Parameter
-from .settings import MS_PER_TIC, Settings
+from .settings import Settings, in_tics
 
 BACKENDS = ("memory", "ascii", "screen")
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
@@ -67,7 +67,7 @@ def changed(model: NestModel, before: Table, changes: Table, settings: Settings)
     for key in changes.keys() & {"origin", "start", "stop", "interval", "dt"}:
         values[key] = min(values[key], UNLIMITED)
         if values[key] < UNLIMITED:
-            settings.steps_in(values[key], key)
+            values[key] = settings.nest_ms(settings.steps_in(values[key], key))
     if values["stop"] < values["start"]:
         raise NESTError("stop must not be before start")
     if values.get("record_to", "memory") not in BACKENDS:
@@ -95,7 +95,7 @@ def recordables(model: NestModel) -> list[str]:
 def _steps(times_ms: NDArray[Any], key: str, values: Table, settings: Settings) -> NDArray[np.int64]:
     if not (np.isfinite(times_ms) & (np.abs(times_ms) < 1e15)).all():
         raise NESTError(f"{key} must be finite")
-    steps, rest = np.divmod(np.rint(times_ms / MS_PER_TIC).astype(np.int64), settings.step_us)
+    steps, rest = np.divmod(in_tics(times_ms).astype(np.int64), settings.step_us)
     if rest.any() and not values["allow_offgrid_times"]:
         raise NESTError(f"{key} has {times_ms[rest != 0][0]}, which is no multiple of the resolution")
     return np.asarray(steps + (rest != 0))

@@ -1,6 +1,7 @@
 """What goes wrong in a script, and where."""
 
 import inspect
+import sys
 from pathlib import Path
 
 from ..errors import InputError, UnsupportedError
@@ -16,6 +17,10 @@ class UnsupportedName(UnsupportedError, AttributeError):
     """Also an AttributeError, so that `hasattr` says no."""
 
 
+class UnsupportedImport(UnsupportedError, ImportError):
+    """Also an ImportError, so that a script can do without."""
+
+
 class ResultsNeeded(BaseException):
     """Ends a script that asks for results while only its model is written. No `except Exception` stops it."""
 
@@ -26,6 +31,11 @@ def unsupported(what: str) -> UnsupportedError:
 
 def unknown_name(name: str) -> UnsupportedName:
     return UnsupportedName(str(unsupported(name)))
+
+
+def say(text: str) -> None:
+    sys.stdout.flush()
+    print(f"spikemux.nest: {text}", file=sys.stderr)
 
 
 def script_line() -> str:

@@ -5,13 +5,13 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from ..sigterm import is_main_thread
+
 
 @contextmanager
 def uninterrupted() -> Iterator[None]:
     """A SIGINT within the block acts after it."""
-    if threading.current_thread() is not threading.main_thread() or not callable(
-        signal.getsignal(signal.SIGINT)
-    ):
+    if not is_main_thread() or not callable(signal.getsignal(signal.SIGINT)):
         yield
         return
     came = threading.Event()

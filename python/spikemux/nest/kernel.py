@@ -2,7 +2,6 @@
 
 import os
 import time
-from functools import cache
 from typing import Any
 
 import numpy as np
@@ -12,7 +11,8 @@ from .catalog import Catalog
 from .connect import Connector
 from .delays import SHORTEST, DelayRange
 from .description import Description
-from .errors import NESTError, ResultsNeeded, unsupported
+from .errors import NESTError, ResultsNeeded, say, unsupported
+from .hosts import END
 from .interrupts import uninterrupted
 from .links import Link
 from .listing import Listing
@@ -20,7 +20,9 @@ from .model_writer import ModelWriter
 from .neurons import Neurons
 from .nodes import Nodes
 from .options import Options
-from .recorders import Recorders
+from .readings import Readings
+from .recorders import Harvest, Recorders
+from .recording import Events
 from .runner import Runner
 from .settings import Settings
 from .stages import Stage
@@ -45,16 +47,20 @@ class Kernel:
         self._runner = Runner(options, self.settings)
         self._simulating_process: int | None = None
         self._slice_steps = 1
-        self._state = cache(lambda population: self._runner.state(population, self.nodes.populations))
-        self._learned = cache(self._read_learned)
+        self._hosts = options.hosts
+        self._readings = Readings(
+            self._runner, self._hosts, self.nodes, self._description, self.listing, lambda: self.passed_step
+        )
+        self._owed: list[Harvest] = []  # A host that is not the first keeps them, in case it becomes that.
+        self._has_files = False  # Whether those of the last Prepare have been begun.
 
     def prepare(self) -> None:
         if self.is_prepared:
             raise NESTError("Prepare was called twice without Cleanup")
         for recording in self.recorders.of_node.values():
             recording.prepare()
-            if self.writer is None and self.options.host_index == 0:
-                recording.begin_files()
+        self._has_files = False
+        self._begin_files()
         self.is_prepared = True
 
     def run(self, duration_ms: float) -> None:
@@ -68,23 +74,31 @@ class Kernel:
         harvest = self.recorders.harvest(
             steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps
         )
-        events = {}
-        if self.nodes.populations and steps:
+        owed = [harvest] if self.nodes.populations and steps else []
+        if owed:
             self._advance(steps.stop)
-            if (record := self._runner.record()) and self.options.host_index == 0:
-                events = self.recorders.fetch(harvest, record, self._description.meters.sections)
+        fetched = self._fetch(owed)
         with uninterrupted():  # Up to here, a Ctrl-C leaves the script as it was before the call.
             if steps:
                 settings.step = steps.stop
                 self.new_state.clear()
-                self._state.cache_clear()
-                self._learned.cache_clear()
+                self._readings.forget()
             self.simulate_s += time.monotonic() - began
-            self.recorders.hand_out(harvest, events)
+            self._owed += owed
+            self._hand_out(fetched)
 
     def close(self) -> None:
-        if self._simulating_process == os.getpid():  # A forked child leaves its parent's runs alone.
-            self._runner.close()
+        """With several hosts, one stays until all are done, since the others may still read."""
+        if self._simulating_process != os.getpid():  # A forked child leaves its parent's runs alone.
+            return
+        if self.settings.step > 0:
+            self._hosts.meet(END, self._readings)
+        self.keep_lost_results()
+        self._runner.close()
+
+    def keep_lost_results(self) -> None:
+        if self._hosts.may_hold_lost_results and (folder := self._runner.keep()):
+            say(f"the first host is gone, so this one keeps its run {folder}")
 
     @property
     def slice_steps(self) -> int:
@@ -95,11 +109,13 @@ class Kernel:
     def passed_step(self) -> int:
         return self._passed_at(self.settings.step)
 
-    def rank(self) -> int:
-        return self.options.host_index
-
     def require_events(self) -> None:
         self.require_results()
+        if self._owed:
+            self._hosts.note_reading("events")
+            fetched = self._fetch([])
+            with uninterrupted():
+                self._hand_out(fetched)
 
     def require_results(self) -> None:
         if self.writer is not None and self.settings.step > 0:
@@ -108,12 +124,12 @@ class Kernel:
     def state(self, population: Neurons, key: str) -> NDArray[Any]:
         """After a Simulate."""
         self.require_results()
-        return np.array(self._state(population)[key])
+        return np.array(self._readings.state(population)[key])
 
     def learned_weights(self, link: Link) -> NDArray[Any]:
         """Those at the `passed_step`, which is above 0."""
         self.require_results()
-        return self._learned()[link]
+        return self._readings.learned(link)
 
     def _passed_at(self, step: int) -> int:
         """NEST works in slices of min_delay, and hands on one's spikes and samples when the next begins."""
@@ -126,20 +142,27 @@ class Kernel:
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         model = self._description.model_for(first_step, last_step, self.passed_step)
         restarts = sorted(f"population.{each.name}.params.{key}" for each, key in self.new_state)
+        self._hosts.meet(["simulate", self.settings.step, last_step], self._readings)
         (self.writer or self._runner).advance(Stage(model.document, restarts, last_step), self.passed_step)
 
-    def _read_learned(self) -> dict[Link, NDArray[Any]]:
-        saved = self._runner.run_until(self.passed_step)
-        wiring = self._description.wiring
-        assert wiring is not None
-        weights: dict[Link, NDArray[Any]] = {}
-        for name, parts in wiring.parts.items():
-            if not parts[0].link.learns:
-                continue
-            for part, own in zip(parts, self.listing.learned(saved, name, parts), strict=True):
-                all_rows = weights.setdefault(part.link, np.empty(self.listing.count(part.link)))
-                all_rows[part.rows] = own
-        return weights
+    def _begin_files(self) -> None:
+        if self.writer is None and self._hosts.is_first and not self._has_files:
+            for recording in self.recorders.of_node.values():
+                recording.begin_files()
+            self._has_files = True
+
+    def _fetch(self, more: list[Harvest]) -> list[tuple[Harvest, dict[int, Events]]]:
+        if not (self._hosts.is_first and (record := self._runner.record())):
+            return []
+        self._hosts.check_events()
+        self._begin_files()
+        sections = self._description.meters.sections
+        return [(each, self.recorders.fetch(each, record, sections)) for each in self._owed + more]
+
+    def _hand_out(self, fetched: list[tuple[Harvest, dict[int, Events]]]) -> None:
+        del self._owed[: len(fetched)]
+        for harvest, events in fetched:
+            self.recorders.hand_out(harvest, events)
 
 
 _current: Kernel | None = None

@@ -63,12 +63,9 @@ class Law:
         first, second = (min(max(end, self.low), self.high) * self.scale for end in ends)
         return min(first, second), max(first, second)
 
-    def as_delay(self, step_ms: float) -> Law | None:
-        """With the `min` that a delay needs. None if a draw could round to no step at all."""
-        shortest = self.extremes()[0]
-        if math.floor(shortest * (1 / step_ms) + 0.5) < 1:
-            return None
-        return replace(self, low=shortest / self.scale)
+    def as_delay(self) -> Law:
+        """With the `min` that a delay needs."""
+        return replace(self, low=self.extremes()[0] / self.scale)
 
     def table(self) -> Table:
         bounds = {key: end for key, end in {"min": self.low, "max": self.high}.items() if math.isfinite(end)}

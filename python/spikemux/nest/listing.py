@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Model
-from ..runs import Run, run
+from ..runs import run
 from .connect import MOST_LISTED
 from .drawn_values import drawn_values
 from .errors import unsupported
@@ -49,20 +49,13 @@ class Listing:
             expected -= np.count_nonzero(link.sources == link.targets)
         return round(expected)
 
-    def learned(self, saved: Run, synapse_type: str, parts: list[Part]) -> list[NDArray[Any]]:
-        """The weights of each part of a synapse type."""
+    def learned(self, rows: NDArray[Any], parts: list[Part]) -> list[NDArray[Any]]:
+        """Deals a synapse type's weights out to its parts. The program has a pair's in the parts' order."""
         links = [self.listed(part.link) for part in parts]
-        columns = [(link.sources, link.targets, link.column("delay")) for link in links]
-        sources, targets, delays = (
-            np.concatenate([column[part.rows] for column, part in zip(each, parts, strict=True)])
-            for each in zip(*columns, strict=True)
-        )
-        rows = saved.weights(synapse_type)
-        in_steps = self._settings.delay_steps
+        sources = np.concatenate([link.sources[part.rows] for link, part in zip(links, parts, strict=True)])
+        targets = np.concatenate([link.targets[part.rows] for link, part in zip(links, parts, strict=True)])
         weights = np.empty(len(rows))
-        weights[np.lexsort([in_steps(delays), targets, sources])] = rows["weight"][
-            np.lexsort([in_steps(rows["delay"]), rows["target"], rows["source"]])
-        ]
+        weights[np.lexsort([targets, sources])] = rows["weight"][np.lexsort([rows["target"], rows["source"]])]
         sizes = [len(link.sources[part.rows]) for link, part in zip(links, parts, strict=True)]
         return np.split(weights, np.cumsum(sizes)[:-1])
 

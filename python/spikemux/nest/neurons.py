@@ -33,8 +33,9 @@ class Neurons:
             str, tuple[Parameter, NDArray[Any]]
         ] = {}  # What the script has read of the program's draws.
 
-    def set(self, offsets: NDArray[Any], values: Table, settings: Settings) -> None:
-        self.lines[script_line()] = None
+    def changed(self, offsets: NDArray[Any], values: Table, state: Table, settings: Settings) -> Table:
+        """The values of all, with these for some. `state` has those that a Simulate has changed."""
+        changed = {}
         for key, value in values.items():
             is_whole = len(offsets) == self.size
             if isinstance(value, Parameter):
@@ -42,12 +43,13 @@ class Neurons:
                     value = value.with_draws(settings.draws("value", self.first_id))
                 else:
                     value = value.draw(settings.rng, len(offsets))
-            if is_whole:
-                self.values[key] = value
-            else:
-                column = self._listed(key, settings)
-                column[offsets] = value
-                self.values[key] = column
+            changed[key] = value
+        if len(offsets) < self.size:  # Nothing is refused from here on, so a column need not be copied.
+            columns = {key: state[key] if key in state else self._listed(key, settings) for key in changed}
+            for key, column in columns.items():
+                column[offsets] = changed[key]
+            return columns
+        return changed
 
     def get(self, offsets: NDArray[Any], key: str, settings: Settings) -> list[Any]:
         value = self.values[key]

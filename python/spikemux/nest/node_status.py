@@ -6,9 +6,10 @@ from typing import Any
 import numpy as np
 
 from ..model import Table
-from .catalog import NestModel, is_sequence
+from .catalog import NestModel, by_position, is_sequence
 from .devices import Devices, recordables
-from .errors import NESTError, unsupported
+from .errors import NESTError, script_line, unsupported
+from .interrupts import uninterrupted
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
@@ -90,11 +91,14 @@ def _is_in_run(kernel: Kernel, population: Neurons, key: str) -> bool:
 
 def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
     """A list has a value for each node, unless the node's value is itself a list."""
+    values = {key: by_position(value) for key, value in values.items()}
     for creation, part in kernel.nodes.split(ids):
         own, lists = {}, {}
         for key, value in values.items():
             takes_list = is_sequence(creation.model.defaults.get(key))
-            if not is_sequence(value) or (takes_list and not any(map(is_sequence, value[:1]))):
+            if not is_sequence(value) or (
+                takes_list and not any(is_sequence(by_position(each)) for each in value[:1])
+            ):
                 own[key] = value
             elif len(value) < len(ids):
                 raise NESTError(f"{key} has {len(value)} values for {len(ids)} nodes")
@@ -116,11 +120,14 @@ def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -
     for key, value in values.items():
         if np.ndim(value) > 1:
             raise NESTError(f"{key} must be a number, or a list with one for each node")
-        if _is_in_run(kernel, population, key):
-            if len(ids) < population.size:  # A branch sets the state of a whole population.
-                population.values[key] = kernel.state(population, key)
-            kernel.new_state.add((population, key))
-    population.set(ids - population.first_node, values, kernel.settings)
+    restarted = [key for key in values if _is_in_run(kernel, population, key)]
+    # A branch sets the state of a whole population.
+    others = {key: kernel.state(population, key) for key in restarted if len(ids) < population.size}
+    changed = population.changed(ids - population.first_node, values, others, kernel.settings)
+    with uninterrupted():
+        population.values |= changed
+        population.lines[script_line()] = None
+        kernel.new_state |= {(population, key) for key in restarted}
 
 
 def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> None:

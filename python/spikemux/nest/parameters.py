@@ -66,10 +66,11 @@ class Parameter:
         return -self + other
 
     def __truediv__(self, other: Any) -> Parameter:
-        return self * other**-1.0
+        law = self.law.times(1 / float(other)) if self.law and isinstance(other, Real) and other else None
+        return self._combined(np.divide, other, law)
 
     def __rtruediv__(self, other: Any) -> Parameter:
-        return self**-1 * other
+        return as_parameter(other) / self
 
     def __pow__(self, exponent: float) -> Parameter:
         return self._combined(np.power, float(exponent))

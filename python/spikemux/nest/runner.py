@@ -6,12 +6,11 @@ The same goes for one that a Ctrl-C has left beyond the script's clock.
 """
 
 import shutil
-import tempfile
 import time
-import weakref
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -25,9 +24,11 @@ from .model_files import DEVICES, NETWORK, ModelFiles, refusals_at_script_lines
 from .neurons import Neurons
 from .options import Options
 from .record import Record
+from .scratch import Scratch
 from .settings import Settings
 from .stages import Stage, carried_back, differ, reaches_back
 from .state_samples import StateSamples, recorder_name
+from .windows import MOST_STEPS
 
 
 @dataclass
@@ -36,6 +37,9 @@ class StageRun(Stage):
     run_step: int | None  # Its end, if that is known. Only the latest stage's can differ from `last_step`.
     sampled: range  # The steps at which the run has recorded the state.
     ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
+
+    def can_go_on(self, with_changes: bool) -> bool:
+        return self.run_step == self.last_step or (self.run_step is not None and not with_changes)
 
 
 class Runner:
@@ -47,6 +51,10 @@ class Runner:
         # The latest ones. The first is kept only as an origin, or begins at 0.
         self._stages: list[StageRun] = []
         self._state_samples: StateSamples | None = None  # Once the script has read the state.
+        self._sampling: Run | None = None
+        self._saves = not options.avoids_checkpoints
+        self._scratch: Scratch | None = None
+        self._numbers = count(1)
 
     @property
     def run(self) -> Run | None:
@@ -63,57 +71,90 @@ class Runner:
         last = self._stages[-1].document if self._stages else None
         changes = last is None or bool(stage.restarts) or differ(last, stage.document, NETWORK + DEVICES)
         self._lookahead.note_call(changes)
+        if changes and last:
+            self._require_checkpoints()
         if (
             changes
             and last
             and reaches_back(stage.document, last, self._settings.file_ms(self._settings.step))
         ):
-            first = self._split(passed_step)
-            self._replace(
-                first,
-                [
-                    replace(old, document=carried_back(stage.document, old.document))
-                    for old in self._stages[first:]
-                ],
-            )
-        elif (
-            last
-            and (end := self._stages[-1].run_step) != self._stages[-1].last_step
-            and (changes or end is None)
-        ):
+            self._carry_back(stage.document, passed_step)
+        elif last and not self._stages[-1].can_go_on(changes):
             self._repeat_last()
         if changes:
             self._stages.append(self._simulated(stage, self.run))
         else:
             self._go_on(stage)
         while len(self._stages) > 2 and self._stages[1].last_step < passed_step:
-            self._discard(self._stages.pop(0))
+            self._discard(self._stages.pop(0).run)
 
     def run_until(self, step: int) -> Run:
         """One that ends at this step, which is above 0 and at least the last `passed_step`."""
         self._align()
+        self._require_checkpoints()
         return self._stages[self._split(step) - 1].run
 
-    def state(self, population: Neurons, populations: list[Neurons]) -> NDArray[Any]:
-        """The neurons' values at the end. If the last stage has not recorded them, it is repeated."""
+    def sample_at(self, step: int, recorders: list[Table]) -> None:
+        """Repeats the stage with such a step up to there, for `samples` of these recorders."""
         self._align()
+        position = self._position_of(step)
+        in_ms = self._settings.file_ms
+        times = {"interval": in_ms(1), "start": in_ms(step - 1), "stop": in_ms(step)}
+        document = self._stages[position].document | {"recorder": [each | times for each in recorders]}
+        stage = Stage(document, self._stages[position].restarts, step)
+        old, self._sampling = self._sampling, self._simulated(stage, self._origin_of(position)).run
+        if old is not None:
+            self._discard(old)
+
+    def samples(self, recorder: str) -> NDArray[Any]:
+        assert self._sampling is not None
+        return self._sampling.traces(recorder)
+
+    def record_state(self, populations: list[Neurons]) -> None:
+        """If the last stage has not recorded the neurons' values at its end, it is repeated."""
+        self._align()
+        self._require_checkpoints()
         self._state_samples = self._state_samples or StateSamples(populations, self._settings)
-        step = self._stages[-1].last_step
-        if step not in self._stages[-1].sampled:
+        if self._stages[-1].last_step not in self._stages[-1].sampled:
             self._repeat_last()
-        record = self.record()
+
+    def state(self, population: str) -> NDArray[Any]:
+        """After `record_state`."""
+        record, step = self.record(), self._settings.step
         assert record is not None
         return record.samples(recorder_name(population), step, step)[1]
 
     def close(self) -> None:
-        if self._stages:
-            self._remove_temporary()
+        if self._scratch is not None:
+            self._scratch.remove()
+
+    def keep(self) -> Path | None:
+        """Gives the folder of the latest run, which then outlasts the script; but only once."""
+        if self._scratch is None or self.run is None:
+            return None
+        if self._options.out is None:
+            self._scratch.keep()
+        self._scratch = None
+        return self.run.folder
+
+    def _require_checkpoints(self) -> None:
+        """With `never`, runs save their ends only once a script has shown that it needs them."""
+        if not self._saves:
+            self._stages[-1].run_step = None
+            self._saves = True
+
+    def _carry_back(self, document: Table, passed_step: int) -> None:
+        first = self._split(passed_step)
+        self._replace(
+            first,
+            [replace(old, document=carried_back(document, old.document)) for old in self._stages[first:]],
+        )
 
     def _align(self) -> None:
         """Takes back a Simulate that did not get as far as moving the clock."""
         stages, now = self._stages, self._settings.step
         while stages and (stages[-2].last_step if len(stages) > 1 else 0) >= now:
-            self._discard(stages.pop())
+            self._discard(stages.pop().run)
         if stages and stages[-1].last_step != now:
             stages[-1] = replace(stages[-1], last_step=now, ahead=None)
 
@@ -153,7 +194,7 @@ class Runner:
         """Makes a stage end at this step. Returns the position of the next one."""
         if step == 0:
             return 0
-        position = next(i for i, stage in enumerate(self._stages) if stage.last_step >= step)
+        position = self._position_of(step)
         whole = self._stages[position]
         if whole.last_step > step:
             first = self._simulated(replace(whole, last_step=step), self._origin_of(position))
@@ -167,10 +208,13 @@ class Runner:
             new.append(self._simulated(stage, new[-1].run if new else self._origin_of(first)))
         self._stages[first:] = new
         for each in old:
-            self._discard(each)
+            self._discard(each.run)
 
     def _repeat_last(self) -> None:
         self._replace(len(self._stages) - 1, self._stages[-1:])
+
+    def _position_of(self, step: int) -> int:
+        return next(i for i, stage in enumerate(self._stages) if stage.last_step >= step)
 
     def _origin_of(self, position: int) -> Run | None:
         return self._stages[position - 1].run if position > 0 else None
@@ -182,8 +226,9 @@ class Runner:
         sampled = sampled or range(stage.last_step, stage.last_step + bool(self._state_samples))
         if self._state_samples:
             self._state_samples.add_recorders(model, sampled)
-        file = self._files.save(model, self._temporary / "model.toml")
-        out = (self._options.out or self._temporary) / f"run-{next(self._options.run_numbers)}"
+        scratch = self._scratch = self._scratch or Scratch()
+        file = self._files.save(model, scratch.path / "model.toml")
+        out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
         options = self._run_options(stage)
         with refusals_at_script_lines(file):
             if origin is None:
@@ -197,6 +242,7 @@ class Runner:
     def _timed(self, simulate: Callable[[], Run]) -> Run:
         began = time.monotonic()
         done = simulate()
+        self._options.hosts.note_run(done)
         if self._options.may_run_ahead:
             report = done.report()
             steps = report["last_step"] - report["first_step"]
@@ -208,16 +254,15 @@ class Runner:
         return bool(self._options.progress or self._settings.values["print_time"])
 
     def _run_options(self, stage: Stage) -> Table:
-        duration = self._settings.file_ms(stage.last_step)
-        return {"progress": self._shows_progress, "duration": duration, **self._options.run_options}
+        options = {"progress": self._shows_progress, "duration": self._settings.file_ms(stage.last_step)}
+        if self._options.avoids_checkpoints and self._saves:
+            return (
+                options
+                | self._options.hosts.run_options()
+                | {"checkpoint_every": self._settings.file_ms(MOST_STEPS)}
+            )
+        return options | self._options.hosts.run_options()
 
-    @cached_property
-    def _temporary(self) -> Path:
-        """It is removed by `close`, or when Python ends."""
-        folder = tempfile.mkdtemp(prefix="spikemux-")
-        self._remove_temporary = weakref.finalize(self, shutil.rmtree, folder, ignore_errors=True)
-        return Path(folder)
-
-    def _discard(self, stage: StageRun) -> None:
+    def _discard(self, run: Run) -> None:
         if self._options.out is None:
-            shutil.rmtree(stage.run.folder)
+            shutil.rmtree(run.folder)

@@ -12,6 +12,11 @@ from .seeding import Draws, Seeding
 MS_PER_TIC = 0.001
 
 
+def in_tics(time_ms: Any) -> Any:
+    """As floats, with NEST's rounding of halves."""
+    return np.floor(np.multiply(time_ms, 1000.0) + 0.5)
+
+
 class VerbosityLevel(enum.IntEnum):
     ALL = 0
     DEBUG = 5
@@ -106,7 +111,7 @@ class Settings:
         return int(round(self.values["resolution"] / MS_PER_TIC))
 
     def steps_in(self, time_ms: float, name: str) -> int:
-        steps, rest = divmod(int(round(time_ms / MS_PER_TIC)), self.step_us)
+        steps, rest = divmod(int(in_tics(time_ms)), self.step_us)
         if rest != 0:
             raise NESTError(f"{name} must be a multiple of the resolution, not {time_ms}")
         return steps
@@ -119,8 +124,8 @@ class Settings:
         return steps * self.file_ms(1)
 
     def steps_reaching(self, time_ms: float) -> int:
-        steps = -(-round(time_ms / MS_PER_TIC) // self.step_us)
-        return int(steps + (self.nest_ms(steps) < time_ms))
+        steps = int(time_ms * 1000) // self.step_us
+        return steps + int(self.delay_ms(steps) < time_ms)
 
     def delay_limits(self) -> tuple[int | None, int | None]:
         """The script's min_delay and max_delay in steps, which NEST rounds outwards."""

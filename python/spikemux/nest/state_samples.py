@@ -11,8 +11,8 @@ MOST_HELD = 1 << 22  # Samples of a run that goes ahead. They are read at once.
 MOST_SPARE = 10_000  # Samples between the ends of two Simulates. Each later branch copies them.
 
 
-def recorder_name(population: Neurons) -> str:
-    return f"state of {population.name}"
+def recorder_name(population: str) -> str:
+    return f"state of {population}"
 
 
 def _keys(population: Neurons) -> list[str]:
@@ -37,4 +37,6 @@ class StateSamples:
         times = {"interval": in_ms(steps.step), "start": in_ms(steps[0] - 1), "stop": in_ms(steps[-1])}
         for each in self.populations:
             if keys := _keys(each):
-                model.add_recorder(recorder_name(each), "multimeter", each.name, record_from=keys, **times)
+                model.add_recorder(
+                    recorder_name(each.name), "multimeter", each.name, record_from=keys, **times
+                )

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import link_status
-from .catalog import is_sequence
+from .catalog import by_position, is_sequence
 from .collection import as_output
 from .errors import NESTError, unknown_name, unsupported
 from .kernel import Kernel
@@ -112,7 +112,8 @@ class SynapseCollection:
         values = params or kwargs
         if not isinstance(values, Mapping):
             values = {key: [each[key] for each in values] for key in {key for each in values for key in each}}
-        for key, value in values.items():
+        for key, given in values.items():
+            value = by_position(given)
             if not is_sequence(value):
                 for link, rows in self._parts:
                     link_status.set_values(self._kernel, link, rows, key, value)

@@ -53,6 +53,13 @@ everything = nest.GetConnections()
 print(everything == nest.GetConnections(neurons), everything != nest.GetConnections(neurons[0]))
 print(everything[0] == everything[0], everything[0] == everything[1])
 
+times = [1.0005, 2.0004, 3.0005, 4.0015, 16.0005]
+print(
+    list(
+        nest.Create("spike_generator", params={"spike_times": times, "allow_offgrid_times": True}).spike_times
+    )
+)
+
 nest.GetDefaults("multimeter")["record_from"].append("V_m")
 nest.ResetKernel()
 print(len(nest.GetDefaults("multimeter", "record_from")))

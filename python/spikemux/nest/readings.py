@@ -1,0 +1,84 @@
+"""What a script reads of a simulation besides its events: the neurons' state, and learned weights."""
+
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from .description import Description
+from .hosts import Hosts
+from .links import Link
+from .listing import Listing
+from .neurons import Neurons
+from .nodes import Nodes
+from .runner import Runner
+from .wiring import Part
+
+
+class Readings:
+    def __init__(
+        self,
+        runner: Runner,
+        hosts: Hosts,
+        nodes: Nodes,
+        description: Description,
+        listing: Listing,
+        passed_step: Callable[[], int],
+    ) -> None:
+        self._runner = runner
+        self._hosts = hosts
+        self._nodes = nodes
+        self._description = description
+        self._listing = listing
+        self._passed_step = passed_step
+        self._states: dict[Neurons, NDArray[Any]] = {}
+        self._weights: dict[Link, NDArray[Any]] = {}
+
+    def forget(self) -> None:
+        """When the clock has moved."""
+        self._states, self._weights = {}, {}
+
+    def state(self, population: Neurons) -> NDArray[Any]:
+        if population not in self._states:
+            self._states[population] = self._hosts.ask("state", population.name, self)
+        return self._states[population]
+
+    def learned(self, link: Link) -> NDArray[Any]:
+        if link not in self._weights:
+            weights: dict[Link, NDArray[Any]] = {}
+            for name, parts in self._learning_parts().items():
+                own = self._listing.learned(self._hosts.ask("weights", name, self), parts)
+                for part, values in zip(parts, own, strict=True):
+                    weights.setdefault(part.link, np.empty(self._listing.count(part.link)))[part.rows] = (
+                        values
+                    )
+            self._weights = weights
+        return self._weights[link]
+
+    def provide(self, kind: str) -> None:
+        if kind == "state":
+            self._runner.record_state(self._nodes.populations)
+        elif (
+            self._hosts.are_several
+        ):  # None has all parts of a checkpoint, so the weights go into the record.
+            samplers = [each for name in self._learning_parts() for each in self._samplers(name)]
+            self._runner.sample_at(self._passed_step(), samplers)
+
+    def answer(self, kind: str, name: str) -> NDArray[Any]:
+        if kind == "state":
+            return self._runner.state(name)
+        if self._hosts.are_several:
+            return np.concatenate([self._runner.samples(each["name"]) for each in self._samplers(name)])
+        return self._runner.run_until(self._passed_step()).weights(name)
+
+    def _learning_parts(self) -> dict[str, list[Part]]:
+        assert self._description.wiring is not None
+        return {name: parts for name, parts in self._description.wiring.parts.items() if parts[0].link.learns}
+
+    def _samplers(self, synapse_type: str) -> list[Table]:
+        groups = (self._nodes.group(part.link.targets) for part in self._learning_parts()[synapse_type])
+        targets = {each.name for group in groups for each, _ in group if isinstance(each, Neurons)}
+        keys = {"model": "weight_sampler", "synapse_type": synapse_type}
+        return [{"name": f"{synapse_type} onto {name}", "target": name, **keys} for name in sorted(targets)]

@@ -1,0 +1,43 @@
+"""How the package starts the program: with long arguments, and from other threads."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import numpy as np
+import spikemux
+from test_nest_scripts import environment
+
+
+def test_set_takes_an_array_of_any_length(tmp_path):
+    model = spikemux.Model(0.1)
+    model.add_population("E", 20_000, "iaf_psc_delta")
+    potentials = np.random.default_rng(1).uniform(-70, -40, 20_000)
+    values = {"population.E.params.V_m": potentials, "population.E.params.tau_m": 1e100}
+    assert spikemux.plan(model, set=values)
+    run = spikemux.run(model, tmp_path / "run", set=values, progress=False)
+    assert run.spikes().ids.tolist() == (np.flatnonzero(potentials >= -55) + 1).tolist()
+
+
+def test_a_terminals_ctrl_c_stops_the_run_of_another_thread(network, tmp_path):
+    network.save(tmp_path / "model.toml")
+    text = """
+import concurrent.futures, signal, spikemux
+signal.signal(signal.SIGINT, signal.default_int_handler)
+with concurrent.futures.ThreadPoolExecutor() as pool:
+    pool.submit(spikemux.run, "model.toml", "run", duration=1e8, threads=1, progress=False).result()
+"""
+    run, deadline = spikemux.Run(tmp_path / "run"), time.monotonic() + 120
+    with subprocess.Popen(
+        [sys.executable, "-c", text], cwd=tmp_path, env=environment(), process_group=0
+    ) as script:
+        try:
+            while not ((run.folder / "run.json").exists() and run.status().done_step > 0):
+                assert time.monotonic() < deadline
+            os.killpg(script.pid, signal.SIGINT)
+            script.wait(60)
+        finally:
+            script.kill()
+    assert run.status().state == "stopped"
