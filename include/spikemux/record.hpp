@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/sample.hpp"
 
@@ -11,7 +12,8 @@ namespace spikemux {
 
 /// Streams the saved steps that this folder holds in full, from step 1 and without a gap. It may be used
 /// while the run goes on, and never disturbs it. Memory does not grow with the record's length.
-/// It throws FormatError if a file is damaged, or if steps that the folder once held are missing.
+/// It throws FormatError if a file is damaged, or if steps that the folder once held are missing, and
+/// InputError if the folder mixes the records of several models.
 class RecordReader {
  public:
   RecordReader(Disk& disk, const Path& folder);
@@ -55,6 +57,7 @@ struct StoredSteps {
   Step saved = 0;      ///< The last saved step, or 0.
   Step recorded = 0;   ///< The folder must hold the record up to here. Only the first two disks hold any.
   bool ended = false;  ///< The run finished, or stopped on request.
+  Digest label = 0;    ///< From RunOptions, or 0 if it is not known.
 };
 
 StoredSteps stored_steps(Disk& disk, const Path& folder);

@@ -121,6 +121,12 @@ struct RunOptions {
   /// without some of its machines, whose disks may yet come back.
   bool may_recompute = true;
   SubfolderFilter subfolders = {};  ///< For the run's folder, and for its origin's.
+  /// Stored as StoredSteps::label, for a reader that cannot compute the digest from connect(). 0 for none.
+  Digest label = 0;
+  /// For a run without some of its machines: those that now send their copies past a missing one. If a later
+  /// run lacks only such pairs, which the user cannot know to be neighbours, it is refused and not
+  /// recomputed.
+  std::vector<Machine> before_gaps = {};
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

@@ -25,7 +25,7 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
   for (const CheckpointId& id : list_checkpoints(context, folders)) {
     if (id.step < context.origin_step()) continue;
     PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
-    if (!parts.missing.empty()) choice.incomplete.push_back(id);
+    if (!parts.missing.empty()) choice.incomplete.push_back({id, parts.missing});
     if (id.step > options.last_step) continue;
     std::string loss;
     if (!parts.missing.empty()) {
@@ -52,7 +52,8 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
   RecordSurvey record(context, folders, observer);
   const bool may_have_finished = options.checkpoints.when == CheckpointPolicy::When::never &&
                                  record.whole_through() >= options.last_step;
-  std::optional<Counts> summary = may_have_finished ? find_summary(context, options.last_step) : std::nullopt;
+  std::optional<Counts> summary =
+      may_have_finished ? find_summary(context, folders, options.last_step) : std::nullopt;
   CheckpointChoice choice =
       choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
   return {std::move(record), std::move(summary), std::move(choice)};

@@ -7,12 +7,17 @@
 
 namespace spikemux::checkpoint {
 
+struct IncompleteCheckpoint {
+  CheckpointId id;
+  std::vector<Rank> missing;
+};
+
 struct CheckpointChoice {
   std::optional<CheckpointId> id;
   PartSurvey parts;
-  ReplayStart replay;                         ///< If it is brief.
-  std::string loss = "no disk holds it";      ///< Why it is not the saved one, if it is an earlier one.
-  std::vector<CheckpointId> incomplete = {};  ///< Of those that are newer.
+  ReplayStart replay;                     ///< If it is brief.
+  std::string loss = "no disk holds it";  ///< Why it is not the saved one, if it is an earlier one.
+  std::vector<IncompleteCheckpoint> incomplete = {};  ///< Of those that are newer.
 
   Step step() const { return id ? id->step : 0; }
 };

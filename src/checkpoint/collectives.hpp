@@ -18,6 +18,13 @@ inline bool holds_anywhere(Communicator& communicator, Channel channel, bool hol
   return all_reduce(communicator, channel, {holds_here ? 1U : 0U}, Reduction::max)[0] != 0;
 }
 
+/// One of the processes' values that is not empty, if there is any. Those must mean the same.
+inline Bytes any_of_all(Communicator& communicator, Bytes own) {
+  return communicator.all_reduce(Channel::main, std::move(own), [](Bytes& total, ByteView other) {
+    if (total.empty()) total.assign(other.begin(), other.end());
+  });
+}
+
 /// `merge(total, part)` combines two lists, and must be associative and commutative.
 template <Plain T, class Merge>
 std::vector<T> reduce_lists(Communicator& communicator, Channel channel, const std::vector<T>& values,

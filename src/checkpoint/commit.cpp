@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "checkpoint/bridges.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/mark.hpp"
 
@@ -113,7 +114,8 @@ void declare_saved(const Context& context, Mark mark) {
   if (!context.keeps_record()) mark.held = 0;
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
-    put_mark(context.disk, context.folder, mark, is_alone ? Bytes() : context.communicator.attendance());
+    put_mark(context.disk, context.folder, mark,
+             {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context)});
   }
   context.communicator.barrier(Channel::checkpoint);
 }

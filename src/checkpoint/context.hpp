@@ -22,6 +22,8 @@ struct Context {
   Machines sites;
   std::optional<Origin> origin = {};
   SubfolderFilter subfolders = {};
+  Digest label = 0;
+  std::vector<Machine> before_gaps = {};
 
   Rank rank() const { return communicator.rank(); }
   Machine site() const { return sites.of(rank()); }

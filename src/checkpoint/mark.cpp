@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "checkpoint/sealed_file.hpp"
 #include "spikemux/record.hpp"
@@ -13,9 +14,25 @@ struct MarkFile {
   Path path;
   Mark mark;
   bool is_intact = false;
-  Bytes attendance = {};
+  MarkContent content = {};
   std::uint32_t format = 0;
 };
+
+void write_content(const MarkContent& content, ByteWriter output) {
+  output.array(content.attendance);
+  output.put(content.label);
+  for (const Bridge& bridge : content.bridges) {
+    output.array(bridge.parts);
+    for (const std::string& site : bridge.sites) output.array(site);
+  }
+}
+
+MarkContent read_content(ByteReader& input) {
+  MarkContent content{input.array<std::byte>()};
+  if (!input.empty()) content.label = input.get<Digest>();
+  while (!input.empty()) content.bridges.push_back({input.array<Rank>(), {input.text(), input.text()}});
+  return content;
+}
 
 /// The content may also be half written, or another machine may just be removing the file.
 MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
@@ -24,7 +41,7 @@ MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
     const Bytes description = file.read_description();
     ByteReader input(description);
     if (const auto mark = Mark::parse(input.text()))
-      return {path, *mark, true, input.array<std::byte>(), file.version()};
+      return {path, *mark, true, read_content(input), file.version()};
   } catch (const FormatError&) {
   } catch (const DiskError&) {
   }
@@ -54,6 +71,15 @@ bool is_credible(Disk& disk, const Path& run_folder, const std::vector<std::stri
   return file.is_intact || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
 }
 
+std::optional<MarkFile> newest_file(Disk& disk, const Path& run_folder,
+                                    const std::vector<std::string>& names) {
+  std::optional<MarkFile> newest;
+  for (const MarkFile& file : read_marks(disk, run_folder, names)) {
+    if ((!newest || file.mark > newest->mark) && is_credible(disk, run_folder, names, file)) newest = file;
+  }
+  return newest;
+}
+
 /// Empty if it cannot be read.
 Bytes content_of(Disk& disk, const Path& path) try {
   constexpr std::uint64_t most_bytes = 16 << 20;  // a damaged file may have any size
@@ -68,24 +94,39 @@ Bytes content_of(Disk& disk, const Path& path) try {
 
 }  // namespace
 
+std::vector<std::string> list_record(Disk& disk, const Path& run_folder) {
+  // A run that replaces its mark also stores segments. So there is none if a few listings in a row agree.
+  constexpr int agreeing_listings = 3;
+  constexpr int most_listings = 100;
+  std::vector<std::string> names = disk.list(record_in(run_folder));
+  for (int listings = 1, agreeing = 1; agreeing < agreeing_listings && listings < most_listings; ++listings) {
+    if (!parse_all<Mark>(names).empty()) break;
+    const std::vector<std::string> before = std::exchange(names, disk.list(record_in(run_folder)));
+    agreeing = names == before ? agreeing + 1 : 1;
+  }
+  return names;
+}
+
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {
-  return newest_mark(disk, run_folder, disk.list(record_in(run_folder)));
+  return newest_mark(disk, run_folder, list_record(disk, run_folder));
 }
 
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
-  std::optional<Mark> newest;
-  for (const MarkFile& file : read_marks(disk, run_folder, names)) {
-    if (file.mark > newest && is_credible(disk, run_folder, names, file)) newest = file.mark;
-  }
-  return newest;
+  const std::optional<MarkFile> file = newest_file(disk, run_folder, names);
+  return file ? std::optional(file->mark) : std::nullopt;
 }
 
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance) {
+std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch) {
+  const std::optional<MarkFile> file = newest_file(disk, run_folder, list_record(disk, run_folder));
+  return file && file->mark.epoch == epoch ? file->content.bridges : std::vector<Bridge>();
+}
+
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
   const Path folder = record_in(run_folder);
   const std::vector<std::string> earlier = disk.list(folder);
   Bytes description;
   ByteWriter(description).array(mark.name());
-  ByteWriter(description).array(attendance);
+  write_content(content, ByteWriter(description));
   const auto file = disk.create(folder / mark.name());
   seal(*file, FileKind::mark, body_offset, description);
   file->sync();
@@ -98,7 +139,8 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView att
 Bytes last_attendance_in(Disk& disk, const Path& run_folder) {
   std::multimap<Epoch, Bytes, std::greater<>> found;
   for (MarkFile& file : read_marks(disk, run_folder, disk.list(record_in(run_folder)))) {
-    if (!file.attendance.empty()) found.emplace(file.mark.epoch, std::move(file.attendance));
+    Bytes& attendance = file.content.attendance;
+    if (!attendance.empty()) found.emplace(file.mark.epoch, std::move(attendance));
   }
   for (const FolderProbe& probe : parse_all<FolderProbe>(disk.list(checkpoints_in(run_folder)))) {
     if (!found.empty() && probe.epoch <= found.begin()->first) continue;
@@ -118,14 +160,14 @@ namespace spikemux {
 
 StoredSteps stored_steps(Disk& disk, const Path& folder) {
   using namespace checkpoint;
-  const std::vector<std::string> names = disk.list(record_in(folder));
-  const Mark mark = newest_mark(disk, folder, names).value_or(Mark());
+  const std::vector<std::string> names = list_record(disk, folder);
+  const MarkFile file = newest_file(disk, folder, names).value_or(MarkFile());
   try {
     // A new mark shows before its writer has synced it, and until then a power loss could take it back.
     if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
   } catch (const DiskError&) {  // for the run to report
   }
-  return {mark.saved, mark.held, mark.ended};
+  return {file.mark.saved, file.mark.held, file.mark.ended, file.content.label};
 }
 
 Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk, folder).saved; }

@@ -4,9 +4,28 @@
 // damaged. Intact content counts; otherwise the name does, unless it claims a step that no file has.
 #pragma once
 
+#include <array>
+
 #include "checkpoint/names.hpp"
 
 namespace spikemux::checkpoint {
+
+/// Two sites that are neighbours only because the machines between them are missing.
+struct Bridge {
+  std::vector<Rank> parts;  ///< That are on these two alone.
+  std::array<std::string, 2> sites;
+};
+
+/// What an intact mark holds beside its name.
+struct MarkContent {
+  Bytes attendance = {};
+  Digest label = 0;
+  std::vector<Bridge> bridges = {};
+};
+
+/// The names in the record's folder. A long listing can miss a mark that is replaced meanwhile; this does
+/// not.
+std::vector<std::string> list_record(Disk& disk, const Path& run_folder);
 
 /// The mark that counts, if there is any.
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
@@ -14,7 +33,10 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
 
 /// Durable on return. Removes the marks that it outdates.
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, ByteView attendance = {});
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
+
+/// Of the mark that counts, if that is of `epoch`.
+std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch);
 
 /// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.
 Bytes last_attendance_in(Disk& disk, const Path& run_folder);

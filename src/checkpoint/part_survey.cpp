@@ -40,11 +40,10 @@ struct Holding {
   }
 };
 
-/// The rank of the same number if it is on this site, so that it will load what it has checked.
-Rank examiner_of(const Context& context, Rank part) {
-  if (part < context.communicator.size() && context.sites.of(part) == context.site()) return part;
-  const std::span<const Rank> ranks = context.sites.ranks_on(context.site());
-  return ranks[part % ranks.size()];
+/// The rank of the same number if it sees the folder, so that it will load what it has checked.
+Rank examiner_of(const SearchedFolder& folder, Rank part) {
+  const std::vector<Rank>& ranks = folder.readers;
+  return std::ranges::binary_search(ranks, part) ? part : ranks[part % ranks.size()];
 }
 
 std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath& folders,
@@ -55,7 +54,7 @@ std::vector<Parcel> list_for_examiners(const Context& context, const SearchPath&
     for (const auto& name : parse_all<PartName>(
              list_unless_broken(context.disk, states_in(folder.path(context), kind) / id.name()))) {
       if (name.part >= id.parts) continue;
-      ByteWriter output(lists[examiner_of(context, name.part)]);
+      ByteWriter output(lists[examiner_of(folder, name.part)]);
       output.put(name.part);
       output.array(folder.below_root.string());
       output.varint(folder.of_origin ? 1 : 0);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checkpoint/mark.hpp"
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/segment.hpp"
 #include "spikemux/record.hpp"
 
@@ -14,7 +15,9 @@ using namespace checkpoint;
 
 class RecordReader::Impl {
  public:
-  Impl(Disk& disk, const Path& folder) : disk_(disk), folder_(record_in(folder)), names_(disk.list(folder_)) {
+  Impl(Disk& disk, const Path& folder)
+      : disk_(disk), folder_(record_in(folder)), names_(list_record(disk, folder)) {
+    require_one_record(disk, folder, names_);
     despite_compaction([&] {
       const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
       const bool has_checkpoints = !parse_all<CheckpointId>(disk.list(checkpoints_in(folder))).empty();
@@ -75,7 +78,7 @@ class RecordReader::Impl {
       try {
         return read();
       } catch (const Damage&) {
-        std::vector<std::string> names = disk_.list(folder_);
+        std::vector<std::string> names = list_record(disk_, folder_.parent_path());
         if (names == names_ || attempt == max_attempts) throw;
         names_ = std::move(names);
       }

@@ -34,6 +34,7 @@ RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserv
 void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observer) {
   const Path folder = record_folder(run_folder);
   const bool of_origin = folders_[run_folder].of_origin;
+  const std::uint32_t is_adopted = folders_[run_folder].is_own() ? 0 : 1;
   std::set<SegmentId> seen;
   // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
   for (bool vanished = true; std::exchange(vanished, false);) {
@@ -41,7 +42,7 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observe
       const bool counts = of_origin ? id.range.after < context_.origin_step() : id.epoch < context_.epoch;
       if (!counts || !seen.insert(id).second) continue;
       try {
-        examine({id, run_folder, context_.site(),
+        examine({id, is_adopted, context_.rank(), run_folder,
                  std::min(id.range.last, of_origin ? context_.origin_step() : max_step)});
       } catch (const Damage& damage) {
         if (has_vanished(context_.disk, damage.file)) {
@@ -49,14 +50,14 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observe
           continue;
         }
         observer.on_notice(damage.what());
-        if (run_folder == 0) damaged_.push_back({id, run_folder, context_.site()});
+        if (is_adopted == 0) damaged_.push_back({.id = id, .lister = context_.rank()});
       }
     }
   }
 }
 
 void RecordSurvey::examine(const Found& segment) {
-  const bool own = segment.run_folder == 0;
+  const bool own = segment.is_adopted == 0;
   SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id);
   if (reader.model() != folders_[segment.run_folder].model(context_)) {
     if (own) refuse_other_model(reader.file().path());
@@ -69,7 +70,7 @@ void RecordSurvey::examine(const Found& segment) {
 
 void RecordSurvey::restore(const Archive& archive, Step through) const {
   for (const Found& damaged : damaged_) {
-    if (!context_.leads() || damaged.site != context_.site()) continue;
+    if (damaged.lister != context_.rank()) continue;
     const Path file = record_folder(0) / damaged.id.name();
     try {
       context_.disk.rename(file, Path(file) += damaged_suffix);
@@ -78,17 +79,18 @@ void RecordSurvey::restore(const Archive& archive, Step through) const {
   }
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
   for (Machine site = 0; site < context_.keeper_sites(); ++site) {
-    for (const StepRange gap : gaps_on(site, through)) {
-      for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, context_.leader_of(site));
+    const Rank keeper = context_.leader_of(site);
+    for (const StepRange gap : gaps_of(keeper, through)) {
+      for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, keeper);
     }
   }
 }
 
-std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
+std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Step through) const {
   std::vector<StepRange> gaps;
   Step held = 0;
   for (const Found& found : found_) {
-    if (found.site != site || found.run_folder != 0 || found.id.range.after >= through) continue;
+    if (found.lister != keeper || found.is_adopted != 0 || found.id.range.after >= through) continue;
     if (found.id.range.after > held) gaps.push_back({held, found.id.range.after});
     held = std::max(held, found.id.range.last);
   }
@@ -96,7 +98,7 @@ std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
   // A damaged segment that cannot be renamed would still outrank an earlier epoch's.
   for (const Found& damaged : damaged_) {
     const StepRange range = damaged.id.range;
-    if (damaged.site == site && range.after < through)
+    if (damaged.lister == keeper && range.after < through)
       gaps.push_back({range.after, std::min(range.last, through)});
   }
   return united(std::move(gaps));
@@ -104,7 +106,7 @@ std::vector<StepRange> RecordSurvey::gaps_on(Machine site, Step through) const {
 
 void RecordSurvey::copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const {
   const Found& source = found_[piece.segment];
-  const Rank supplier = context_.leader_of(source.site);
+  const Rank supplier = source.lister;
   std::optional<SegmentPieceReader> reader;
   if (context_.rank() == supplier) {
     reader.emplace(context_.disk, record_folder(source.run_folder), source.id, piece.range);

@@ -21,10 +21,10 @@ class RecordSurvey {
  private:
   struct Found {
     SegmentId id;
-    std::uint32_t run_folder = 0;  ///< An index into the site's folders_.
-    Machine site = 0;
-    Step last_step = 0;         ///< That counts: an origin may have gone on.
-    std::uint32_t padding = 0;  ///< It is sent as its bytes.
+    std::uint32_t is_adopted = 0;  ///< Not of a site's own folder. No bool, since all is sent as its bytes.
+    Rank lister = 0;
+    std::uint32_t run_folder = 0;  ///< An index into the lister's folders_.
+    Step last_step = 0;            ///< That counts: an origin may have gone on.
     friend auto operator<=>(const Found&, const Found&) = default;
   };
 
@@ -33,7 +33,7 @@ class RecordSurvey {
   }
   void examine_folder(std::uint32_t run_folder, RunObserver& observer);
   void examine(const Found& segment);
-  std::vector<StepRange> gaps_on(Machine site, Step through) const;
+  std::vector<StepRange> gaps_of(Rank keeper, Step through) const;
   void copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const;
 
   const Context& context_;

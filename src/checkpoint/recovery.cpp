@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checkpoint/anchor_copy.hpp"
+#include "checkpoint/bridges.hpp"
 #include "checkpoint/checkpoint_search.hpp"
 #include "checkpoint/collect.hpp"
 #include "checkpoint/collectives.hpp"
@@ -69,10 +70,11 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
 /// Frees the room of the save, or the rewriting, that a crash has interrupted. Only the mark shows that it
 /// was never saved, so this comes before the next one, and only if nothing is lost.
 void remove_interrupted(const Context& context, const CheckpointChoice& choice, const Mark& mark) {
-  std::vector<CheckpointId> unsaved = choice.incomplete;
-  std::erase_if(unsaved, [&](const CheckpointId& id) {
-    return id.epoch == mark.epoch ? id.step <= mark.saved : id.epoch < mark.epoch || id.step != choice.step();
-  });
+  std::vector<CheckpointId> unsaved;
+  for (const auto& [id, missing] : choice.incomplete) {
+    if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
+      unsaved.push_back(id);
+  }
   if (unsaved.empty() || choice.step() < mark.saved || !context.leads()) return;
   throw_if_overtaken(context);
   remove_earlier_checkpoints(context,
@@ -174,6 +176,7 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
         fmt::format("the checkpoint of step {} cannot be loaded without the machines that are missing: {}",
                     saved, choice.loss));
   }
+  if (choice.step() < saved && !summary) refuse_loss_by_bridges(context, choice, mark);
   if (choice.step() < saved && is_first_on_machine(context.communicator)) {
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }

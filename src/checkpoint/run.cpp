@@ -113,7 +113,9 @@ class Runner {
                     stored_digest(model, options_.origin),
                     communicator_.machines(),
                     options_.origin,
-                    options_.subfolders};
+                    options_.subfolders,
+                    options_.label,
+                    options_.before_gaps};
     context.sites = find_sites(context);
     return context;
   }

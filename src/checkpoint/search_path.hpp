@@ -9,6 +9,8 @@ namespace spikemux::checkpoint {
 struct SearchedFolder {
   Path below_root;  ///< Relative, since machines may have mounted a shared folder in different places.
   bool of_origin = false;
+  std::vector<Rank> readers =
+      {};  ///< Those that see the same folder, ascending. Only the one that lists it knows.
 
   /// The others are only read, may be taken away again, and may hold some other run's files.
   bool is_own() const { return !of_origin && below_root == "."; }
@@ -24,17 +26,8 @@ struct SearchedFolder {
 
 using SearchPath = std::vector<SearchedFolder>;
 
-/// Empty except on a site's leader, whose own folder comes first.
-inline SearchPath search_path(const Context& context, bool with_origin) {
-  SearchPath folders;
-  const auto add = [&](const Path& root, bool of_origin) {
-    for (const Path& folder : run_folders_in(context.disk, root, context.subfolders)) {
-      folders.push_back({folder.lexically_relative(root), of_origin});
-    }
-  };
-  if (context.leads()) add(context.folder, false);
-  if (context.leads() && with_origin) add(context.origin.value().folder, true);
-  return folders;
-}
+/// The folders that this process lists for others. A site's leader has the run's own first. Collective if it
+/// is `with_origin`.
+SearchPath search_path(const Context& context, bool with_origin);
 
 }  // namespace spikemux::checkpoint

@@ -1,10 +1,12 @@
 #include "spikemux/stored_checkpoint.hpp"
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/spike_log.hpp"
 #include "spikemux/record.hpp"
@@ -15,12 +17,26 @@ using namespace checkpoint;
 
 namespace {
 
+/// Where the files of one run lie.
+struct RunFiles {
+  std::vector<Path> folders;  ///< The run's own first.
+  Digest model = 0;
+};
+
+/// A run that goes on removes the checkpoint, so only open parts stay readable. Those of a brief one and of
+/// its base together leave the caller some descriptors.
+std::uint64_t most_open_parts() {
+  constexpr rlim_t spare = 64;
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? (std::max(limit.rlim_cur, spare) - spare) / 2 : 0;
+}
+
 /// The items of all parts of one checkpoint.
 class AllItems final : public ItemReader {
  public:
-  AllItems(Disk& disk, std::span<const Path> run_folders, const CheckpointId& id, StateKind kind)
-      : disk_(disk), parts_(id.parts) {
-    for (const Path& root : run_folders) {
+  AllItems(Disk& disk, const RunFiles& run, const CheckpointId& id, StateKind kind)
+      : disk_(disk), model_(run.model), parts_(id.parts) {
+    for (const Path& root : run.folders) {
       const Path folder = states_in(root, kind) / id.name();
       for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, folder))) {
         if (name.part < id.parts) add_file(id, name.part, folder / name.name());
@@ -30,7 +46,6 @@ class AllItems final : public ItemReader {
               [](const LocatedItem& a, const LocatedItem& b) { return a.entry.id < b.entry.id; });
   }
 
-  Digest model() const { return model_; }
   std::optional<Step> anchor() const { return anchor_; }
   std::uint64_t sources() const { return items_.size(); }
   bool has_all_parts() const {
@@ -56,14 +71,16 @@ class AllItems final : public ItemReader {
         if (i == 0 && part.open) return read_item(*part.open, items_[id].entry, item);
         return read_item(SealedFile(disk_, part.files[i], FileKind::part), items_[id].entry, item);
       } catch (const Damage&) {
-        if (i + 1 == part.files.size()) throw;
+        if (i + 1 < part.files.size()) continue;
+        if (part.open || !has_vanished(disk_, part.files[0])) throw;
+        throw Fault(
+            fmt::format("the run has removed {} meanwhile; stop it, or allow more open files (ulimit -n)",
+                        part.files[0].string()));
       }
     }
   }
 
  private:
-  static constexpr Rank most_open_files = 256;
-
   struct PartFiles {
     std::vector<Path> files;  // with equal bytes
     std::optional<SealedFile> open;
@@ -78,11 +95,11 @@ class AllItems final : public ItemReader {
     PartFiles& part = parts_[number];
     try {
       const PartReader reader(disk_, path);
-      if (reader.header().checkpoint != id || reader.header().part != number) return;
+      const PartHeader& header = reader.header();
+      if (header.checkpoint != id || header.part != number || header.model != model_) return;
       if (part.files.empty()) {
-        if (number < most_open_files) part.open.emplace(disk_, path, FileKind::part);
+        if (number < most_open_) part.open.emplace(disk_, path, FileKind::part);
         for (const ItemEntry& entry : reader.index()) items_.push_back({entry, number});
-        model_ = reader.header().model;
         anchor_ = reader.anchor();
       }
       part.files.push_back(path);
@@ -91,7 +108,8 @@ class AllItems final : public ItemReader {
   }
 
   Disk& disk_;
-  Digest model_ = 0;
+  Digest model_;
+  std::uint64_t most_open_ = most_open_parts();
   std::optional<Step> anchor_;
   std::vector<PartFiles> parts_;
   std::vector<LocatedItem> items_;
@@ -114,13 +132,13 @@ struct BriefCheckpoint {
   }
 
   /// The newest base, or else the anchor. False if neither has all its parts.
-  bool find_base(Disk& disk, std::span<const Path> run_folders) {
+  bool find_base(Disk& disk, const RunFiles& run) {
     const Step anchor = stored->anchor().value();
     for (const auto& [kind, last] :
          {std::pair(StateKind::base, past.step), std::pair(StateKind::checkpoint, anchor)}) {
-      for (const CheckpointId& id : candidates(disk, run_folders.front(), {anchor, last}, kind)) {
-        AllItems& items = base.emplace(disk, run_folders, id, kind);
-        if (!items.has_all_parts() || items.anchor() || items.model() != stored->model()) continue;
+      for (const CheckpointId& id : candidates(disk, run.folders.front(), {anchor, last}, kind)) {
+        AllItems& items = base.emplace(disk, run, id, kind);
+        if (!items.has_all_parts() || items.anchor()) continue;
         // A base has no second copy to turn to, so damage must show before it is relied on.
         if (kind == StateKind::base && !items.is_intact()) continue;
         past.base = &items;
@@ -160,26 +178,24 @@ class BriefItems final : public ItemReader {
   std::shared_ptr<BriefCheckpoint> brief_;
 };
 
-std::optional<StoredCheckpoint> try_to_open(Disk& disk, std::span<const Path> run_folders,
-                                            const CheckpointId& id) {
-  auto items = std::make_unique<AllItems>(disk, run_folders, id, StateKind::checkpoint);
+std::optional<StoredCheckpoint> try_to_open(Disk& disk, const RunFiles& run, const CheckpointId& id) {
+  auto items = std::make_unique<AllItems>(disk, run, id, StateKind::checkpoint);
   if (!items->has_all_parts()) return std::nullopt;
-  const Digest model = items->model();
-  if (!items->anchor()) return StoredCheckpoint{id.step, model, std::move(items)};
+  if (!items->anchor()) return StoredCheckpoint{id.step, run.model, std::move(items)};
   const auto brief = std::make_shared<BriefCheckpoint>(std::move(items), id.step);
-  if (!brief->find_base(disk, run_folders)) return std::nullopt;
-  return StoredCheckpoint{id.step, model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
+  if (!brief->find_base(disk, run)) return std::nullopt;
+  return StoredCheckpoint{id.step, run.model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
 }
 
 }  // namespace
 
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const SubfolderFilter& subfolders) {
-  const std::vector<Path> run_folders = run_folders_in(disk, folder, subfolders);
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
+    const RunFiles run{run_folders_in(disk, folder, subfolders), digest_of_files(disk, folder).value_or(0)};
     for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
-      if (auto stored = try_to_open(disk, run_folders, id)) return std::move(*stored);
+      if (auto stored = try_to_open(disk, run, id)) return std::move(*stored);
     }
     if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
     throw InputError(
@@ -190,6 +206,7 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const Subfolder
 }
 
 Origin origin_in(Disk& disk, const Path& folder) {
+  digest_of_files(disk, folder);  // to refuse a mixture
   const Step saved = last_saved_step(disk, folder);
   for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
     const Path parts = checkpoints_in(folder) / id.name();

@@ -1,13 +1,13 @@
 #include "checkpoint/summary.hpp"
 
+#include "checkpoint/collectives.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
 
-/// Empty if this site has none that is intact.
-Bytes read_summary(const Context& context, Step step) {
-  const Path folder = record_in(context.folder);
+/// Empty if the folder has none that is intact.
+Bytes read_summary(const Context& context, const Path& folder, Step step) {
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
     if (id.step != step) continue;
     try {
@@ -38,12 +38,12 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   }
 }
 
-std::optional<Counts> find_summary(const Context& context, Step step) {
-  const Bytes found =
-      context.communicator.all_reduce(Channel::main, context.leads() ? read_summary(context, step) : Bytes(),
-                                      [](Bytes& total, ByteView other) {
-                                        if (total.empty()) total.assign(other.begin(), other.end());
-                                      });
+std::optional<Counts> find_summary(const Context& context, const SearchPath& folders, Step step) {
+  Bytes own;
+  for (const SearchedFolder& folder : folders) {
+    if (own.empty() && !folder.of_origin) own = read_summary(context, record_in(folder.path(context)), step);
+  }
+  const Bytes found = any_of_all(context.communicator, std::move(own));
   return found.empty() ? std::nullopt : std::optional(Counts::from_bytes(found));
 }
 

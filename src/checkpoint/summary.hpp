@@ -1,15 +1,15 @@
 // The counts of a run that finished without a checkpoint, so that a resume need not compute them again.
 #pragma once
 
-#include "checkpoint/context.hpp"
 #include "checkpoint/counts.hpp"
+#include "checkpoint/search_path.hpp"
 
 namespace spikemux::checkpoint {
 
 /// Replaces earlier summaries. `counts` are the whole run's. Durable with the next mark.
 void put_summary(const Context& context, Step step, const Counts& counts);
 
-/// Collective. The counts up to `step`, if any site has them.
-std::optional<Counts> find_summary(const Context& context, Step step);
+/// Collective. The counts up to `step`, if any of the sites' `folders` has them.
+std::optional<Counts> find_summary(const Context& context, const SearchPath& folders, Step step);
 
 }  // namespace spikemux::checkpoint

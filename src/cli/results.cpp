@@ -8,6 +8,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/run_status.hpp"
+#include "launch/system/open_files.hpp"
 #include "simulator/engine/state/weights.hpp"
 #include "simulator/model/names.hpp"
 
@@ -58,6 +59,7 @@ int plot(const Arguments& arguments) {
 
 int weights(const Arguments& arguments) {
   const Path& folder = arguments.request.folder;
+  launch::allow_many_descriptors();  // for the checkpoint's parts
   const launch::Manifest manifest = manifest_for_wiring(folder);
   const launch::StoredModel stored(folder, manifest);
   const sim::Model& model = stored.model();

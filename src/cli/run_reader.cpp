@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/synapse_finder.hpp"
+#include "launch/folder/label.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
 #include "simulator/model/lineage.hpp"
@@ -24,6 +25,7 @@ void require_intact(const Path& folder, std::vector<launch::StoredFile> files,
 
 void require_run(const Path& folder) {
   if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
+  launch::require_own_label(folder);
 }
 
 std::vector<sim::Recording> past_recordings_of(const Path& folder) {

@@ -40,6 +40,18 @@ TEST_F(Branch, EqualsARunFromTheStartOnAnyLayoutAndWithADiskOfTheOriginLost) {
   EXPECT_THAT(checkpoints(), SizeIs(3));
 }
 
+TEST_F(Branch, MayShareAFolderThoughItsOriginDoesNot) {
+  finish(7, 4, 53);
+  branch_off();
+  for (const unsigned shared : {10, 11}) {
+    folder_of = [shared](Machine) { return shared; };
+    const Outcome outcome = finish(9, 4, 90);
+    EXPECT_EQ(outcome.result.first_step, 53U);
+    EXPECT_EQ(outcome.notices, "");
+    std::filesystem::remove_all(origins_folder(0));
+  }
+}
+
 TEST_F(Branch, TakesItsRecordFromAnOriginThatHasGoneOn) {
   finish(2, 1, 40);
   const Origin origin = origin_in(disk, folder());

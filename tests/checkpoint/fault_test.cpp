@@ -320,6 +320,29 @@ TEST_F(Faults, WithMoreLostItSaysWhatAndKeepsNewerFilesUntilItIsPastThem) {
   EXPECT_EQ(finish(4, 4, 120).result.first_step, 100U);
 }
 
+TEST_F(Faults, TwoMachinesThatAnEvictionMadeNeighboursCannotBothLeave) {
+  before_gaps = {2};
+  finish(8, 4, 50);
+  before_gaps = {};
+  expect_refusal(100, "host2 and host3 became neighbours");
+  std::filesystem::rename(folder(3), folder(1) / "kept");
+  EXPECT_EQ(finish(4, 2, 100).result.first_step, 50U);
+}
+
+TEST_F(Faults, AnyOtherLossAfterAnEvictionIsRecomputed) {
+  before_gaps = {2};
+  finish(4, 4, 50);
+  before_gaps = {};
+  EXPECT_EQ(finish(1, 1, 100).result.first_step, 0U);
+
+  folder_of = [](Machine machine) { return 10 + machine; };
+  before_gaps = {2};
+  finish(4, 4, 50);
+  before_gaps = {};
+  for (const Machine machine : {2, 3}) std::filesystem::remove_all(folder(machine));
+  EXPECT_EQ(finish(4, 4, 100).result.first_step, 0U);
+}
+
 TEST_F(Faults, ALostRecordIsRecomputed) {
   finish(2, 1, 200);
   spoil(files_in(folder(), ".spikes").at(0));

@@ -1,4 +1,4 @@
-// Folders inside a run's that the host knows to be another run's.
+// Folders inside a run's: those of machines that have left, and other runs'.
 #include "checkpoint/toy_run.hpp"
 #include "spikemux/stored_checkpoint.hpp"
 
@@ -22,6 +22,16 @@ TEST_F(Subfolders, CountOnlyIfTheHostAcceptsThemAndTheirParents) {
       folder() / "other" / "checkpoints" / checkpoints().back().filename() / "part1.state");
   EXPECT_THROW(open_checkpoint(disk, folder(), subfolders), InputError);
   EXPECT_EQ(open_checkpoint(disk, folder()).step, 80U);
+}
+
+TEST_F(Subfolders, MayHoldAllOfARunThatFinishedWithoutACheckpoint) {
+  policy.when = When::never;
+  finish(3, 3, 60);
+  std::filesystem::rename(folder(0), folder(2) / "first");
+  folder_of = [](Machine) { return 2; };
+  EXPECT_THAT(finish(1, 1, 60).intervals, testing::IsEmpty());
+  std::filesystem::remove_all(folder() / "first");
+  EXPECT_THAT(finish(1, 1, 60).intervals, testing::IsEmpty());
 }
 
 }  // namespace

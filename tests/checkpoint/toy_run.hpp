@@ -92,6 +92,7 @@ class ToyRun : public testing::Test {
   };
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
   SubfolderFilter subfolders;
+  std::vector<Machine> before_gaps;
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
@@ -141,7 +142,9 @@ class ToyRun : public testing::Test {
                              policy,
                              origin_on(communicator.machines().of(rank)),
                              true,
-                             subfolders};
+                             subfolders,
+                             model.seed,
+                             before_gaps};
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

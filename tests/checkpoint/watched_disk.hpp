@@ -16,6 +16,9 @@ class WatchedDisk final : public Disk {
   /// Such a file or folder, and all in it, can no longer be reached.
   std::function<bool(const Path&)> is_broken = [](const Path&) { return false; };
 
+  /// May change what a listing gives.
+  std::function<void(std::vector<std::string>&)> after_list = [](std::vector<std::string>&) {};
+
   std::unique_ptr<File> create(const Path& file) override {
     hook_("create", file);
     return std::make_unique<WatchedFile>(disk_->create(file), file, hook_);
@@ -28,7 +31,11 @@ class WatchedDisk final : public Disk {
 
   std::unique_ptr<File> open(const Path& file) override { return disk_->open(reach(file)); }
   void make_folder(const Path& folder) override { disk_->make_folder(folder); }
-  std::vector<std::string> list(const Path& folder) override { return disk_->list(reach(folder)); }
+  std::vector<std::string> list(const Path& folder) override {
+    std::vector<std::string> names = disk_->list(reach(folder));
+    after_list(names);
+    return names;
+  }
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
   void remove(const Path& path) override { disk_->remove(reach(path)); }

@@ -105,3 +105,24 @@ def test_fewer_machines_resume_from_the_copies(lab: Lab) -> None:
     fewer.folders = ["disk1", "disk3"]
     finish(lab, fewer, [0, 1])
     assert lab.report("disk1")["first_step"] == saved
+
+
+def test_machines_that_an_eviction_made_neighbours_cannot_both_leave(lab: Lab) -> None:
+    cluster = Cluster(lab, 5)
+    runs = cluster.start_endless(5, *EVICT)
+    runs.pop(2).crash()
+    go_on(runs)
+    cluster.stop(runs)
+    saved = lab.report()["last_saved_step"]
+    fewer = Cluster(lab, 3)
+    fewer.folders = cluster.folders[::2]
+    for _ in range(2):
+        for run in [fewer.resume(each, *lab.soon("run")) for each in fewer.all]:
+            assert run.end() == 2
+        assert (
+            f"{cluster.ports[1]} and 127.0.0.1:{cluster.ports[3]} became neighbours" in lab.commands[-3].log
+        )
+        assert lab.status()["last_saved_step"] == saved
+    shutil.copytree(lab.path / cluster.folders[3], lab.path / cluster.folders[4] / "left")
+    finish(lab, fewer, [0, 1, 2])
+    assert lab.report()["first_step"] == saved

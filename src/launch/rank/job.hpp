@@ -15,8 +15,9 @@ struct Job {
   sim::Model model;
   double largest_share = 1;  ///< That --shares auto may give a rank here, as a multiple of an equal one.
   Launchers launchers = {};
-  bool lacks_machines = false;  ///< Some of the list of hosts are evicted.
-  std::string misfit = {};      ///< Why the ranks do not fit into this machine without those.
+  bool lacks_machines = false;            ///< Some of the list of hosts are evicted.
+  std::vector<Machine> before_gaps = {};  ///< The others after which those are missing.
+  std::string misfit = {};                ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
   std::function<void()> check_folder = [] {};
 };

@@ -1,4 +1,5 @@
 #include "launch/rank/rank.hpp"
+#include "launch/folder/label.hpp"
 
 #include "launch/folder/finish.hpp"
 #include "launch/folder/guarded_disk.hpp"
@@ -74,7 +75,9 @@ class RankRun {
                              checkpoint_policy(job_.settings, job_.model.step_ms),
                              job_.manifest.origin,
                              !job_.lacks_machines,
-                             subfolder_filter(job_.folder, job_.manifest.run)};
+                             subfolder_filter(job_.folder, job_.manifest.run),
+                             label_of(job_.manifest),
+                             job_.before_gaps};
     RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;

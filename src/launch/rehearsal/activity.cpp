@@ -1,4 +1,5 @@
 #include "launch/rehearsal/activity.hpp"
+#include "launch/folder/label.hpp"
 
 #include <fmt/format.h>
 
@@ -65,6 +66,7 @@ PartialActivity activity_in_run(const sim::Model& model, const Path& folder) {
     throw InputError(fmt::format("--rates-from: {} {}", folder.string(), why));
   };
   if (!has_manifest(folder)) refuse("holds no run");
+  require_own_label(folder);
   const sim::Model earlier = sim::load_populations(model_folder(folder) / "model.toml");
   const auto disk = make_system_disk();
   RecordReader record(*disk, folder);

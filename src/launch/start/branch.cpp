@@ -1,4 +1,5 @@
 #include "launch/start/branch.hpp"
+#include "launch/folder/label.hpp"
 
 #include <fmt/format.h>
 
@@ -117,6 +118,7 @@ void BranchPoint::find_last_step(Rank members, const std::vector<MachinesFolder>
   for (const MachinesFolder& leaver : leavers) {
     if (last_saved_step(*disk, leaver.folder) > last_saved_step(*disk, latest)) latest = leaver.folder;
   }
+  require_own_label(latest);
   require_saved_end(latest, manifest_, last_step);
   // To refuse before the build if a part is missing.
   if (members == 1 && latest == folder_)

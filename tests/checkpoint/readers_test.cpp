@@ -1,0 +1,61 @@
+// What is read from a run's folder outside the run.
+#include "checkpoint/mark.hpp"
+#include "checkpoint/part.hpp"
+#include "checkpoint/toy_run.hpp"
+#include "spikemux/stored_checkpoint.hpp"
+
+namespace spikemux::test {
+namespace {
+
+namespace fs = std::filesystem;
+using Readers = ToyRun;
+
+TEST_F(Readers, RefuseAFolderThatMixesTwoModels) {
+  finish(2, 1, 40);
+  const Path other = folder();
+  model.seed = 2;
+  folder_of = [](Machine) { return 1; };
+  finish(2, 1, 40);
+  EXPECT_EQ(stored_steps(disk, folder()).label, 2U);
+
+  fs::copy(other / "checkpoints", folder() / "checkpoints", fs::copy_options::recursive);
+  EXPECT_THROW(open_checkpoint(disk, folder()), InputError);
+  EXPECT_THROW(origin_in(disk, folder()), InputError);
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 40).record);
+  fs::copy(other / "record", folder() / "record", fs::copy_options::recursive);
+  EXPECT_THROW(read_record(folder()), InputError);
+}
+
+TEST_F(Readers, KeepACheckpointOfManyPartsThatTheRunRemoves) {
+  const checkpoint::CheckpointId saved{.step = 5, .parts = 300, .epoch = 1};
+  const Placement placement = Placement::round_robin(saved.parts, saved.parts);
+  const Path parts = folder() / "checkpoints" / saved.name();
+  for (const Path& each : {parts, folder() / "record"}) disk.make_folder(each);
+  for (Rank rank = 0; rank < saved.parts; ++rank) {
+    checkpoint::PartWriter part(disk, parts / checkpoint::PartName{rank}.name(), placement, rank);
+    part.add(rank, bytes_of(rank));
+    part.seal({.checkpoint = saved, .part = rank, .sources = saved.parts}, {}, {});
+    part.output().publish();
+  }
+  checkpoint::put_mark(disk, folder(), {.epoch = saved.epoch, .saved = saved.step});
+
+  const StoredCheckpoint stored = open_checkpoint(disk, folder());
+  fs::remove_all(folder() / "checkpoints");
+  Bytes item;
+  for (SourceId id = 0; id < saved.parts; ++id) {
+    stored.items->read(id, item);
+    ASSERT_EQ(ByteReader(item).get<Rank>(), id);
+  }
+}
+
+TEST_F(Readers, LookAgainIfAListingMissesTheMarkThatIsBeingReplaced) {
+  finish(1, 1, 40);
+  int misses = 2;
+  disk.after_list = [&](std::vector<std::string>& names) {
+    if (misses-- > 0) std::erase_if(names, [](const std::string& name) { return name.starts_with("saved"); });
+  };
+  EXPECT_EQ(last_saved_step(disk, folder()), 40U);
+}
+
+}  // namespace
+}  // namespace spikemux::test
