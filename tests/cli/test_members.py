@@ -152,3 +152,19 @@ def test_a_pause_that_the_other_machine_has_seen_through_is_forgotten(lab):
     runs[0].when_saved_again()
     cluster.stop(runs)
     cluster.finish()
+
+
+@needs_gates
+def test_options_that_never_ran_give_way_to_later_ones(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    cluster.folders[1:] = "disk1-late", "disk2-late"
+    assert [run.end() for run in [cluster.run(machine, *EVICT) for machine in cluster.all]] == [0, 0, 0]
+    with Gates(lab, monkeypatch).closed("read", "late/model/edges"):
+        runs = [cluster.resume(machine, "--duration", 400) for machine in cluster.all]
+        until(lambda: stored_duration(lab, "run") == "400", "the first machine to take the options")
+        for run in runs:
+            run.crash()
+    assert [run.end() for run in [cluster.resume(machine, "--duration", 300) for machine in (1, 2)]] == [0, 0]
+    assert [run.end() for run in [cluster.resume(machine) for machine in cluster.all]] == [0, 0, 0]
+    assert lab.report()["last_step"] == 3000
+    lab.check()

@@ -14,10 +14,12 @@ std::optional<Manifest> get_manifest(ByteReader& reader) {
   return text.empty() ? std::optional<Manifest>() : manifest_from(text);
 }
 
-/// A run that has begun comes before one that has not, and then the later revision.
+/// A run that has begun comes before one that has not, and then the later revision. Two commands give
+/// the same one if the first never ran; the other has then left a later epoch.
 bool supersedes(const FolderState& one, const FolderState& other) {
   const auto precedence = [](const FolderState& state) {
-    return std::tuple(state.manifest->run != 0, state.manifest->revision, state.doubt.empty());
+    return std::tuple(state.manifest->run != 0, state.manifest->revision, state.doubt.empty(),
+                      state.newest_epoch);
   };
   if (one.manifest->run == 0 && !other_identity(*other.manifest, *one.manifest).empty()) return false;
   return precedence(one) > precedence(other);
