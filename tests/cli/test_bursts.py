@@ -37,17 +37,41 @@ spike_times = {[1.0] * 4096}
 """
 
 
+def limit_processor_time():
+    """These take a second or two, and minutes if that grows with the square of the spikes."""
+    resource.setrlimit(resource.RLIMIT_CPU, (30, 30))
+
+
 @pytest.mark.skipif(SANITIZED, reason="it judges processor time")
 def test_the_most_spikes_that_one_parrot_may_fire_are_shared_out_in_seconds(lab):
     (lab.path / "model.toml").write_text(MODEL)
     layout = ("--threads", 2, "--workers", 2, "--sharing", "by-source")
-    # It takes about two seconds of processor time, and took minutes while that grew with their square.
-    lab.call(
-        "run",
-        "model.toml",
-        "--out",
-        "run",
-        *layout,
-        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (30, 30)),
-    )
+    lab.call("run", "model.toml", "--out", "run", *layout, preexec_fn=limit_processor_time)
     assert lab.report()["synaptic_events"] == 2 * 2**24
+
+
+@pytest.mark.skipif(SANITIZED, reason="it judges processor time")
+def test_volleys_that_meet_in_a_learning_synapse_are_replayed_in_seconds(lab):
+    text = """
+        [simulation]
+        duration_ms = 10
+        [[synapse_type]]
+        name = "learning"
+        model = "stdp_pl_synapse_hom"
+        params = { lambda = 1e-12 }
+        [[projection]]
+        source = "pre"
+        target = "post"
+        rule = "all_to_all"
+        synapse_type = "learning"
+        """
+    for name, time in ("post", 1), ("pre", 2):
+        text += f'[[population]]\nname = "{name}"\nsize = 1\nmodel = "parrot_neuron"\nrecord = false\n'
+        text += (
+            f'[[stimulus]]\nmodel = "spike_generator"\ntarget = "{name}"\nspike_times = {[time] * 400_000}\n'
+        )
+    (lab.path / "model.toml").write_text(text)
+    lab.call("run", "model.toml", "--out", "run", "--weights-every", 1000)
+    digest = lab.report()["weights_digest"]
+    lab.call("resume", "run", "--duration", 20, preexec_fn=limit_processor_time)
+    assert (lab.report()["saving"]["replayed_steps"], lab.report()["weights_digest"]) == (100, digest)

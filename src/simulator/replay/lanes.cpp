@@ -1,5 +1,7 @@
 #include "simulator/replay/lanes.hpp"
 
+#include <utility>
+
 #include "simulator/dynamics/neuron_parameters.hpp"
 
 #undef HWY_TARGET_INCLUDE
@@ -89,13 +91,20 @@ struct alignas(64) Ties {
   std::array<const Gap*, width> gaps;
 };
 
+/// For each lane, its last tie and the gap behind that. Two parrots may have millions of spikes in one.
+struct KnownTies {
+  std::array<double, width> steps{};
+  std::array<const Gap*, width> gaps{};
+};
+
 /// A target's spike that the synapse sees at the very step of its source's has potentiated, but does not yet
 /// count in the trace that depresses. So those lanes look further back.
-HWY_NOINLINE void look_behind_ties(const double* target_exponents, Ties& lanes) {
+HWY_NOINLINE void look_behind_ties(const double* target_exponents, Ties& lanes, KnownTies& known) {
   for (std::size_t i = 0; i < width; ++i) {
     const double now = lanes.steps[i];
     if (now == 0) continue;
-    const Gap* gap = lanes.gaps[i];
+    const Gap*& gap = known.gaps[i];
+    if (std::exchange(known.steps[i], now) != now) gap = lanes.gaps[i];
     while (gap[-1].end == now) --gap;
     lanes.exponents[i] = (now - gap[-1].end) * target_exponents[i];
     lanes.factors[i] = gap->trace;
@@ -103,7 +112,7 @@ HWY_NOINLINE void look_behind_ties(const double* target_exponents, Ties& lanes) 
 }
 
 HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t first, CurrentGaps& source,
-                          CurrentGaps& target) {
+                          CurrentGaps& target, KnownTies& known) {
   const V delay = hn::Load(d, &lanes.delays[first]);
   const auto by_source = hn::Gt(target.end, source.end);
   const V now = hn::Min(target.end, source.end);
@@ -119,7 +128,7 @@ HWY_INLINE Turn next_turn(const Constants& rule, const Lanes& lanes, std::size_t
     hn::Store(hn::IfThenElseZero(hn::And(by_source, hn::Eq(now, target.start)), now - delay), d,
               tied.steps.data());
     hwy::CopyBytes<sizeof tied.gaps>(&target.addresses, &tied.gaps);
-    look_behind_ties(&lanes.target_exponents[first], tied);
+    look_behind_ties(&lanes.target_exponents[first], tied, known);
     turn.exponent = hn::Load(d, tied.exponents.data());
     turn.factor = hn::Load(d, tied.factors.data());
   }
@@ -163,6 +172,7 @@ void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, L
                        hn::Set(d, synapse.lambda * synapse.alpha)};
   CurrentGaps sources[vectors];
   CurrentGaps targets[vectors];
+  KnownTies known[vectors];
   for (std::size_t i = 0; i < vectors; ++i) {
     sources[i] = {&lanes.sources[i * width], hn::Zero(d)};
     targets[i] = {&lanes.targets[i * width], hn::Load(d, &lanes.delays[i * width])};
@@ -172,7 +182,7 @@ void take_turns(const StdpSynapse& synapse, double step_ms, std::size_t turns, L
   for (Turn next[vectors]; turns > 0; --turns) {
 #pragma GCC unroll 1
     for (std::size_t i = 0; i < vectors; ++i)
-      next[i] = next_turn(rule, lanes, i * width, sources[i], targets[i]);
+      next[i] = next_turn(rule, lanes, i * width, sources[i], targets[i], known[i]);
 #pragma GCC unroll 1
     for (std::size_t i = 0; i < vectors; ++i) {
       next[i].exponent = whole_exponent(rule, next[i], hn::Load(d, &lanes.weights[i * width]));
