@@ -84,6 +84,8 @@ class InputSums {
 
   /// Calls `update` with the sums of the steps that come next, one element for each, and then drops them. It
   /// must not add. Throws an Error instead if a sum was too large to stay exact, or a weight was not finite.
+  /// That voids the sums, as does an exception from `update`: until restart_after(), using them is a
+  /// UsageError.
   void take(Interval steps, const std::function<void(std::span<const Arrived>)>& update);
 
   /// One neuron's pending input, in bytes that depend on no layout.

@@ -63,7 +63,10 @@ class InputSums::Ring {
   }
 
   void add(const Batch& batch, std::size_t size) {
+    refuse_if_void();
+    is_void_ = true;
     locate(batch, size);
+    is_void_ = false;
     if (unit_ > 0) {
       for (const auto [index, weight] : counts_.add(batch_cells_.data(), std::span(floats_).first(size))) {
         add_to_planes(batch_cells_[index], weight);
@@ -84,6 +87,7 @@ class InputSums::Ring {
           fmt::format("after step {}, with delays of up to {} steps, steps {} to {} cannot be taken", now_,
                       steps_, steps.first, steps.last));
     }
+    is_void_ = true;  // Adding up changes the cells.
     arrived_.clear();
     for (Step step = steps.first; step <= steps.last; ++step) arrived_.push_back(add_up(step));
     update(arrived_);
@@ -94,6 +98,7 @@ class InputSums::Ring {
     }
     now_ = steps.last;
     has_advanced_ = true;
+    is_void_ = false;
   }
 
   /// Each sum that is not 0 comes after a key, which counts steps, signs and planes from 1. Key 0 ends them.
@@ -111,6 +116,7 @@ class InputSums::Ring {
   }
 
   void load(std::uint32_t neuron, ByteReader& in) {
+    refuse_if_void();
     if (has_advanced_) throw UsageError("restart_after() must come before pending input is loaded");
     check_neuron(neuron);
     while (const std::uint64_t key = in.varint()) {
@@ -137,6 +143,11 @@ class InputSums::Ring {
     const std::uint64_t sum = (key - 1) / grid_.planes();
     const auto step = static_cast<Step>(now_ + 1 + sum / 2);
     return {step, sum % 2 == 1, (key - 1) % grid_.planes(), row_of(step) + sum % 2 * sign_cells_ + neuron};
+  }
+
+  void refuse_if_void() const {
+    if (is_void_)
+      throw UsageError("the sums are void during take(), and after an exception until restart_after()");
   }
 
   void check_neuron(std::uint32_t neuron) const {
@@ -205,6 +216,7 @@ class InputSums::Ring {
   WeightBounds bounds_;
   Step now_;  // the last step taken
   bool has_advanced_ = false;
+  bool is_void_ = false;
   std::size_t cells_;
   std::uint32_t sign_cells_;
   SumGrid grid_;

@@ -159,5 +159,24 @@ TEST(InputSums, RefuseMisuse) {
     EXPECT_THROW(InputSums(1, 1, bounds), UsageError);
 }
 
+TEST(InputSums, AreVoidAfterAnExceptionUntilTheyRestart) {
+  for (const WeightBounds& bounds : all_bounds) {
+    for (const bool in_update : {true, false}) {
+      InputSums sums(neurons, longest_delay, bounds);
+      sums.add({0, 1, 100});
+      sums.add({in_update ? 1 : neurons, 1, 0.01});
+      EXPECT_THROW(sums.take({1, 1}, [](auto) { throw Error("the update failed"); }), Error);
+      Bytes bytes;
+      ByteWriter out(bytes);
+      EXPECT_THROW(sums.save(0, out), UsageError);
+      EXPECT_THROW(take(sums, {1, 1}), UsageError);
+
+      sums.restart_after(0);
+      sums.add({0, 1, 100});
+      sums.take({1, 1}, [](auto steps) { EXPECT_EQ(steps[0].excitatory(0), 100); });
+    }
+  }
+}
+
 }  // namespace
 }  // namespace spikemux
