@@ -42,8 +42,8 @@ class QueueChunks {
   bool is_empty(std::uint32_t queue) const;
   /// What drain_full() would find.
   std::size_t full_bytes(std::uint32_t queue) const;
-  /// Call it on each worker once an interval, before that drains: it lets others have the chunks that this
-  /// one did not need.
+  /// Optional, on each worker once an interval, before that drains. The worker then keeps as many chunks as
+  /// it needs, which spares it a shared lock.
   void share_spare_chunks(Worker worker);
   /// Has the memory for so many bytes of the worker's items mapped now, so that no interval waits for that.
   void reserve(Worker worker, std::size_t bytes);

@@ -136,6 +136,7 @@ std::span<const QueueChunks::Items> QueueChunks::collect_copy(Worker reader, std
 
 std::span<const QueueChunks::Items> QueueChunks::collect_all(Worker reader, std::uint32_t queue) {
   PerWorker& own = workers_[reader];
+  share_surplus(own, own.used_before);
   for (const Items items : collect_copy(reader, queue)) own.spare.push_back(items.data());
   for (const Walk& walk : own.walks) *walk.lane = {};
   return own.collected;
@@ -143,7 +144,6 @@ std::span<const QueueChunks::Items> QueueChunks::collect_all(Worker reader, std:
 
 std::span<const QueueChunks::Items> QueueChunks::collect_full(Worker reader, std::uint32_t queue) {
   PerWorker& own = workers_[reader];
-  // In a burst, one worker may drain far more than it appends.
   share_surplus(own, own.used_before);
   walk_full_chunks(own, queue);
   for (const Items items : own.collected) own.spare.push_back(items.data());
@@ -161,6 +161,7 @@ void QueueChunks::share_spare_chunks(Worker worker) {
   share_surplus(own, own.used_before / 4);
 }
 
+/// One worker may drain far more than it appends.
 void QueueChunks::share_surplus(PerWorker& own, std::size_t kept) {
   kept += 2 * chunks_at_once;
   if (own.spare.size() <= 2 * kept) return;

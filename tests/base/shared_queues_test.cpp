@@ -100,5 +100,14 @@ TEST(SharedQueues, ReturnChunksFromAReaderThatNeverWrites) {
   EXPECT_LT(queues.bytes(), 6 * 10000 * 6);
 }
 
+TEST(SharedQueues, TakeLevelMemoryIfTheHostOnlyAppendsAndDrains) {
+  Queues queues({.workers = 2, .queues = 1});
+  for (int interval = 0; interval < 200; ++interval) {
+    for (std::uint64_t i = 0; i < 10000; ++i) Queues::Writer(queues, 0).append(0, i);
+    queues.drain(1, 0, [](const std::byte*) {});
+  }
+  EXPECT_LT(queues.bytes(), 6 * 10000 * 6);
+}
+
 }  // namespace
 }  // namespace spikemux
