@@ -32,7 +32,9 @@ TEST(Batches, FewSpikesWithManyDenseTypesComeTogether) {
     Exchange exchange(
         communicator, *pool,
         {Placement::round_robin(sources.size(), 1), 4, types, Compression::automatic, Sharing::by_source});
-    for (SynapseType type = 0; type < types; ++type) exchange.count(0, type, sources);
+    for (const Thread thread : {0U, 1U}) {  // with only one, the sources would be plain
+      for (SynapseType type = 0; type < types; ++type) exchange.count(thread, type, sources);
+    }
     exchange.assign_slots();
     exchange.skip_placing();
     exchange.finish();

@@ -142,7 +142,7 @@ TEST(Scenario, WorkersShareOutManyDenseTypes) {
   }
 }
 
-TEST(Forms, OnlySourcesWithSeveralThreadsGetARowWhenOn) {
+TEST(Forms, OnlySourcesWithSeveralThreadsGetARow) {
   // Sources 0 to 255 reach two threads, 256 to 511 one, and beyond them a few of either kind.
   Network network{.neurons = 2000, .connections = {{900, 0}, {900, 1}, {1200, 3}, {1200, 7}, {1500, 2}}};
   for (SourceId source = 0; source < 512; ++source) {
@@ -150,16 +150,27 @@ TEST(Forms, OnlySourcesWithSeveralThreadsGetARowWhenOn) {
     network.connections.push_back({source, source < 256 ? 1U : 4U});
   }
   fire_all(network, 15);
-  const ExchangeStats on = expect_exact(network, {1, 4, 1, Compression::on}).stats[0];
-  EXPECT_EQ(on.dense_sources, 256U);
-  EXPECT_EQ(on.sparse_sources, 1U);
-  EXPECT_EQ(on.plain_sources, 258U);
-  EXPECT_LT(on.row_bytes, on.saved_bytes);
+  const ExchangeStats off = expect_exact(network, {1, 4, 1, Compression::off}).stats[0];
+  for (const Compression compression : {Compression::automatic, Compression::on}) {
+    const ExchangeStats stats = expect_exact(network, {1, 4, 1, compression}).stats[0];
+    EXPECT_EQ(stats.dense_sources, 256U);
+    EXPECT_EQ(stats.sparse_sources, 1U);
+    EXPECT_EQ(stats.plain_sources, 258U);
+    EXPECT_LT(stats.row_bytes, stats.saved_bytes);
+    EXPECT_LT(stats.table_bytes, off.table_bytes);
+  }
+}
 
-  const ExchangeStats automatic = expect_exact(network, {1, 4, 1, Compression::automatic}).stats[0];
-  EXPECT_EQ(automatic.dense_sources, 512U);
-  EXPECT_EQ(automatic.plain_sources, 2U);
-  EXPECT_LT(automatic.table_bytes, on.table_bytes);
+TEST(Forms, PlainSourcesTakeLessMemoryThanWithOff) {
+  for (const SynapseType types : {1U, 4U, 300U}) {
+    for (const std::size_t connections : {4000U, 400'000U}) {
+      const Network network = random_network(20'000, types, connections);
+      const ExchangeStats plain = simulate(network, {1, 1, 1}).stats[0];
+      EXPECT_EQ(plain.dense_sources + plain.sparse_sources, 0U);
+      EXPECT_LT(plain.table_bytes, simulate(network, {1, 1, 1, Compression::off}).stats[0].table_bytes)
+          << types << " types, " << connections;
+    }
+  }
 }
 
 TEST(Forms, AutomaticNeedsNoMoreMemoryThanOff) {

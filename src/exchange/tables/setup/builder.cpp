@@ -184,9 +184,8 @@ void Builder::build_table(std::size_t table, const ThreadReach& reach, Workers& 
   for (SynapseType type = 0; type < options_.synapse_types; ++type) {
     if (tallies_[table][type].tally) types.push_back({type, tallies_[table][type].tally.get()});
   }
-  const FormRule rule{
-      .listed = options_.compression == Compression::off,
-      .only_in_dense_blocks = options_.compression == Compression::on ? &reach.several : nullptr};
+  const FormRule rule{.listed = options_.compression == Compression::off,
+                      .only_in_dense_blocks = &reach.several};  // The others keep the plain path.
   tables_.rows[table] = RowTable(types, rule, workers);
 }
 

@@ -25,7 +25,6 @@ double rows_of(std::span<const FanOut> fan_outs, double groups) {
 /// The chance that a source has a row in one of `groups` tables, and may lie in a dense block there.
 double chance_of_admission(const ExchangeOptions& options, const FanOut& fan_out, double groups) {
   const double filled = chance_of_row(fan_out, groups);
-  if (options.compression != Compression::on) return filled;
   // Less the sources that reach just one thread, and that one in this table.
   const double missed = 1 - chance_of_row(fan_out, options.threads);
   return std::max(0.0,
