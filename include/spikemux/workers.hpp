@@ -16,13 +16,17 @@ class Workers {
   virtual ~Workers() = default;
   virtual Worker size() const = 0;
   /// Calls `job` on all workers at the same time, and returns when all have. Worker 0 is the caller.
-  /// Rethrows the exception of the lowest worker that threw one.
+  /// Rethrows the exception of the lowest worker that threw one. A job cannot run another.
   virtual void run(const std::function<void(Worker)>& job) = 0;
   /// An exception that has left the running job on some worker, if any. Workers that wait for each other in
-  /// the library ask for it, and throw it too. Without it they wait until the progress timeout.
+  /// the library ask for it, and throw it too.
   virtual std::exception_ptr failure() const { return nullptr; }
+  /// Whether a job is running whose exceptions failure() tells. A worker that others wait for is then only
+  /// slow, and has until the progress timeout. Otherwise it may be gone, and has only
+  /// CommunicatorOptions::timeout.
+  virtual bool is_in_job() const { return false; }
 
-  /// What workers may do in place of waiting. Only speed may depend on either.
+  /// What workers may do in place of waiting. Only speed may depend on either, and either may be empty.
   struct Waits {
     /// A worker that is done calls it until it returns false or the next run begins. So it may still be
     /// running after run() has returned: run another job before you change or destroy what it uses. It should

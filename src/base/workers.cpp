@@ -122,11 +122,15 @@ class ThreadPool final : public Workers {
   Worker size() const override { return static_cast<Worker>(errors_.size()); }
   void run(const WorkerFunction& job) override { run_round(job, nullptr); }
   std::exception_ptr failure() const override { return failure_.get(); }
+  bool is_in_job() const override { return is_in_job_.load(std::memory_order_relaxed); }
   void run_and_idle(const WorkerFunction& job, const Waits& waits) override { run_round(job, &waits); }
 
  private:
   void run_round(const WorkerFunction& job, const Waits* waits) {
     if (threads_.empty()) return job(0);
+    if (is_in_job())
+      throw UsageError("the workers are in a job already: make this call outside Workers::run");
+    is_in_job_.store(true, std::memory_order_relaxed);
     // A write would take the line out of every worker's cache.
     if (job_ != &job) job_ = &job;
     if (waits_ != waits) waits_ = waits;
@@ -136,6 +140,7 @@ class ThreadPool final : public Workers {
     if (errors_[0]) failure_.note(errors_[0]);
     await_others(round, errors_[0] ? nullptr : waits);
     failure_.clear();
+    is_in_job_.store(false, std::memory_order_relaxed);
 
     std::exception_ptr first;
     for (std::exception_ptr& error : errors_) {
@@ -152,13 +157,13 @@ class ThreadPool final : public Workers {
       for (const Worker worker : busy_) prefetch(&done_[worker]);
       std::erase_if(busy_, [&](Worker worker) {
         if (done_[worker].value() == round) return false;
-        if (waits != nullptr) attempt(errors_[0], [&] { waits->on_done(worker); });
+        if (waits != nullptr && waits->on_done) attempt(errors_[0], [&] { waits->on_done(worker); });
         return true;
       });
       return busy_.empty();
     };
     attempt(errors_[0], [&] {
-      while (waits != nullptr && !all_done() && waits->idle(0)) continue;
+      while (waits != nullptr && waits->idle && !all_done() && waits->idle(0)) continue;
     });
     if (spin_until(longest_spin, all_done)) return;
     for (const Worker worker : busy_) done_[worker].wait_while(round);
@@ -170,7 +175,7 @@ class ThreadPool final : public Workers {
       start_.wait_while(round);
       if (job_ == nullptr) return;
       attempt(error, [&] { (*job_)(worker); });
-      const Waits* waits = error ? nullptr : waits_;
+      const Waits* waits = !error && waits_ != nullptr && waits_->idle ? waits_ : nullptr;
       if (error) failure_.note(error);
       if (error) errors_[worker] = std::exchange(error, nullptr);
       done_[worker].advance();
@@ -187,7 +192,8 @@ class ThreadPool final : public Workers {
   std::vector<std::exception_ptr> errors_;
   FirstFailure failure_;
   alignas(64) std::vector<Worker> busy_;  // as far as worker 0 knows
-  std::vector<std::jthread> threads_;     // last, so that they end first
+  std::atomic<bool> is_in_job_ = false;
+  std::vector<std::jthread> threads_;  // last, so that they end first
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "exchange/driver.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "exchange/group/member.hpp"
@@ -118,10 +120,14 @@ std::exception_ptr Driver::find_failure(Duration slept) const try {
   if (slept == Duration::zero()) return nullptr;
   const group::Member& member = communicator_.impl().member;
   if (member.liveness().failed) member.check();
-  if (slept <= member.options().progress_timeout) return nullptr;
-  throw UsageError(
-      "a worker has not come to the exchange within the progress timeout: each must contribute() and "
-      "deliver(), or call cancel_exchange()");
+  const CommunicatorOptions& options = member.options();
+  const Duration limit = host_workers_.is_in_job() ? options.progress_timeout
+                                                   : std::min(options.timeout, options.progress_timeout);
+  if (slept <= limit) return nullptr;
+  throw UsageError(fmt::format(
+      "a worker has not come to the exchange for {:g} s: each must contribute() and deliver(), or call "
+      "cancel_exchange()",
+      to_seconds(limit)));
 } catch (...) {
   return std::current_exception();
 }

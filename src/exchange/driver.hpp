@@ -31,9 +31,10 @@ class Driver {
   void begin_empty();
   /// Ends this exchange and all later ones. Only the first failure is kept.
   void fail(std::exception_ptr failure);
+  bool has_failed() const { return failed_; }
   void throw_if_failed() const;
   /// Why a worker that has slept so long for another should give up, if it should: that one has thrown, the
-  /// exchange or the run has failed, or the progress timeout has passed.
+  /// exchange or the run has failed, or a timeout has passed.
   std::exception_ptr find_failure(Duration slept) const;
 
   std::uint64_t begun() const { return begun_.load(std::memory_order_acquire); }

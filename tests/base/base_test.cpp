@@ -148,6 +148,26 @@ TEST(ThreadPool, RethrowsAWorkersErrorOnce) {
   EXPECT_NO_THROW(pool->run([](Worker) {}));
 }
 
+TEST(ThreadPool, RefusesAJobInsideAJob) {
+  const auto pool = make_thread_pool(3);
+  for (const Worker caller : {0U, 2U}) {
+    const auto nest = [&](Worker worker) {
+      if (worker == caller) pool->run([](Worker) {});
+    };
+    EXPECT_THROW(pool->run(nest), UsageError);
+  }
+  std::atomic<int> calls = 0;
+  pool->run([&](Worker) { ++calls; });
+  EXPECT_EQ(calls, 3);
+}
+
+TEST(ThreadPool, NeedsNeitherOfTheWaits) {
+  const auto pool = make_thread_pool(3);
+  const std::array<Workers::Waits, 3> all{{{}, {[](Worker) { return false; }, {}}, {{}, [](Worker) {}}}};
+  for (const Workers::Waits& waits : all) EXPECT_NO_THROW(pool->run_and_idle([](Worker) {}, waits));
+  EXPECT_NO_THROW(pool->run([](Worker) {}));
+}
+
 TEST(PaddedRow, HasASpareLineAndAnOddNumberOfLines) {
   for (const std::uint32_t cells : {1U, 16U, 17U, 1000U, 1008U, 1024U, 4080U}) {
     EXPECT_THAT(padded_row(cells) - cells, testing::AllOf(testing::Ge(16U), testing::Lt(48U)));

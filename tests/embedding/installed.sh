@@ -71,7 +71,11 @@ for run in "1x1 deadline" "2x4 deadline" "3x7 deadline" "3x7 at-once"; do
   waited=$(sed -n 's/^rows that waited: //p' one_region.log)
   [[ $run == *deadline ]] && ((waited > 0)) || [[ $run == *at-once && $waited == 0 ]] || fail "$run: $waited rows waited"
 done
+for fewer_threads in OMP_THREAD_LIMIT=2 OMP_DYNAMIC=true; do
+  record=$(export "${fewer_threads?}" && one_region 1x64 deadline | grep '^record')
+  [[ $record == "$expected" ]] || fail "With $fewer_threads: $record, not $expected"
+done
 steps=1000 one_region 2x3 deadline saved >/dev/null
 record=$(one_region 3x2 deadline saved | grep '^record')
 [[ $record == "$expected" ]] || fail "Resumed: $record, not $expected"
-echo "All 6 runs of the second host gave the $expected"
+echo "All 8 runs of the second host gave the $expected"

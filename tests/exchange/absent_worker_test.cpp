@@ -1,0 +1,45 @@
+// How long workers wait for one that does not come to the exchange.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <thread>
+
+#include "protocol/group.hpp"
+#include "spikemux/exchange.hpp"
+
+namespace spikemux::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+void with_two_workers(const std::function<void(Exchange&)>& body) {
+  run_group(make_machines(1), {.timeout = 200ms, .progress_timeout = 20s}, [&](Communicator& communicator) {
+    const std::unique_ptr<Workers> pool = make_thread_pool(2);
+    Exchange exchange(communicator, *pool,
+                      {.placement = Placement::round_robin(1, 1), .threads = 2, .storage = Storage::sorted});
+    exchange.finish();
+    exchange.connect();
+    body(exchange);
+  });
+}
+
+TEST(AbsentWorker, OfTheHostsOwnRegionIsGivenUpAfterTheTimeout) {
+  with_two_workers([](Exchange& exchange) {
+    exchange.contribute(0, {1, 1}, {});
+    EXPECT_THAT([&] { exchange.end_exchange(0); },
+                testing::ThrowsMessage<UsageError>(testing::HasSubstr("for 0.2 s")));
+  });
+}
+
+TEST(AbsentWorker, OfAJobMayBeSlowerThanTheTimeout) {
+  with_two_workers([](Exchange& exchange) {
+    EXPECT_NO_THROW(exchange.workers().run([&](Worker worker) {
+      if (worker == 1) std::this_thread::sleep_for(600ms);
+      exchange.contribute(worker, {1, 1}, {});
+      exchange.end_exchange(worker);
+    }));
+  });
+}
+
+}  // namespace
+}  // namespace spikemux::test
