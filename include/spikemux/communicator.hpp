@@ -44,7 +44,8 @@ enum class Routing {
   routed,     ///< Machines pool their processes' frames and forward them in stages.
 };
 
-/// Independent streams of messages and collectives. One task at a time uses each.
+/// Independent streams of messages and collectives. One task at a time uses each. The last two yield to spike
+/// frames, and are the host's alone, also under run().
 enum class Channel : std::uint8_t { main, checkpoint, record };
 
 /// What this process knows of the run.
@@ -72,7 +73,8 @@ using Launchers = std::vector<std::uint64_t>;
 struct CommunicatorOptions {
   std::uint64_t run = 0;  ///< Carried by every frame.
   Routing routing = Routing::automatic;
-  Duration timeout = std::chrono::seconds(300);       ///< For a peer that completes no round trip.
+  /// For a peer that completes no round trip, and a worker of the host's own region that others wait for.
+  Duration timeout = std::chrono::seconds(300);
   Duration progress_timeout = std::chrono::hours(1);  ///< For one that answers but does not advance.
   Launchers launchers = {};                           ///< As this process's launcher knows them.
   Trace* trace = nullptr;                             ///< Optional: records the exchanges. See trace.hpp.

@@ -29,8 +29,8 @@
 namespace spikemux {
 
 enum class Compression {
-  automatic,  ///< One entry per process, and the cheapest form of table.
-  on,         ///< One entry per process, and a row for every source with several target threads.
+  automatic,  ///< The same as `on`.
+  on,         ///< One entry per process. A source with several target threads gets the cheapest form of row.
   off,        ///< One entry per receiving thread and synapse type.
 };
 
@@ -169,7 +169,8 @@ class Exchange {
   /// With Sharing::by_source these are all rows, and they hold other workers' synapses too.
   void for_each_row(Worker worker, SynapseType type, const std::function<void(const Row&)>& visit) const;
 
-  /// Collective: agrees with the senders on what they send.
+  /// Collective: agrees with the senders on what they send. After a failed exchange, it drops what is left of
+  /// that.
   void connect();
 
   /// Collective: sends this process's spikes of `interval`, and returns the tally once it has all that it
@@ -181,7 +182,8 @@ class Exchange {
 
   /// Collective: sends this process's spikes of `interval`, and returns at once. Other processes' frames pass
   /// through this one, and go on only during progress(), deliver() and end_exchange(). Until the exchange has
-  /// ended, Channel::main serves nothing else.
+  /// ended, Channel::main serves nothing else. A communicator's Exchanges take turns, in one order on all
+  /// processes.
   void begin_exchange(Interval interval, std::span<const Spike> fired, Ballot ballot = {});
   /// The same from inside a parallel region. Every worker gives a share of the spikes and a ballot, and goes
   /// on without waiting. The last to call begins the exchange.

@@ -25,11 +25,12 @@ std::string mpi_network_warning();
 ///
 /// The transport calls MPI from several threads, one at a time, and so throws UsageError at a level
 /// that is not safe for that. A Communicator uses it in the background: a host that makes MPI calls of its
-/// own while one exists needs MPI_THREAD_MULTIPLE, or must hold `calls` for them. The transport holds it for
-/// each of its own, except while it is made or destroyed. Transports that are used at once must share it.
+/// own before leave() needs MPI_THREAD_MULTIPLE, or must hold `calls` for them, blocking ones too. Below that
+/// level the transport holds it for each of its own, except while it is made or destroyed, and transports
+/// that are used at once must share it.
 ///
-/// Destroy it on all ranks before MPI_Finalize. That waits a few seconds at most for the others to do the
-/// same. If they do not, requests stay open, and the job should end with MPI_Abort.
+/// Destroy it on all ranks, or leave its end to MPI_Finalize. Either waits a few seconds at most for the
+/// others to do the same. If they do not, requests stay open, and the job should end with MPI_Abort.
 std::unique_ptr<Transport> make_mpi_transport(
     MPI_Comm communicator, std::shared_ptr<std::mutex> calls = std::make_shared<std::mutex>());
 

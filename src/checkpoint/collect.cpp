@@ -35,7 +35,7 @@ Offer agree_on(Communicator& communicator, const Offer& own) {
     total.at(0) = {std::min(total.at(0).last_step, part.at(0).last_step),
                    total[0].spike_bytes + part[0].spike_bytes, total[0].sample_bytes + part[0].sample_bytes};
   };
-  return reduce_lists(communicator, Channel::record, std::vector{own}, merge).at(0);
+  return reduce_lists(communicator, record_channel, std::vector{own}, merge).at(0);
 }
 
 /// Into about equal ranges, none of them empty.
@@ -63,12 +63,12 @@ class CollectingRound {
     const Bytes merged = merge(swap_shares(), range);
     for (std::size_t slice = 0, asked = 0; slice < shares_.size(); ++slice) {
       for (; segment != nullptr && asked < std::min(slice + slices_under_way, shares_.size()); ++asked) {
-        if (!is_keeper(merger_of(asked))) communicator_.send(Channel::record, merger_of(asked), {});
+        if (!is_keeper(merger_of(asked))) communicator_.send(record_channel, merger_of(asked), {});
       }
       if (merger_of(slice) == context_.rank()) {
         hand_over(merged, segment);
       } else if (segment != nullptr) {
-        segment->append(communicator_.receive(Channel::record, merger_of(slice)));
+        segment->append(communicator_.receive(record_channel, merger_of(slice)));
       }
     }
   }
@@ -92,7 +92,7 @@ class CollectingRound {
       if (!shares_[slice].empty()) parcels.push_back({merger_of(slice), std::move(shares_[slice])});
     }
     std::vector<Bytes> shares;
-    for (Parcel& parcel : communicator_.all_to_all(Channel::record, std::move(parcels))) {
+    for (Parcel& parcel : communicator_.all_to_all(record_channel, std::move(parcels))) {
       shares.push_back(std::move(parcel.bytes));
     }
     return shares;
@@ -103,8 +103,8 @@ class CollectingRound {
     for (Machine site = 0; site < context_.keeper_sites(); ++site) {
       const Rank keeper = context_.leader_of(site);
       if (keeper == context_.rank()) continue;
-      if (segment == nullptr) communicator_.receive(Channel::record, keeper);
-      communicator_.send(Channel::record, keeper, blocks);
+      if (segment == nullptr) communicator_.receive(record_channel, keeper);
+      communicator_.send(record_channel, keeper, blocks);
     }
     if (segment != nullptr) segment->append(blocks);
   }
@@ -135,7 +135,7 @@ std::vector<Sample> agree_on_ends(Communicator& communicator, std::span<const Sa
   std::vector<Sample> ends(slices, beyond_all);
   for (std::size_t i = 0; i < slices && (i + 1) * quota <= own.size(); ++i)
     ends[i] = own[(i + 1) * quota - 1];
-  ends = reduce_lists(communicator, Channel::record, ends, [](auto& total, const auto& part) {
+  ends = reduce_lists(communicator, record_channel, ends, [](auto& total, const auto& part) {
     for (std::size_t i = 0; i < total.size(); ++i) total[i] = std::min(total[i], part.at(i));
   });
   const auto last = std::ranges::find(ends, beyond_all);
@@ -205,7 +205,7 @@ Step collect_record(const Context& context, const Archive& archive, StepRange of
   } else {
     collect_into(nullptr);
   }
-  context.communicator.barrier(Channel::record);
+  context.communicator.barrier(record_channel);
   return range.last;
 }
 

@@ -5,7 +5,7 @@
 
 namespace spikemux::checkpoint {
 
-/// Collective, on Channel::record. `own` holds this process's entries of `offered`, whose start all share.
+/// Collective, on record_channel. `own` holds this process's entries of `offered`, whose start all share.
 /// Returns the last step that all offered, once the keepers have synced every entry up to it.
 Step collect_record(const Context& context, const Archive& archive, StepRange offered,
                     std::span<const RecordBlocks> own);

@@ -3,9 +3,13 @@
 
 #include <vector>
 
+#include "exchange/group/wire.hpp"
 #include "spikemux/communicator.hpp"
 
 namespace spikemux::checkpoint {
+
+using group::checkpoint_channel;
+using group::record_channel;
 
 template <Plain T>
 Bytes to_bytes(const std::vector<T>& values) {

@@ -40,9 +40,9 @@ bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile
     }
     const auto writing = context.communicator.scheduler().spawn([&] { own.file().begin_sync(); });
     bool is_cut_short = false;
-    stream(context.communicator, Channel::checkpoint, outflow_of(own.file(), *holder, copying, is_cut_short),
+    stream(context.communicator, checkpoint_channel, outflow_of(own.file(), *holder, copying, is_cut_short),
            std::move(inflows));
-    if (copying.is_obsolete && holds_anywhere(context.communicator, Channel::checkpoint, is_cut_short))
+    if (copying.is_obsolete && holds_anywhere(context.communicator, checkpoint_channel, is_cut_short))
       return false;
     for (NewFile& copy : copies) copy.file().begin_sync();
   }
@@ -107,7 +107,7 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
     sum.add(Counts::from_bytes(part));
     total = sum.to_bytes();
   };
-  return Counts::from_bytes(context.communicator.all_reduce(Channel::checkpoint, own.to_bytes(), add));
+  return Counts::from_bytes(context.communicator.all_reduce(checkpoint_channel, own.to_bytes(), add));
 }
 
 void declare_saved(const Context& context, Mark mark) {
@@ -117,7 +117,7 @@ void declare_saved(const Context& context, Mark mark) {
     put_mark(context.disk, context.folder, mark,
              {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context)});
   }
-  context.communicator.barrier(Channel::checkpoint);
+  context.communicator.barrier(checkpoint_channel);
 }
 
 void remove_own_files(const Context& context, const CheckpointId& id, StateKind kind) {

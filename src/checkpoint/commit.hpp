@@ -1,5 +1,5 @@
 // The steps that turn a written part into a saved checkpoint. All are called by every process, and talk on
-// Channel::checkpoint.
+// checkpoint_channel.
 #pragma once
 
 #include "checkpoint/context.hpp"

@@ -16,7 +16,17 @@ enum Vote : std::uint32_t {
   vote_stop = 1,
   vote_spill = 2,    // hand the recorded spikes to the background
   vote_not_yet = 4,  // a veto, so that the process with the dearest checkpoints sets their pace
+  // Each process casts one of these, so that no ballot passes for a tally.
+  vote_of_first = 8,
+  vote_of_others = 16,
 };
+
+/// What every tally has.
+std::uint32_t roll_call_of(Communicator& communicator) {
+  const bool has_others =
+      communicator.size() > 1 && communicator.impl().member.options().stand_ins == nullptr;
+  return has_others ? vote_of_first | vote_of_others : 0;
+}
 
 std::uint64_t period_steps_of(const RunOptions& options) {
   const std::uint64_t interval = options.interval_steps;
@@ -91,7 +101,7 @@ bool IntervalLoop::advance() {
            (when == When::automatic && (tally.any & vote_not_yet) == 0);
   });
   const Ballot tally = simulation_.advance(interval, ballot, record_);
-  if ((tally.any & ballot.any) != ballot.any)
+  if (const std::uint32_t cast = ballot.any | roll_call_of(context_.communicator); (tally.any & cast) != cast)
     throw UsageError("advance() must pass its ballot to the exchange, and return the tally");
   samples_.take_from(simulation_, interval);
   if (log_) log_->add(simulation_.replayer()->fired());
@@ -113,7 +123,7 @@ bool IntervalLoop::advance() {
 }
 
 Ballot IntervalLoop::cast_ballot() {
-  Ballot ballot;
+  Ballot ballot{context_.rank() == 0 ? vote_of_first : vote_of_others};
   if (observer_.stop_requested()) so_far_.stop_requested = true;
   if (so_far_.stop_requested) ballot.any |= vote_stop;
   if (is_spill_due()) ballot.any |= vote_spill;

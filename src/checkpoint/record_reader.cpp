@@ -42,7 +42,10 @@ class RecordReader::Impl {
     while (entries.empty() && position.given < last_step_) {
       despite_compaction([&] {
         std::optional<SegmentReader> segment = std::exchange(position.segment, {});  // dropped if it fails
-        if (!segment || position.given >= position.piece_end) segment = open_piece(position);
+        if (!segment || position.given >= position.piece_end) {
+          segment = open_piece(position);
+          may_repeat_samples_ |= is_sample<Entry>;
+        }
         entries = segment->next<Entry>({position.given, position.piece_end});
         position.segment = std::move(segment);
       });
@@ -65,7 +68,9 @@ class RecordReader::Impl {
   /// After a compaction, a step's samples come again from their start. It drops those that were given.
   Step pass(std::span<const Sample>& samples) {
     const Sample last = samples.back();
-    samples = {std::upper_bound(samples.begin(), samples.end(), last_sample_), samples.end()};
+    if (may_repeat_samples_)
+      samples = {std::upper_bound(samples.begin(), samples.end(), last_sample_), samples.end()};
+    may_repeat_samples_ = samples.empty();
     last_sample_ = std::max(last_sample_, last);
     return last.step - 1;
   }
@@ -103,6 +108,7 @@ class RecordReader::Impl {
   Step last_step_ = 0;
   std::array<ReadPosition, 2> positions_;
   Sample last_sample_;
+  bool may_repeat_samples_ = false;
 };
 
 RecordReader::RecordReader(Disk& disk, const Path& folder) : impl_(std::make_unique<Impl>(disk, folder)) {}

@@ -113,7 +113,7 @@ void RecordSurvey::copy_piece(const Archive& archive, const SegmentPiece& piece,
   }
   const auto next_chunk = [&](Bytes& chunk) { chunk = reader->next(stream_chunk_bytes); };
   if (context_.rank() != keeper) {
-    if (reader) stream(context_.communicator, Channel::record, Outflow{keeper, next_chunk}, {});
+    if (reader) stream(context_.communicator, record_channel, Outflow{keeper, next_chunk}, {});
     return;
   }
   SegmentWriter copy = archive.begin_segment(piece.range);
@@ -121,7 +121,7 @@ void RecordSurvey::copy_piece(const Archive& archive, const SegmentPiece& piece,
     for (Bytes chunk; next_chunk(chunk), !chunk.empty();) copy.append(chunk);
   } else {
     const Inflow inflow{supplier, [&](ByteView chunk) { copy.append(chunk); }};
-    stream(context_.communicator, Channel::record, {}, {inflow});
+    stream(context_.communicator, record_channel, {}, {inflow});
   }
   copy.finish();
 }

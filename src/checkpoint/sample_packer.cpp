@@ -20,6 +20,7 @@ void SamplePacker::take_from(Simulation& simulation, Interval interval) {
     }
     if (portion_.front() < newest_)
       throw UsageError("a portion of samples must follow all of the one before");
+    check_distinct(newest_, portion_);
     newest_ = portion_.back();
     count_ += portion_.size();
     encoder_.add(portion_);

@@ -1,10 +1,14 @@
 #include "checkpoint/sample_sort.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <limits>
 #include <map>
 #include <numeric>
 #include <span>
+
+#include "spikemux/errors.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -71,6 +75,17 @@ void sort_samples(std::vector<Sample>& samples) {
   if (std::is_sorted(samples.begin(), samples.end())) return;
   sort_by_counting(samples);
   if (!std::is_sorted(samples.begin(), samples.end())) std::sort(samples.begin(), samples.end());
+}
+
+void check_distinct(const Sample& before, std::span<const Sample> samples) {
+  for (const Sample* last = &before; const Sample& sample : samples) {
+    if (!(*last < sample)) {
+      throw UsageError(
+          fmt::format("two samples differ only in their value: step {}, recorder {}, source {}, index {}",
+                      sample.step, sample.recorder, sample.source, sample.index));
+    }
+    last = &sample;
+  }
 }
 
 }  // namespace spikemux::checkpoint

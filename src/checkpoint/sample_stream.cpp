@@ -42,7 +42,11 @@ Bytes merge_samples(std::span<const Bytes> sequences, StepRange range) {
   for (const Bytes& blocks : sequences) views.push_back({blocks});
   SampleStream stream(views, range);
   RecordEncoder<Sample> encoder;
-  for (auto samples = stream.next(); !samples.empty(); samples = stream.next()) encoder.add(samples);
+  Sample newest;
+  for (auto samples = stream.next(); !samples.empty(); samples = stream.next()) {
+    check_distinct(std::exchange(newest, samples.back()), samples);
+    encoder.add(samples);
+  }
   encoder.flush();
   return encoder.take();
 }

@@ -9,6 +9,7 @@
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/summary.hpp"
+#include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -63,6 +64,7 @@ Saver::Saver(const Context& context, const StartingPoint& start)
       recoveries_(start.recoveries),
       held_at_start_(start.held),
       saved_step_(start.saved),
+      submitted_step_(start.step),
       packed_counts_(start.counts),
       packed_step_(start.step),
       retention_(context, start.checkpoint, start.reserve),
@@ -78,6 +80,10 @@ void Saver::submit(SaveJob job) {
       tasks_.push_back(spawn(loop));
     }
   }
+  // A peer that went on alone could shut its tasks out, and wait for this process in a call of the host's.
+  if (context_.communicator.impl().member.can_be_shut_out())
+    await(simulation, [&] { return collected_step_ >= submitted_step_; });
+  submitted_step_ = job.step;
   await(simulation, [&] { return jobs_.size() < max_queued_jobs && backlog_bytes_ < max_backlog_bytes; });
   update([&] {
     backlog_bytes_ += job.samples.bytes;

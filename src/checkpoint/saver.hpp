@@ -37,7 +37,7 @@ class Saver {
   /// The tasks must not be waiting for peers: call finish() or fail() first.
   ~Saver();
 
-  /// Waits only if the disks or the network have fallen far behind.
+  /// Waits only if the disks or the network have fallen far behind. All processes submit at the same steps.
   void submit(SaveJob job);
   /// `part` has all its items. Only while no other base is being stored.
   void submit_base(Step step, std::unique_ptr<PartWriter> part);
@@ -102,6 +102,7 @@ class Saver {
   std::atomic<Step> saved_step_;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
+  Step submitted_step_;           // the simulation's
   Counts packed_counts_;          // the packer's; without this epoch's totals
   Step packed_step_;              // the packer's
   std::uint64_t part_bytes_ = 0;  // the committer's

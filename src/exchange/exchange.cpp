@@ -166,6 +166,16 @@ class Exchange::Impl {
     return std::ranges::all_of(readers, [&](const Reader& reader) { return reader.delivered == last; });
   }
 
+  bool is_connected() const { return phase == Phase::connected && joins == communicator.impl().joins; }
+
+  /// Whether the host has just forgotten the last exchange. If only some workers have left it out, they
+  /// threw.
+  bool is_forgotten() const {
+    return is_connected() && !driver->has_failed() &&
+           std::ranges::none_of(readers,
+                                [&](const Reader& reader) { return reader.delivered >= driver->begun(); });
+  }
+
   /// The one that the worker is in, which the others may not have begun yet.
   std::uint64_t exchange_of(Worker worker) const {
     require(phase >= Phase::finished, "deliver() must come after exchange()");
@@ -213,8 +223,7 @@ class Exchange::Impl {
   ExchangeStats stats;
   std::uint64_t joins = 0;  // the communicator's, at connect()
   const std::shared_ptr<SaveGuard::Check> save_check = communicator.impl().save_guard.add([this] {
-    const bool is_current = phase == Phase::connected && joins == communicator.impl().joins;
-    require(!is_current || all_delivered(), "every worker must deliver() before the state is saved");
+    require(!is_connected() || all_delivered(), "every worker must deliver() before the state is saved");
   });
 
   alignas(64) Interval interval;
@@ -311,8 +320,12 @@ void Exchange::for_each_row(Worker worker, SynapseType type,
 void Exchange::connect() {
   Impl& self = *impl_;
   self.require(self.phase >= Phase::finished, "connect() must come after finish()");
+  self.require(!self.is_forgotten(),
+               "every worker must deliver() before connect(), unless cancel_exchange() or join() gave the "
+               "interval up");
   self.phase = Phase::finished;
   compare_options(self.options, self.communicator);
+  self.router.connect();
   self.inbox->connect();
   self.driver->reset();
   if (self.tables.hands_over()) {  // anew, since a failure may have left its workers in different rounds

@@ -10,6 +10,21 @@ set_tests_properties(embedding.subdirectory PROPERTIES LABELS embedding TIMEOUT 
 if(SPIKEMUX_MPI)
   add_test(NAME embedding.parallel_hdf5 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/parallel_hdf5.sh ${host_tools})
   set_tests_properties(embedding.parallel_hdf5 PROPERTIES LABELS embedding TIMEOUT 600)
+
+  add_executable(own_mpi_calls own_mpi_calls.cpp)
+  spikemux_set_flags(own_mpi_calls)
+  target_link_libraries(own_mpi_calls PRIVATE spikemux::checkpoint spikemux::mpi)
+  # Without UCX, with which some versions of Open MPI need the higher thread level.
+  set(open_mpi_on_one_machine
+      OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 OMPI_MCA_rmaps_base_oversubscribe=1
+      OMPI_MCA_hwloc_base_binding_policy=none OMPI_MCA_pml=ob1 OMPI_MCA_osc=^ucx OMPI_MCA_btl=self,vader)
+  foreach(level serialized multiple)
+    foreach(scenario burst samples finalize)
+      set(test embedding.own_mpi_calls.${level}.${scenario})
+      add_test(NAME ${test} COMMAND ${MPIEXEC_EXECUTABLE} -n 2 $<TARGET_FILE:own_mpi_calls> ${level} ${scenario})
+      set_tests_properties(${test} PROPERTIES LABELS embedding TIMEOUT 120 ENVIRONMENT "${open_mpi_on_one_machine}")
+    endforeach()
+  endforeach()
 endif()
 
 find_package(OpenMP QUIET COMPONENTS CXX)

@@ -66,5 +66,10 @@ TEST(StandIns, AnExchangeWithoutFramesThrowsInsteadOfHanging) {
   EXPECT_THROW(lone.router.exchange({1, 1}, {}, {}, received), UsageError);
 }
 
+TEST(StandIns, LetTheRankLeave) {
+  LoneRouter lone(test::make_machines(4, 2), 0, Routing::automatic);
+  EXPECT_NO_THROW(lone.communicator.leave());
+}
+
 }  // namespace
 }  // namespace spikemux

@@ -54,6 +54,7 @@ Epoch group::join(Communicator& communicator, Epoch floor, const RollCall& store
       member.confirm_joined(roll.launchers);
       own.attendance = seal_attendance(epoch, member.machines(), roll.launchers);
       own.joined_folder.clear();
+      own.open_exchange = own.connects = 0;
       ++own.joins;
       return epoch;
     } catch (const EpochEnded&) {

@@ -83,10 +83,13 @@ void Member::allow_departures() {
 void Member::finish() {
   Pump::Lock lock = pump_.lock();
   declare({Verdict::Cause::finished, rank(), 0, {}, {}});
+  if (options_.stand_ins != nullptr) return;  // They confirm nothing.
   const TimePoint deadline = scheduler_.now() + std::min(longest_farewell, options_.timeout);
   while (!verdict_spreader_.unconfirmed().empty() && !failure_ && scheduler_.now() < deadline) {
     pump_.sleep(Channel::main, lock);
   }
+  lock.unlock();
+  if (can_be_shut_out()) pump_.stop();  // so that the host's last calls need no lock
 }
 
 bool Member::has_finished() const {
@@ -202,6 +205,11 @@ std::size_t Member::take_any(StreamId stream, std::span<const Transfer> from, By
   if (wait.peers.empty()) wait.blocked = false;
   take(lock, stream, from[index].peer, message);
   return index;
+}
+
+std::vector<MessageCounts> Member::message_counts(StreamId stream) const {
+  const Pump::Lock lock = pump_.lock();
+  return streams_.message_counts(stream);
 }
 
 std::size_t Member::first_arrived(StreamId stream, std::span<const Transfer> from) const {

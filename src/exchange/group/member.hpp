@@ -1,6 +1,7 @@
 // One process as a member of the group: its parts joined under one lock, and the calls that block.
 #pragma once
 
+#include <atomic>
 #include <span>
 
 #include "exchange/group/plan.hpp"
@@ -22,6 +23,7 @@ class Member final : Pump::Client, Roster::Listener {
   Scheduler& scheduler() const { return scheduler_; }
   const CommunicatorOptions& options() const { return options_; }
   const Layout& layout() const { return layout_; }
+  bool can_be_shut_out() const { return transport_.can_be_shut_out(); }
   /// The route of collectives.
   const RoutePlan& plan() const { return plan_; }
 
@@ -51,6 +53,7 @@ class Member final : Pump::Client, Roster::Listener {
   bool expect(StreamId stream, std::span<const Transfer> from, std::size_t needed, bool wait);
   /// Replaces `message` by one that has come, and returns its index in `from`, or from.size() if none has.
   std::size_t take_any(StreamId stream, std::span<const Transfer> from, Bytes& message);
+  std::vector<MessageCounts> message_counts(StreamId stream) const;
 
   /// Has no effect once `epoch` has ended.
   void set_done_step(Epoch epoch, Step step);
@@ -129,6 +132,8 @@ class Communicator::Impl {
   std::string joined_folder;  // that the last join has seen, if it was run()'s
   bool has_run = false;
   SaveGuard save_guard;
+  std::uint32_t connects = 0;                    // of all exchanges since the last join, which numbers them
+  std::atomic<std::uint32_t> open_exchange = 0;  // the number of the one that is under way, or 0
 };
 
 }  // namespace spikemux

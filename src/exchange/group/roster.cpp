@@ -13,7 +13,9 @@ constexpr unsigned epoch_random_bits = 24;
 constexpr std::uint64_t handshake_replies = 3;
 /// This backlog is above all that streams leave with the transport, so only a peer that has long read nothing
 /// reaches it.
-constexpr std::size_t hopeless_backlog_bytes = 4 << 20;
+std::size_t hopeless_backlog_bytes(const Transport& transport) {
+  return transport.can_be_shut_out() ? 64 << 20 : 4 << 20;
+}
 
 }  // namespace
 
@@ -209,7 +211,8 @@ void Roster::greet(Rank to, Incarnation incarnation, std::uint64_t replies, Inca
 }
 
 void Roster::transmit(Rank to, Incarnation incarnation, Header header, ByteView payload) {
-  if (header.kind > Kind::last_fragment && transport_.backlog(to) > hopeless_backlog_bytes) return;
+  if (header.kind > Kind::last_fragment && transport_.backlog(to) > hopeless_backlog_bytes(transport_))
+    return;
   header.run = run_;
   header.epoch = epoch_;
   header.from = incarnation_;

@@ -21,7 +21,8 @@ constexpr unsigned calls_between_late_queries = 8;
 
 const Pace& pace_of(StreamId stream) {
   const Channel channel = channel_of(stream);
-  return channel == Channel::main ? foreground : channel == Channel::checkpoint ? copying : background;
+  if (channel == Channel::main) return foreground;
+  return channel == Channel::checkpoint || channel == checkpoint_channel ? copying : background;
 }
 
 /// What a fragment counts for in all limits. The excess bounds how many small ones are kept.
@@ -32,7 +33,10 @@ bool is_after(Sequence a, Sequence b) { return static_cast<std::int32_t>(a - b) 
 }  // namespace
 
 Streams::Streams(Transport& transport, Roster& roster)
-    : transport_(transport), roster_(roster), peers_(transport.machines().processes()) {}
+    : transport_(transport),
+      roster_(roster),
+      holds_back_(!transport.can_be_shut_out()),
+      peers_(transport.machines().processes()) {}
 
 Streams::Peer& Streams::add_peer(Rank rank) {
   active_.push_back(rank);
@@ -49,9 +53,10 @@ void Streams::reset() {
 bool Streams::push(Rank to, StreamId stream, ByteView& message) {
   const ByteView fragment = message.first(std::min(message.size(), pace_of(stream).fragment_bytes));
   message = message.subspan(fragment.size());
+  Outgoing& out = peer(to).out[stream];
+  out.messages += message.empty() ? 1 : 0;
   if (to == roster_.rank()) return append(peer(to).in[stream], fragment, message.empty());
 
-  Outgoing& out = peer(to).out[stream];
   out.kept.push({pool_.copy_of(fragment), message.empty()});
   out.kept_bytes += weight_of(fragment);
   transmit(to, stream);
@@ -65,7 +70,8 @@ void Streams::transmit(Rank to, StreamId stream) {
 
   const Pace& pace = pace_of(stream);
   std::size_t backlog = transport_.backlog(to);
-  while (out.sent < out.kept.size() && out.sent_bytes < pace.window_bytes && backlog <= pace.backlog_bytes) {
+  while (out.sent < out.kept.size()) {
+    if (holds_back_ && (out.sent_bytes >= pace.window_bytes || backlog > pace.backlog_bytes)) break;
     const Fragment& fragment = out.kept[out.sent];
     post(to, stream, fragment.is_last ? Kind::last_fragment : Kind::fragment, fragment.bytes);
     ++out.sent;
@@ -110,6 +116,7 @@ void Streams::post(Rank to, StreamId stream, Kind kind, ByteView payload) {
 std::vector<Bytes> Streams::take(Rank from, StreamId stream, Bytes& first) {
   Incoming& in = peers_[from]->in[stream];
   --in.messages;
+  ++in.taken_messages;
   Fragment fragment = in.fragments.pop();
   pool_.recycle(std::exchange(first, std::move(fragment.bytes)));
   std::vector<Bytes> others;
@@ -118,6 +125,14 @@ std::vector<Bytes> Streams::take(Rank from, StreamId stream, Bytes& first) {
     others.push_back(std::move(fragment.bytes));
   }
   return others;
+}
+
+std::vector<MessageCounts> Streams::message_counts(StreamId stream) const {
+  std::vector<MessageCounts> counts;
+  counts.reserve(active_.size());
+  for (const Rank rank : active_)
+    counts.push_back({rank, peers_[rank]->out[stream].messages, peers_[rank]->in[stream].taken_messages});
+  return counts;
 }
 
 bool Streams::on_message(Rank from, const Message& message) {

@@ -13,6 +13,13 @@
 
 namespace spikemux::group {
 
+/// Whole messages to and from one peer, on one stream and in this epoch.
+struct MessageCounts {
+  Rank peer = 0;
+  std::uint64_t sent = 0;
+  std::uint64_t taken = 0;
+};
+
 class Streams {
  public:
   Streams(Transport& transport, Roster& roster);
@@ -25,6 +32,8 @@ class Streams {
   }
   /// Replaces `first`, whose memory is used again, by the next message's first fragment. Returns the others.
   std::vector<Bytes> take(Rank from, StreamId stream, Bytes& first);
+  /// Peers that are left out have none.
+  std::vector<MessageCounts> message_counts(StreamId stream) const;
 
   /// Returns whether a task that waits on the message's stream may now go on.
   bool on_message(Rank from, const Message& message);
@@ -57,6 +66,7 @@ class Streams {
     std::size_t sent = 0;  // how many of `kept`
     std::size_t kept_bytes = 0;
     std::size_t sent_bytes = 0;
+    std::uint64_t messages = 0;
     unsigned age = 0;      // calls of query_overdue since the last acknowledgement
     unsigned queries = 0;  // of those, the ones that asked
   };
@@ -64,6 +74,7 @@ class Streams {
   struct Incoming {
     Fifo<Fragment> fragments;
     std::size_t messages = 0;  // whole ones among them
+    std::uint64_t taken_messages = 0;
     Sequence expected = 0;
     std::size_t unacknowledged_bytes = 0;
     bool gap_reported = false;
@@ -86,6 +97,7 @@ class Streams {
 
   Transport& transport_;
   Roster& roster_;
+  const bool holds_back_;  // what exceeds a stream's pace
   std::vector<std::unique_ptr<Peer>> peers_;
   std::vector<Rank> active_;  // those with a Peer
   std::vector<Rank> congested_;

@@ -11,15 +11,19 @@
 
 namespace spikemux::group {
 
-inline constexpr std::uint8_t protocol_version = 4;
+inline constexpr std::uint8_t protocol_version = 5;
 
 /// One start of a rank's process. Random, and never 0, which stands for "unknown".
 using Incarnation = std::uint32_t;
 using Sequence = std::uint32_t;  ///< Wraps.
 
+/// The channels of run()'s background tasks, after the host's.
+inline constexpr Channel checkpoint_channel{3};
+inline constexpr Channel record_channel{4};
+
 /// An independent ordered stream to each peer: two for each channel, and one for spike frames.
 using StreamId = std::uint8_t;
-inline constexpr std::size_t channel_count = 3;
+inline constexpr std::size_t channel_count = 5;
 inline constexpr StreamId spike_stream = 2 * channel_count;
 inline constexpr StreamId stream_count = spike_stream + 1;
 

@@ -13,10 +13,19 @@ static_assert(sizeof(WireHead) == 16);
 
 }  // namespace
 
-void FrameHead::write(ByteWriter& writer) const { writer.put(WireHead{interval_, tally_}); }
+void FrameHead::write(ByteWriter& writer) const {
+  writer.put(WireHead{interval_, tally_});
+  writer.varint(number_);
+}
 
 void FrameHead::read(Rank from, ByteReader& reader) {
   const auto head = reader.get<WireHead>();
+  if (reader.varint() != number_) {
+    throw UsageError(
+        fmt::format("rank {} has sent the spikes of another Exchange: all processes must connect and use "
+                    "theirs in one order",
+                    from));
+  }
   if (head.interval != interval_) {
     throw UsageError(fmt::format("rank {} exchanges steps {} to {}, but this process {} to {}", from,
                                  head.interval.first, head.interval.last, interval_.first, interval_.last));

@@ -15,10 +15,12 @@
 
 namespace spikemux::routing {
 
-/// The interval, and the tally of all ballots seen so far.
+/// The interval, the number of the connect() that its exchange belongs to, and the tally of all ballots seen
+/// so far.
 class FrameHead final : public group::Preamble {
  public:
-  FrameHead(Interval interval, Ballot ballot) : interval_(interval), tally_(ballot) {}
+  FrameHead(Interval interval, Ballot ballot, std::uint32_t number = 0)
+      : interval_(interval), tally_(ballot), number_(number) {}
   void write(ByteWriter& writer) const override;
   void read(Rank from, ByteReader& reader) override;
   Ballot tally() const { return tally_; }
@@ -26,6 +28,7 @@ class FrameHead final : public group::Preamble {
  private:
   Interval interval_;
   Ballot tally_;
+  std::uint32_t number_;
 };
 
 class Frames {

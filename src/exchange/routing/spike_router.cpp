@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "exchange/routing/frames.hpp"
+#include "exchange/routing/leftovers.hpp"
 
 namespace spikemux {
 namespace {
@@ -35,6 +36,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   Impl(Communicator& communicator, Placement placement, const group::RouteShape& shape)
       : communicator_(communicator),
         member_(communicator.impl().member),
+        open_exchange_(communicator.impl().open_exchange),
         scheduler_(communicator.scheduler()),
         most_held_bytes_(shape.most_held_bytes),
         plan_(make_plan(member_, is_direct(member_), shape)),
@@ -42,6 +44,13 @@ class SpikeRouter::Impl final : group::Round::Content {
         round_(member_, group::spike_stream, plan_),
         post_(member_, group::spike_stream,
               make_plan(member_, member_.options().routing != Routing::routed, shape)) {}
+
+  void connect() {
+    if (member_.options().stand_ins != nullptr) return;  // They play one exchange, and count nothing.
+    number_ = ++communicator_.impl().connects;
+    open_exchange_ = 0;
+    routing::drop_leftover_frames(communicator_);
+  }
 
   void subscribe(std::span<const std::uint64_t> wanted) {
     subscribed_in_ = 0;
@@ -75,6 +84,8 @@ class SpikeRouter::Impl final : group::Round::Content {
 
   void relay(bool wait) {
     if (is_complete()) return;
+    if (open_exchange_ != number_)
+      throw UsageError("a join(), or another Exchange's connect(), has ended this exchange");
     const TimePoint asked = wait ? now() : TimePoint();
     if (!under_way_->look(wait)) return;
     const TimePoint start = now();
@@ -115,9 +126,11 @@ class SpikeRouter::Impl final : group::Round::Content {
   TimePoint open(Interval interval, Ballot ballot, std::vector<Bytes>* incoming) {
     check_interval(interval);
     const Epoch epoch = member_.check();
+    if (std::uint32_t none = 0; !open_exchange_.compare_exchange_strong(none, number_))
+      throw UsageError("an exchange must end before another Exchange of its communicator begins one");
     if (std::exchange(epoch_, epoch) != epoch) member_.set_done_step(epoch, interval.first - 1);
     interval_ = interval;
-    head_ = routing::FrameHead(interval, ballot);
+    head_ = routing::FrameHead(interval, ballot, number_);
     incoming_ = incoming;
     read_ = {};
     spread_.assign(plan_.size(), {});
@@ -143,6 +156,7 @@ class SpikeRouter::Impl final : group::Round::Content {
 
   // Every process has sent its frame for `interval`, so all have received the one before.
   void end(Interval interval) {
+    open_exchange_ = 0;
     member_.set_done_step(epoch_, interval.first - 1);
     last_step_ = interval.last;
     const std::size_t held_bytes =
@@ -190,6 +204,7 @@ class SpikeRouter::Impl final : group::Round::Content {
 
   Communicator& communicator_;
   group::Member& member_;
+  std::atomic<std::uint32_t>& open_exchange_;
   Scheduler& scheduler_;
   std::size_t most_held_bytes_;
   group::RoutePlan plan_;
@@ -198,6 +213,7 @@ class SpikeRouter::Impl final : group::Round::Content {
   group::ParcelPost post_;
   routing::Subscriptions subscriptions_;
   Epoch subscribed_in_ = 0;
+  std::uint32_t number_ = 0;  // from connect()
   std::vector<group::Addressed> parcels_;
   Epoch epoch_ = 0;
   Step last_step_ = 0;
@@ -218,6 +234,7 @@ SpikeRouter::SpikeRouter(Communicator& communicator, Placement placement, const 
 
 SpikeRouter::~SpikeRouter() = default;
 
+void SpikeRouter::connect() { impl_->connect(); }
 void SpikeRouter::subscribe(std::span<const std::uint64_t> wanted) { impl_->subscribe(wanted); }
 
 void SpikeRouter::begin(Interval interval, std::span<const Spike> fired, Ballot ballot) {

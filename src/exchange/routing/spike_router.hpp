@@ -27,6 +27,9 @@ class SpikeRouter {
   SpikeRouter(Communicator& communicator, Placement placement, const group::RouteShape& shape = {});
   ~SpikeRouter();
 
+  /// Collective. Ends every exchange that is under way on the communicator, and sets this router's frames
+  /// apart from all others'.
+  void connect();
   /// Once in every epoch, before begin(). Bit s % 64 of wanted[s / 64] says that source s has targets
   /// here. Senders and relays learn what to pass on, and both ends of every link compare a digest of it.
   void subscribe(std::span<const std::uint64_t> wanted);

@@ -57,7 +57,9 @@ CommunicatorHandle::CommunicatorHandle(MPI_Comm original) {
   check_mpi(MPI_Comm_set_errhandler(communicator_, MPI_ERRORS_RETURN), "MPI_Comm_set_errhandler");
 }
 
-CommunicatorHandle::~CommunicatorHandle() {
+CommunicatorHandle::~CommunicatorHandle() { free(); }
+
+void CommunicatorHandle::free() {
   if (communicator_ != MPI_COMM_NULL) MPI_Comm_free(&communicator_);
 }
 

@@ -22,6 +22,8 @@ class CommunicatorHandle {
   Rank rank() const;
   /// Collective. Ranks that could share memory are on one machine.
   Machines find_machines() const;
+  /// Ahead of the destructor.
+  void free();
   /// Never frees it, so that messages still on their way cannot turn up on a later communicator.
   void abandon() { communicator_ = MPI_COMM_NULL; }
 

@@ -4,6 +4,7 @@
 #include <exception>
 
 #include "spikemux/mpi_transport.hpp"
+#include "transport/mpi/call_lock.hpp"
 #include "transport/mpi/communicator_handle.hpp"
 
 namespace spikemux {
@@ -35,9 +36,7 @@ std::vector<std::uint64_t> MpiSession::gather(std::uint64_t own) const {
   return all;
 }
 
-std::unique_ptr<Transport> MpiSession::make_transport() const {
-  return make_mpi_transport(MPI_COMM_WORLD, calls_);
-}
+std::unique_ptr<Transport> MpiSession::make_transport() const { return make_session_transport(calls_); }
 
 void MpiSession::abort(int exit_status) const {
   const std::lock_guard lock(*calls_);

@@ -20,13 +20,13 @@ std::string library_version() {
   return text.data();
 }
 
+}  // namespace
+
 int provided_thread_level() {
   int level = MPI_THREAD_SINGLE;
   check_mpi(MPI_Query_thread(&level), "MPI_Query_thread");
   return level;
 }
-
-}  // namespace
 
 bool hides_threads_from_ucx(std::string_view library_version) {
   using Version = std::array<int, 3>;

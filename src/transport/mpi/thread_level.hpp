@@ -5,6 +5,8 @@
 
 namespace spikemux {
 
+int provided_thread_level();
+
 /// Whether the library with this MPI_Get_library_version, when asked for MPI_THREAD_SERIALIZED, tells UCX
 /// that there is only one thread. UCX then skips a flush of its writes to an InfiniBand device, which can
 /// corrupt messages (open-mpi/ompi, pull request 12577).

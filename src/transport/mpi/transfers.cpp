@@ -7,7 +7,7 @@
 namespace spikemux {
 namespace {
 
-constexpr std::size_t max_open_sends = 16;  // for each peer; a paused one must not use up MPI's resources
+constexpr std::size_t receives_per_peer = 16;  // in one call
 
 }  // namespace
 
@@ -35,7 +35,7 @@ void Transfers::enqueue(Rank to, Operation operation) {
 
 void Transfers::start_sends(Rank to) {
   Peer& peer = peers_[to];
-  while (!peer.waiting.empty() && peer.sending.size() < max_open_sends) {
+  while (!peer.waiting.empty() && peer.sending.size() < most_open_sends_) {
     peer.sending.splice(peer.sending.end(), peer.waiting, peer.waiting.begin());
     Operation& next = peer.sending.back();
     const auto start = next.tag == farewell_tag ? MPI_Issend : MPI_Isend;
@@ -47,7 +47,7 @@ void Transfers::start_sends(Rank to) {
 
 void Transfers::start_receives() {
   // Bounded, so that peers that keep sending cannot keep this call from returning.
-  for (std::size_t started = 0; started < max_open_sends * peers_.size(); ++started) {
+  for (std::size_t started = 0; started < receives_per_peer * peers_.size(); ++started) {
     int found = 0;
     MPI_Message message = MPI_MESSAGE_NULL;
     MPI_Status status;

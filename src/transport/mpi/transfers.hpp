@@ -21,7 +21,9 @@ class Transfers {
     Bytes bytes;
   };
 
-  Transfers(MPI_Comm communicator, Rank processes) : communicator_(communicator), peers_(processes) {}
+  /// Messages beyond `most_open_sends` for a peer wait for progress().
+  Transfers(MPI_Comm communicator, Rank processes, std::size_t most_open_sends)
+      : communicator_(communicator), most_open_sends_(most_open_sends), peers_(processes) {}
 
   void send(Rank to, Bytes message);
   /// Completes only once the peer has begun to receive it, and thus all that was sent before.
@@ -61,6 +63,7 @@ class Transfers {
   void finish_receives(Rank from);
 
   MPI_Comm communicator_;
+  std::size_t most_open_sends_;
   std::vector<Peer> peers_;
   std::vector<Rank> busy_peers_;
   std::vector<Arrival> arrived_;
