@@ -148,6 +148,22 @@ def test_a_machine_with_another_branch_is_turned_away(lab, wrong, shared_folder)
     assert spikes(lab, "run") == spikes(lab, "right")
 
 
+def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
+    cluster = Cluster(lab, 3)
+    lab.call("run", MODEL, "--out", "warm", "--duration", 50)
+    later = ("--duration", 90)
+    lab.call("branch", "warm", "--out", "right", *later)
+    assert ends([branch(cluster, each, "warm", *later) for each in cluster.all]) == [0] * 3
+    for folder in cluster.folders[:2]:
+        shutil.rmtree(lab.path / folder)
+    mistaken = branch(cluster, 0, "warm", *later, *RESTART, "--resume")
+    runs = [cluster.resume(1), cluster.resume(2)]
+    assert mistaken.end() == 2
+    assert ends([cluster.resume(0), *runs]) == [0] * 3
+    assert spikes(lab, "run") == spikes(lab, "right")
+    assert snapshot(lab.path / "disk1/model") == snapshot(lab.path / "disk2/model")
+
+
 @pytest.mark.parametrize("resume", [(), ("--resume",)])
 @pytest.mark.parametrize("mistake", [("--seed", 1), ("--checkpoint-every", 7)])
 def test_the_first_host_counts_in_a_shared_folder_whoever_starts_first(lab, mistake, resume):

@@ -131,7 +131,7 @@ TEST(HistoryFile, AMachineOfTheReleaseWithoutGenerationsVotes) {
   EXPECT_TRUE(first_history(folder.path(), own, 7, 3).votes);
   EXPECT_FALSE(first_history(folder.path(), {"a,b,d", 1, "secret"}, 7, 3).votes);
   EarlierFiles earlier;
-  remember_host_options(folder.path(), own, earlier);
+  remember_host_options(folder.path(), own, {}, earlier);
   EXPECT_FALSE(first_history(folder.path(), own, 7, 3).votes);
 }
 

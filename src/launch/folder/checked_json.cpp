@@ -7,7 +7,7 @@
 namespace spikemux::launch {
 namespace {
 
-/// A path need not be UTF-8.
+/// Replaces what is not UTF-8.
 std::string dump(const Json& json, int indent) {
   return json.dump(indent, ' ', false, Json::error_handler_t::replace);
 }
@@ -39,6 +39,18 @@ Json parse_checked(std::string_view text, int newest_format) try {
   throw FormatError(fmt::format("it stops being JSON at byte {}", error.byte));
 } catch (const Json::exception& error) {
   throw FormatError(error.what());
+}
+
+Json json_of_path(const std::filesystem::path& path) {
+  Json text = path.string();
+  if (Json::parse(dump(text, -1)) == text) return text;
+  return std::vector<unsigned char>(path.native().begin(), path.native().end());
+}
+
+std::filesystem::path path_from(const Json& json) {
+  if (json.is_string()) return json.get<std::string>();
+  const auto bytes = json.get<std::vector<unsigned char>>();
+  return std::string(bytes.begin(), bytes.end());
 }
 
 }  // namespace spikemux::launch

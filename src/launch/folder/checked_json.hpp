@@ -1,6 +1,7 @@
 // The JSON files of a run's folder carry a checksum, so that damage never passes for another value.
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
 #include <string>
 
@@ -20,5 +21,9 @@ std::string checked_text(Json object);
 
 /// Throws FormatError or LaterFormat. Only format 1 may lack the checksum.
 Json parse_checked(std::string_view text, int newest_format);
+
+/// A string, or an array of bytes for a path that is not UTF-8.
+Json json_of_path(const std::filesystem::path& path);
+std::filesystem::path path_from(const Json& json);
 
 }  // namespace spikemux::launch

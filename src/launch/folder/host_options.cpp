@@ -19,7 +19,7 @@ Path machine_file(const Path& folder, Machine index) {
 std::optional<HostOptions> read_host_options(const Path& file) try {
   const Json json = parse_checked(read_file(file).value_or(""), format_version);
   return HostOptions{json.at("hosts"), json.at("host_index").get<Machine>(),
-                     json.at("secret_file").get<std::string>()};
+                     path_from(json.at("secret_file"))};
 } catch (const std::exception&) {
   return {};
 }
@@ -71,21 +71,37 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) {
   return given;
 }
 
-void remember_host_options(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier) {
+Options recall_own_options(const Path& folder, const HostOptions& host_options) try {
+  if (host_options.hosts.empty()) return {};
+  const Json json =
+      parse_checked(read_file(machine_file(folder, host_options.index.value())).value_or(""), format_version);
+  return json.at("hosts") == host_options.hosts ? json.value("options", Options()) : Options();
+} catch (const FormatError&) {
+  return {};
+}
+
+void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier) {
+  for (const Path& file : machine_files(folder)) {
+    if (host_options.index && file == machine_file(folder, *host_options.index)) continue;
+    earlier.keep(file);
+    make_system_disk()->remove(file);
+  }
+}
+
+void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
+                           EarlierFiles& earlier) {
   // All machine files in a folder are of one list, so the first speaks for the others.
   const std::vector<Path> files = machine_files(folder);
   if (!files.empty() &&
       read_host_options(files.front()).value_or(HostOptions{"?", {}, {}}).hosts != host_options.hosts) {
-    for (const Path& file : files) {
-      earlier.keep(file);
-      make_system_disk()->remove(file);
-    }
+    forget_other_machines(folder, host_options, earlier);
   }
   if (host_options.hosts.empty()) return;
   const Json json = {{"format", format_version},
                      {"hosts", host_options.hosts},
                      {"host_index", host_options.index.value()},
-                     {"secret_file", std::filesystem::absolute(host_options.secret_file).string()}};
+                     {"secret_file", json_of_path(absolute(host_options.secret_file))},
+                     {"options", own_part(options)}};
   const std::string text = checked_text(json);
   const Path file = machine_file(folder, *host_options.index);
   if (read_file(file) == text) return;

@@ -1,9 +1,10 @@
-// DIR/machine-N.json: a machine's place in --hosts, kept for `resume`.
+// DIR/machine-N.json: a machine's place in --hosts, and its own options, kept for `resume`.
 #pragma once
 
 #include <optional>
 #include <string>
 
+#include "launch/folder/options.hpp"
 #include "launch/folder/take_back.hpp"
 #include "spikemux/disk.hpp"
 #include "spikemux/machines.hpp"
@@ -21,7 +22,14 @@ struct HostOptions {
 /// wrote, or that other machines' folders were copied into, goes on alone.
 HostOptions recall_host_options(const Path& folder, HostOptions given);
 
+/// Those that may differ between machines, for which a shared run.json has only one place.
+Options recall_own_options(const Path& folder, const HostOptions& host_options);
+
+/// For a folder that has proved to be this machine's alone, whatever it was copied from.
+void forget_other_machines(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier);
+
 /// Also forgets the files of other lists of machines.
-void remember_host_options(const Path& folder, const HostOptions& host_options, EarlierFiles& earlier);
+void remember_host_options(const Path& folder, const HostOptions& host_options, const Options& options,
+                           EarlierFiles& earlier);
 
 }  // namespace spikemux::launch

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -16,28 +17,32 @@ using namespace std::chrono_literals;
 constexpr Duration period = 50ms;
 constexpr int looks = 20;
 
-/// Twice, since a member that is leaving may change the file once more after it has given up the lock.
-bool keeps_changing(const Path& path) {
-  std::set<std::string> seen;
-  for (int look = 0; look < looks && seen.size() < 3; ++look) {
-    const std::optional<std::string> text = read_file(path);
-    if (!text) return false;
-    seen.insert(*text);
-    std::this_thread::sleep_for(period);
-  }
-  return seen.size() == 3;
-}
-
 /// Opened anew each time, because a network file system sends its writes at a close.
 bool write_count(const Path& path, std::uint64_t count, int flags) {
   const Descriptor file(open(path.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC | flags, 0666));
   return file && write(file.get(), &count, sizeof count) > 0;
 }
 
+/// This member writes too, or all that find a crash's file at the same time would only watch. It takes three
+/// values: the crash's, one from a member that is leaving and has given up the lock, and one more.
+bool another_writes(const Path& path) {
+  std::set<std::string> seen;
+  std::string own;
+  for (int look = 0; look < looks && seen.size() < 3; ++look) {
+    const std::optional<std::string> text = read_file(path);
+    if (!text) return false;
+    if (*text != own) seen.insert(*text);
+    const std::uint64_t value = random_id();
+    if (write_count(path, value, 0)) own.assign(reinterpret_cast<const char*>(&value), sizeof value);
+    std::this_thread::sleep_for(period);
+  }
+  return seen.size() == 3;
+}
+
 }  // namespace
 
 LockProbe::LockProbe(const Path& folder) : path_(folder / "lock-probe") {
-  if (!write_count(path_, 0, O_CREAT | O_EXCL) && keeps_changing(path_)) {
+  if (!write_count(path_, 0, O_CREAT | O_EXCL) && another_writes(path_)) {
     throw InputError(
         fmt::format("another machine shares {}, but not its locks: the file system keeps fcntl locks on each "
                     "machine, as Lustre's localflock, NFS's nolock and local_lock, and BeeGFS without "

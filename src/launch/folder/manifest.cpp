@@ -43,7 +43,7 @@ std::string to_text(const Manifest& manifest) {
                {"edition", manifest.edition},
                {"simulated_by", manifest.simulated_by}};
   if (const auto& origin = manifest.origin) {
-    json["origin"] = {{"folder", origin->folder.string()},
+    json["origin"] = {{"folder", json_of_path(origin->folder)},
                       {"step", origin->step},
                       {"digest", hex(origin->model)},
                       {"changes", hex(origin->changes)}};
@@ -64,8 +64,8 @@ Manifest manifest_from(std::string_view text) try {
   manifest.simulated_by = json.value("simulated_by", std::set<sim::Release>());
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   if (const auto origin = json.find("origin"); origin != json.end()) {
-    manifest.origin = {origin->at("folder").get<std::string>(), origin->at("step"),
-                       from_hex(origin->at("digest")), from_hex(origin->value("changes", Json("0")))};
+    manifest.origin = {path_from(origin->at("folder")), origin->at("step"), from_hex(origin->at("digest")),
+                       from_hex(origin->value("changes", Json("0")))};
   }
   if (json.contains("restarts")) manifest.restarts = from_hex(json.at("restarts"));
   manifest.has_checksum = json.at("format") != 1;

@@ -177,6 +177,11 @@ Options common_part(Options options) {
   return options;
 }
 
+Options own_part(Options options) {
+  for (const auto& [name, text] : common_part(options)) options.erase(name);
+  return options;
+}
+
 std::string disagreement(const Options& wanted, const Options& theirs) {
   std::vector<std::string> differences;
   for (const auto& [name, text] : common_part(wanted)) {

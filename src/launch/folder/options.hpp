@@ -57,6 +57,8 @@ Options completed(Options options);
 
 /// The options that all machines must agree on.
 Options common_part(Options options);
+/// The others.
+Options own_part(Options options);
 
 /// Empty if `wanted` changes nothing in `theirs` that all must agree on. Otherwise, such as "--threads is 4
 /// here and 8 there".

@@ -26,7 +26,8 @@ void remove_unbegun_run(const Path& folder) {
   bool is_clear = true;
   for (const std::string& name : disk->list(folder)) {
     const Path path = folder / name;
-    if (is_numbered(name, "machine-", ".json") || is_numbered(name, "generation-", ".json"))
+    const std::string_view wanted = final_name(name);  // a process may have been ended as it wrote
+    if (is_numbered(wanted, "machine-", ".json") || is_numbered(wanted, "generation-", ".json"))
       disk->remove(path);
     if (name != "status" && name != "checkpoints" && name != "record") continue;
     std::error_code ignored;

@@ -34,7 +34,7 @@ Session::Session(Request request, Group group, bool reference)
   for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
   if (request_.origin || request_.model_file) unchecked_ = request_;
   // Several members come one by one, and a folder that the first has only set up binds none of the others.
-  const bool has_run = has_manifest(job_.folder) && (group_.members == 1 || !holds_unbegun_run(job_.folder));
+  const bool has_run = holds_a_run() && (group_.members == 1 || !holds_unbegun_run(job_.folder));
   if (unchecked_ && !(request_.resume_if_started && has_run)) check_new_run();
   if (!wanted_) check_resumption();
   refuse_foreign_names(job_.folder);
@@ -58,7 +58,7 @@ sim::Model Session::load_requested_model(Request& request, const Options& defaul
 /// Without an origin that it can use, a member wants nothing, and joins like one that has lost its disk.
 void Session::check_new_run() try {
   if (request_.origin) branch_point_ = BranchPoint::open(*request_.origin, group_.members);
-  if (!request_.resume_if_started || !has_manifest(job_.folder)) refuse_if_taken(group_.members == 1);
+  if (!request_.resume_if_started || !holds_a_run()) refuse_if_taken(group_.members == 1);
   if (request_.origin && !branch_point_) return;
   Request request = request_;
   Options defaults = branch_point_ ? branch_point_->complete(request, group_.members) : Options();
@@ -145,11 +145,11 @@ void Session::enter(bool alone) {
   const Path& folder = job_.folder;
   if (alone && group_.members > 1) lock_probe_.emplace(folder);
   const bool is_new = wanted_ || unchecked_;
-  if (is_new && !(request_.resume_if_started && has_manifest(folder))) refuse_if_taken(alone);
+  if (is_new && !(request_.resume_if_started && holds_a_run())) refuse_if_taken(alone);
   const std::optional<Manifest> held = readable_manifest(folder);
   const bool is_being_set_up = is_new && !alone && held && held->run == 0;
   if (wanted_ && held && !is_being_set_up) refuse_other_run(folder, *wanted_, *held);
-  found_no_run_ = !has_manifest(folder) || is_being_set_up;
+  found_no_run_ = !holds_a_run() || is_being_set_up;
   const std::uint64_t launcher = group_.role == Role::launcher ? random_id() : 0;
   status_.emplace(folder, ProcessStatus{.role = group_.role, .index = group_.member, .launcher = launcher});
   if (alone) {
@@ -159,7 +159,8 @@ void Session::enter(bool alone) {
   if (!wanted_ || !found_no_run_) return;
   // The first machine's run counts, whichever came first.
   if (!held || (group_.member == 0 && !other_identity(*wanted_, *held).empty())) create_run();
-  remember_host_options(folder, request_.host_options, earlier_);  // in case the others do not come
+  remember_host_options(folder, request_.host_options, wanted_->options,
+                        earlier_);  // in case the others do not come
 }
 
 void Session::create_run() {
@@ -173,6 +174,7 @@ void Session::create_run() {
 
 void Session::inspect_folder() {
   const Path& folder = job_.folder;
+  found_steps_ = stored_steps(*make_system_disk(), folder);
   try {
     found_manifest_ = read_file(manifest_file(folder));
     stored_ = read_manifest(folder);
@@ -180,8 +182,10 @@ void Session::inspect_folder() {
   } catch (const FormatError& error) {
     damage_ = error.what();
   }
-  if (wanted_ &&
-      found_no_run_) {  // In a shared folder, too, each member brings its own run to the agreement.
+  if (stored_)
+    stored_->options = changed(stored_->options, recall_own_options(folder, request_.host_options));
+  if (wanted_ && found_no_run_) {
+    // In a shared folder, too, each member brings its own run to the agreement.
     if (stored_ && !other_identity(*wanted_, *stored_).empty())
       damage_ = fmt::format("another machine has set up {} with {}", folder.string(),
                             other_identity(*wanted_, *stored_));
@@ -191,6 +195,12 @@ void Session::inspect_folder() {
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
   stored_ = with_latest_options(with_restarts(folder, *stored_), leavers_in(folder, *stored_));
+}
+
+/// Other machines can make up for a lost run.json.
+bool Session::holds_a_run() const {
+  return has_manifest(job_.folder) ||
+         (group_.members > 1 && format_of_mark(*make_system_disk(), job_.folder) != 0);
 }
 
 bool Session::speaks() const { return group_.role == Role::launcher || group_.member == 0; }
@@ -207,7 +217,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
       return std::tie(each.saved, each.recorded, each.ended);
     };
     if (!found_no_run_) {
-      if (values(steps) == values(adopted_at_)) earlier_.put_back();
+      if (values(steps) == values(found_steps_)) earlier_.put_back();
     } else if (lock_->alone() && disk->list(folder / "record").empty()) {
       status_->supersede_others();
       status_->remove();

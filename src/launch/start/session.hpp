@@ -44,6 +44,7 @@ class Session {
   void enter(bool alone);
   void create_run();
   void inspect_folder();
+  bool holds_a_run() const;
   bool speaks() const;
 
   std::optional<Ending> own_finish() const;
@@ -80,7 +81,7 @@ class Session {
   bool has_left_ = false;
   std::optional<std::string> found_manifest_;
   EarlierFiles earlier_;
-  StoredSteps adopted_at_;
+  StoredSteps found_steps_;
 
   std::optional<FolderLock> lock_;
   std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.

@@ -170,6 +170,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
       manifest.files = shared->files;
       return;
     }
+    earlier_.keep(manifest_file(job_.folder));
     draft.install();
     write_manifest(job_.folder, manifest);
   });
@@ -204,13 +205,13 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
   lock_->exclusively([&] {
-    adopted_at_ = stored_steps(*make_system_disk(), job_.folder);
     // Of the members that share a folder, only the first sees it as it was.
     if (exists(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
     if (read_file(manifest_file(job_.folder)) == found_manifest_) earlier_.keep(manifest_file(job_.folder));
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
-    remember_host_options(job_.folder, request_.host_options, earlier_);
+    remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
+    if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
   });
 }
 

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "launch/folder/identity.hpp"
 #include "launch/rank/rank_notes.hpp"
 #include "launch/start/terms.hpp"
 #include "launch/status/progress.hpp"
@@ -81,7 +82,10 @@ std::optional<std::vector<StoredFile>> Startup::files_held_by(Machine member, Di
   const auto theirs = agreement_.states().find(member);
   if (theirs == agreement_.states().end()) return {};
   const std::optional<Manifest> held = FolderState::of(theirs->second).manifest;
-  return held && held->model == model ? std::optional(held->files) : std::nullopt;
+  // A member that was turned away may hold the same model as a branch with other restarts or origin.
+  const Manifest agreed = RunTerms::of(state().terms.value()).manifest.value();
+  return held && held->model == model && other_identity(agreed, *held).empty() ? std::optional(held->files)
+                                                                               : std::nullopt;
 }
 
 std::vector<StoredFile> Startup::fetch_model(Digest model, const ModelCopyDraft& draft) {
