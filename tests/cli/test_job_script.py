@@ -1,0 +1,85 @@
+"""When examples/slurm/job.sh requeues its job, with stand-ins for Slurm's commands."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
+
+COMMANDS = {
+    "srun": 'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
+    "squeue": 'echo "$@" > asked; cat state',
+    "scontrol": 'echo "$@" >> requeued',
+}
+
+
+class Job:
+    def __init__(self, lab: Lab, every: object = 30, **variables: str) -> None:
+        self.lab = lab
+        for name, text in COMMANDS.items():
+            (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
+            (lab.path / name).chmod(0o755)
+        self.set_state("RUNNING None")
+        path = f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}"
+        words = ("bash", ROOT / "examples/slurm/job.sh", MODEL, "run", *ENDLESS, "--checkpoint-every", every)
+        self.script = subprocess.Popen(
+            [*map(str, words), "--threads", "1"],
+            cwd=lab.path,
+            env=os.environ | {"PATH": path, "SLURM_JOB_ID": "7", "SLURM_MPI_TYPE": "none"} | variables,
+        )
+        lab.enter_context(self.script)
+        lab.callback(self.script.kill)
+        until(lambda: (lab.status() or {}).get("done_step" if every == "never" else "last_saved_step"))
+        self.step = int((lab.path / "step").read_text())
+        lab.callback(lambda: self.script.returncode in (None, -signal.SIGTERM) and self.signal_step(9))
+
+    def set_state(self, state: str) -> None:
+        """As squeue gives it: the state and its reason."""
+        (self.lab.path / "state").write_text(state + "\n")
+
+    def signal_step(self, number: int) -> None:
+        send([self.step], number)
+
+    def requeues(self) -> list[str]:
+        file = self.lab.path / "requeued"
+        return file.read_text().splitlines() if file.exists() else []
+
+    def end(self) -> int:
+        return self.script.wait(PATIENCE_S)
+
+
+@pytest.mark.parametrize(
+    "array, name", [({}, "7"), ({"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}, "7_3")]
+)
+def test_a_warned_job_requeues_only_itself(lab: Lab, array: dict[str, str], name: str) -> None:
+    job = Job(lab, **array)
+    job.signal_step(signal.SIGUSR1)
+    assert job.end() == 3 and job.requeues() == [f"requeue {name}"]
+    assert f"--jobs={name} " in (lab.path / "asked").read_text()
+
+
+def test_a_job_that_hangs_at_its_limit_is_requeued(lab: Lab) -> None:
+    job = Job(lab)
+    job.signal_step(signal.SIGSTOP)
+    job.set_state("COMPLETING TimeLimit")
+    job.script.terminate()
+    until(lambda: job.requeues() or job.script.poll() is not None)
+    assert job.requeues() == ["requeue 7"]
+
+
+@pytest.mark.parametrize("is_told", [False, True])
+def test_a_cancelled_job_stays_cancelled(lab: Lab, is_told: bool) -> None:
+    job = Job(lab)
+    job.set_state("COMPLETING None")
+    if is_told:
+        job.script.terminate()
+    job.signal_step(signal.SIGTERM)
+    assert job.end() == 3 and job.requeues() == []
+
+
+def test_a_job_that_saved_nothing_is_not_requeued(lab: Lab) -> None:
+    job = Job(lab, every="never")
+    job.signal_step(signal.SIGKILL)
+    assert job.end() == 128 + signal.SIGKILL and job.requeues() == []
