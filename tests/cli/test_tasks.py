@@ -172,7 +172,7 @@ def test_a_rank_that_is_stuck_in_setup_under_mpirun(lab):
     (lab.path / "locked").mkdir()
     fcntl.lockf(lab.enter_context((lab.path / "locked/lock").open("w")), fcntl.LOCK_EX)
     words = ("run", MODEL, "--timeout", 2, "--out")
-    run = mpirun(lab, 2, *words, "run", ":", "-n", 1, PROGRAM, *words, "locked")
+    run = mpirun(lab, 2, *words, "run", ":", "-n", 1, PROGRAM, *words, "locked", "--timeout", 300)
     assert run.end() == 3 and "no word from rank 2" in run.log
 
 

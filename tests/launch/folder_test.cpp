@@ -24,12 +24,12 @@ TEST(FolderLock, LetsInEachMemberOfOneCommandOnce) {
   std::vector<bool> were_alone;
   const auto note = [&](bool alone) { were_alone.push_back(alone); };
   {
-    const FolderLock first(folder.path(), mix(1), 0, note);
-    const FolderLock second(folder.path(), mix(1), 1, note);
-    EXPECT_THROW(FolderLock(folder.path(), mix(1), 1, note), InputError);
-    EXPECT_THROW(FolderLock(folder.path(), mix(2), 2, note), InputError);
+    const FolderLock first(folder.path(), mix(1), 0, note, {});
+    const FolderLock second(folder.path(), mix(1), 1, note, {});
+    EXPECT_THROW(FolderLock(folder.path(), mix(1), 1, note, {}), InputError);
+    EXPECT_THROW(FolderLock(folder.path(), mix(2), 2, note, {}), InputError);
   }
-  const FolderLock later(folder.path(), mix(2), 1, note);
+  const FolderLock later(folder.path(), mix(2), 1, note, {});
   EXPECT_THAT(were_alone, ElementsAre(true, false, true));
 }
 

@@ -1,6 +1,7 @@
 // Each lock is one byte of the file, which stays empty: one that a member holds while it enters or changes
 // the folder, one byte for each member, and far behind them one for each possible command, which its members
-// hold together. Last comes one for each possible folder, since a copy by hard links shares the file.
+// hold together. Then comes one for each possible folder, since a copy by hard links shares the file.
+// Last come the signs of life of the member that holds the first.
 #include "launch/folder/folder_lock.hpp"
 
 #include <fcntl.h>
@@ -9,8 +10,10 @@
 #include <thread>
 
 #include "launch/folder/inode.hpp"
+#include "launch/status/limited_wait.hpp"
 #include "launch/system/file_locks.hpp"
 #include "launch/system/files.hpp"
+#include "spikemux/scheduler.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -21,17 +24,21 @@ constexpr LockRange change_lock{0, 1};
 constexpr std::int64_t first_member = 1;
 constexpr std::int64_t first_command = std::int64_t{1} << 20;
 constexpr std::int64_t first_folder = std::int64_t{1} << 60;
+constexpr std::int64_t first_sign = std::int64_t{1} << 62;
+constexpr std::int64_t signs_of_a_member = std::int64_t{1} << 32;
+/// No command's own, so each takes it for another's.
+constexpr LockRange closed_lock{first_command, 1};
 
 /// The processes of a command that was just killed need a moment to go.
 constexpr Duration wait_for_dying = 2s;
-/// The member that holds change_lock may be copying large edge files.
-constexpr Duration wait_for_change = 5min;
 
 Path lock_file(const Path& folder) { return folder / "lock"; }
 
+Duration longer(Duration pause) { return std::min<Duration>(2 * pause, 50ms); }
+
 bool keep_trying(Duration limit, const std::function<bool()>& attempt) {
   const auto deadline = std::chrono::steady_clock::now() + limit;
-  for (Duration pause = 200us; !attempt(); pause = std::min<Duration>(2 * pause, 50ms)) {
+  for (Duration pause = 200us; !attempt(); pause = longer(pause)) {
     if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(pause);
   }
@@ -53,11 +60,41 @@ LockRange folder_lock(const Inode& folder) {
   return {first_folder + static_cast<std::int64_t>(folder.number % first_folder), 1};
 }
 
+/// The member that holds change_lock may be copying large edge files. It shows who it is, and that it is not
+/// paused, by a lock that moves on: unlike a file's content, no network file system caches that.
+class SignsOfLife {
+ public:
+  SignsOfLife(const Descriptor& file, Rank member)
+      : file_(file), sign_(first_sign + member * signs_of_a_member) {
+    try_lock(file_, {sign_, 1}, LockMode::shared);
+    thread_ = std::thread([this] {
+      while (!end_->wait(100ms)) move_on();
+    });
+  }
+  SignsOfLife(const SignsOfLife&) = delete;
+  ~SignsOfLife() {
+    end_->notify();
+    thread_.join();
+    unlock(file_, {first_sign, 0});
+  }
+
+ private:
+  void move_on() try {
+    if (try_lock(file_, {sign_ + 1, 1}, LockMode::shared)) unlock(file_, {sign_++, 1});
+  } catch (const std::exception&) {  // A missed sign is only silence.
+  }
+
+  const Descriptor& file_;
+  std::int64_t sign_;
+  std::unique_ptr<Signal> end_ = make_system_scheduler()->make_signal();
+  std::thread thread_;
+};
+
 }  // namespace
 
 FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
-                       const std::function<void(bool)>& on_entry)
-    : folder_(folder) {
+                       const std::function<void(bool)>& on_entry, const Patience& patience)
+    : folder_(folder), member_(member), patience_(patience) {
   bool entered = false;
   keep_trying(wait_for_dying, [&] {
     bool is_current = false;
@@ -85,12 +122,30 @@ void FolderLock::exclusively(const std::function<void()>& change) {
   });
 }
 
-void FolderLock::with_change_lock(const std::function<void()>& change) {
-  if (!keep_trying(wait_for_change, [&] { return try_lock(file_, change_lock, LockMode::exclusive); })) {
-    throw Fault(fmt::format("another process has been setting up {} for too long", folder_.string()));
+void FolderLock::close() { try_lock(file_, closed_lock, LockMode::shared); }
+
+void FolderLock::await_change_lock() {
+  LimitedWait silent(patience_.with_silent, patience_.speaks);
+  LimitedWait busy(patience_.with_busy, false);
+  std::int64_t last_sign = 0;
+  for (Duration pause = 200us; !try_lock(file_, change_lock, LockMode::exclusive); pause = longer(pause)) {
+    const std::int64_t sign = lock_of_another(file_, {first_sign, 0}).value_or(0);
+    if (sign / signs_of_a_member != last_sign / signs_of_a_member) busy.start_anew();
+    if (sign != std::exchange(last_sign, sign)) silent.start_anew();
+    const std::string holder = sign < first_sign ? "another process"
+                                                 : fmt::format("{} {}", patience_.member_word,
+                                                               (sign - first_sign) / signs_of_a_member);
+    silent.go_on(fmt::format("{}, which holds the lock of {} and gives no sign", holder, folder_.string()));
+    busy.go_on(fmt::format("{}, which is still setting up {}", holder, folder_.string()));
+    std::this_thread::sleep_for(pause);
   }
+}
+
+void FolderLock::with_change_lock(const std::function<void()>& change) {
+  await_change_lock();
   const auto leave = [](const Descriptor* file) { unlock(*file, change_lock); };
   const std::unique_ptr<const Descriptor, decltype(leave)> inside(&file_, leave);
+  const SignsOfLife signs(file_, member_);
   forget_missing_names(folder_);
   change();
 }

@@ -5,17 +5,29 @@
 
 #include "launch/system/open_files.hpp"
 #include "spikemux/digest.hpp"
+#include "spikemux/types.hpp"
 
 namespace spikemux::launch {
 
 /// Held until this process and all that it forked are gone.
 class FolderLock {
  public:
+  /// How to wait for a member that enters or changes the folder. Beyond a limit, the wait throws Fault.
+  struct Patience {
+    Duration with_silent = std::chrono::minutes(5);
+    Duration with_busy = std::chrono::hours(1);
+    const char* member_word = "member";
+    bool speaks = true;
+  };
+
   /// Makes the folder if it is missing. `command` is equal for all members, and `member` differs. `on_entry`
   /// runs before another member can enter, and is told whether this is the only one.
   /// Throws InputError if the folder is in use by another command, or by the same member of this one.
-  FolderLock(const Path& folder, Digest command, Rank member,
-             const std::function<void(bool alone)>& on_entry);
+  FolderLock(const Path& folder, Digest command, Rank member, const std::function<void(bool alone)>& on_entry,
+             const Patience& patience);
+
+  /// Once all members have entered: keeps out a later command that has the same digest.
+  void close();
 
   /// Runs `change` while no other member enters or changes the folder. It sees all that they did before.
   void exclusively(const std::function<void()>& change);
@@ -30,11 +42,14 @@ class FolderLock {
   void check_folder() const;
 
  private:
+  void await_change_lock();
   void with_change_lock(const std::function<void()>& change);
   bool leave_to_other_folder();
   bool try_enter(Digest command, Rank member);
 
   Path folder_;
+  Rank member_;
+  Patience patience_;
   Descriptor opened_folder_;
   Descriptor file_;
 };

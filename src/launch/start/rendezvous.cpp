@@ -1,16 +1,19 @@
 #include "launch/start/rendezvous.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "launch/folder/own_names.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/limited_wait.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
-#include "launch/system/signals.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -29,12 +32,14 @@ void write_bytes(const Path& file, ByteView bytes) {
   replace_file(file, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
+void make_private_folder(const Path& folder) {
+  if (mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) checked(-1, "make " + folder.string());
+}
+
 void leave_note(const Path& folder, const TaskEnvironment& task, const std::string& address, Digest binding,
                 std::span<const ListeningSocket> listeners) {
   const Path file = note_of(folder, task.rank);
-  for (const Path& made : {rendezvous_folder(folder), file.parent_path()}) {
-    if (mkdir(made.c_str(), S_IRWXU) != 0 && errno != EEXIST) checked(-1, "make " + made.string());
-  }
+  for (const Path& made : {rendezvous_folder(folder), file.parent_path()}) make_private_folder(made);
   Bytes note;
   ByteWriter writer(note);
   writer.array(task.host_name);
@@ -44,31 +49,56 @@ void leave_note(const Path& folder, const TaskEnvironment& task, const std::stri
   write_bytes(file, note);
 }
 
-/// Polls for the file, since a network file system tells of no changes.
-std::string await_file(const Path& file, const std::string& awaited, Duration timeout) {
-  SignalQueue signals;
-  Reminder next_complaint(2s);
-  const auto began = std::chrono::steady_clock::now();
-  for (Duration pause = 1ms;; pause = std::min<Duration>(2 * pause, 100ms)) {
-    if (auto text = read_file(file)) return std::move(*text);
-    const Duration waited = std::chrono::steady_clock::now() - began;
-    if (waited > timeout)
-      throw Fault(fmt::format("waited {} for {}, which all ranks must share", time_text(waited), awaited));
-    if (next_complaint.due(waited)) say("waiting for " + awaited);
-    if (signals.wait(pause)) throw Interrupted("before the run started");
-    forget_missing_names(file.parent_path());
+/// In ascending order.
+std::vector<Rank> ranks_without_note(const Path& folder, Rank ranks) {
+  const std::vector<std::string> listed = make_system_disk()->list(note_of(folder, 0).parent_path());
+  const std::set<std::string> names(listed.begin(), listed.end());
+  std::vector<Rank> missing;
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    if (!names.contains(std::to_string(rank))) missing.push_back(rank);
   }
+  return missing;
 }
 
-void write_table(const Path& folder, Rank ranks, Duration timeout) {
+/// Rank 0 looks for all, and the others only for rank 0.
+std::vector<Rank> missing_ranks(const Path& folder, const TaskEnvironment& task) {
+  forget_missing_names(note_of(folder, 0).parent_path());
+  if (task.rank == 0) return ranks_without_note(folder, task.size);
+  return access(note_of(folder, 0).c_str(), F_OK) == 0 ? std::vector<Rank>() : std::vector<Rank>{0};
+}
+
+void write_table(const Path& folder, Rank ranks) {
   Bytes table;
   ByteWriter writer(table);
   writer.array(random_secret());
   for (Rank rank = 0; rank < ranks; ++rank) {
-    const std::string awaited = fmt::format("rank {} to start and to write into {}", rank, folder.string());
-    writer.raw(text_bytes(await_file(note_of(folder, rank), awaited, timeout)));
+    const std::optional<std::string> note = read_file(note_of(folder, rank));
+    if (!note) throw Fault("cannot read " + note_of(folder, rank).string());
+    writer.raw(text_bytes(*note));
   }
   write_bytes(table_of(folder), table);
+}
+
+/// Polls, since a network file system tells of no changes.
+std::string await_table(const Path& folder, const TaskEnvironment& task, Duration timeout, Deputy& deputy) {
+  LimitedWait wait(timeout, task.rank < 2);
+  std::size_t missed_before = task.size;
+  for (Duration pause = 1ms;; pause = std::min<Duration>(2 * pause, 100ms)) {
+    const std::vector<Rank> missing = missing_ranks(folder, task);
+    StopWord(folder, task).heed();
+    if (task.rank == 0 && missing.empty()) write_table(folder, task.size);
+    forget_missing_names(rendezvous_folder(folder));
+    if (auto table = read_file(table_of(folder))) {
+      deputy.show(State::building, {});
+      return std::move(*table);
+    }
+    if (missing.size() < std::exchange(missed_before, missing.size())) wait.start_anew();
+    wait.go_on(missing.empty() ? "rank 0 to find all ranks in " + folder.string()
+                               : fmt::format("{} to start and to write into {}, which all ranks must share",
+                                             name_ranks(missing), folder.string()));
+    if (wait.waited() > 250ms) deputy.show(State::waiting, missing);
+    std::this_thread::sleep_for(pause);
+  }
 }
 
 }  // namespace
@@ -92,15 +122,46 @@ void clear_rendezvous(const Path& folder) {
     checked(chmod(rendezvous.c_str(), S_IRWXU), "protect " + rendezvous.string());
 }
 
+// The word is the job's digest, and then one byte for each rank, which it sets as it leaves. So the next
+// command of a script that the same tasks run is not stopped too.
+StopWord::StopWord(Path folder, const TaskEnvironment& task)
+    : folder_(std::move(folder)),
+      file_(rendezvous_folder(folder_) / "stop"),
+      job_(task.job == 0 ? "" : fmt::format("{:016x}", task.job)),
+      rank_(task.rank),
+      ranks_(task.size) {}
+
+bool StopWord::is_meant() const {
+  const std::string word = job_.empty() ? "" : read_file(file_).value_or("");
+  return word.size() == job_.size() + ranks_ && word.starts_with(job_) && word[job_.size() + rank_] == '-';
+}
+
+void StopWord::heed() const {
+  if (is_meant()) throw Interrupted("to another rank, before the run started");
+}
+
+void StopWord::leave(bool stops_others) const try {
+  if (!is_meant()) {
+    if (!stops_others || job_.empty() || ranks_ == 1) return;
+    refuse_foreign_names(folder_);
+    make_system_disk()->make_folder(folder_);
+    open_or_create(folder_ / "lock");  // which shows the rendezvous to be a run's
+    make_private_folder(file_.parent_path());
+    replace_file(file_, job_ + std::string(ranks_, '-'));
+  }
+  const Descriptor file(open(file_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
+  checked(static_cast<int>(pwrite(file.get(), "+", 1, std::ssize(job_) + rank_)), "write " + file_.string());
+} catch (const std::exception& error) {
+  say(fmt::format("cannot tell the other ranks of the stop: {}", error.what()));
+}
+
 Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address,
-                       Digest binding, Duration timeout)
+                       Digest binding, Duration timeout, Deputy& deputy)
     : rank_(task.rank) {
   for (ListeningSocket& listener : listeners_)
     listener = listen_on_free_port(task.one_machine ? ListenOn::loopback : ListenOn::network);
   leave_note(folder, task, address, binding, listeners_);
-  if (task.rank == 0) write_table(folder, task.size, timeout);
-  const std::string table =
-      await_file(table_of(folder), "rank 0 to find all ranks in " + folder.string(), timeout);
+  const std::string table = await_table(folder, task, timeout, deputy);
   ByteReader reader(text_bytes(table));
   secret_ = reader.array<std::byte>();
   for (Rank rank = 0; rank < task.size; ++rank) {

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "launch/start/deputy.hpp"
 #include "launch/start/task_environment.hpp"
 #include "launch/system/listener.hpp"
 #include "spikemux/tcp_transport.hpp"
@@ -12,13 +13,33 @@ namespace spikemux::launch {
 /// Before the first rank of a command enters.
 void clear_rendezvous(const Path& folder);
 
+/// How a rank that is asked to stop before all have met tells the others, also those that have yet to start.
+class StopWord {
+ public:
+  StopWord(Path folder, const TaskEnvironment& task);
+
+  /// Throws Interrupted if another rank has left it.
+  void heed() const;
+  /// Call it as this rank ends without having met the others.
+  void leave(bool stops_others) const;
+
+ private:
+  bool is_meant() const;
+
+  Path folder_;
+  Path file_;
+  std::string job_;
+  Rank rank_;
+  Rank ranks_;
+};
+
 /// Each rank leaves a note with its address and ports in a private folder. Rank 0 collects them into one
 /// table, with a random secret, so that every other rank reads one file however many there are.
 class Rendezvous {
  public:
   /// Returns when all ranks have come. Each learns every rank's `binding`.
   Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address, Digest binding,
-             Duration timeout);
+             Duration timeout, Deputy& deputy);
 
   const std::vector<Digest>& bindings() const { return bindings_; }
 

@@ -23,4 +23,7 @@ struct Request {
   std::string interface;  ///< The network interface for TCP between ranks of mpirun or srun, if one is named.
 };
 
+/// The timeouts that hold before the folder is entered: those of the request, or else of the folder's run.
+Settings early_timeouts(const Request& request);
+
 }  // namespace spikemux::launch

@@ -31,6 +31,7 @@ Session::Session(Request request, Group group, bool reference)
   job_.folder = request_.folder;
   if (job_.folder.empty()) throw InputError("the run's folder needs a name");
   request_.options = normalised(request_.options);
+  appoint_deputy();
   for (const Path& folder : {job_.folder.parent_path(), job_.folder}) forget_missing_names(folder);
   if (request_.origin || request_.model_file) unchecked_ = request_;
   // Several members come one by one, and a folder that the first has only set up binds none of the others.
@@ -39,10 +40,29 @@ Session::Session(Request request, Group group, bool reference)
   if (!wanted_) check_resumption();
   refuse_foreign_names(job_.folder);
   made_folder_ = !is_there(job_.folder);
-  lock_.emplace(job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); });
+  const Settings timeouts = early_timeouts(request_);
+  const FolderLock::Patience patience{timeouts.timeout, timeouts.progress_timeout,
+                                      group_.role == Role::rank ? "rank" : "host", group_.tells_of_waits()};
+  lock_.emplace(
+      job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); }, patience);
   job_.check_folder = [this] { lock_->check_folder(); };
   branch_point_.reset();
   inspect_folder();
+}
+
+void Session::appoint_deputy() {
+  const auto end_now = [this](const Outcome& outcome) {
+    say(outcome.message);
+    if (!reference_ && has_manifest(job_.folder)) say("to go on: " + group_.resume_command);
+    group_.exit_now(outcome);
+  };
+  deputy_.emplace(
+      Deputy::Duties{.when = "before the run started", .look = group_.look_out, .end_now = end_now});
+}
+
+StatusFile& Session::status() {
+  deputy_.reset();
+  return *status_;
 }
 
 sim::Model Session::load_requested_model(Request& request, const Options& defaults) {
@@ -152,6 +172,7 @@ void Session::enter(bool alone) {
   found_no_run_ = !holds_a_run() || is_being_set_up;
   const std::uint64_t launcher = group_.role == Role::launcher ? random_id() : 0;
   status_.emplace(folder, ProcessStatus{.role = group_.role, .index = group_.member, .launcher = launcher});
+  deputy_->keep_fresh(*status_);
   if (alone) {
     status_->supersede_others();
     clear_rendezvous(folder);
@@ -207,6 +228,7 @@ bool Session::speaks() const { return group_.role == Role::launcher || group_.me
 
 void Session::take_back_if_refused(const Outcome& outcome) try {
   if (outcome.exit_status != exit_bad_input || std::exchange(has_left_, true)) return;
+  deputy_.reset();
   lock_probe_.reset();
   lock_->exclusively([&] {
     lock_->leave();

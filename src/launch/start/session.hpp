@@ -5,6 +5,7 @@
 #include "launch/folder/lock_probe.hpp"
 #include "launch/rank/rank.hpp"
 #include "launch/start/branch.hpp"
+#include "launch/start/deputy.hpp"
 #include "launch/start/group.hpp"
 #include "launch/start/request.hpp"
 #include "launch/start/startup.hpp"
@@ -26,7 +27,11 @@ class Session {
   const Job& job() const { return job_; }
   /// This member's state after agree().
   const MemberState& state() const { return state_; }
-  StatusFile& status() { return *status_; }
+  /// Takes the status file over from the deputy, which looks after the process until this call or agree().
+  StatusFile& status();
+  Deputy& deputy() { return deputy_.value(); }
+  /// See FolderLock::close().
+  void close_folder() { lock_->close(); }
   /// The request's timeout, or else the folder's.
   Duration timeout() const { return own_settings().timeout; }
 
@@ -36,6 +41,7 @@ class Session {
   void tell(const Outcome& outcome) const;
 
  private:
+  void appoint_deputy();
   sim::Model load_requested_model(Request& request, const Options& defaults);
   void check_new_run();
   void check_resumption();
@@ -86,6 +92,7 @@ class Session {
   std::optional<FolderLock> lock_;
   std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.
   std::optional<StatusFile> status_;
+  std::optional<Deputy> deputy_;  ///< Likewise.
 };
 
 }  // namespace spikemux::launch

@@ -28,6 +28,7 @@ std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transpo
     throw InputError(damage_ + "; a run goes on only with the model that it started with");
   if (!doubt_.empty()) throw InputError(doubt_);
   adopt(decide(*stored_), 0);
+  deputy_.reset();
   return {};
 } catch (const InputError& error) {
   take_back_if_refused(outcome_of(error));
@@ -56,6 +57,7 @@ std::optional<Ending> Session::own_finish() const {
 }
 
 std::optional<Ending> Session::start_with_others(Transport& transport) {
+  deputy_.reset();
   Startup startup(transport, group_, job_.folder, first_state(), own_settings(),
                   callbacks(transport.machines()), *status_, std::bind_front(&Session::ranks_of, this));
   try {
@@ -163,7 +165,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;
   manifest.files = startup.fetch_model(agreed.model, draft);
-  lock_->exclusively([&] {
+  const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
     if (shared && other_identity(agreed, *shared).empty() &&
         find_damage(model_folder(job_.folder), shared->files).empty()) {
@@ -173,7 +175,8 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
     earlier_.keep(manifest_file(job_.folder));
     draft.install();
     write_manifest(job_.folder, manifest);
-  });
+  };
+  startup.while_busy([&] { lock_->exclusively(install); });
   stored_ = manifest;
   startup.hold(manifest);
 }

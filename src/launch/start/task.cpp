@@ -9,6 +9,7 @@
 #include "launch/start/machine_list.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/start/session.hpp"
+#include "launch/status/limited_wait.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/limits.hpp"
 #include "launch/system/secret.hpp"
@@ -33,6 +34,9 @@ struct Mpi {
 };
 #endif
 
+/// MPI takes seconds to start or to end with no rank missing, so a shorter timeout does not apply to it.
+constexpr Duration time_for_mpi = std::chrono::seconds(10);
+
 /// mpirun ends the whole job as soon as one rank fails, so those with nothing to say let the others speak.
 void let_others_speak() { std::this_thread::sleep_for(std::chrono::seconds(1)); }
 
@@ -56,6 +60,7 @@ class StartedRank {
     const Outcome outcome = simulate();
     if (!outcome.in_order) return fail(outcome);
     if (task_.rank == 0) session_->tell(outcome);
+    if (mpi_) leave_mpi();
     return outcome.exit_status;
   }
 
@@ -81,8 +86,11 @@ class StartedRank {
                       describe_transport(address)));
     if (task_.rank == 0 && mpi_ && !mpi_->network_warning().empty()) say(mpi_->network_warning());
     if (!mpi_) {
-      rendezvous_.emplace(request_.folder, task_, address, own_binding(), session_->timeout());
+      rendezvous_.emplace(request_.folder, task_, address, own_binding(), session_->timeout(),
+                          session_->deputy());
       bindings_ = rendezvous_->bindings();
+      session_->close_folder();
+      has_met_ = true;
     }
     session_->agree([this] { return connect(Rendezvous::agreeing, 0, false); });
   }
@@ -101,7 +109,29 @@ class StartedRank {
     return fmt::format("TCP by host name ({}), not MPI; --interface chooses another network", address);
   }
 
+  /// MPI's collective calls wait for a missing rank without a limit or a word, and cannot tell which it is.
+  Deputy deputy_in_mpi(const char* verb, Duration timeout, Duration patience) const {
+    const auto look = [wait = LimitedWait(std::max(timeout, time_for_mpi), task_.rank < 2),
+                       awaited = fmt::format("all {} ranks to {} MPI", task_.size, verb)]() mutable {
+      wait.go_on(awaited);
+    };
+    const auto end_now = [rank = task_.rank](const Outcome& outcome) {
+      if (rank >= 2 && outcome.state != State::stopped) let_others_speak();
+      say(outcome.message);
+      _exit(outcome.exit_status);  // MPI_Abort is not allowed here, and the starter ends the job all the same
+    };
+    return Deputy({fmt::format("while waiting for all ranks to {} MPI", verb), patience, look, end_now});
+  }
+
+  void leave_mpi() {
+    const Deputy deputy =
+        deputy_in_mpi("leave", session_->job().settings.timeout, patience_with_missing_ranks);
+    transport_.reset();
+    mpi_.reset();
+  }
+
   void join_mpi() {
+    const Deputy deputy = deputy_in_mpi("start", early_timeouts(request_).timeout, Deputy::Duties().patience);
     mpi_.emplace();
     if (task_.size > 1 && mpi_->size() != task_.size) {
       throw InputError(fmt::format(
@@ -111,11 +141,10 @@ class StartedRank {
     }
     task_.rank = mpi_->rank();
     task_.size = mpi_->size();
-    // These calls come now, while all ranks have just met, since they wait for a missing rank without a limit
-    // or a word.
     bindings_ = mpi_->gather(own_binding());
     task_.job = mpi_->gather(random_id()).at(0);
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
+    has_met_ = true;
   }
 
   void take_processes_from_environment() {
@@ -142,7 +171,16 @@ class StartedRank {
             task_.threads,
             [here = task_.size_here](Rank) { return here; },
             {},
-            end_now()};
+            end_now(),
+            [this](const Outcome& outcome) { _exit(end_job(outcome)); },
+            [this] { look_out(); }};
+  }
+
+  /// Once a second, since the folder may be on a server that all ranks share.
+  void look_out() {
+    if (has_met_ || ++looks_ % 10 != 0) return;
+    forget_missing_names(request_.folder);
+    StopWord(request_.folder, task_).heed();
   }
 
   std::unique_ptr<Transport> connect(Rendezvous::Stage stage, Digest run, bool spin) {
@@ -181,6 +219,11 @@ class StartedRank {
     }
     // The ranks on other disks take a refusal back too.
     if (session_ && outcome.first_hand && outcome.exit_status == exit_bad_input) let_others_speak();
+    return end_job(outcome);
+  }
+
+  int end_job(const Outcome& outcome) {
+    if (!has_met_) StopWord(request_.folder, task_).leave(outcome.state == State::stopped);
     if (mpi_) mpi_->abort(outcome.exit_status);  // an orderly end would wait for a paused rank without limit
     return outcome.exit_status;
   }
@@ -188,6 +231,8 @@ class StartedRank {
   Request request_;
   TaskEnvironment task_;
   std::vector<Digest> bindings_;  ///< By rank.
+  std::atomic<bool> has_met_ = false;
+  unsigned looks_ = 0;
   std::optional<Mpi> mpi_;
   std::array<std::unique_ptr<Transport>, Rendezvous::stages> mpi_transports_;
   std::optional<Session> session_;

@@ -37,9 +37,13 @@ void unlock(const Descriptor& file, LockRange range) {
 }
 
 bool locked_by_another(const Descriptor& file, LockRange range) {
+  return lock_of_another(file, range).has_value();
+}
+
+std::optional<std::int64_t> lock_of_another(const Descriptor& file, LockRange range) {
   struct flock request = request_for(range, F_WRLCK);
   checked(fcntl(file.get(), F_OFD_GETLK, &request), locking);
-  return request.l_type != F_UNLCK;
+  return request.l_type == F_UNLCK ? std::nullopt : std::optional(request.l_start);
 }
 
 }  // namespace spikemux::launch

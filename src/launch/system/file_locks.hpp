@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/descriptor.hpp"
 
@@ -17,5 +18,7 @@ enum class LockMode { shared, exclusive };
 bool try_lock(const Descriptor& file, LockRange range, LockMode mode);
 void unlock(const Descriptor& file, LockRange range);
 bool locked_by_another(const Descriptor& file, LockRange range);
+/// Where one such lock begins, which may be before `range`.
+std::optional<std::int64_t> lock_of_another(const Descriptor& file, LockRange range);
 
 }  // namespace spikemux::launch

@@ -41,6 +41,14 @@ void stop_with_parent() {
   if (has_ended_already) raise(SIGTERM);
 }
 
+bool is_stop_pending() {
+  const sigset_t stops = stop_signals();
+  sigset_t pending;
+  sigpending(&pending);
+  sigandset(&pending, &pending, &stops);
+  return sigisemptyset(&pending) == 0;
+}
+
 bool is_stopped(int pid) {
   const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
   const std::size_t name_end = stat.rfind(") ");

@@ -16,6 +16,9 @@ void hold_signals();
 /// ends.
 void stop_with_parent();
 
+/// Whether one of the signals that hold_signals() keeps is waiting to be taken.
+bool is_stop_pending();
+
 /// By a signal or a debugger.
 bool is_stopped(int pid);
 

@@ -8,6 +8,7 @@ endfunction()
 
 add_mock(clock clock.cpp)
 add_mock(gates gates.cpp)
+add_mock(mpi_end mpi_end.cpp)
 add_mock(nfs nfs.cpp)
 add_mock(ucs ucx.cpp)
 add_mock(ucp ucx.cpp)

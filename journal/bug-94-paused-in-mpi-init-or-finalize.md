@@ -1,0 +1,15 @@
+# Bug 94: a rank that was paused in `MPI_Init` or `MPI_Finalize` held all others for good
+
+**Found** by a model that tested 0.4.0 independently, in its test of cluster jobs. An earlier record had it too.
+
+**How it showed.** The job hung without a word, past `--timeout`. At the start its ranks ignored SIGTERM too.
+
+**Cause.** MPI's own calls wait without a limit, and no other thread of the process was awake.
+
+**Fix.** A `Deputy` thread runs beside them. It says what the rank waits for, and ends the process with 3 after a signal or the timeout, which is at
+least 10 s here, since MPI takes seconds with no rank missing. It cannot use `MPI_Abort` there, so the starter ends the other ranks: `srun` needs
+`--kill-on-bad-exit` for one that is paused. MPI does not tell which rank is missing, and `status` knows of a job only once MPI has started, since a
+rank enters the folder under a number that MPI hands out.
+
+**Test.** `tests/cli/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
+`a_rank_that_never_leaves_mpi_ends_the_job`.

@@ -1,0 +1,145 @@
+"""The start and the end of a job: no wait is silent or endless, and a busy rank is not missing."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from gates import Gates, needs_gates
+from lab import ENDLESS, MOCKS, MODEL, is_gone, send, until
+from test_slurm import RUN, start_task
+from test_tasks import MPIEXEC, OPEN_MPI, needs_mpi
+
+STEP = {"SLURM_JOB_ID": 7, "SLURM_STEP_ID": 0}
+OWN_RANK = "${OMPI_COMM_WORLD_RANK:-$PMI_RANK}"
+
+
+def mpirun_with(lab, rank, prelude, *words):
+    """Three ranks, of which one first runs `prelude` in its shell. Each leaves its pid in a file."""
+    script = f'echo $$ > pid{OWN_RANK}; [ {OWN_RANK} != {rank} ] || {{ {prelude}; }}; exec "$@"'
+    through = (MPIEXEC, "-n", 3, "sh", "-c", script, "sh")
+    job = lab.start(*words, through=through, env=os.environ | OPEN_MPI)
+    files = [lab.path / f"pid{each}" for each in range(3)]
+    until(lambda: all(file.exists() and file.read_text() for file in files), "the ranks")
+    pids = [int(file.read_text()) for file in files]
+    for file in files:
+        file.unlink()
+    lab.callback(lambda: job.process.poll() is None and send(pids, signal.SIGKILL))
+    return job, pids
+
+
+@needs_mpi
+def test_a_rank_that_never_starts_mpi_ends_the_job(lab):
+    job, _ = mpirun_with(lab, 0, "kill -STOP $$", *RUN, "--timeout", 1)
+    assert job.end() != 0
+    assert "waiting for all 3 ranks to start MPI" in job.log and "waited 10 s" in job.log
+
+
+@needs_mpi
+def test_a_signal_is_heard_while_mpi_starts(lab):
+    job, pids = mpirun_with(lab, 0, "kill -STOP $$", *RUN)
+    job.when_logged("waiting for all 3 ranks to start MPI")
+    send(pids[1:2], signal.SIGTERM)
+    assert job.end() != 0 and "stopped on request" in job.log
+
+
+@needs_mpi
+@needs_gates
+def test_a_rank_that_never_leaves_mpi_ends_the_job(lab):
+    hang = f"export LD_PRELOAD={MOCKS}/libmpi_end.so"
+    job, _ = mpirun_with(lab, 2, hang, *RUN, "--timeout", 10)
+    assert job.end() != 0 and "waited 10 s for all 3 ranks to leave MPI" in job.log
+    lab.check()
+
+
+@needs_gates
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_the_rank_that_fills_the_folder_is_waited_for_unless_it_is_paused(lab, monkeypatch, is_paused):
+    with Gates(lab, monkeypatch).closed("sync", "run/model.1.tmp") as reached:
+        first = start_task(lab, 1, 2, *RUN, "--timeout", 300)
+        reached()
+        if is_paused:
+            send([first.pid], signal.SIGSTOP)
+        second = start_task(lab, 0, 2, *RUN, "--timeout", 3)
+        if is_paused:
+            assert second.end() == 3 and "for rank 1, which holds the lock" in second.log
+            assert lab.status()["waiting_for"] == [1]
+            return
+        time.sleep(5)
+        first.when(lambda status: status["state"] == "building", "the word that nobody is missing")
+    assert [first.end(), second.end()] == [0, 0]
+    lab.check()
+
+
+@needs_gates
+@pytest.mark.parametrize("phase", ["checks", "copies", "resumes"])
+def test_a_signal_is_heard_while_a_lone_command_reads_the_model(lab, monkeypatch, phase):
+    if phase == "resumes":
+        lab.call(*RUN)
+    gate = ("sync", "run/model.0.tmp") if phase == "copies" else ("read", "edges")
+    with Gates(lab, monkeypatch).closed(*gate) as reached:
+        run = lab.start(*(("resume", "run") if phase == "resumes" else RUN))
+        reached()
+        run.stop(signal.SIGTERM)
+    assert "stopped on request" in run.log
+    lab.call(*RUN, "--resume")
+    lab.check()
+
+
+@pytest.mark.parametrize("late, signalled", [(2, 1), (2, 0), (0, 1)])
+def test_a_signal_at_the_rendezvous_stops_all_ranks_of_that_command(lab, late, signalled):
+    runs = {task: start_task(lab, task, 3, *RUN, **STEP) for task in range(3) if task != late}
+    until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2)
+    runs[signalled].stop(signal.SIGTERM)
+    assert [run.end() for run in runs.values()] == [3, 3]
+    assert start_task(lab, late, 3, *RUN, "--resume", **STEP).end() == 3
+    assert lab.status()["state"] == "stopped"
+
+    runs = [start_task(lab, task, 3, *RUN, "--resume", **STEP) for task in range(3)]
+    assert [run.end() for run in runs] == [0, 0, 0]
+    lab.check()
+
+
+@needs_gates
+def test_a_rank_that_is_stopped_before_it_has_a_folder_stops_the_others(lab, monkeypatch):
+    with Gates(lab, monkeypatch).closed("read", "edges") as reached:
+        first = start_task(lab, 0, 2, *RUN, **STEP)
+        reached()
+        first.stop(signal.SIGTERM)
+        assert start_task(lab, 1, 2, *RUN, **STEP).end() == 3
+
+
+@pytest.mark.parametrize("late", [0, 2])
+def test_status_names_the_rank_that_is_late_for_the_rendezvous(lab, late):
+    runs = [start_task(lab, task, 3, *RUN) for task in range(3) if task != late]
+    time.sleep(3)
+    runs[0].when_waiting_for([late])
+    runs.append(start_task(lab, late, 3, *RUN))
+    assert [run.end() for run in runs] == [0, 0, 0]
+    lab.check()
+
+
+def test_a_resume_waits_for_the_last_rank_of_a_killed_job(lab):
+    old = [start_task(lab, task, 2, "run", MODEL, "--out", "run", "--audit", *ENDLESS) for task in range(2)]
+    old[0].when_running(2)
+    send([old[0].pid], signal.SIGSTOP)
+    old[1].process.kill()
+    until(lambda: is_gone(old[1].pid))
+    early = start_task(lab, 1, 2, "resume", "run", "--timeout", 20)
+    assert early.end() == 2 and "in use" in early.log
+
+    old[0].process.kill()
+    end = lab.soon()
+    runs = [start_task(lab, task, 2, "resume", "run", *end) for task in range(2)]
+    assert [run.end() for run in runs] == [0, 0]
+    lab.check()
+
+
+def test_ranks_of_two_steps_never_meet(lab):
+    first = start_task(lab, 0, 2, *RUN, **STEP)
+    until(Path(lab.path, "run/rendezvous/notes/0").exists)
+    stranger = start_task(lab, 1, 2, *RUN, **STEP | {"SLURM_STEP_ID": 1})
+    assert stranger.end() == 2 and "in use" in stranger.log
+    assert [start_task(lab, 1, 2, *RUN, **STEP).end(), first.end()] == [0, 0]
+    lab.check()
