@@ -86,38 +86,6 @@ def _saved_by(evidence: Evidence) -> Callable[[float], int]:
     return lambda time: highest[bisect.bisect(claims, (time, math.inf))]
 
 
-def _shows_the_start(evidence: Evidence, fallen: Sample, sample: Sample) -> bool:
-    """Whether the machine's next "going on from step" names this sample's step, and comes just after it.
-
-    After another fault that line could be a second recovery's, and the sample a real advance.
-    """
-    history = evidence.history
-    lines = (line for line in history.of(Line, sample.machine) if line.begin >= fallen.begin)
-    for line in lines:
-        if said := GOING_ON.search(line.text):
-            struck = any(fallen.begin <= fault.begin <= line.begin for fault in history.of(Fault))
-            same = sample.state == "running" and sample.done_step == int(said[1])
-            return same and not struck and line.begin <= sample.end + NEWS_DELAY_S
-    return False
-
-
-def _is_recovering_to(evidence: Evidence, earlier: Sample, later: Sample, step: int) -> bool:
-    """A recovering machine first falls back to the save that it knows of, and then shows the common one.
-
-    Before it advances, exits or starts again, it must say that it goes on, and never from below `step`.
-    """
-    history, machine = evidence.history, later.machine
-    higher = [sample for sample in history.of(Sample, machine) if sample.done_step > later.done_step]
-    advances = [sample for sample in higher if not _shows_the_start(evidence, later, sample)]
-    turns = (*advances, *history.of(Exit, machine), *history.of(Start, machine))
-    deadline = min((event.end for event in turns if event.end >= later.begin), default=math.inf)
-    lines = [line for line in history.of(Line, machine) if earlier.begin <= line.begin < deadline]
-    named = [(line.begin, int(said[1])) for line in lines if (said := GOING_ON.search(line.text))]
-    says_so_afterwards = any(time >= later.begin for time, _ in named)
-    fell_back = later.last_saved_step == later.done_step < earlier.done_step
-    return fell_back and says_so_afterwards and all(number >= step for _, number in named)
-
-
 def resumes_at_saved(evidence: Evidence) -> Violations:
     """No command or recovery starts before a step that any machine had reported as saved."""
     saved_by = _saved_by(evidence)
@@ -132,7 +100,7 @@ def resumes_at_saved(evidence: Evidence) -> Violations:
             # A machine that is held up shows old news; one that has moved since must be past the save.
             moved = later.state == "running" and later.done_step != earlier.done_step
             saved = saved_by(earlier.begin - NEWS_DELAY_S)
-            if moved and later.done_step < saved and not _is_recovering_to(evidence, earlier, later, saved):
+            if moved and later.done_step < saved:
                 yield later, f"running at step {later.done_step}, although {saved} was saved"
     for line in evidence.history.of(Line):
         if re.search(r"\blost\b|recomput", line.text):

@@ -141,52 +141,12 @@ class CheckerTest(unittest.TestCase):
             with self.subTest(check, number=number):
                 self.assertIn(check, judge(doctor(honest())))
 
-    def test_a_fall_below_a_save_needs_a_recovery_that_goes_on_from_it(self) -> None:
+    def test_no_recovery_excuses_running_below_a_save(self) -> None:
         lagging = replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60)
-        fall = [*honest(), lagging, sample(0, 27.5, "running", 60)]  # It has advanced by 28.5.
-        for steps_by_time, rejected in (
-            ({27.6: 75}, False),
-            ({27.6: 60}, True),
-            ({}, True),
-            ({28.6: 75}, True),
-            ({41: 90}, True),
-            ({27.35: 75}, True),
-            ({27.35: 60, 27.6: 75}, True),
-            ({27.35: 75, 27.4: 60}, True),
-            ({27.6: 75, 27.7: 60}, True),
-        ):
-            lines = [Line(0, time, time, f"going on from step {n}") for time, n in steps_by_time.items()]
-            self.assertEqual("resumes_at_saved" in judge([*fall, *lines]), rejected, steps_by_time)
-
-    def test_the_common_save_may_show_just_before_its_line(self) -> None:
-        lagging = replace(sample(0, 27.1, "waiting", 75, [1]), last_saved_step=60)
-        fall = [*honest(), lagging, sample(0, 27.2, "running", 60)]
-        common, line = sample(0, 27.3, "running", 75), Line(0, 27.5, 27.5, "going on from step 75")
-        self.assertNotIn("resumes_at_saved", judge([*fall, common, line]))
-        doctored: dict[str, list[Event]] = {
-            "no line": [common],
-            "a late line": [common, replace(line, begin=28.4, end=28.4)],
-            "another machine's line": [common, replace(line, machine=1)],
-            "a start below the save": [common, replace(line, text="going on from step 60")],
-            "and a second start below it": [common, line, Line(0, 27.6, 27.6, "going on from step 60")],
-            "a step on the way to the start": [common, replace(line, text="going on from step 90")],
-            "a step past the start": [common, sample(0, 27.4, "running", 90), line],
-            "a second recovery's line": [common, Fault(-1, 27.4, 27.4, "kill", ranks=[1]), line],
-            "the next command's line": [common, Exit(0, 22, 27.4, 3, [], [], None), line],
-        }
-        for name, events in doctored.items():
-            self.assertIn("resumes_at_saved", judge([*fall, *events]), name)
-
-    def test_a_line_of_the_next_command_excuses_no_fall(self) -> None:
-        lagging = replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60)
-        fallen = replace(sample(0, 27.5, "running", 60), end=27.8)
-        events = [*honest(), lagging, fallen, Line(0, 27.9, 27.9, "going on from step 75")]
-        self.assertNotIn("resumes_at_saved", judge(events))
-        for kind in (Exit, Start):
-            turn = next(event for event in honest() if isinstance(event, kind))
-            for time in (27.6, 27.85):  # during the sample, and after it
-                moved = replace(turn, machine=0, begin=time, end=time)
-                self.assertIn("resumes_at_saved", judge([*events, moved]), (kind, time))
+        line = Line(0, 27.6, 27.6, "going on from step 75")
+        for state, rejected in (("running", True), ("waiting", False)):
+            events = [*honest(), lagging, sample(0, 27.5, state, 60), line]
+            self.assertEqual("resumes_at_saved" in judge(events), rejected, state)
 
     def test_only_machines_that_a_cut_link_parts_may_differ_by_an_interval(self) -> None:
         def far_end(*steps: int, missing: int = 0) -> list[Event]:

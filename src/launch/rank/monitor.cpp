@@ -62,9 +62,9 @@ void Monitor::on_start(Step step) {
   if (!started_ && !notes_.has_reported &&
       speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
     remove_report(folder_);
+  on_saved(step);
   simulates_in_ = communicator_.liveness().epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step);
-  on_saved(step);
   interval_began_ = Clock::now();
 }
 
@@ -106,8 +106,11 @@ Liveness Monitor::refresh_status() {
   status.waiting_for = liveness.waiting_for;
   if (is_usual_wait(liveness, status.state, progress_.last_step())) status.waiting_for.clear();
   std::sort(status.waiting_for.begin(), status.waiting_for.end());
-  // In a recovery, this machine may not yet know the last save.
-  if (started_ && liveness.epoch != simulates_in_) status.state = State::waiting;
+  // In a recovery, this machine may not yet know the last save. The done step falls before the epoch changes.
+  if (liveness.done_step > 0) advanced_in_ = liveness.epoch;
+  const bool is_recovering =
+      liveness.epoch != simulates_in_ || (liveness.done_step == 0 && advanced_in_ == liveness.epoch);
+  if (started_ && is_recovering) status.state = State::waiting;
   status_.publish();
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;

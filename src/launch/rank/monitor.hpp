@@ -73,6 +73,7 @@ class Monitor final : public RunObserver {
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;
   TimePoint all_answered_at_ = std::chrono::steady_clock::now();
+  Epoch advanced_in_ = 0;
   bool has_told_of_datagrams_ = false;
 
   Histogram interval_times_;
