@@ -97,3 +97,20 @@ def test_a_stop_that_all_have_agreed_on_outlives_the_machine_that_was_asked(lab,
     assert [run.end() for run in runs[:2]] == [3, 3]
     assert lab.status()["state"] == "stopped" and lab.report()["last_step"] == lab.status()["done_step"]
     cluster.finish()
+
+
+@needs_gates
+def test_a_machine_that_rejoins_helps_to_complete_a_stop(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3)
+    runs[2].crash()
+    runs[0].when_waiting_for([2])
+    runs[0].process.send_signal(signal.SIGUSR1)
+    with Gates(lab, monkeypatch).closed("read", "disk2/model/edges") as reached:
+        runs[2] = cluster.resume(2)
+        reached()
+        time.sleep(2)
+    assert runs[2].end() == 3 and runs[2].status()["state"] == "stopped"
+    assert "stopped on request at" in runs[2].log
+    assert [run.end() for run in runs] == [3, 3, 3]
+    cluster.finish()

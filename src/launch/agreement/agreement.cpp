@@ -203,14 +203,18 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   return !state.terms && is_only_witness() ? Dismissal::only_witness : Dismissal::none;
 }
 
+/// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
+bool Agreement::heeds_stop_of(Machine from, const MemberState& state) const {
+  if (!own_.terms) return !state.terms;
+  if (!is_fellow(state) || !contains(own_.history.latest().machines, from)) return false;
+  return own_.phase < Phase::running ? state.phase < Phase::running : is_held_up_;
+}
+
 void Agreement::consider(Machine from, const MemberState& state) {
   if (!state.objection.empty() || !own_.objection.empty()) return;
   if (dismissal_ == Dismissal::none) dismissal_ = judge(from, state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
-  const bool stops_too = own_.terms ? is_fellow(state) && contains(own_.history.latest().machines, from) &&
-                                          (is_held_up_ || own_.phase < Phase::running)
-                                    : !state.terms;
-  if (stops_too) request_stop(state.stop);
+  if (heeds_stop_of(from, state)) request_stop(state.stop);
   if (!state.terms || !contains(state.history.latest().machines, self_)) return;
   if (own_.terms ? own_.terms->digest != state.terms->digest : state.terms->body.empty()) return;
   History history = history_in(state.run, own_, machine_count_);

@@ -107,6 +107,7 @@ class Agreement final : private Receiver {
   void on_link(Rank peer) override;
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
+  bool heeds_stop_of(Machine from, const MemberState& state) const;
   void lead();
   void take_newest_evict_after(const std::map<Machine, const MemberState*>& present);
   void keep_start_together();
