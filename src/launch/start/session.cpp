@@ -261,7 +261,7 @@ Settings Session::own_settings() const {
 std::string Session::describe_saved() const try {
   const Step saved = read_run_status(job_.folder).last_saved_step;
   if (saved == 0) return "nothing is saved yet";
-  if (job_.model.populations.empty()) return fmt::format("the last saved step is {}", saved);
+  if (!has_model_) return fmt::format("the last saved step is {}", saved);
   return "the last saved is " + name_interval(job_.model, saved);
 } catch (const Error& error) {
   return fmt::format("cannot tell what is saved: {}", error.what());

@@ -62,7 +62,7 @@ class Session {
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
   void adopt(Manifest agreed, Step saved_elsewhere);
-  std::vector<Rank> ranks_of(const MachineSet& members) const;
+  Startup::RanksOf ranks_of_members() const;
   Settings own_settings() const;
   std::string describe_saved() const;
 
@@ -70,6 +70,8 @@ class Session {
   Group group_;
   bool reference_;
   Job job_;
+  std::atomic<bool> has_model_{
+      false};  ///< In the job. Another thread may end the command while it is loaded.
   MemberState state_{History::blank(1)};
   std::unique_ptr<BranchPoint> branch_point_;  // until the new run has its own copy of the model
   std::optional<Digest> requested_model_;

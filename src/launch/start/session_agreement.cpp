@@ -59,7 +59,7 @@ std::optional<Ending> Session::own_finish() const {
 std::optional<Ending> Session::start_with_others(Transport& transport) {
   deputy_.reset();
   Startup startup(transport, group_, job_.folder, first_state(), own_settings(),
-                  callbacks(transport.machines()), *status_, std::bind_front(&Session::ranks_of, this));
+                  callbacks(transport.machines()), *status_, ranks_of_members());
   try {
     // This machine may have failed just as the others left. If they are resumed too, one of them may need it.
     if (auto ending = startup.hears_from_another(timeout() / 5) ? std::nullopt : own_finish()) {
@@ -196,6 +196,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   job_.settings = settings_from(agreed.options);
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
+  has_model_ = true;
   refuse_flawed_run(job_.folder, agreed, job_.model);
   agreed.simulated_by.insert(sim::Release::current);
   job_.manifest = agreed;
@@ -218,17 +219,19 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   });
 }
 
-std::vector<Rank> Session::ranks_of(const MachineSet& members) const {
-  if (group_.role == Role::rank) return members;
-  if (!stored_) return {};
-  const Rank processes = own_settings().processes;
-  const Machines machines =
-      Machines::in_blocks(std::vector<std::string>(group_.members), std::max(processes, group_.members));
-  std::vector<Rank> ranks;
-  for (const Rank member : members) {
-    ranks.insert(ranks.end(), machines.ranks_on(member).begin(), machines.ranks_on(member).end());
-  }
-  return ranks;
+/// It keeps no hold on the session, since another thread calls it while the model is loaded.
+Startup::RanksOf Session::ranks_of_members() const {
+  if (group_.role == Role::rank) return [](const MachineSet& members) { return members; };
+  if (!stored_) return [](const MachineSet&) { return std::vector<Rank>(); };
+  const Rank processes = std::max(own_settings().processes, group_.members);
+  return [machines = Machines::in_blocks(std::vector<std::string>(group_.members), processes)](
+             const MachineSet& members) {
+    std::vector<Rank> ranks;
+    for (const Rank member : members) {
+      ranks.insert(ranks.end(), machines.ranks_on(member).begin(), machines.ranks_on(member).end());
+    }
+    return ranks;
+  };
 }
 
 }  // namespace spikemux::launch
