@@ -137,7 +137,12 @@ std::string find_damage(const Path& copy, const std::vector<StoredFile>& files) 
 
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,
                            std::span<const sim::Projection> surveyed) {
-  return with_origin(load_or_migrate(folder, manifest, surveyed, model_folder(folder)), folder, manifest);
+  sim::Model model =
+      with_origin(load_or_migrate(folder, manifest, surveyed, model_folder(folder)), folder, manifest);
+  model.on_unreadable_edges = [copy = model_folder(folder), files = manifest.files] {
+    if (const std::string damage = find_damage(copy, files); !damage.empty()) throw DamagedModelCopy(damage);
+  };
+  return model;
 }
 
 bool was_copied_from(const Path& folder, const Manifest& manifest, Digest model) {

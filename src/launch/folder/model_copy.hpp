@@ -14,6 +14,11 @@ void remove_model_copy(const Path& folder);
 /// Says which of `files` is missing or changed in `copy`. Empty if none is.
 std::string find_damage(const Path& copy, const std::vector<StoredFile>& files);
 
+/// An edge file was damaged while the run went on. The next start gets it from another machine.
+struct DamagedModelCopy : Fault {
+  using Fault::Fault;
+};
+
 /// The model of the run in `folder`, with the duration in the manifest. Throws InputError if it is another.
 /// A copy from an earlier release that would now mean something else is migrated into a subfolder, once.
 sim::Model load_model_copy(const Path& folder, const Manifest& manifest,

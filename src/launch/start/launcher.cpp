@@ -67,10 +67,22 @@ Digest digest_of(const Generation& generation) {
   return checksum(std::as_bytes(std::span(generation.machines)), generation.number);
 }
 
+/// The other machines then wait for this one, as if it had died, and it fetches the model when it comes back.
+void rejoin_if_damaged(sim::Model& model) {
+  model.on_unreadable_edges = [check = model.on_unreadable_edges] {
+    try {
+      check();
+    } catch (const DamagedModelCopy&) {
+      _exit(exit_to_rejoin);
+    }
+  };
+}
+
 class Launcher {
  public:
-  explicit Launcher(const Request& request)
-      : host_options_(request.host_options),
+  Launcher(const Request& request, bool may_rejoin)
+      : may_rejoin_(may_rejoin),
+        host_options_(request.host_options),
         list_(host_options_.hosts),
         machine_(host_options_.index.value_or(0)),
         secret_(alone() ? random_secret() : read_secret(host_options_.secret_file)),
@@ -86,7 +98,8 @@ class Launcher {
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
     }
-    return end_with(outcome);
+    if (outcome.exit_status != exit_to_rejoin) return end_with(outcome);
+    return stop_ == Stop::none ? exit_to_rejoin : end_with(outcome_of(Interrupted("without saving")));
   }
 
  private:
@@ -140,7 +153,8 @@ class Launcher {
     const MachineList members = list_.only(generation.machines);
     const auto machine =
         static_cast<Machine>(std::ranges::find(generation.machines, machine_) - generation.machines.begin());
-    const Job job = job_in(generation, group_of(members, machine));
+    Job job = job_in(generation, group_of(members, machine));
+    if (may_rejoin_ && members.count() > 1) rejoin_if_damaged(job.model);
     const Machines all = list_.machines(session_.job().settings.processes);
     session_.status().status().launcher = random_id();  // which disowns the last generation's ranks
     session_.status().status().generation = generation.number;
@@ -219,6 +233,7 @@ class Launcher {
                     name_machines(std::span(generation.machines).first(1), list_.machines(list_.count()))));
   }
 
+  bool may_rejoin_;
   HostOptions host_options_;
   MachineList list_;
   Machine machine_;
@@ -232,7 +247,14 @@ class Launcher {
 
 int run_as_launcher(Request request) {
   request.host_options = checked_host_options(request);
-  return Launcher(request).run();
+  constexpr int most_rejoins = 3;  // for a disk that keeps spoiling files
+  for (int rejoins = 0;; ++rejoins) {
+    const int exit_status = Launcher(request, rejoins < most_rejoins).run();
+    if (exit_status != exit_to_rejoin) return exit_status;
+    request.model_file.reset();
+    request.origin.reset();
+    request.options = own_part(request.options);
+  }
 }
 
 }  // namespace spikemux::launch

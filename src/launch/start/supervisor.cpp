@@ -167,6 +167,7 @@ class Supervisor {
   }
 
   void on_exit(Rank position, int exit_status) {
+    if (exit_status == exit_to_rejoin) return end_with({exit_to_rejoin, State::failed, {}}, 0s);
     const auto outcome = outcomes_.take(position);
     if (outcome && outcome->exit_status == exit_status) {
       return end_with(*outcome, outcome->state == State::failed ? 1s : grace);

@@ -6,6 +6,10 @@
 
 namespace spikemux::launch {
 
+/// A rank that exits so ends the machine's others at once, and without a word to the other machines. It is
+/// the outcome's status too.
+inline constexpr int exit_to_rejoin = 9;
+
 /// The functions run in forked children, which die with the supervisor.
 struct Children {
   Path folder;

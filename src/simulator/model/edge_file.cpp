@@ -121,10 +121,13 @@ void survey_edges(const Model& model, Projection& projection) {
 }
 
 void read_edges(const Model& model, const Projection& projection,
-                const std::function<void(std::span<const Edge>)>& take) {
+                const std::function<void(std::span<const Edge>)>& take) try {
   if (stream_edges(model, projection, take) != projection.file.digest) {
     throw InputError(projection.file.path.string() + ": the file has changed since the model was loaded");
   }
+} catch (const Error&) {
+  if (model.on_unreadable_edges) model.on_unreadable_edges();
+  throw;
 }
 
 }  // namespace spikemux::sim

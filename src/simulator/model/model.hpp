@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -145,6 +146,8 @@ struct Model {
   bool is_branch = false;                     ///< Then its state may come from steps with other parameters.
   std::shared_ptr<const OriginModel> origin;  ///< Those of a branch's first checkpoint: see lineage.hpp.
   Digest digest = 0;  ///< Of all that a result depends on but the duration: not of spelling or paths.
+  /// If set, read_edges() calls it before it fails. Whoever keeps the files can tell damage from bad input.
+  std::function<void()> on_unreadable_edges;
 
   std::uint64_t neurons() const {
     return populations.empty()
