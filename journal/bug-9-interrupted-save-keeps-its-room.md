@@ -13,6 +13,8 @@ beyond it, and what a later recovery had begun to rewrite. That comes before the
 that they were never saved. Removing all beyond the mark would be wrong, because a loss takes the mark back. For that
 reason a folder in which 0.4.0 has already tried again keeps the earlier tries' parts until the run has passed them.
 Bases beyond the loaded step go too.
+A kill between a save and its clean-up leaves three whole checkpoints, so a recovery that must store one anew first
+removes the oldest.
 
-**Test.** `Retention.AnInterruptedSaveGivesUpItsRoomBeforeTheNext` and `AnInterruptedMoveToAnotherLayoutDoesToo` in
-`tests/checkpoint/retention_test.cpp`.
+**Test.** `Retention.AnInterrupted*` in `tests/checkpoint/retention_test.cpp`, and the fault simulation's check of
+the disks after each recovery.

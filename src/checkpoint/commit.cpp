@@ -164,11 +164,11 @@ void remove_unfinished_files(const Context& context) {
   }
   for (const Path name : disk.list(record_in(context.folder))) {
     if (name.extension() != unfinished_suffix) continue;
-    const std::optional<SegmentId> segment = SegmentId::parse(name.stem().string());
-    const std::optional<SummaryId> summary = SummaryId::parse(name.stem().string());
-    if ((segment && segment->epoch < context.epoch) || (summary && summary->epoch < context.epoch)) {
+    const auto is_earlier = [&](const auto& id) { return id && id->epoch < context.epoch; };
+    const std::string stem = name.stem();
+    if (is_earlier(SegmentId::parse(stem)) || is_earlier(SummaryId::parse(stem)) ||
+        is_earlier(Mark::parse(stem)))
       discard(disk, record_in(context.folder) / name);
-    }
   }
 }
 

@@ -34,7 +34,7 @@ MarkContent read_content(ByteReader& input) {
   return content;
 }
 
-/// The content may also be half written, or another machine may just be removing the file.
+/// Another machine may just be removing the file.
 MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
   try {
     const SealedFile file(disk, path, FileKind::mark);
@@ -127,9 +127,9 @@ void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkCo
   Bytes description;
   ByteWriter(description).array(mark.name());
   write_content(content, ByteWriter(description));
-  const auto file = disk.create(folder / mark.name());
-  seal(*file, FileKind::mark, body_offset, description);
-  file->sync();
+  NewFile file(disk, folder / mark.name());
+  seal(file.file(), FileKind::mark, body_offset, description);
+  file.publish();
   disk.sync_folder(folder);
   for (const MarkFile& old : read_marks(disk, run_folder, earlier)) {
     if (old.mark < mark) discard(disk, old.path);
@@ -163,7 +163,7 @@ StoredSteps stored_steps(Disk& disk, const Path& folder) {
   const std::vector<std::string> names = list_record(disk, folder);
   const MarkFile file = newest_file(disk, folder, names).value_or(MarkFile());
   try {
-    // A new mark shows before its writer has synced it, and until then a power loss could take it back.
+    // A new mark shows before its writer has synced its name, and until then a power loss could take it back.
     if (parse_all<Mark>(names).size() > 1) disk.sync_folder(record_in(folder));
   } catch (const DiskError&) {  // for the run to report
   }

@@ -1,6 +1,6 @@
 // Reads and moves the mark that says how far a run is saved.
 //
-// A mark says so twice: in its name, which appears at once, and in its checksummed content. Either may be
+// A mark says so twice: in its name, and in its checksummed content. Either may be
 // damaged. Intact content counts; otherwise the name does, unless it claims a step that no file has.
 #pragma once
 

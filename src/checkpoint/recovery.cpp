@@ -7,10 +7,10 @@
 #include "checkpoint/anchor_copy.hpp"
 #include "checkpoint/bridges.hpp"
 #include "checkpoint/checkpoint_search.hpp"
+#include "checkpoint/clean_up.hpp"
 #include "checkpoint/collect.hpp"
 #include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
-#include "checkpoint/failure.hpp"
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
 #include "checkpoint/replaying.hpp"
@@ -65,21 +65,6 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
   return fmt::format("the checkpoint of step {} is lost: {}; {} from {}", saved, choice.loss,
                      has_finished ? "a longer run would recompute" : "recomputing",
                      choice.id ? fmt::format("step {}", choice.step()) : "the start");
-}
-
-/// Frees the room of the save, or the rewriting, that a crash has interrupted. Only the mark shows that it
-/// was never saved, so this comes before the next one, and only if nothing is lost.
-void remove_interrupted(const Context& context, const CheckpointChoice& choice, const Mark& mark) {
-  std::vector<CheckpointId> unsaved;
-  for (const auto& [id, missing] : choice.incomplete) {
-    if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
-      unsaved.push_back(id);
-  }
-  if (unsaved.empty() || choice.step() < mark.saved || !context.leads()) return;
-  throw_if_overtaken(context);
-  remove_earlier_checkpoints(context,
-                             [&](const CheckpointId& id) { return std::ranges::count(unsaved, id) > 0; });
-  context.disk.sync_folder(checkpoints_in(context.folder));
 }
 
 /// Gets the record up to `step` to both keepers: first from segments, then from the tails of `parts`.
@@ -189,7 +174,7 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
 
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
-  remove_interrupted(context, choice, mark);
+  CleanUp(context, simulation, options, observer).make_room(choice, mark);
   restore_record(context, record, start.held, choice.parts.supplied);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   if (choice.id)
@@ -208,55 +193,6 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
     start.log.emplace(context.placement, context.rank(), start.step);
   }
   return start;
-}
-
-/// The newest that is whole, or else the newest, whose files the user may yet bring back.
-std::optional<CheckpointId> best_of(const Context& context, const SearchPath& folders,
-                                    const std::vector<CheckpointId>& newest_first,
-                                    const RecoveryOptions& options, RunObserver& observer) {
-  if (newest_first.empty()) return std::nullopt;
-  if (newest_first.size() == 1) return newest_first.front();
-  for (const CheckpointId& id : newest_first) {
-    if (survey_parts(context, folders, id, options.distrusted, observer).missing.empty()) return id;
-  }
-  return newest_first.front();
-}
-
-/// The one of `all` that the brief checkpoint `id` builds on. An old disk can bring back another epoch's of
-/// the anchor's step.
-std::optional<CheckpointId> anchor_among(const Context& context, const SearchPath& folders,
-                                         std::vector<CheckpointId> all, const CheckpointId& id,
-                                         const RecoveryOptions& options, RunObserver& observer) {
-  const Interval steps = anchor_steps_of(context, folders, id);
-  std::erase_if(all, [&](const CheckpointId& each) { return steps != Interval{each.step, each.step}; });
-  if (all.empty()) return std::nullopt;
-  if (all.size() == 1) return all.front();
-  const std::optional<ReplayStart> whole =
-      find_anchor(context, folders, steps.first, options.distrusted, observer);
-  return whole ? whole->id : all.front();
-}
-
-/// Keeps one checkpoint before the loaded one, and all after it, which it adds to the reserve. There are
-/// others only if the loaded one was rewritten, or if a crash came between a save and its clean-up.
-void remove_outdated(const Context& context, StartingPoint& start, bool may_be_brief,
-                     const RecoveryOptions& options, RunObserver& observer) {
-  const SearchPath folders = search_path(context, false);
-  std::vector<CheckpointId> older = list_checkpoints(context, folders);
-  for (const CheckpointId& id : older) {
-    if (may_be_brief && id.step > start.saved)
-      start.reserve.later.push_back({id, anchor_steps_of(context, folders, id)});
-  }
-  if (!start.checkpoint) return;
-  std::erase_if(older, [&](const CheckpointId& id) {
-    return id.step >= start.saved || id.step <= context.origin_step();
-  });
-  std::optional<SavedCheckpoint> kept;
-  if (const auto id = best_of(context, folders, older, options, observer)) {
-    kept = {.id = *id,
-            .anchor =
-                may_be_brief ? anchor_among(context, folders, older, *id, options, observer) : std::nullopt};
-  }
-  remove_leftovers(context, *start.checkpoint, kept, start.reserve);
 }
 
 }  // namespace
@@ -280,7 +216,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries});
   remove_probe(context);
-  remove_outdated(context, start, simulation.replayer() != nullptr, options, observer);
+  CleanUp(context, simulation, options, observer).remove_outdated(start);
   return start;
 }
 

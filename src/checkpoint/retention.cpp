@@ -38,6 +38,13 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
       StateKind::base);
 }
 
+void remove_before(const Context& context, const SavedCheckpoint& newest, const SavedCheckpoint& older,
+                   const Reserve& reserve) {
+  remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
+    return id.step < older.id.step && !is_needed(context, id, newest, older, reserve);
+  });
+}
+
 Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve)
     : context_(context), newest_(start), reserve_(std::move(reserve)) {
   if (start && start->id.epoch == context.epoch) own_.push_back(start->id);

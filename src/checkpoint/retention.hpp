@@ -23,15 +23,19 @@ struct OtherCheckpoint {
 /// What stays beside the two newest checkpoints and what they build on.
 struct Reserve {
   /// A branch's first checkpoint. While none is whole, all of that step stay.
-  std::optional<CheckpointId> first;
+  std::optional<CheckpointId> first = {};
   /// Later ones, with all that they may build on, until the run has passed them.
-  std::vector<OtherCheckpoint> later;
+  std::vector<OtherCheckpoint> later = {};
 };
 
 /// Removes what earlier epochs left, but for `newest` and its base, `older`, their anchors, the `reserve`,
 /// and all later checkpoints.
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
+
+/// Likewise, but only checkpoints before `older`, since `newest` is not yet safe.
+void remove_before(const Context& context, const SavedCheckpoint& newest, const SavedCheckpoint& older,
+                   const Reserve& reserve);
 
 /// Keeps the two newest checkpoints, their anchors, and one base.
 class Retention {

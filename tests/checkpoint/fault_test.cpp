@@ -257,7 +257,8 @@ TEST_F(Faults, DamageToTheLastSegmentIsMendedBeforeTheRunEnds) {
       };
       std::atomic<bool> is_due = true;
       before_disk = [&](std::string_view operation, const Path& path) {
-        const bool is_last_mark = path.extension() == ".ended" && path.parent_path() == folder() / "record";
+        const bool is_last_mark =
+            path.string().find(".ended") != std::string::npos && path.parent_path() == folder() / "record";
         if (operation != "create" || !is_last_mark || !is_due.exchange(false)) return;
         scheduler.sleep(std::chrono::milliseconds(50));  // so that a check beside the final save has passed
         spoil(files_in(folder(), ".spikes").back());
@@ -369,6 +370,18 @@ TEST_F(Faults, AFailureOfAnyDiskOperationStopsTheRunWithoutAFalseSave) {
     before_disk = [](std::string_view, const Path&) {};
     std::filesystem::remove_all(folder(failing % 2));
     EXPECT_GE(finish(3, 2, 45).result.first_step, reported);
+  }
+}
+
+TEST_F(Faults, ACheckpointWhoseMarkFailsDoesNotShowAsSaved) {
+  for (const std::string_view failing : {"write", "sync"}) {
+    before_disk = [&](std::string_view operation, const Path& path) {
+      if (operation == failing && path.filename().string().starts_with("saved40-"))
+        throw DiskError("the disk fails");
+    };
+    std::filesystem::remove_all(folder());
+    EXPECT_EQ(run_all(2, 1, 100)[0].error, "the disk fails");
+    EXPECT_EQ(last_saved_step(disk, folder()), 20U);
   }
 }
 

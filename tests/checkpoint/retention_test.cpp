@@ -83,6 +83,16 @@ TEST_F(Retention, AnInterruptedMoveToAnotherLayoutDoesToo) {
   EXPECT_EQ(finish(2, 1, 100).result.first_step, 40U);
 }
 
+TEST_F(Retention, AnInterruptedCleanUpIsFinishedBeforeAMoveToAnotherLayout) {
+  finish(3, 1, 40);
+  fs::copy(folder() / "checkpoints", scratch.path() / "early", fs::copy_options::recursive);
+  finish(3, 1, 60);
+  fs::copy(scratch.path() / "early", folder() / "checkpoints",
+           fs::copy_options::recursive | fs::copy_options::skip_existing);
+  crash_in_the_save_of(60, 100);
+  EXPECT_THAT(kept_steps(), ElementsAre(40, 60, 60));
+}
+
 TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
   run_on_an_anchor(4, 4, 200);
   for (const Machine machine : {2, 3}) fs::rename(folder(machine), folder(10 + machine));

@@ -105,6 +105,15 @@ void Checker::check_anchor(const std::shared_ptr<Volume>& volume, Step step) try
 } catch (const checkpoint::Damage&) {  // by a fault since
 }
 
+void Checker::check_room(const Volume& volume, Epoch epoch, Step step) {
+  for (const Path& file : volume.files_in(checkpoint::checkpoints_in(run_folder))) {
+    const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
+    const bool is_base = file.parent_path().parent_path().filename() == "bases";
+    if (!id || is_base || id->epoch >= epoch || id->step <= step) continue;
+    return timeline_.fail(fmt::format("saved: the interrupted save of step {} keeps its room", id->step));
+  }
+}
+
 void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
   const std::size_t most = had_sleepers ? 3 : 2;
   std::set<Path> checkpoints;

@@ -326,6 +326,8 @@ void Cluster::on_start(const Process& process) {
       return check_loss_is_said(*sleeper, process.started_after);
   }
   around_.checker.check_start(process.started_after, process.resume_floor);
+  if (!has_lost_files_ && !had_sleepers_)
+    around_.checker.check_room(*process.volume, process.epoch, process.started_after);
 
   // A process from before the change may be reporting a recovery from before it.
   const auto is_it = [&](const Process& other) { return &other == &process; };

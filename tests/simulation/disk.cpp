@@ -66,6 +66,8 @@ class SimulatedDisk final : public Disk {
   std::unique_ptr<File> open(const Path& file) override {
     begin(hook_, DiskStep::read, "open", file);
     const Inode::Pointer inode = volume_->find(file);
+    if (inode && inode->is_broken)
+      throw BrokenFile(fmt::format("cannot open {}: a broken inode", file.string()));
     return inode ? std::make_unique<SimulatedFile>(inode, file, hook_) : nullptr;
   }
 

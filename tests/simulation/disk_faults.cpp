@@ -2,6 +2,7 @@
 #include "checkpoint/names.hpp"
 #include "checkpoint/sealed_file.hpp"
 #include "simulation/faults.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::simulation {
 
@@ -49,8 +50,17 @@ std::optional<Duration> Faults::lose_disk(Process& victim) {
 }
 
 std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
+  if (cluster_.has_lost_files() || !cluster_.has_recovered()) return std::nullopt;
+  // A step that every disk shows as saved is the newest, also before any process has said so.
+  Step marked = max_step;
+  for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
+    const auto volume = std::make_shared<Volume>(cluster_.place(machine).volume->clone());
+    volume->lose_power(nullptr);
+    marked = std::min(marked, last_saved_step(*make_disk(volume, 0, nullptr), run_folder));
+  }
+  checker_.note_saved(marked);
   const Step newest = checker_.resume_floor();
-  if (newest == 0 || cluster_.has_lost_files() || !cluster_.has_recovered()) return std::nullopt;
+  if (newest == 0) return std::nullopt;
   timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is damaged everywhere", newest);
   for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
     Volume volume = cluster_.place(machine).volume->clone();

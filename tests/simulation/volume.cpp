@@ -112,6 +112,7 @@ void Volume::spoil(const Path& file, Chance& chance) {
     inode.content[at] ^= std::byte(1 << chance.below(8));
   }
   inode.durable_content = inode.content;
+  inode.is_broken = at % 4 == 0;
 }
 
 Volume Volume::clone() const {

@@ -32,6 +32,7 @@ struct Inode {
   Bytes durable_content = {};
   Computer writer = 0;
   bool sync_has_failed = false;  ///< The kernel dropped the pages, so later syncs succeed and do nothing.
+  bool is_broken = false;        ///< It cannot be opened.
 
   void change(Change what);
   void sync();
@@ -48,7 +49,7 @@ class Volume {
   void lose_power(Chance* chance);
   /// For a shared volume: one client's unsynced content is lost.
   void lose_client(Computer computer, Chance& chance);
-  /// Flips a bit in the file, cuts it short, or removes it.
+  /// Flips a bit in the file, cuts it short, or removes it. Some can then not even be opened.
   void spoil(const Path& file, Chance& chance);
 
   Volume clone() const;

@@ -1,0 +1,18 @@
+# Suspected losses in saving and resuming, and what came of them
+
+A model's reading of 0.4.0 left these leads.
+
+| Lead | Outcome |
+| --- | --- |
+| A failed write of the mark leaves its checkpoint shown as saved | It repeated: [bug 190](bug-190-failed-mark-shows-as-saved.md). |
+| A checkpoint's folder that is a link is unlinked in a recovery; the clean-up removes any name, also through a link | Both repeated in `Retention.RemovesNoForeignFileAndFollowsNoLink`. Only the run's own names go now, a link stays while it is needed, and only the link goes then. |
+| Bases beyond the loaded step stay | A recovery removes them, unless a lost checkpoint may need them. |
+| A host's process that is killed in a later `run()` mixes two calls | It hung in `Replacement.InALaterCallEndsAllWithAFault`. See [bug 6](bug-6-second-run-mixes.md). |
+| A `join` in a host's own loop drops waiting deliveries | That is now an error. See [bug 22](bug-22-save-while-deliveries-wait.md). |
+| A reader never compares the parts' digests | See [bug 39](bug-39-readers-believe-another-model.md). |
+| A checkpoint of 0.3.0 as an anchor | `tests/cli/test_replay.py` does that, and it gets its copies. |
+| New parents of the run's folder are not synced | By reading, no: every epoch syncs all parents of `record/` before it saves. |
+| Two disks that decay between two readings lose saved steps | Not tried. Those are two faults, and more reading would only narrow the time. |
+
+On one disk, a damaged segment still takes the run back to a checkpoint before it, or to the start. The newer checkpoints
+are intact then, but only simulating gives the spikes again. A second copy of the record would prevent that, and was not built.

@@ -1,0 +1,83 @@
+#include "checkpoint/clean_up.hpp"
+
+#include <algorithm>
+
+#include "checkpoint/commit.hpp"
+#include "checkpoint/failure.hpp"
+
+namespace spikemux::checkpoint {
+
+CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                 RunObserver& observer)
+    : context_(context),
+      options_(options),
+      observer_(observer),
+      folders_(search_path(context, false)),
+      may_be_brief_(simulation.replayer() != nullptr) {}
+
+void CleanUp::make_room(const CheckpointChoice& choice, const Mark& mark) const {
+  if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
+  // A crash between a save and its clean-up leaves three checkpoints, and storing one anew would make four.
+  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
+  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  const Reserve reserve{.later = later_than(choice.step(), all)};
+  if (const std::optional<SavedCheckpoint> older = best_before(choice.step(), all))
+    remove_before(context_, {.id = *choice.id, .anchor = choice.replay.anchor}, *older, reserve);
+}
+
+void CleanUp::remove_outdated(StartingPoint& start) const {
+  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  start.reserve.later = later_than(start.saved, all);
+  if (start.checkpoint)
+    remove_leftovers(context_, *start.checkpoint, best_before(start.saved, all), start.reserve);
+}
+
+/// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes
+/// the mark back.
+void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const {
+  std::vector<CheckpointId> unsaved;
+  for (const auto& [id, missing] : choice.incomplete) {
+    if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
+      unsaved.push_back(id);
+  }
+  if (unsaved.empty() || !context_.leads()) return;
+  throw_if_overtaken(context_);
+  remove_earlier_checkpoints(context_,
+                             [&](const CheckpointId& id) { return std::ranges::count(unsaved, id) > 0; });
+  context_.disk.sync_folder(checkpoints_in(context_.folder));
+}
+
+std::vector<OtherCheckpoint> CleanUp::later_than(Step step, const std::vector<CheckpointId>& all) const {
+  std::vector<OtherCheckpoint> later;
+  for (const CheckpointId& id : all) {
+    if (may_be_brief_ && id.step > step) later.push_back({id, anchor_steps_of(context_, folders_, id)});
+  }
+  return later;
+}
+
+/// The newest that is whole, or else the newest, whose files the user may yet bring back.
+std::optional<SavedCheckpoint> CleanUp::best_before(Step step, std::vector<CheckpointId> all) const {
+  std::erase_if(all,
+                [&](const CheckpointId& id) { return id.step >= step || id.step <= context_.origin_step(); });
+  if (all.empty()) return std::nullopt;
+  const auto whole = std::ranges::find_if(all, [&](const CheckpointId& id) {
+    return all.size() == 1 ||
+           survey_parts(context_, folders_, id, options_.distrusted, observer_).missing.empty();
+  });
+  const CheckpointId best = whole == all.end() ? all.front() : *whole;
+  return SavedCheckpoint{.id = best, .anchor = may_be_brief_ ? anchor_among(all, best) : std::nullopt};
+}
+
+/// The one that `id` builds on. An old disk can bring back another epoch's of the anchor's step.
+std::optional<CheckpointId> CleanUp::anchor_among(std::vector<CheckpointId> all,
+                                                  const CheckpointId& id) const {
+  const Interval steps = anchor_steps_of(context_, folders_, id);
+  std::erase_if(all, [&](const CheckpointId& each) { return steps != Interval{each.step, each.step}; });
+  if (all.empty()) return std::nullopt;
+  if (all.size() == 1) return all.front();
+  const std::optional<ReplayStart> whole =
+      find_anchor(context_, folders_, steps.first, options_.distrusted, observer_);
+  return whole ? whole->id : all.front();
+}
+
+}  // namespace spikemux::checkpoint

@@ -1,0 +1,33 @@
+// What a recovery removes: what a crash has interrupted, or kept from being removed.
+#pragma once
+
+#include "checkpoint/checkpoint_search.hpp"
+
+namespace spikemux::checkpoint {
+
+/// All calls are collective.
+class CleanUp {
+ public:
+  CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+          RunObserver& observer);
+
+  /// Before the recovery writes anything. `mark` is the agreed one.
+  void make_room(const CheckpointChoice& choice, const Mark& mark) const;
+  /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
+  /// reserve.
+  void remove_outdated(StartingPoint& start) const;
+
+ private:
+  void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  std::vector<OtherCheckpoint> later_than(Step step, const std::vector<CheckpointId>& all) const;
+  std::optional<SavedCheckpoint> best_before(Step step, std::vector<CheckpointId> all) const;
+  std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, const CheckpointId& id) const;
+
+  const Context& context_;
+  const RecoveryOptions& options_;
+  RunObserver& observer_;
+  SearchPath folders_;
+  bool may_be_brief_;
+};
+
+}  // namespace spikemux::checkpoint
