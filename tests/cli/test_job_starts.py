@@ -1,6 +1,7 @@
 """The start and the end of a job: no wait is silent or endless, and a busy rank is not missing."""
 
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -33,7 +34,7 @@ def mpirun_with(lab, rank, prelude, *words):
 def test_a_rank_that_never_starts_mpi_ends_the_job(lab):
     job, _ = mpirun_with(lab, 0, "kill -STOP $$", *RUN, "--timeout", 1)
     assert job.end() != 0
-    assert "waiting for all 3 ranks to start MPI" in job.log and "waited 10 s" in job.log
+    assert "waiting for all 3 ranks to start MPI" in job.log and "waited" in job.log
 
 
 @needs_mpi
@@ -47,9 +48,70 @@ def test_a_signal_is_heard_while_mpi_starts(lab):
 @needs_mpi
 @needs_gates
 def test_a_rank_that_never_leaves_mpi_ends_the_job(lab):
-    hang = f"export LD_PRELOAD={MOCKS}/libmpi_end.so"
+    hang = f"export MOCK_MPI_PAUSE=1 LD_PRELOAD={MOCKS}/libmpi_end.so"
     job, _ = mpirun_with(lab, 2, hang, *RUN, "--timeout", 10)
-    assert job.end() != 0 and "waited 10 s for all 3 ranks to leave MPI" in job.log
+    assert job.end() != 0 and re.search(r"waited .* for all 3 ranks to leave MPI", job.log)
+    lab.check()
+
+
+def gate_for_one_rank(lab, monkeypatch):
+    """Returns the gates, and the prelude of the rank that they act on."""
+    gates = Gates(lab, monkeypatch)
+    monkeypatch.delenv("LD_PRELOAD")
+    return gates, f"export LD_PRELOAD={MOCKS}/libgates.so"
+
+
+@needs_mpi
+@needs_gates
+@pytest.mark.parametrize("slow", [0, 2])
+def test_a_rank_that_checks_the_model_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch, slow):
+    gates, prelude = gate_for_one_rank(lab, monkeypatch)
+    with gates.closed("read", "edges") as reached:
+        job, _ = mpirun_with(lab, slow, prelude, *RUN, "--timeout", 3)
+        reached()
+        time.sleep(5)
+        job.when(lambda status: status["state"] == "building", "the word that nobody is missing")
+    assert job.end() == 0
+    lab.check()
+
+
+@needs_mpi
+@needs_gates
+@pytest.mark.parametrize("paused", [0, 2])
+def test_a_rank_that_is_paused_while_it_checks_the_model_is_named(lab, monkeypatch, paused):
+    gates, prelude = gate_for_one_rank(lab, monkeypatch)
+    with gates.closed("read", "edges") as reached:
+        job, pids = mpirun_with(lab, paused, prelude, *RUN, "--timeout", 10)
+        reached()
+        until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2, "the other ranks")
+        send([pids[paused]], signal.SIGSTOP)
+        job.when_waiting_for([paused])
+        assert job.end() == 3 and re.search(f"waited .* for rank {paused} ", job.log)
+
+
+@needs_mpi
+@needs_gates
+def test_a_rank_that_never_finishes_loading_ends_the_job(lab, monkeypatch):
+    gates, prelude = gate_for_one_rank(lab, monkeypatch)
+    with gates.closed("read", "edges"):
+        job, _ = mpirun_with(lab, 2, prelude, *RUN, "--progress-timeout", 3)
+        assert job.end() == 3 and "to load the model" in job.log
+
+
+@needs_mpi
+@needs_gates
+def test_mpi_ends_with_no_request_open_after_a_pause_at_the_start(lab, monkeypatch):
+    lab.call(*RUN)
+    gates, prelude = gate_for_one_rank(lab, monkeypatch)
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libmpi_end.so"))
+    with gates.closed("read", "model/edges") as reached:
+        job, pids = mpirun_with(lab, 0, prelude + ":$LD_PRELOAD", "resume", "run", "--duration", 100)
+        reached()
+        time.sleep(2)  # for the others to say that they are ready
+        send(pids[2:], signal.SIGSTOP)
+    time.sleep(7)
+    send(pids[2:], signal.SIGCONT)
+    assert job.end() == 0 and job.log.count("0 communicators are left") == 3
     lab.check()
 
 

@@ -172,8 +172,8 @@ def test_a_rank_that_is_stuck_in_setup_under_mpirun(lab):
     (lab.path / "locked").mkdir()
     fcntl.lockf(lab.enter_context((lab.path / "locked/lock").open("w")), fcntl.LOCK_EX)
     words = ("run", MODEL, "--timeout", 2, "--out")
-    run = mpirun(lab, 2, *words, "run", ":", "-n", 1, PROGRAM, *words, "locked", "--timeout", 300)
-    assert run.end() == 3 and "no word from rank 2" in run.log
+    run = mpirun(lab, 2, *words, "run", ":", "-n", 1, PROGRAM, *words, "locked")
+    assert run.end() == 3 and "which holds the lock of locked" in run.log
 
 
 def test_ranks_with_the_variables_of_srun_and_no_mpi(lab):

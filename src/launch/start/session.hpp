@@ -22,7 +22,7 @@ class Session {
 
   /// Settles the job with the other members, if there are any; `connect` then gives a transport to them.
   /// Returns an ending instead if there is no job: the run has finished, and the others seem to have left.
-  std::optional<Ending> agree(const std::function<std::unique_ptr<Transport>()>& connect = {});
+  std::optional<Ending> agree(const std::function<std::shared_ptr<Transport>()>& connect = {});
 
   const Job& job() const { return job_; }
   /// This member's state after agree().

@@ -22,7 +22,7 @@ Step saved_in(const Path& folder) {
 
 }  // namespace
 
-std::optional<Ending> Session::agree(const std::function<std::unique_ptr<Transport>()>& connect) try {
+std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   if (group_.members > 1) return start_with_others(*connect());
   if (!damage_.empty())
     throw InputError(damage_ + "; a run goes on only with the model that it started with");

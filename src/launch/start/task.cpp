@@ -7,6 +7,7 @@
 #include <array>
 
 #include "launch/start/machine_list.hpp"
+#include "launch/start/muster.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/start/session.hpp"
 #include "launch/status/limited_wait.hpp"
@@ -85,7 +86,9 @@ class StartedRank {
       say(fmt::format("{} rank{}, over {}", task_.size, task_.size == 1 ? "" : "s",
                       describe_transport(address)));
     if (task_.rank == 0 && mpi_ && !mpi_->network_warning().empty()) say(mpi_->network_warning());
-    if (!mpi_) {
+    if (mpi_) {
+      muster_->wait_for_all(session_->deputy());
+    } else {
       rendezvous_.emplace(request_.folder, task_, address, own_binding(), session_->timeout(),
                           session_->deputy());
       bindings_ = rendezvous_->bindings();
@@ -126,12 +129,18 @@ class StartedRank {
   void leave_mpi() {
     const Deputy deputy =
         deputy_in_mpi("leave", session_->job().settings.timeout, patience_with_missing_ranks);
+    // A transport that is closed long before its peers leaves requests open, which MPI forbids at its end. So
+    // all are closed now, and together.
+    mpi_->gather(0);
+    muster_.reset();
     transport_.reset();
+    for (auto& transport : mpi_transports_) transport.reset();
     mpi_.reset();
   }
 
   void join_mpi() {
-    const Deputy deputy = deputy_in_mpi("start", early_timeouts(request_).timeout, Deputy::Duties().patience);
+    const Settings timeouts = early_timeouts(request_);
+    const Deputy deputy = deputy_in_mpi("start", timeouts.timeout, Deputy::Duties().patience);
     mpi_.emplace();
     if (task_.size > 1 && mpi_->size() != task_.size) {
       throw InputError(fmt::format(
@@ -144,6 +153,7 @@ class StartedRank {
     bindings_ = mpi_->gather(own_binding());
     task_.job = mpi_->gather(random_id()).at(0);
     for (auto& transport : mpi_transports_) transport = mpi_->make_transport();
+    muster_.emplace(*mpi_transports_.back(), timeouts);
     has_met_ = true;
   }
 
@@ -176,15 +186,16 @@ class StartedRank {
             [this] { look_out(); }};
   }
 
-  /// Once a second, since the folder may be on a server that all ranks share.
   void look_out() {
+    if (muster_) muster_->turn();
+    // Once a second, since the folder may be on a server that all ranks share.
     if (has_met_ || ++looks_ % 10 != 0) return;
     forget_missing_names(request_.folder);
     StopWord(request_.folder, task_).heed();
   }
 
-  std::unique_ptr<Transport> connect(Rendezvous::Stage stage, Digest run, bool spin) {
-    return mpi_ ? std::move(mpi_transports_[stage]) : rendezvous_->connect(stage, run, spin);
+  std::shared_ptr<Transport> connect(Rendezvous::Stage stage, Digest run, bool spin) {
+    return mpi_ ? mpi_transports_[stage] : rendezvous_->connect(stage, run, spin);
   }
 
   CoreSharers core_sharers() const {
@@ -234,10 +245,12 @@ class StartedRank {
   std::atomic<bool> has_met_ = false;
   unsigned looks_ = 0;
   std::optional<Mpi> mpi_;
-  std::array<std::unique_ptr<Transport>, Rendezvous::stages> mpi_transports_;
+  /// One for each stage, and the muster's.
+  std::array<std::shared_ptr<Transport>, Rendezvous::stages + 1> mpi_transports_;
+  std::optional<Muster> muster_;
   std::optional<Session> session_;
   std::optional<Rendezvous> rendezvous_;
-  std::unique_ptr<Transport> transport_;  // outlives a failure's message: closing it waits for the peers
+  std::shared_ptr<Transport> transport_;  // outlives a failure's message: closing it waits for the peers
 };
 
 }  // namespace
