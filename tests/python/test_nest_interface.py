@@ -270,3 +270,15 @@ def test_the_state_of_thousands_of_creates_is_set_again():
     neurons.V_m = -60.0
     nest.Simulate(1)
     assert neurons[-1].V_m == pytest.approx(-70 + 10 * np.exp(-0.1))
+
+
+@pytest.mark.xfail(
+    reason="bug 188: a branch cannot have a longer tau_plus", strict=True, raises=spikemux.InputError
+)
+def test_tau_plus_may_become_longer():
+    neuron = nest.Create("iaf_psc_exp", params={"I_e": 500.0})
+    nest.Connect(neuron, neuron, syn_spec="stdp_pl_synapse_hom")
+    nest.Simulate(600)
+    nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 40.0})
+    nest.Simulate(100)
+    assert nest.GetConnections().weight > 1

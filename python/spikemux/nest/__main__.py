@@ -124,8 +124,8 @@ def main() -> int:
         sys.stdout.flush()
         if frames := script_frames(error):
             sys.stderr.writelines(["Traceback (most recent call last):\n", *traceback.format_list(frames)])
-        kind = UnsupportedError if isinstance(error, UnsupportedError) else type(error)
-        print(f"{kind.__name__}: {error}", file=sys.stderr)
+        kind = "UnsupportedError" if isinstance(error, UnsupportedError) else type(error).__name__
+        print(f"{kind}: {error}", file=sys.stderr)
         return 2 if isinstance(error, InputError) else 3 if isinstance(error, RunStopped) else 1
     return 0
 

@@ -68,6 +68,14 @@ def _set_defaults(model: NestModel, params: Mapping[str, Any]) -> None:
         for link in kernel.connector.links:
             if link.synapse is model and link.joins_neurons and "weight" in link.rules.common:
                 raise unsupported(f"a new weight for {model.name} after Simulate")
+    if kernel.passed_step > 0:
+        for link in kernel.connector.links:
+            if (
+                link.synapse is model
+                and link.learns
+                and any(values.get(key, link.value(key)) != link.value(key) for key in ("lambda", "mu"))
+            ):
+                link.rescale_at(kernel.passed_step)
     if "delay" in values:
         values["delay"] = float(kernel.settings.delay_ms(kernel.settings.delay_steps(values["delay"])))
     is_device = model.rules.role not in ("neuron", "synapse")

@@ -64,6 +64,11 @@ class Link:
     def rules(self) -> SynapseRules:
         return synapse_rules()[self.synapse.original]
 
+    def rescale_at(self, step: int) -> None:
+        """Only with a rescaling, even by 1, may a branch change how far weights of 0 can grow."""
+        if self.scaling is None or self.scaling.step < step:
+            self.scaling = Scaling(Ratio(), step, None)
+
     def value(self, key: str) -> Any:
         return (self.synapse.defaults if key in self.rules.common else self.values)[key]
 

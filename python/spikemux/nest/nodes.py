@@ -28,6 +28,7 @@ class Nodes:
         self.size = 0
         self.neurons = 0
         self._uses: Counter[str] = Counter()
+        self._first_columns: NDArray[Any] = np.empty((2, 0))
 
     def create(self, model: NestModel, size: int, settings: Settings) -> Ids:
         if not 0 < size <= MOST_NODES - self.size:
@@ -86,4 +87,6 @@ class Nodes:
         return np.asarray(ids + (first_nodes - first_ids)[first_ids.searchsorted(ids, "right") - 1])
 
     def _firsts(self) -> NDArray[Any]:
-        return np.array([(each.first_node, each.first_id) for each in self.populations]).T
+        if self._first_columns.shape[1] < len(self.populations):
+            self._first_columns = np.array([(each.first_node, each.first_id) for each in self.populations]).T
+        return self._first_columns

@@ -32,6 +32,7 @@ class Recording:
         self._cleared_step = 0
         self._prepared_step = 0
         self._id_digits = 0
+        self._has_names = False  # NEST's events get a multimeter's names with the next Prepare.
         self.note_backend(max(node - 1, 1))
 
     @property
@@ -44,8 +45,10 @@ class Recording:
         self._cleared_step = self._settings.step
 
     def note_backend(self, nodes: int) -> None:
-        """NEST pads the id in a file's name for the nodes that there are when `record_to` is set."""
+        """A backend that is left forgets its events. A file's id is padded for the nodes of that time."""
         self._id_digits = (self._id_digits or len(str(nodes))) if self.values["record_to"] == "ascii" else 0
+        if self.values["record_to"] != "memory":
+            self._kept, self._has_names = [], False
 
     def events(self) -> Table:
         names = self.values.get("record_from", [])
@@ -56,7 +59,8 @@ class Recording:
             key: np.concatenate([none, *(part[key] for part in self._kept)]) for key, none in empty.items()
         }
         order = np.argsort(self._thread_of(events["senders"]), kind="stable")
-        return dict(sorted(self._columns({key: values[order] for key, values in events.items()}).items()))
+        columns = self._columns({key: values[order] for key, values in events.items()})
+        return {key: columns[key] for key in sorted(columns) if self._has_names or key not in names}
 
     def filenames(self) -> list[str]:
         settings, values = self._settings.values, self.values
@@ -70,6 +74,7 @@ class Recording:
 
     def prepare(self) -> None:
         self._prepared_step = self._settings.step
+        self._has_names = self.values["record_to"] == "memory"
 
     def begin_files(self) -> None:
         """NEST begins its files anew with each Simulate or Prepare."""

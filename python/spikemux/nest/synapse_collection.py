@@ -68,7 +68,7 @@ class SynapseCollection:
     def __iter__(self) -> Iterator[SynapseCollection]:
         return (self[i] for i in range(len(self._members[0])))
 
-    def __getitem__(self, key: int | slice) -> SynapseCollection:
+    def __getitem__(self, key: int | slice | list[int]) -> SynapseCollection:
         parts, rows = (np.atleast_1d(each[key]) for each in self._members)
         numbers, own_parts = np.unique(parts, return_inverse=True)
         chosen = SynapseCollection(self._kernel, [(self._parts[n][0], rows[parts == n]) for n in numbers])
@@ -111,7 +111,12 @@ class SynapseCollection:
             raise TypeError("set takes params or keywords, not both")
         values = params or kwargs
         if not isinstance(values, Mapping):
-            values = {key: [each[key] for each in values] for key in {key for each in values for key in each}}
+            if len(values) != len(self):
+                raise NESTError(f"there are {len(values)} dicts for {len(self)} connections")
+            for key in dict.fromkeys(key for each in values for key in each):
+                chosen = [at for at, each in enumerate(values) if key in each]
+                self[chosen].set({key: [values[at][key] for at in chosen]})
+            return
         for key, given in values.items():
             value = by_position(given)
             if not is_sequence(value):

@@ -18,8 +18,6 @@ from .nodes import Nodes
 from .ratio import Ratio
 from .settings import Settings
 
-MOST_EDGE_FILES = 32  # Of one synapse type. More links share one file, and so one gain.
-
 Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
 
 
@@ -54,21 +52,14 @@ class Wiring:
 
         type_of = {part.link: name for name, parts in self.parts.items() for part in parts}
         self._projections = [
-            ([link], projection_of(link, piece, nodes) | {"synapse_type": type_of[link]})
+            (link, projection_of(link, piece, nodes) | {"synapse_type": type_of[link]})
             for link in links
             for piece in range(len(link.pieces))
         ]
         for name, parts in self.parts.items():
-            all_listed = [part for part in parts if part.link.rule is None]
-            is_one_file = len(all_listed) > MOST_EDGE_FILES
-            for listed in [all_listed] if is_one_file else [[part] for part in all_listed]:
-                keys = {
-                    COMMENT: listed[0].link.line,
-                    "rule": "from_file",
-                    "file": _edges(listed, nodes),
-                    "synapse_type": name,
-                }
-                self._projections.append(([part.link for part in listed], keys))
+            for part in (part for part in parts if part.link.rule is None):
+                keys = {"rule": "from_file", "file": _edges(part, nodes), "synapse_type": name}
+                self._projections.append((part.link, {COMMENT: part.link.line, **keys}))
 
     def synapse_types(self) -> list[Table]:
         types = []
@@ -83,15 +74,7 @@ class Wiring:
         return types
 
     def projections(self) -> list[Table]:
-        projections = []
-        for links, keys in self._projections:
-            scaled = self._scaling_keys(links[0])
-            if any(self._scaling_keys(link) != scaled for link in links):
-                raise unsupported(
-                    f"new weights after Simulate for only some listed connections of {keys['synapse_type']}"
-                )
-            projections.append(keys | scaled)
-        return projections
+        return [keys | self._scaling_keys(link) for link, keys in self._projections]
 
     def _scaling_keys(self, link: Link) -> Table:
         gain, scaling = link.gain, link.scaling
@@ -125,13 +108,7 @@ def _own_parameter_sets(link: Link) -> Iterator[tuple[tuple[tuple[str, float], .
     return iter([(tuple((key, link.values[key]) for key in keys), slice(None))])
 
 
-def _edges(parts: list[Part], nodes: Nodes) -> EdgeArrays:
-    def joined(columns: Iterator[Any]) -> Any:
-        return np.concatenate([column[part.rows] for column, part in zip(columns, parts, strict=True)])
-
-    sources, targets = (
-        joined(part.link.sources for part in parts),
-        joined(part.link.targets for part in parts),
-    )
-    values = [joined(part.link.column(key) for part in parts) for key in ("weight", "delay")]
-    return EdgeArrays([nodes.model_ids(sources), nodes.model_ids(targets), *values])
+def _edges(part: Part, nodes: Nodes) -> EdgeArrays:
+    link = part.link
+    ids = [nodes.model_ids(each[part.rows]) for each in (link.sources, link.targets)]
+    return EdgeArrays([*ids, *(link.column(key)[part.rows] for key in ("weight", "delay"))])

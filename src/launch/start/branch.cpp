@@ -7,7 +7,7 @@
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
-#include "simulator/dynamics/input_grid.hpp"
+#include "simulator/engine/state/branch_items.hpp"
 #include "simulator/model/branch_limits.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/migration.hpp"
@@ -27,17 +27,6 @@ auto unless_left_to_others(Rank members, const Read& read) -> std::optional<decl
   if (members == 1) throw InputError(error.what());
   say(fmt::format("{}; relying on the other machines", error.what()));
   return {};
-}
-
-/// The saved input and the learned weights are exact only on the origin's grid. A gain scales both with the
-/// grid.
-bool have_one_grid(const sim::Model& origin, const sim::Model& branch) {
-  const auto shape = [](const sim::InputGrid& grid) {
-    return std::tuple(grid.planes(), grid.quantum(), grid.limit());
-  };
-  sim::Model changed = origin;
-  changed.synapse_types = branch.synapse_types;
-  return shape(sim::InputGrid(origin)) == shape(sim::InputGrid(changed));
 }
 
 bool sets_duration(const Request& request) {
@@ -147,12 +136,15 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   if (const std::string difference = sim::wiring_difference(before, model); !difference.empty()) {
     throw InputError(difference + "; a branch keeps the neurons and the wiring of its origin");
   }
-  if (!have_one_grid(before, model)) {
+  const Step step = origin_.value_or(Origin()).step;
+  const auto rescales = [&](const sim::Projection& each) {
+    return each.rescaling && each.rescaling->step == step;
+  };
+  if (sim::types_change_the_grid(before, model) && std::ranges::none_of(model.projections, rescales)) {
     throw InputError(
         "a branch cannot change the range of its weights, as this one does by a synapse type's x, or by "
         "lambda or mu where additive learning starts from weights of 0");
   }
-  const Step step = origin_.value_or(Origin()).step;
   if (step > model.last_step) {
     throw OriginOutOfStep(
         fmt::format("a duration of {:.10g} ms is less than the {:.10g} ms from which the branch begins",

@@ -84,3 +84,24 @@ for first_time in (2.0, 20.0):
         post.tau_minus = tau
     nest.Simulate(40)
     print(round(nest.GetConnections(pre, post).weight, 8))
+
+print("additive learning that began at 0 gets another rate, or is frozen")
+nest.ResetKernel()
+nest.SetDefaults(LEARNING, {"mu": 0.0, "alpha": 0.1, "lambda": 5.0})
+pre, post = firing_at(np.arange(5.0, 300.0, 7.0)), nest.Create("iaf_psc_exp", params={"I_e": 600.0})
+nest.Connect(pre, post, syn_spec={"synapse_model": LEARNING, "weight": 0.0, "delay": 8.0})
+for rate in (0.01, 0.0, 1.0):
+    nest.Simulate(62)
+    nest.SetDefaults(LEARNING, {"lambda": rate})
+    nest.Simulate(9)
+    print(round(nest.GetConnections(pre, post).weight, 6), round(post.V_m, 4))
+
+print("one of many listed Connects is scaled")
+nest.ResetKernel()
+neurons = nest.Create("iaf_psc_exp", 40, {"I_e": 500.0 + np.arange(40)})
+for source in neurons:
+    nest.Connect(source, neurons[:2], syn_spec={"weight": [[4.0], [8.0]]})
+nest.Simulate(20)
+nest.GetConnections(neurons[3]).set([{"weight": 40.0}, {"weight": 80.0}])
+nest.Simulate(20)
+print(np.round(neurons[:2].V_m, 6))

@@ -38,6 +38,10 @@ for window in (
     meter.set(window or {"start": 0.0})
     nest.Simulate(5)
     show(meter)
+nest.Simulate(4)
+for backend in ("screen", "memory"):
+    meter.record_to = backend
+print(meter.n_events, len(meter.events["times"]), sorted(meter.events))
 try:
     nest.Connect(meter, neurons[0], syn_spec={"delay": 2.0})
 except nest.NESTError:

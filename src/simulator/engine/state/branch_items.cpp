@@ -13,6 +13,15 @@
 
 namespace spikemux::sim {
 
+bool types_change_the_grid(const Model& origin, const Model& branch) {
+  const auto shape = [](const InputGrid& grid) {
+    return std::tuple(grid.planes(), grid.quantum(), grid.limit());
+  };
+  Model changed = origin;
+  changed.synapse_types = branch.synapse_types;
+  return shape(InputGrid(origin)) != shape(InputGrid(changed));
+}
+
 bool BranchItems::are_needed(const Model& model, Step step) {
   return model.origin && step == model.origin->step;
 }
@@ -23,7 +32,9 @@ BranchItems::BranchItems(const Model& model, const Placement& placement, Communi
   const auto keeps_weights = [&](const Projection& before, const Projection& now) {
     return !learned_scaling(before, now, model.origin->step);
   };
-  if (std::ranges::equal(model.origin->model.projections, model.projections, keeps_weights)) return;
+  if (std::ranges::equal(model.origin->model.projections, model.projections, keeps_weights) &&
+      !types_change_the_grid(model.origin->model, model))
+    return;
   const auto is_own = [&](SourceId neuron) { return placement.rank_of(neuron) == communicator.rank(); };
   synapses_.emplace(model, is_own,
                     has_traces_ ? std::vector<Volley>() : gather_spikes_in_flight(placement, communicator));

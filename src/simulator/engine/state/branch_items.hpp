@@ -11,6 +11,9 @@
 
 namespace spikemux::sim {
 
+/// Whether the branch's synapse types alone give it another grid of input than its origin's.
+bool types_change_the_grid(const Model& origin, const Model& branch);
+
 class BranchItems final : public ItemReader {
  public:
   static bool are_needed(const Model& model, Step step);
@@ -28,7 +31,7 @@ class BranchItems final : public ItemReader {
   const Model& model_;
   ItemReader& saved_;
   bool has_traces_;
-  std::optional<OriginSynapses> synapses_;  ///< If a gain has changed.
+  std::optional<OriginSynapses> synapses_;  ///< If the weights or the grid have changed.
 };
 
 }  // namespace spikemux::sim
