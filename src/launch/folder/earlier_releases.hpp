@@ -10,6 +10,7 @@ namespace spikemux::launch {
 void infer_releases(const Path& folder, Manifest& manifest);
 
 /// Throws InputError if an earlier release has simulated this run wrongly.
-void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model);
+void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model,
+                       Step saved_elsewhere = 0);
 
 }  // namespace spikemux::launch

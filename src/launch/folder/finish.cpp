@@ -13,6 +13,8 @@ std::string find_damage_in_record(const Path& folder, Step last_step) try {
   return fmt::format("{} has lost the record after step {}", folder.string(), held);
 } catch (const FormatError& error) {
   return error.what();
+} catch (const BrokenFile& error) {
+  return error.what();
 }
 
 void check_beside_record(const Path& folder, const Manifest& manifest) {

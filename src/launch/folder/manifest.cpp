@@ -33,15 +33,11 @@ std::string to_text(const Manifest& manifest) {
   for (const StoredFile& file : manifest.files) {
     files.push_back({{"name", file.name}, {"size", file.size}, {"checksum", hex(file.checksum)}});
   }
-  Json json = {{"format", format_version},
-               {"run", hex(manifest.run)},
-               {"revision", manifest.revision},
-               {"model_digest", hex(manifest.model)},
-               {"options", manifest.options},
-               {"model_files", files},
-               {"reference", manifest.reference},
-               {"edition", manifest.edition},
-               {"simulated_by", manifest.simulated_by}};
+  Json json = {{"format", format_version},        {"run", hex(manifest.run)},
+               {"revision", manifest.revision},   {"model_digest", hex(manifest.model)},
+               {"options", manifest.options},     {"model_files", files},
+               {"reference", manifest.reference}, {"edition", manifest.edition},
+               {"begun_by", manifest.begun_by},   {"simulated_by", manifest.simulated_by}};
   if (const auto& origin = manifest.origin) {
     json["origin"] = {{"folder", json_of_path(origin->folder)},
                       {"step", origin->step},
@@ -61,6 +57,7 @@ Manifest manifest_from(std::string_view text) try {
                     {},
                     json.at("reference")};
   manifest.edition = json.value("edition", manifest.edition);
+  manifest.begun_by = json.value("begun_by", manifest.begun_by);
   manifest.simulated_by = json.value("simulated_by", std::set<sim::Release>());
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   if (const auto origin = json.find("origin"); origin != json.end()) {

@@ -116,7 +116,7 @@ void remove_model_copy(const Path& folder) {
   std::error_code ignored;
   std::vector<std::string> names = is_symlink(copy, ignored) ? std::vector<std::string>() : disk->list(copy);
   // To the last, that file shows whose the folder is.
-  std::ranges::partition(names, [](const std::string& name) { return name != sim::given_name; });
+  std::partition(names.begin(), names.end(), [](const std::string& name) { return name != sim::given_name; });
   for (const std::string& name : names) {
     if (belongs_to_model_copy(name)) remove_tree(copy / name);
   }

@@ -95,7 +95,9 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
     return point;
   };
   auto point = unless_left_to_others(members, read).value_or(nullptr);
-  if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
+  if (point)
+    refuse_flawed_run(folder, point->manifest_, point->stored_.model(),
+                      point->origin_.value_or(Origin()).step);
   return point;
 }
 
@@ -173,7 +175,7 @@ Digest BranchPoint::restarts(const Request& request) const {
 std::optional<std::string> check_stored_branch(Request request, const Manifest& manifest) {
   const Path& folder = request.folder;
   const Path copy = model_folder(folder);
-  const std::optional<sim::Inheritance> inheritance = sim::inheritance_of(copy);
+  std::optional<sim::Inheritance> inheritance = sim::inheritance_of(copy);
   if (!inheritance && manifest.origin) {
     throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
                                  folder.string(), request.program, shell_word(folder)));
@@ -182,6 +184,7 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
                                  request.origin.value().string()));
   }
+  inheritance->branched_by = manifest.begun_by;
   const bool has_duration = sets_duration(request);
   const StoredModel stored(folder, manifest);
   inherit(request, *inheritance, stored.model());

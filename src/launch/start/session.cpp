@@ -2,15 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/own_names.hpp"
-#include "launch/start/fit.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
 #include "launch/system/secret.hpp"
-#include "simulator/dynamics/neuron_group.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -65,90 +62,6 @@ StatusFile& Session::status() {
   return *status_;
 }
 
-sim::Model Session::load_requested_model(Request& request, const Options& defaults) {
-  request.overrides.duration_ms = settings_from(changed(defaults, request.options)).duration_ms;
-  sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
-  if (!defaults.contains("duration"))
-    request.options.emplace("duration", number_text(model.last_step * model.step_ms));
-  requested_model_ = model.digest;
-  requested_projections_ = model.projections;
-  return model;
-}
-
-/// Without an origin that it can use, a member wants nothing, and joins like one that has lost its disk.
-void Session::check_new_run() try {
-  if (request_.origin) branch_point_ = BranchPoint::open(*request_.origin, group_.members);
-  if (!request_.resume_if_started || !holds_a_run()) refuse_if_taken(group_.members == 1);
-  if (request_.origin && !branch_point_) return;
-  Request request = request_;
-  Options defaults = branch_point_ ? branch_point_->complete(request, group_.members) : Options();
-  const sim::Model model = load_requested_model(request, defaults);
-  const std::string changes = branch_point_ ? branch_point_->check(request, model) : "";
-  if (!branch_point_) {
-    defaults = completed(changed({{"processes", std::to_string(group_.members)}}, request.options));
-    // With --resume, the other machines may hold the run, and options that an earlier command gave it.
-    if (!request.resume_if_started) request.options = defaults;
-    defaults["threads"] = std::to_string(default_threads(model, settings_from(defaults).processes, group_));
-  }
-  Manifest wanted{.model = model.digest,
-                  .options = changed(defaults, request.options),
-                  .reference = reference_,
-                  .origin = branch_point_ ? branch_point_->origin() : std::nullopt,
-                  .edition = request.overrides.edition};
-  check_memory(model, *request.model_file, settings_from(wanted.options), group_);
-  sim::check_neurons(model);
-  if (branch_point_) wanted.simulated_by.merge(branch_point_->simulated_by());
-  if (wanted.origin) {
-    // The highest revision wins, and with it the latest step that any machine knows to be saved.
-    wanted.revision = wanted.origin->step;
-    wanted.restarts = wanted.origin->changes = branch_point_->restarts(request);
-  }
-  if (branch_point_ && speaks()) say(changes);
-  wanted_ = std::move(wanted);
-  request_ = std::move(request);
-  unchecked_.reset();
-} catch (const OriginOutOfStep& error) {
-  if (group_.members == 1 || !request_.resume_if_started) throw;
-  cannot_begin_ = error.what();
-  if (speaks()) say(cannot_begin_ + "; asking the other machines whether the branch has begun");
-}
-
-void Session::check_resumption() {
-  const std::optional<Manifest> manifest = readable_manifest(job_.folder);
-  if (manifest && manifest->reference)
-    throw InputError(job_.folder.string() + " holds a reference, which cannot be resumed");
-  if (request_.options.contains("processes")) group_.ranks_here(settings_from(request_.options).processes);
-  if (group_.members == 1 && !has_manifest(job_.folder)) {
-    throw InputError(fmt::format("{} holds no run to resume", job_.folder.string()));
-  }
-  if (!unchecked_) return;
-  const bool has_begun = manifest && (manifest->run != 0 || group_.members == 1);
-  std::optional<std::string> duration;
-  if (has_begun && find_damage(model_folder(job_.folder), manifest->files).empty()) {
-    duration = check_request(*manifest);
-  } else if (!request_.origin) {  // The check waits for the other machines' copy of the model.
-    Request request = request_;
-    request.overrides.edition = manifest.value_or(Manifest()).edition;
-    load_requested_model(request, {});
-    duration = request.options.at("duration");
-  }
-  if (duration) request_.options.emplace("duration", *duration);
-}
-
-/// Refuses a `run` or `branch` that describes another run than the folder holds. Returns the duration that it
-/// gives, if it gives one.
-std::optional<std::string> Session::check_request(const Manifest& held) {
-  Request request = std::exchange(unchecked_, {}).value();
-  if (request.origin) return check_stored_branch(std::move(request), held);
-  request.overrides.edition = held.edition;
-  Manifest wanted{.model = load_requested_model(request, {}).digest};
-  if (was_copied_from(job_.folder, held, wanted.model)) wanted.model = held.model;
-  // Lest the user turn to `branch --resume` in vain.
-  if (held.origin) refuse_flawed_run(job_.folder, held, StoredModel(job_.folder, held).model());
-  refuse_other_run(job_.folder, wanted, held);
-  return request.options.at("duration");
-}
-
 void Session::refuse_if_taken(bool alone) const {
   const Path& folder = job_.folder;
   if (readable_manifest(folder).value_or(Manifest()).reference)
@@ -164,7 +77,7 @@ void Session::refuse_if_taken(bool alone) const {
 void Session::enter(bool alone) {
   const Path& folder = job_.folder;
   if (alone && group_.members > 1) lock_probe_.emplace(folder);
-  const bool is_new = wanted_ || unchecked_;
+  const bool is_new = unchecked_.has_value();
   if (is_new && !(request_.resume_if_started && holds_a_run())) refuse_if_taken(alone);
   const std::optional<Manifest> held = readable_manifest(folder);
   const bool is_being_set_up = is_new && !alone && held && held->run == 0;
@@ -213,9 +126,18 @@ void Session::inspect_folder() {
     wanted_->files = stored_.value_or(Manifest()).files;
     stored_ = wanted_;
   }
+  const std::vector<MachinesFolder> leavers = leavers_in(folder, stored_.value_or(Manifest()));
+  const auto note_steps = [&](const Path& each, const std::optional<Manifest>& manifest) {
+    const StoredSteps steps = stored_steps(*make_system_disk(), each);
+    const Step reached = std::max(steps.saved, steps.recorded);
+    saved_here_ = std::max(saved_here_, reached);
+    is_unjudged_ |= reached > 0 && manifest && !manifest->simulated_by.contains(sim::Release::current);
+  };
+  note_steps(folder, stored_);
+  for (const MachinesFolder& leaver : leavers) note_steps(leaver.folder, leaver.manifest);
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
-  stored_ = with_latest_options(with_restarts(folder, *stored_), leavers_in(folder, *stored_));
+  stored_ = with_latest_options(with_restarts(folder, *stored_), leavers);
 }
 
 /// Other machines can make up for a lost run.json.

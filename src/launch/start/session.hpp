@@ -59,6 +59,7 @@ class Session {
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest) const;
+  bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
   void adopt(Manifest agreed, Step saved_elsewhere);
@@ -77,11 +78,13 @@ class Session {
   std::optional<Digest> requested_model_;
   std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
   std::optional<Manifest> wanted_;                      ///< For a new run.
-  std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with the run.
+  std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with a stored run.
   std::string cannot_begin_;          ///< See FolderState.
   std::string doubt_;                 ///< Likewise.
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
+  Step saved_here_ = 0;               ///< Likewise.
+  bool is_unjudged_ = false;          ///< Only earlier releases have worked in the folder.
 
   // What a refusal goes back to.
   bool made_folder_ = false;

@@ -13,14 +13,6 @@
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
-namespace {
-
-Step saved_in(const Path& folder) {
-  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-  return std::max(stored.saved, stored.recorded);
-}
-
-}  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   if (group_.members > 1) return start_with_others(*connect());
@@ -84,7 +76,7 @@ MemberState Session::first_state() const {
   const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
                                  std::max<std::uint64_t>(calendar_time().count(), epoch + 1),
                                  epoch,
-                                 saved_in(job_.folder),
+                                 saved_here_,
                                  doubt_,
                                  cannot_begin_};
   const std::uint64_t run = stored_ ? stored_->run : 0;
@@ -126,6 +118,10 @@ void Session::take_terms(Startup& startup) {
                          : damage_ + ", and no other machine has an intact copy of the model");
   }
   if (group_.role == Role::launcher) job_.launchers = startup.launchers();
+  if (yields_to(*terms.manifest)) {
+    damage_ = "an earlier release began this run";
+    wanted_.reset();
+  }
   if (!damage_.empty()) fetch_model(startup, *terms.manifest);
   startup.while_busy([&] { adopt(*terms.manifest, terms.saved); });
   startup.start_together();
@@ -142,15 +138,23 @@ Manifest Session::decide(Manifest newest) const {
   return newest;
 }
 
+/// A new disk has read its command by today's defaults. With --resume, it takes a run that an earlier release
+/// began, and then reads the command as that one did.
+bool Session::yields_to(const Manifest& theirs) const {
+  return wanted_ && request_.resume_if_started && stored_ && stored_->run == 0 &&
+         theirs.begun_by != sim::Release::current;
+}
+
 void Session::check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const {
   const std::string folder = job_.folder.string();
-  if (stored_ && stored_->model != theirs.model) {
+  const std::optional<Manifest> own = yields_to(theirs) ? std::nullopt : stored_;
+  if (own && own->model != theirs.model) {
     throw InputError(fmt::format("this machine and {} have different models or seeds (digests {} and {})",
-                                 whose, hex(stored_->model), hex(theirs.model)));
+                                 whose, hex(own->model), hex(theirs.model)));
   }
-  if (const std::string other = stored_ ? other_identity(*stored_, theirs) : ""; !other.empty())
+  if (const std::string other = own ? other_identity(*own, theirs) : ""; !other.empty())
     throw InputError(fmt::format("this machine and {} have different runs: there it is {}", whose, other));
-  if (stored_ && stored_->run != 0 && stored_->run != theirs.run) {
+  if (own && own->run != 0 && own->run != theirs.run) {
     throw InputError(fmt::format("{} holds another run than the folder on {}", folder, whose));
   }
   if (const std::string difference = disagreement(request_.options, theirs.options);
@@ -167,7 +171,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   manifest.files = startup.fetch_model(agreed.model, draft);
   const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
-    if (shared && other_identity(agreed, *shared).empty() &&
+    if (shared && shared->begun_by == agreed.begun_by && other_identity(agreed, *shared).empty() &&
         find_damage(model_folder(job_.folder), shared->files).empty()) {
       manifest.files = shared->files;
       return;
@@ -192,18 +196,21 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   const auto lacks_file = [](const Request& request) {
     return request.model_file && !exists(*request.model_file);
   };
-  if (unchecked_ && !lacks_file(*unchecked_)) check_request(agreed);
+  if (unchecked_ && !wanted_ && !lacks_file(*unchecked_)) check_request(agreed);
   job_.settings = settings_from(agreed.options);
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   has_model_ = true;
-  refuse_flawed_run(job_.folder, agreed, job_.model);
+  const bool is_judged = agreed.simulated_by.contains(sim::Release::current);
+  // This folder's steps may be beyond those by which the other machines have judged the run.
+  if (is_unjudged_) agreed.simulated_by.erase(sim::Release::current);
+  refuse_flawed_run(job_.folder, agreed, job_.model,
+                    is_judged ? saved_here_ : std::max(saved_here_, saved_elsewhere));
   agreed.simulated_by.insert(sim::Release::current);
   job_.manifest = agreed;
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
-  const Step saved =
-      std::max({saved_in(job_.folder), saved_elsewhere, agreed.origin.value_or(Origin()).step});
+  const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
   if (saved > job_.model.last_step) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));

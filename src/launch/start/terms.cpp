@@ -63,8 +63,9 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
   std::size_t witnesses = 0;
   for (const FolderState& folder : folders) {
     if (manifest.run == 0 && terms.refusal.empty()) terms.refusal = folder.cannot_begin;
-    if (manifest.run == 0 || !folder.manifest || folder.manifest->run != manifest.run) continue;
-    terms.saved = std::max(terms.saved, folder.saved);
+    if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
+    terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
+    if (!folder.manifest) continue;
     witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
   if (witnesses == 1 && !is_duration_given) terms.refusal = folders[newest.value()].doubt;

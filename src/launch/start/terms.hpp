@@ -11,9 +11,9 @@ struct FolderState {
   std::optional<Manifest> manifest;  ///< Empty unless the folder has an intact copy of the model.
   std::uint64_t launcher = 0;        ///< See Launchers.
   Epoch newest_epoch = 0;            ///< In the folder.
-  Step saved = 0;                    ///< The run of `manifest` cannot end before it.
-  std::string doubt = {};            ///< Why the manifest's duration needs a second witness, if it does.
-  std::string cannot_begin = {};     ///< Why the member joins only a run that has already begun, if so.
+  Step saved = 0;          ///< The last step that the folder, or a leaver's in it, has saved or recorded.
+  std::string doubt = {};  ///< Why the manifest's duration needs a second witness, if it does.
+  std::string cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
 
   Bytes encode() const;
   static FolderState of(const MemberState& state);

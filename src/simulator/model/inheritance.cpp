@@ -81,9 +81,10 @@ void keep_streams(const std::vector<SectionPair>& pairs, const std::vector<toml:
   }
 }
 
-/// A branch is read with its origin's defaults. A stimulus that it adds has no past, and gets today's.
-void give_current_defaults(toml::table& stimulus, double step_ms, Release edition) {
-  const Step period = default_period(step_ms, Release::current);
+/// A branch is read with its origin's defaults. A stimulus that it adds has no past, and gets those of the
+/// release that adds it.
+void give_newer_defaults(toml::table& stimulus, double step_ms, Release edition, Release branched_by) {
+  const Step period = default_period(step_ms, branched_by);
   if (stimulus["model"] == NoiseGenerator::name && period != default_period(step_ms, edition))
     stimulus.insert(NoiseGenerator::dt.name, period * step_ms);
 }
@@ -119,7 +120,7 @@ bool inherit(const Inheritance& inheritance, Release edition, toml::table& docum
       if (before && at) keep_overrides(*as_run[*before], *as_given[*before], *now[*at]);
       if (before && at)
         keep_edge_file(*as_run[*before], *as_given[*before], inheritance.model.parent_path(), *now[*at]);
-      if (!before && at) give_current_defaults(*now[*at], step_ms, edition);
+      if (!before && at) give_newer_defaults(*now[*at], step_ms, edition, inheritance.branched_by);
     }
     if (kind == "stimulus") keep_streams(pairs, as_given, now);
   }

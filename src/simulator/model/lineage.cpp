@@ -4,6 +4,7 @@
 #include "simulator/model/document_difference.hpp"
 #include "simulator/model/gain.hpp"
 #include "simulator/model/recordings.hpp"
+#include "simulator/model/restarts.hpp"
 #include "simulator/model/sections.hpp"
 #include "simulator/model/values.hpp"
 #include "spikemux/disk.hpp"
@@ -129,11 +130,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
     gains_until.emplace(past.get("until").whole_number(0, max_step), read_gains(past));
   gains_until.emplace(step, read_gains(document));
   model.projections = with_gains(branch, gains_until.at(step));
-  std::set<Restart> restarts;
-  for (const Field& restart : document.get("restarts").elements()) {
-    const std::vector<Field> parts = restart.elements();
-    restarts.insert({parts.at(0).text(), parts.at(1).whole_number(0, UINT32_MAX), parts.at(2).text()});
-  }
+  std::set<Restart> restarts = read_restarts(document);
   return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts),
                                                    std::move(gains_until), values.contains("earlier_step")});
 }

@@ -6,7 +6,6 @@
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
-namespace {
 
 std::set<Restart> read_restarts(const Table& values) {
   std::set<Restart> restarts;
@@ -16,8 +15,6 @@ std::set<Restart> read_restarts(const Table& values) {
   }
   return restarts;
 }
-
-}  // namespace
 
 Digest Restarts::digest() const {
   if (own.empty() && of_origin.empty()) return 0;

@@ -6,6 +6,8 @@
 
 namespace spikemux::sim {
 
+class Table;
+
 struct Restarts {
   std::set<Restart> own;
   std::set<Restart> of_origin;  ///< The digest of a stored origin from before format 3 leaves them out.
@@ -13,6 +15,9 @@ struct Restarts {
   /// 0 if there are none.
   Digest digest() const;
 };
+
+/// From the values in saved-with.toml.
+std::set<Restart> read_restarts(const Table& values);
 
 /// Of the branch whose copy of the model is in that folder.
 Restarts restarts_in(const std::filesystem::path& copy);

@@ -1,0 +1,114 @@
+// What a command asks for, as far as one member can check that alone, and without changing the folder.
+#include <fmt/format.h>
+
+#include "launch/folder/earlier_releases.hpp"
+#include "launch/folder/identity.hpp"
+#include "launch/start/fit.hpp"
+#include "launch/start/session.hpp"
+#include "simulator/dynamics/neuron_group.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// Whether the model of a `run` has an edge file that has come to be refused.
+bool only_earlier_releases_read(const Request& request) {
+  const auto is_read_by = [&](sim::Release edition) {
+    sim::ModelOverrides overrides = request.overrides;
+    overrides.edition = edition;
+    try {
+      sim::load_model(request.model_file.value(), overrides);
+      return true;
+    } catch (const InputError&) {
+      return false;
+    }
+  };
+  return !request.origin && is_read_by(sim::Release::v0_4) && !is_read_by(sim::Release::current);
+}
+
+}  // namespace
+
+sim::Model Session::load_requested_model(Request& request, const Options& defaults) {
+  request.overrides.duration_ms = settings_from(changed(defaults, request.options)).duration_ms;
+  sim::Model model = sim::load_model(request.model_file.value(), request.overrides);
+  if (!defaults.contains("duration"))
+    request.options.emplace("duration", number_text(model.last_step * model.step_ms));
+  requested_model_ = model.digest;
+  requested_projections_ = model.projections;
+  return model;
+}
+
+/// Without an origin that it can use, a member wants nothing, and joins like one that has lost its disk.
+void Session::check_new_run() try {
+  if (request_.origin) branch_point_ = BranchPoint::open(*request_.origin, group_.members);
+  if (!request_.resume_if_started || !holds_a_run()) refuse_if_taken(group_.members == 1);
+  if (request_.origin && !branch_point_) return;
+  Request request = request_;
+  Options defaults = branch_point_ ? branch_point_->complete(request, group_.members) : Options();
+  const sim::Model model = load_requested_model(request, defaults);
+  const std::string changes = branch_point_ ? branch_point_->check(request, model) : "";
+  if (!branch_point_) {
+    defaults = completed(changed({{"processes", std::to_string(group_.members)}}, request.options));
+    // With --resume, the other machines may hold the run, and options that an earlier command gave it.
+    if (!request.resume_if_started) request.options = defaults;
+    defaults["threads"] = std::to_string(default_threads(model, settings_from(defaults).processes, group_));
+  }
+  Manifest wanted{.model = model.digest,
+                  .options = changed(defaults, request.options),
+                  .reference = reference_,
+                  .origin = branch_point_ ? branch_point_->origin() : std::nullopt,
+                  .edition = request.overrides.edition};
+  check_memory(model, *request.model_file, settings_from(wanted.options), group_);
+  sim::check_neurons(model);
+  if (branch_point_) wanted.simulated_by.merge(branch_point_->simulated_by());
+  if (wanted.origin) {
+    // The highest revision wins, and with it the latest step that any machine knows to be saved.
+    wanted.revision = wanted.origin->step;
+    wanted.restarts = wanted.origin->changes = branch_point_->restarts(request);
+  }
+  if (branch_point_ && speaks()) say(changes);
+  wanted_ = std::move(wanted);
+  request_ = std::move(request);
+} catch (const InputError& error) {
+  if (group_.members == 1 || !request_.resume_if_started) throw;
+  if (dynamic_cast<const OriginOutOfStep*>(&error) == nullptr && !only_earlier_releases_read(request_)) throw;
+  cannot_begin_ = error.what();
+  if (speaks()) say(cannot_begin_ + "; asking the other machines whether the run has begun");
+}
+
+void Session::check_resumption() {
+  const std::optional<Manifest> manifest = readable_manifest(job_.folder);
+  if (manifest && manifest->reference)
+    throw InputError(job_.folder.string() + " holds a reference, which cannot be resumed");
+  if (request_.options.contains("processes")) group_.ranks_here(settings_from(request_.options).processes);
+  if (group_.members == 1 && !has_manifest(job_.folder)) {
+    throw InputError(fmt::format("{} holds no run to resume", job_.folder.string()));
+  }
+  if (!unchecked_) return;
+  const bool has_begun = manifest && (manifest->run != 0 || group_.members == 1);
+  std::optional<std::string> duration;
+  if (has_begun && find_damage(model_folder(job_.folder), manifest->files).empty()) {
+    duration = check_request(*manifest);
+  } else if (!request_.origin) {  // The check waits for the other machines' copy of the model.
+    Request request = request_;
+    request.overrides.edition = manifest ? manifest->edition : sim::Release::v0_4;  // the more lenient
+    load_requested_model(request, {});
+    duration = request.options.at("duration");
+  }
+  if (duration) request_.options.emplace("duration", *duration);
+}
+
+/// Refuses a `run` or `branch` that describes another run than the folder holds. Returns the duration that it
+/// gives, if it gives one.
+std::optional<std::string> Session::check_request(const Manifest& held) {
+  Request request = std::exchange(unchecked_, {}).value();
+  if (request.origin) return check_stored_branch(std::move(request), held);
+  request.overrides.edition = held.edition;
+  Manifest wanted{.model = load_requested_model(request, {}).digest};
+  if (was_copied_from(job_.folder, held, wanted.model)) wanted.model = held.model;
+  // Lest the user turn to `branch --resume` in vain.
+  if (held.origin) refuse_flawed_run(job_.folder, held, StoredModel(job_.folder, held).model());
+  refuse_other_run(job_.folder, wanted, held);
+  return request.options.at("duration");
+}
+
+}  // namespace spikemux::launch

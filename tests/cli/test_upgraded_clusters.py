@@ -1,0 +1,57 @@
+"""Runs of release 0.4.0 meet new and old disks, and the commands that began them."""
+
+import shutil
+
+import pytest
+from cluster import Cluster
+from test_earlier_releases import stored
+from test_identity import ends
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+def test_a_wrong_run_is_refused_whichever_disk_is_lost(lab, kept):
+    cluster = Cluster(lab, 2)
+    stored(lab, "0.4.0", "conductances", cluster.folders[kept])
+    for _ in range(2):
+        runs = [cluster.resume(each, "--duration", 500, "--timeout", 20) for each in cluster.all]
+        assert ends(runs) == [2, 2] and all("results may be wrong" in run.log for run in runs)
+
+
+def test_no_other_machines_verdict_covers_a_wrong_folder(lab):
+    cluster = Cluster(lab, 2)
+    for folder in cluster.folders:
+        stored(lab, "0.4.0", "conductances", folder)
+    for name in ("checkpoints", "record"):  # a disk from before the first save, which goes on alone
+        shutil.rmtree(lab.path / "run" / name)
+    lab.call("resume", "run", "--duration", 1, "--processes", 2)
+    runs = [cluster.resume(each, "--duration", 500) for each in cluster.all]
+    assert runs[1].end() == 2 and "results may be wrong" in runs[1].log
+
+
+@pytest.mark.parametrize("kept", [0, 1])
+@pytest.mark.parametrize("name", ["noise", "delay", "edges"])
+def test_the_same_command_goes_on_with_a_new_disk(lab, name, kept):
+    cluster = Cluster(lab, 2)
+    stored(lab, "0.4.0", name, cluster.folders[kept])
+    model = stored(lab, "0.4.0", name, "right") / "model/model.toml"
+    lab.call("resume", "right", "--duration", 90)
+    words = ("--duration", 90, "--resume", "--timeout", 20)
+    assert ends([cluster.run(each, *words, model=model) for each in cluster.all]) == [0, 0]
+    assert lab.report()["first_step"] > 0
+    lab.call("compare", "right", "run")
+
+    shutil.rmtree(lab.path / "disk1")
+    first = cluster.run(0, *words, model=model)
+    assert cluster.run(1, *words, "--seed", 99, model=model).end() == 2
+    assert ends([first, cluster.resume(1)]) == [0, 0]
+
+
+def test_a_stored_branch_keeps_the_default_of_the_noise_that_it_added(lab):
+    for name in ("noise", "noise-branch"):
+        stored(lab, "0.4.0", name, name)
+    model = shutil.copy(lab.path / "noise-branch/model/given.toml", lab.path)
+    for duration in (50, 60):
+        lab.call(
+            "branch", "noise", "--out", "noise-branch", "--model", model, "--duration", duration, "--resume"
+        )
+        assert lab.report("noise-branch")["first_step"] == 4 * (duration - 10)
