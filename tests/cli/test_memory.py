@@ -76,3 +76,19 @@ def test_long_delays_take_what_is_planned_under_either_sharing(lab):
         peaks[sharing] = taken["peak_rss"]
         assert 0.6 < peaks[sharing] / plan["memory_bytes"]["peak_rss"] < 1.2
     assert peaks["by-source"] < 3 * peaks["by-target"]
+
+
+def test_a_resume_of_plastic_synapses_with_long_delays_takes_what_the_run_took(lab):
+    neuron = """model = "iaf_psc_exp"
+        params = { I_e = 450, V_m = { distribution = "uniform", min = -70, max = -55 } }"""
+    projection = """indegree = 20
+        synapse_type = "depressing"
+        weight = { distribution = "lognormal", mean = 1, std = 1 }
+        delay = { distribution = "uniform", min = 1, max = 100 }"""
+    depressing = '[[synapse_type]]\nname = "depressing"\nmodel = "tsodyks2_synapse"'
+    write_model(lab, 200, 20_000, neuron, projection, more=depressing)
+    lab.call("run", "model.toml", "--out", "run", "--threads", 2, "--audit")
+    taken = lab.report()["memory_bytes"]
+    lab.call("resume", "run", "--duration", 300)
+    assert lab.report()["memory_bytes"]["peak_rss"] < 2 * taken["peak_rss"]
+    lab.check(model="model.toml")

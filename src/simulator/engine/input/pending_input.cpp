@@ -171,7 +171,7 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
   const std::uint64_t in_cell = std::uint64_t{cell} << QueuedDelivery::amount_bits(grid_.unit() > 0);
   if (!geometry_.is_direct && units > 0 && units < 0x1p31 && units == std::trunc(units))
     return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
-  while (!geometry_.is_direct && grid_.unit() == 0 && plane == 0 && std::isnormal(leading_part(sum))) {
+  while (!geometry_.is_direct && grid_.unit() == 0 && std::isnormal(leading_part(sum))) {
     writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
     sum -= leading_part(sum);
   }
