@@ -114,7 +114,7 @@ TEST(Conductances, FollowTheEquationAcrossTheThresholdAndUnderStrongInput) {
   for (const auto [ex, in, threshold, start, C_m] :
        {Case{700, 1000, -55, -55.5, 250}, Case{330, 500, -55, -55.1, 250}, Case{0, 300, -55, -54, 250},
         Case{100, 800, infinity, -70, 250}, Case{1000, 1000, infinity, -70, 250},
-        Case{1e4, 3e4, -55, -70, 250}, Case{20, 40, -55, -60, 5}}) {
+        Case{1e4, 3e4, -55, -70, 250}, Case{20, 40, -55, -60, 5}, Case{2384, 7724, -55, -55.13, 250}}) {
     for (const double step_ms : {0.1, 0.5}) {
       const std::string params =
           fmt::format("g_ex = {}, g_in = {}, V_th = {}, V_m = {}, C_m = {}", ex, in, threshold, start, C_m);

@@ -81,10 +81,11 @@ struct ConductanceSpan {
   /// How far the path may leave the ends of two stages that move it so much.
   static HWY_INLINE V bend(D d, V first, V second) { return hn::Set(d, 0.5) * hn::Abs(first - second); }
 
-  /// Where the conductances are so large and fall so fast that two stages may miss the tolerance.
-  HWY_INLINE M is_rough(D d) const {
+  /// Where the conductances are so large and fall so fast that two stages may miss the tolerance, or `times`
+  /// that.
+  HWY_INLINE M is_rough(D d, double times = 1) const {
     const V fall = ex.whole * ex.steepness + in.whole * in.steepness;
-    return hn::Gt((leak + leak + ex.whole + in.whole) * fall, hn::Set(d, 1e-3));
+    return hn::Gt((leak + leak + ex.whole + in.whole) * fall, hn::Set(d, 1e-3 * times));
   }
 
   /// The potential at the end, in the `wanted` lanes.
@@ -164,13 +165,17 @@ struct ConductanceSpan {
     const ConductanceSpan second{ex_halves[1], in_halves[1], half * leak, half * bias, threshold};
     V middle = first.follow(d, v, wanted);
     V end = second.follow(d, middle, wanted);
-    const M differs = hn::And(wanted, hn::Gt(hn::Abs(end - estimate), hn::Set(d, tolerance / (1 << depth))));
-    if (hn::AllFalse(d, differs)) return estimate;
-    if (depth < deepest) {
-      middle = first.refine(d, v, middle, differs, depth + 1);
-      end = second.refine(d, middle, second.follow(d, middle, differs), differs, depth + 1);
+    const auto differs = [&](V value) HWY_ATTR {
+      return hn::And(wanted, hn::Gt(hn::Abs(value - estimate), hn::Set(d, tolerance / (1 << depth))));
+    };
+    // Two estimates that are far off may agree by chance.
+    const M in_doubt = hn::Or(differs(end), hn::And(wanted, is_rough(d, 8)));
+    if (depth < deepest && !hn::AllFalse(d, in_doubt)) {
+      middle = first.refine(d, v, middle, in_doubt, depth + 1);
+      end = hn::IfThenElse(
+          in_doubt, second.refine(d, middle, second.follow(d, middle, in_doubt), in_doubt, depth + 1), end);
     }
-    return hn::IfThenElse(differs, end, estimate);
+    return hn::IfThenElse(differs(end), end, estimate);
   }
 };
 
