@@ -57,6 +57,7 @@ def test_a_branch_goes_on_without_its_origin(lab):
         ("0.4.0", "conductances", "computed iaf_cond_exp inexactly near its threshold"),
         ("0.4.0", "round-jumps", "delivers onto iaf_psc_delta to float32"),
         ("0.4.0", "small-releases", "dropped digits of the small releases"),
+        ("0.4.0", "frozen-branch", "rounded frozen weights"),
         ("0.4.0", "cancelling", "where large ones cancel"),
         ("0.3.0", "conductances", "release 0.3.0 computed iaf_cond_exp inexactly"),
     ],

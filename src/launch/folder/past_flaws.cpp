@@ -32,12 +32,29 @@ bool may_have_refined(const Model& model, Step saved) {
           static_cast<double>(model.neurons()) * saved > most_updates || refines_conductances(model, saved));
 }
 
+/// What is known of the models that a run has gone through, earliest first: each set of gains, and the
+/// origin's parameters.
+std::vector<Model> line_of(const Model& model) {
+  std::vector<Model> line;
+  if (model.origin) {
+    for (const auto& [until, gains] : model.origin->gains_until)
+      line.push_back(with_gains_of(until, model).value());
+    line.push_back(model.origin->model);
+  }
+  line.push_back(model);
+  return line;
+}
+
 /// Whether a branch with other gains rounded its origin's doubles in flight apart from the new ones.
-bool rounds_inherited_jumps(const Model& model) {
-  if (!model.origin) return false;
-  const std::vector<Projection>& before = model.origin->model.projections;
-  return !std::ranges::equal(model.projections, before, {}, &Projection::gain, &Projection::gain) &&
-         (std::ranges::any_of(model.projections, has_doubles) || std::ranges::any_of(before, has_doubles));
+bool rounds_inherited_jumps(const std::vector<Model>& line) {
+  const auto has_other_gains = [&](const Model& each) {
+    return !std::ranges::equal(each.projections, line.back().projections, {}, &Projection::gain,
+                               &Projection::gain);
+  };
+  const auto any_doubles = [](const Model& each) {
+    return std::ranges::any_of(each.projections, has_doubles);
+  };
+  return std::ranges::any_of(line, has_other_gains) && std::ranges::any_of(line, any_doubles);
 }
 
 /// The model that the first of a line of branches may have had, as far as its synapse types go.
@@ -109,9 +126,8 @@ bool rounds_before_cancelling(const Model& model, const InputGrid& grid) {
          });
 }
 
-/// Whether a branch's grid has lost the digits of weights that were learned from 0, which ask nothing of it.
-bool coarsens_learned_weights(const Model& model, const InputGrid& grid) {
-  if (!model.origin || grid.quantum() <= InputGrid(model.origin->model).quantum()) return false;
+/// Whether weights that were learned from 0 no longer ask anything of the grid.
+bool has_frozen_weights(const Model& model) {
   return std::ranges::any_of(model.projections, [&](const Projection& each) {
     const auto* rule = std::get_if<StdpSynapse>(&model.synapse_types[each.type].model);
     return rule != nullptr && (rule->mu != 0 || rule->lambda == 0) && each.gain != 0 &&
@@ -119,16 +135,15 @@ bool coarsens_learned_weights(const Model& model, const InputGrid& grid) {
   });
 }
 
-/// Of all releases up to 0.4.0.
-std::string flaw_of_arithmetic(const Model& model) {
-  const InputGrid grid(model);
+/// Of all releases up to 0.4.0. `finest` is the finest quantum of the models before this one.
+std::string flaw_of_arithmetic(const Model& model, const InputGrid& grid, double finest) {
   for (const Projection& projection : model.projections) {
     if (rounds_plastic_jumps(model, projection))
       return "rounded what a plastic synapse delivers onto iaf_psc_delta to float32";
     if (loses_digits(model, grid, projection))
       return "dropped digits of the small releases of a tsodyks2_synapse";
   }
-  if (coarsens_learned_weights(model, grid))
+  if (grid.quantum() > finest && has_frozen_weights(model))
     return "rounded frozen weights after a change of another projection's gain";
   if (rounds_before_cancelling(model, grid))
     return "lost small weights onto iaf_psc_delta where large ones cancel";
@@ -146,7 +161,7 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
     return "release 0.3.0 computed iaf_cond_exp inexactly at steps above 0.1 ms";
   }
   if (is_suspect(Release::v0_4)) {
-    if (rounds_inherited_jumps(model))
+    if (rounds_inherited_jumps(line_of(model)))
       return "release 0.4.0 summed weights onto iaf_psc_delta inexactly after a change of a gain";
     const Model first = first_of_its_line(model);
     if (const SynapseTypeSpec* type = unused_template(first)) {
@@ -157,8 +172,15 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
   if (!releases.contains(Release::current) && has_conductances(model) && may_have_refined(model, saved))
     return "releases up to 0.4.0 computed iaf_cond_exp inexactly near its threshold and under strong input";
   // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
-  const std::string flaw = model.edition < Release::v0_5 ? flaw_of_arithmetic(model) : "";
-  return flaw.empty() ? flaw : "releases up to 0.4.0 " + flaw;
+  if (model.edition >= Release::v0_5) return {};
+  double finest = infinity;
+  for (const Model& each : line_of(model)) {
+    const InputGrid grid(each);
+    if (const std::string flaw = flaw_of_arithmetic(each, grid, finest); !flaw.empty())
+      return "releases up to 0.4.0 " + flaw;
+    finest = std::min(finest, grid.quantum());
+  }
+  return {};
 }
 
 }  // namespace spikemux::sim
