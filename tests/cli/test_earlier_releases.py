@@ -23,7 +23,14 @@ def assert_equals_reference(lab, folder, model, duration, *changes):
 
 
 @pytest.mark.parametrize(
-    ("release", "name"), [("0.4.0", "static"), ("0.4.0", "brief"), ("0.4.0", "unused"), ("0.3.0", "template")]
+    ("release", "name"),
+    [
+        ("0.4.0", "static"),
+        ("0.4.0", "brief"),
+        ("0.4.0", "unused"),
+        ("0.4.0", "clipped"),
+        ("0.3.0", "template"),
+    ],
 )
 def test_a_right_run_goes_on_to_the_references_record(lab, release, name):
     run = stored(lab, release, name)

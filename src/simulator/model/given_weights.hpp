@@ -9,9 +9,10 @@
 
 namespace spikemux::sim {
 
-/// The float32 that a synapse gets. -0 is a spelling of 0: learning never makes one, and so no result depends
-/// on whether a term of 0 is added or left out.
-inline float as_weight(double weight) { return static_cast<float>(weight) + 0.0F; }
+/// What a synapse makes of a drawn or given weight. -0 is a spelling of 0: learning never makes one, and so
+/// no result depends on whether a term of 0 is added or left out. The draws keep it, since stored digests
+/// hold their bits.
+inline double first_weight(double weight) { return weight + 0.0; }
 
 /// A weight that stays a double, in a list whose other entries have no bit set.
 inline double listed_double(double weight) { return weight == 0 ? -0.0 : weight; }

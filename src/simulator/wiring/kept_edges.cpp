@@ -63,7 +63,7 @@ KeptEdges::KeptEdges(const Model& model, const Projection& projection,
   read_edges(model, projection, [&](std::span<const Edge> edges) {
     for (const Edge& edge : edges) {
       if (!wanted(edge.target)) continue;
-      const float rounded = as_weight(edge.weight);
+      const auto rounded = static_cast<float>(edge.weight);
       kept.push_back({edge.target, {edge.source, rounded, static_cast<std::uint16_t>(edge.delay)}});
       if (!with_doubles) continue;
       const bool stays = stays_double(model, type_, population_of(model, edge.target), edge.weight);

@@ -1,7 +1,5 @@
 #include "simulator/wiring/kernels.hpp"
 
-#include "simulator/model/given_weights.hpp"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "simulator/wiring/kernels.cpp"
 #include <hwy/foreach_target.h>
@@ -82,7 +80,7 @@ void draw_gaps(const RandomKey& shared_key, const Sites& sites, double log_failu
 
 // Highway's DemoteTo treats overflow differently from target to target; the compiler's vectors do not.
 void to_weights(std::size_t size, const Column<double>& values, float* weights) {
-  for (std::size_t i = 0; i < size; ++i) weights[i] = as_weight(values[i]);
+  for (std::size_t i = 0; i < size; ++i) weights[i] = static_cast<float>(values[i]);
 }
 
 bool to_delays(std::size_t size, const Column<double>& delays_ms, double step_ms, Step* delays) {

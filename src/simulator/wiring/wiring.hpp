@@ -5,7 +5,7 @@
 #include <memory>
 #include <span>
 
-#include "simulator/model/model.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "simulator/numerics/distribution.hpp"
 
 namespace spikemux::sim {
@@ -23,7 +23,7 @@ struct ConnectionBatch {
   bool is_double(std::size_t i) const {
     return !doubles.empty() && std::bit_cast<std::uint64_t>(doubles[i]) != 0;
   }
-  double weight(std::size_t i) const { return is_double(i) ? doubles[i] + 0.0 : weights[i]; }
+  double weight(std::size_t i) const { return first_weight(is_double(i) ? doubles[i] : weights[i]); }
 };
 
 /// The arrays that the caller needs. The others may be empty.

@@ -1,6 +1,7 @@
 #include "simulator/engine/rows/synapse_store.hpp"
 
 #include "simulator/engine/rows/packed_record.hpp"
+#include "simulator/model/given_weights.hpp"
 #include "spikemux/prefetch.hpp"
 
 namespace spikemux::sim {
@@ -45,7 +46,7 @@ void SynapseStore::put(std::span<const Slot> slots, std::span<const std::uint32_
   if (learns(type_)) {
     scatter(
         slots, [all = learned_.data()](Slot slot) { return all + slot; },
-        [weights](double* weight, std::size_t i) { *weight = weights[i]; });
+        [weights](double* weight, std::size_t i) { *weight = first_weight(weights[i]); });
   }
   static_assert(max_synapse_types <= UINT16_MAX);
   if (model_types_.size() == 0) return;

@@ -41,7 +41,7 @@ std::uint32_t position_of(const Network& network, Worker worker, std::uint32_t i
 std::optional<double> common_weight_of(const Projection& projection) {
   const Distribution& weight = projection.weight;
   if (projection.rule == Rule::from_file || weight.kind != Distribution::Kind::constant) return std::nullopt;
-  return has_doubles(projection) ? weight.mean + 0.0 : as_weight(weight.mean * weight.scale);
+  return first_weight(has_doubles(projection) ? weight.mean : static_cast<float>(weight.mean * weight.scale));
 }
 
 /// By type. None unless all synapses of each learning type start with one weight.
