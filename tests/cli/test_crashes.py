@@ -177,7 +177,13 @@ def test_an_overflow_on_one_rank_ends_all_with_one_message(lab):
         simulation = {{ duration_ms = 10 }}""")
     cause = lab.call("reference", model, "--out", "reference", expect=2).stderr.partition("model.toml")[2]
     message = lab.call("run", model, "--out", "run", "--processes", 5, expect=2).stderr
-    assert "step 31" in cause and message.endswith(cause) and len(message.splitlines()) == 1
+    # On a slow machine the others rightly say that they wait for the rank with all those spikes.
+    lines = [
+        line
+        for line in message.splitlines()
+        if not line.startswith(("spikemux: waiting for", "spikemux: the wait is"))
+    ]
+    assert "step 31" in cause and message.endswith(cause) and len(lines) == 1
     assert lab.status()["state"] == "failed"
 
 

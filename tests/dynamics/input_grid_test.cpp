@@ -23,8 +23,10 @@ TEST(InputGrid, IsNarrowForTheExampleModels) {
   for (const auto& entry : std::filesystem::directory_iterator(SPIKEMUX_SOURCE_DIR "/models")) {
     if (!entry.path().filename().string().starts_with("cortex") && entry.path().stem() != "microcircuit")
       continue;
-    const InputGrid grid(load_model(entry.path()));
+    const Model model = load_model(entry.path());
+    const InputGrid grid(model);
     EXPECT_EQ(grid.first_plane().quantum, grid.quantum()) << entry.path();
+    EXPECT_EQ(grid.planes(), std::ranges::any_of(model.synapse_types, has_trace) ? 4U : 1U) << entry.path();
     EXPECT_GT(grid.limit(), 1e7) << entry.path();
   }
 }
@@ -154,10 +156,7 @@ TEST(InputGrid, RoundsToTheNearestQuantumButNeverToZero) {
   for (const double wild : {1e39, -1e300, infinity, std::nan("")}) EXPECT_EQ(grid.effective(wild), infinity);
 }
 
-TEST(InputGrid, RoundsArraysAsSingleWeights) {
-  const InputGrid grid(model_of(synapse_type("type", "tsodyks2_synapse") +
-                                population("a", 1000, "iaf_psc_exp") +
-                                all_to_all("a", "a", "0.1", "synapse_type = 'type'")));
+void expect_arrays_rounded_as_single_weights(const InputGrid& grid) {
   std::vector<double> doubles = {0, -0.0, infinity, -infinity, std::nan(""), 1e39, 1e-42, 1e-300};
   for (int i = 0; i < 1001; ++i) doubles.push_back(std::pow(-1.07, i - 600));
   std::vector<float> floats(doubles.begin() + 8, doubles.end());
@@ -175,6 +174,15 @@ TEST(InputGrid, RoundsArraysAsSingleWeights) {
     for (std::size_t i = 0; i < floats.size(); ++i)
       ASSERT_EQ(rounded[i], grid.effective_plastic(floats[i] * (i < 3 ? 0.37 : 0.01))) << i;
   });
+}
+
+TEST(InputGrid, RoundsArraysAsSingleWeights) {
+  Model model = model_of(synapse_type("type", "tsodyks2_synapse") + population("a", 1000, "iaf_psc_exp") +
+                         all_to_all("a", "a", "0.1", "synapse_type = 'type'"));
+  for (const Release edition : {Release::v0_4, Release::current}) {
+    model.edition = edition;
+    expect_arrays_rounded_as_single_weights(InputGrid(model));
+  }
 }
 
 }  // namespace
