@@ -142,7 +142,9 @@ def test_a_model_of_any_size_is_written_as_rules(tmp_path):
     result = run_text(NETWORK, "--write-model", "m.toml", arguments=["4000000"], folder=tmp_path)
     assert result.returncode == 0, result.stderr
     assert (tmp_path / "m.toml").stat().st_size < 1500
-    [projection] = tomllib.loads((tmp_path / "m.toml").read_text())["projection"]
+    document = tomllib.loads((tmp_path / "m.toml").read_text())
+    assert "start" not in document["stimulus"][0]["draws"]  # Any other may take twice as long to draw.
+    [projection] = document["projection"]
     assert (projection["source"], projection["indegree"]) == ({"first": 1, "last": 2000000}, 10000)
 
 

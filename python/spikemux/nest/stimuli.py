@@ -139,16 +139,19 @@ class Stimuli:
         self._sections += sections
 
     def _first_draw(self, table: Table, window: Window) -> int | None:
-        """The step in which a section first sends something random."""
+        """When a section begins to send something random; for Poisson spikes, as the `start` that does it.
+
+        So the usual start of 0 stays a multiple of four steps, from which the program draws fastest.
+        """
         if table["model"] == "noise_generator":
             return max(window.start, 1) if table["std"] > 0 else None
         if table["model"] == "poisson_generator":
-            return window.start + 2 if table["rate"] > 0 else None
+            return window.start if table["rate"] > 0 else None
         if table["model"] != "inhomogeneous_poisson_generator":
             return None
-        steps = np.rint(table["rate_times"] / self._settings.file_ms(1))
-        sends = (table["rate_values"] > 0) & (np.append(steps, np.inf)[1:] > window.start + 2)
-        return max(int(steps[sends][0]), window.start + 2) if sends.any() else None
+        steps = np.rint(table["rate_times"] / self._settings.file_ms(1)) - 2
+        sends = (table["rate_values"] > 0) & (np.append(steps, np.inf)[1:] > window.start)
+        return max(int(steps[sends][0]), window.start) if sends.any() else None
 
     def _drop_past(self, first_step: int) -> None:
         kept = []
@@ -166,6 +169,6 @@ class Stimuli:
         )
 
     def _table_of(self, section: Section) -> Table:
-        start = {"start": self._settings.file_ms(min(section.draws_start, MOST_STEPS))}
+        start = {"start": self._settings.file_ms(min(section.draws_start, MOST_STEPS)) or None}
         draws = section.draws and section.draws.table() | start
         return section.table | {"name": section.name, **section.window.keys(self._settings), "draws": draws}
