@@ -15,17 +15,35 @@
 namespace spikemux {
 namespace {
 
-SumGrid grid_for(const WeightBounds& bounds) {
-  if (!(bounds.small > 0 && bounds.small <= bounds.large && std::isfinite(bounds.large) &&
-        bounds.indegree >= 0)) {
-    throw UsageError(
-        fmt::format("weights need bounds with 0 < small <= large and 0 <= indegree, not {}, {} and {}",
-                    bounds.small, bounds.large, bounds.indegree));
-  }
-  const double terms = std::max(SumGrid::large_weights, SumGrid::volleys * bounds.indegree);
+/// Down to here, every quantum is a normal double.
+constexpr double smallest_bound = 1e-290;
+
+/// A float that is not normal lacks some of its digits.
+WeightBounds with_enough_digits(WeightBounds bounds) {
+  bounds.doubles |= bounds.small < std::numeric_limits<float>::min();
+  return bounds;
+}
+
+/// The exponent of the last digit that is kept.
+int quantum_for(const WeightBounds& bounds) {
   const int digits =
       bounds.doubles ? std::numeric_limits<double>::digits : std::numeric_limits<float>::digits;
-  return {terms * bounds.large, terms, std::ilogb(bounds.small) + 1 - digits};
+  return std::ilogb(bounds.small) + 1 - digits;
+}
+
+bool is_tiny(const WeightBounds& bounds) { return quantum_for(bounds) < SumGrid::finest_quantum; }
+
+SumGrid grid_for(const WeightBounds& bounds) {
+  if (!(bounds.small >= smallest_bound && bounds.small <= bounds.large && std::isfinite(bounds.large) &&
+        bounds.indegree >= 0)) {
+    throw UsageError(
+        fmt::format("weights need bounds with {} <= small <= large and 0 <= indegree, not {}, {} and {}",
+                    smallest_bound, bounds.small, bounds.large, bounds.indegree));
+  }
+  const double terms = std::max(SumGrid::large_weights, SumGrid::volleys * bounds.indegree);
+  SumGrid grid(terms * bounds.large, terms, quantum_for(bounds));
+  if (is_tiny(bounds)) grid.refine(quantum_for(bounds));
+  return grid;
 }
 
 std::size_t cells_for(std::uint32_t neurons, Step longest_delay) {
@@ -51,6 +69,7 @@ class InputSums::Ring {
         cells_(cells_for(neurons, steps)),
         sign_cells_(padded_row(neurons)),
         grid_(grid_for(bounds)),
+        key_offset_(is_tiny(bounds) ? std::uint64_t{1} << 40 : 0),
         unit_(grid_.planes() > 1 || bounds.doubles
                   ? 0
                   : SumCells::unit_for(bounds.small, bounds.large, grid_.quanta().back())),
@@ -109,7 +128,7 @@ class InputSums::Ring {
       double sum = uses_planes_[place.step % steps_] != 0 ? planes_[place.plane * cells_ + place.cell] : 0;
       if (unit_ > 0) counts_.add_to({&sum, 1}, place.cell, place.is_inhibitory);
       if (sum == 0) continue;
-      out.varint(key);
+      out.varint(key_offset_ + key);
       out.put(sum);
     }
     out.varint(0);
@@ -119,7 +138,10 @@ class InputSums::Ring {
     refuse_if_void();
     if (has_advanced_) throw UsageError("restart_after() must come before pending input is loaded");
     check_neuron(neuron);
-    while (const std::uint64_t key = in.varint()) {
+    while (const std::uint64_t stored = in.varint()) {
+      if (stored <= key_offset_)
+        throw FormatError("a neuron's pending input was saved without the last digits of weights this small");
+      const std::uint64_t key = stored - key_offset_;
       if (key > keys()) throw FormatError("a neuron's pending input does not fit the longest delay");
       const Place place = place_of(neuron, key);
       planes_[place.plane * cells_ + place.cell] += in.get<double>();
@@ -220,7 +242,8 @@ class InputSums::Ring {
   std::size_t cells_;
   std::uint32_t sign_cells_;
   SumGrid grid_;
-  double unit_;  // 0 if there are no counts
+  std::uint64_t key_offset_;  // keeps out the sums of 0.4.0, whose planes were too coarse for tiny weights
+  double unit_;               // 0 if there are no counts
   SumCells counts_;
   LargeArray<double> planes_;
   std::vector<std::uint8_t> uses_planes_;  // by row
@@ -230,7 +253,7 @@ class InputSums::Ring {
 };
 
 InputSums::InputSums(std::uint32_t neurons, Step longest_delay, const WeightBounds& bounds)
-    : ring_(std::make_unique<Ring>(neurons, longest_delay, bounds, 0)) {}
+    : ring_(std::make_unique<Ring>(neurons, longest_delay, with_enough_digits(bounds), 0)) {}
 
 InputSums::~InputSums() = default;
 InputSums::InputSums(InputSums&&) noexcept = default;

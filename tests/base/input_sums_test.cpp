@@ -178,5 +178,35 @@ TEST(InputSums, AreVoidAfterAnExceptionUntilTheyRestart) {
   }
 }
 
+TEST(InputSums, KeepTheDigitsOfTinyWeightsThroughASave) {
+  for (const bool doubles : {false, true}) {
+    for (const double small : {1e-25, 1e-30, 1e-37, 1e-50, 1e-250}) {
+      const WeightBounds bounds{.small = small, .large = 10 * small, .doubles = doubles};
+      const double weight = small * 1.2345678901234567;
+      InputSums saved(neurons, longest_delay, bounds);
+      saved.add({0, 1, -weight});
+      Bytes bytes;
+      ByteWriter out(bytes);
+      saved.save(0, out);
+
+      InputSums sums(neurons, longest_delay, bounds);
+      ByteReader in(bytes);
+      sums.load(0, in);
+      sums.take({1, 1}, [&](auto steps) {
+        EXPECT_NEAR(steps[0].inhibitory(0), -weight, doubles ? 0 : weight * 0x1p-24) << small;
+      });
+    }
+  }
+}
+
+TEST(InputSums, RefuseTinyWeightsThatWereSavedWithoutTheirDigits) {
+  Bytes bytes;  // as 0.4.0 wrote them
+  ByteWriter(bytes).varint(1);
+  ByteWriter(bytes).put(0x1p-100);
+  ByteWriter(bytes).varint(0);
+  ByteReader in(bytes);
+  EXPECT_THROW(InputSums(1, 1, {.small = 1e-30, .large = 1e-30, .doubles = true}).load(0, in), FormatError);
+}
+
 }  // namespace
 }  // namespace spikemux
