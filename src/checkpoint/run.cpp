@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "checkpoint/branch_start.hpp"
 #include "checkpoint/call.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/interval_loop.hpp"
@@ -21,10 +22,6 @@ void check_options(const RunOptions& options, const Communicator& communicator) 
   if (options.placement.processes() != communicator.size()) {
     throw UsageError(fmt::format("the placement is for {} processes, and the run has {}",
                                  options.placement.processes(), communicator.size()));
-  }
-  if (options.origin && options.origin->step > options.last_step) {
-    throw InputError(
-        fmt::format("a branch from step {} cannot end at step {}", options.origin->step, options.last_step));
   }
   if (options.last_step > max_step) {
     throw InputError(fmt::format("{} steps are more than {}", options.last_step, max_step));
@@ -105,14 +102,19 @@ class Runner {
     const Digest model = simulation_.connect();
     const Placement placement = simulation_.placement().value_or(options_.placement);
     call_.compare(model, placement);
+    const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, options_, model);
+    if (origin && origin->step > options_.last_step) {
+      throw InputError(
+          fmt::format("a branch from step {} cannot end at step {}", origin->step, options_.last_step));
+    }
     Context context{communicator_,
                     disk_,
                     options_.folder,
                     placement,
                     epoch,
-                    stored_digest(model, options_.origin),
+                    stored_digest(model, origin),
                     communicator_.machines(),
-                    options_.origin,
+                    origin,
                     options_.subfolders,
                     options_.label,
                     options_.before_gaps};

@@ -69,6 +69,24 @@ TEST_F(Branch, TakesItsRecordFromAnOriginThatHasGoneOn) {
   EXPECT_EQ(finish(2, 1, 120).result.first_step, origin.step);
 }
 
+TEST_F(Branch, KeepsItsFirstStepIfTheHostAsksAnOriginThatHasGoneOn) {
+  finish(2, 1, 40);
+  branch_off();
+  finish(4, 3, 100);
+  const auto branch = std::pair(folder_of, model);
+  folder_of = [](Machine) { return 0; };
+  origin_on = [](Machine) { return std::nullopt; };
+  model = {};
+  finish(2, 1, 200);  // beyond the branch's end
+
+  std::tie(folder_of, model) = branch;
+  origin_on = [this](Machine) { return origin_in(disk, origins_folder(0)); };
+  std::filesystem::remove_all(folder(0));
+  EXPECT_EQ(finish(4, 3, 150).result.first_step, 100U);
+  ++model.kicked_from;
+  EXPECT_THAT(run_all(4, 3, 300)[0].error, HasSubstr("another model"));
+}
+
 TEST_F(Branch, NeverRecomputesFromTheStart) {
   finish(2, 1, 40);
   branch_off();
