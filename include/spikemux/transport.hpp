@@ -55,6 +55,9 @@ class Transport {
   virtual void wait(Duration limit, bool spin) = 0;
   /// Ends the current wait, or else the next one.
   virtual void wake() = 0;
+
+  /// For Communicator, which counts those that have left, so that the next ignores their messages.
+  std::uint64_t finished_runs = 0;
 };
 
 /// For a run of one process. It opens no socket.

@@ -21,15 +21,20 @@ void append_all(Bytes& message, std::vector<Bytes> fragments) {
   for (Bytes& fragment : fragments) ByteWriter(message).raw(std::exchange(fragment, {}));
 }
 
+CommunicatorOptions for_next_run(CommunicatorOptions options, const Transport& transport) {
+  if (transport.finished_runs > 0) options.run += mix(transport.finished_runs);
+  return options;
+}
+
 }  // namespace
 
 Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
     : transport_(transport),
       scheduler_(scheduler),
-      options_(options),
+      options_(for_next_run(options, transport)),
       layout_(transport.machines()),
       plan_(options.stand_ins != nullptr ? RoutePlan() : layout_.routed(transport.rank())),
-      roster_(transport, scheduler, options, layout_.neighbours(transport.rank()), *this),
+      roster_(transport, scheduler, options_, layout_.neighbours(transport.rank()), *this),
       streams_(transport, roster_),
       watch_(roster_, scheduler, transport.machines(), options),
       verdict_spreader_(roster_),
@@ -82,6 +87,7 @@ void Member::allow_departures() {
 
 void Member::finish() {
   Pump::Lock lock = pump_.lock();
+  if (!std::exchange(has_left_, true)) ++transport_.finished_runs;
   declare({Verdict::Cause::finished, rank(), 0, {}, {}});
   if (options_.stand_ins != nullptr) return;  // They confirm nothing.
   const TimePoint deadline = scheduler_.now() + std::min(longest_farewell, options_.timeout);

@@ -113,6 +113,7 @@ class Member final : Pump::Client, Roster::Listener {
 
   std::exception_ptr failure_;  // of this process alone
   Duration since_repeat_{};
+  bool has_left_ = false;
 };
 
 /// Communicator::join, with what the disk shows.
