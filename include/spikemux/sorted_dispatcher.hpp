@@ -56,8 +56,8 @@ class SortedDispatcher {
   class Visitor;
 
   WorkerState& state_of(Worker worker);
-  /// Without what was waiting in an earlier epoch.
-  WorkerState& state_in_epoch(Worker worker);
+  /// Without what was waiting in an earlier epoch. Throws if the host may still need that.
+  WorkerState& state_in_epoch(Worker worker, bool went_back);
 
   Exchange& exchange_;
   Step min_delay_;

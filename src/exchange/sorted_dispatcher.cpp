@@ -178,23 +178,25 @@ std::span<const RowSpike> SortedDispatcher::Visitor::cut(SynapseType type, std::
   return {state_.due.data(), due};
 }
 
-SortedDispatcher::WorkerState& SortedDispatcher::state_in_epoch(Worker worker) {
+SortedDispatcher::WorkerState& SortedDispatcher::state_in_epoch(Worker worker, bool went_back) {
   WorkerState& state = state_of(worker);
-  const std::uint64_t joins = exchange_.communicator().impl().joins;
-  if (std::exchange(state.joins, joins) != joins) state.waiting.clear();
+  const Communicator::Impl& own = exchange_.communicator().impl();
+  if (state.joins == own.joins) return state;
+  const bool run_has_joined = !own.joined_folder.empty();
+  if (!state.waiting.empty() && !went_back && !run_has_joined) {
+    throw UsageError(
+        "deliveries were waiting at the join(): call deliver_waiting() before it, or drop_waiting() if you "
+        "go back");
+  }
+  state.waiting.clear();
+  state.joins = own.joins;
   return state;
 }
 
 Duration SortedDispatcher::deliver(Worker worker, const Receive& receive, Then then) {
   const SaveGuard& guard = exchange_.communicator().impl().save_guard;
-  const bool was_waiting = !state_of(worker).waiting.empty();
-  WorkerState& state = state_in_epoch(worker);
   const Interval interval = exchange_.interval(worker);
-  if (was_waiting && state.waiting.empty() && !guard.has_rule() && interval.first == state.last_step + 1) {
-    throw UsageError(
-        "deliveries were waiting at the join(): call deliver_waiting() before it, or drop_waiting() if you "
-        "go back");
-  }
+  WorkerState& state = state_in_epoch(worker, interval.first != state_of(worker).last_step + 1);
   if (!state.waiting.empty() && interval.first != state.last_step + 1 && !exchange_.repeats_interval()) {
     throw UsageError(
         fmt::format("deliveries of spikes up to step {} are waiting, but this interval begins at step {}: "
@@ -212,7 +214,7 @@ Duration SortedDispatcher::deliver(Worker worker, const Receive& receive, Then t
 }
 
 void SortedDispatcher::deliver_waiting(Worker worker, const Receive& receive) {
-  state_in_epoch(worker);
+  state_in_epoch(worker, false);
   Visitor visitor(*this, worker, receive);
   while (visitor.pass_waiting()) continue;
 }

@@ -271,6 +271,20 @@ TEST(SortedStorage, WhatWaitsIsNotLostInSilenceAtAJoinOrAtTheEnd) {
   });
 }
 
+TEST(SortedStorage, DeliveringWhatWaitedOnlyAfterAJoinHidesNoLoss) {
+  const auto receive = [](auto...) {};
+  with_a_late_synapse([&](Communicator& communicator, Exchange& exchange, SortedDispatcher& dispatcher) {
+    dispatcher.deliver(0, receive, Then::next_interval);
+    communicator.join();
+    exchange.connect();
+    EXPECT_THROW(dispatcher.deliver_waiting(0, receive), UsageError);
+    exchange.exchange({2, 2}, {});
+    EXPECT_THROW(dispatcher.deliver(0, receive), UsageError);
+    dispatcher.drop_waiting();
+    dispatcher.deliver(0, receive);
+  });
+}
+
 TEST(SortedStorage, TakesAFewBitsForEachSourceAndWorkerAsPredicted) {
   constexpr SourceId sources = 400'000;
   constexpr Slot synapses = 358'000;
