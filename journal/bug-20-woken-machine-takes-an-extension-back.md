@@ -14,5 +14,8 @@ link (bug 52).
 The count of commands is in `generation-N.json`. Raising the revision at each end would have been simpler, but a machine that was killed in
 the last moment would then have looked like an old disk. A revision from the clock would have split two leaders of one command.
 
-**Test.** `tests/cli/test_members.py`: `a_woken_machine_takes_no_extension_back` and
+A seeded test then found that an empty machine could take a sleeper's terms again at each restart, since only it had been told. One that
+leaves now passes the news on.
+
+**Test.** `Agreement.NoSleeperImposesTheTermsOfAnEarlierCommand`. `tests/cli/test_members.py`: `a_woken_machine_takes_no_extension_back` and
 `a_woken_launcher_in_the_same_list_takes_no_extension_back`.

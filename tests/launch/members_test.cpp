@@ -1,7 +1,7 @@
 // A few members on a network that the test switches, tick by tick.
 #include <gtest/gtest.h>
 
-#include <deque>
+#include <random>
 #include <set>
 
 #include "launch/agreement/agreement.hpp"
@@ -14,18 +14,32 @@ namespace {
 
 using namespace std::chrono_literals;
 
+Terms newest_terms(const std::map<Machine, const MemberState*>& states) {
+  std::uint64_t revision = 0;
+  for (const auto& [machine, state] : states) revision = std::max(revision, state->revision);
+  return {.run = 7, .digest = 1 + revision, .body = Bytes(1), .revision = revision};
+}
+
 class Members final : Scheduler {
  public:
   Members(Machine count, std::optional<Duration> evict_after)
       : machines_(Machines::in_blocks(std::vector<std::string>(count), count)) {
-    for (Machine machine = 0; machine < count; ++machine) ends_.emplace_back(*this, machine, evict_after);
+    for (Machine machine = 0; machine < count; ++machine) {
+      ends_.emplace_back();
+      start(machine, {.history = History::blank(count), .evict_after = evict_after});
+    }
   }
 
-  Agreement& operator[](Machine machine) { return ends_[machine].agreement; }
+  /// In place of the machine's last process.
+  void start(Machine machine, MemberState state) {
+    ends_[machine] = std::make_unique<End>(*this, machine, std::move(state));
+  }
+
+  Agreement& operator[](Machine machine) { return ends_[machine]->agreement; }
 
   void run_for(Duration time) {
     for (const TimePoint end = now_ + time; now_ < end; now_ += Agreement::tick / 5) {
-      for (End& each : ends_) each.agreement.turn();
+      for (const auto& each : ends_) each->agreement.turn();
     }
   }
 
@@ -33,21 +47,16 @@ class Members final : Scheduler {
 
  private:
   struct End final : Transport {
-    End(Members& members, Machine machine, std::optional<Duration> evict_after)
+    End(Members& members, Machine machine, MemberState state)
         : all(members),
           self(machine),
-          agreement(*this, members,
-                    {.history = History::blank(all.machines_.count()), .evict_after = evict_after},
-                    {[](const MemberState&) {},
-                     [](const auto&) {
-                       return Terms{7, 1, Bytes(1)};
-                     }}) {}
+          agreement(*this, members, std::move(state), {[](const MemberState&) {}, newest_terms}) {}
 
     Rank rank() const override { return self; }
     const Machines& machines() const override { return all.machines_; }
     void send(Rank to, std::span<const ByteView> parts) override {
       if (all.cut_off.contains(self) || all.cut_off.contains(to)) return;
-      all.ends_[to].inbox.emplace_back(self, Bytes(parts[0].begin(), parts[0].end()));
+      all.ends_[to]->inbox.emplace_back(self, Bytes(parts[0].begin(), parts[0].end()));
     }
     std::size_t backlog(Rank /*to*/) const override { return 0; }
     void poll(Receiver& receiver) override {
@@ -70,7 +79,7 @@ class Members final : Scheduler {
 
   Machines machines_;
   TimePoint now_;
-  std::deque<End> ends_;
+  std::vector<std::unique_ptr<End>> ends_;
 };
 
 TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
@@ -121,6 +130,42 @@ TEST(Agreement, AMemberWhoseLastWordWasLostIsAskedAgain) {
   members.cut_off.clear();
   members.run_for(1s);
   EXPECT_TRUE(members[1].may_start() && members[2].may_start());
+}
+
+// Some machines sleep through a later command, and wake at any time of the next one's start. Whoever leaves
+// is resumed.
+TEST(Agreement, NoSleeperImposesTheTermsOfAnEarlierCommand) {
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::mt19937 chance(seed);
+    const Machine count = 2 + chance() % 5;
+    Members members(count, {});
+    const auto disk_of = [&](Machine machine) {
+      const MemberState& own = members[machine].own();
+      return MemberState{
+          .history = own.history, .run = own.run, .revision = own.terms ? own.terms->revision : own.revision};
+    };
+    members.run_for(2s);
+    for (std::uint64_t revision = 1; revision <= 3; ++revision) {
+      const Machine informed = chance() % count;
+      for (Machine machine = 0; machine < count; ++machine) {
+        members[machine].set_phase(Phase::running);
+        members.cut_off.insert(machine);
+        MemberState disk =
+            chance() % 4 == 0 && machine != informed ? MemberState{History::blank(count)} : disk_of(machine);
+        if (machine == informed) disk.revision = revision;
+        if (machine == informed || chance() % 2 == 0) members.start(machine, disk);
+      }
+      for (int turn = 0; turn < 100; ++turn) {
+        members.cut_off.erase(turn < 20 ? chance() % count : turn % count);
+        members.run_for(Agreement::tick);
+        for (Machine machine = 0; machine < count; ++machine) {
+          if (members[machine].dismissal() != Dismissal::none) members.start(machine, disk_of(machine));
+        }
+      }
+      for (Machine machine = 0; machine < count; ++machine)
+        ASSERT_EQ(members[machine].own().terms.value_or(Terms()).revision, revision) << "seed " << seed;
+    }
+  }
 }
 
 TEST(HistoryFile, AMachineOfTheReleaseWithoutGenerationsVotes) {

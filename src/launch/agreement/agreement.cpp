@@ -210,9 +210,26 @@ bool Agreement::heeds_stop_of(Machine from, const MemberState& state) const {
   return own_.phase < Phase::running ? state.phase < Phase::running : is_held_up_;
 }
 
+/// The machine that gave this one its terms may be out of `later`'s sight, and would give them to the next.
+void Agreement::pass_on_outdating(const MemberState& later) {
+  MemberState last_word = own_;
+  last_word.terms.reset();
+  last_word.revision = later.terms ? later.terms->revision : later.revision;
+  last_word.history.commands_ended = later.history.commands_ended;
+  last_word.has_working_ranks = last_word.wants_answer = false;
+  last_word.stop = Stop::none;
+  const Bytes message = last_word.encode(machine_count_, scheduler_.now(), false);
+  const ByteView part = message;
+  for (const auto& [machine, state] : states_) {
+    if (is_heard(machine) && last_word.outdates(state)) transport_.send(machine, {&part, 1});
+  }
+}
+
 void Agreement::consider(Machine from, const MemberState& state) {
   if (!state.objection.empty() || !own_.objection.empty()) return;
-  if (dismissal_ == Dismissal::none) dismissal_ = judge(from, state);
+  if (dismissal_ != Dismissal::none) return;
+  dismissal_ = judge(from, state);
+  if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
   if (heeds_stop_of(from, state)) request_stop(state.stop);
   if (!state.terms || !contains(state.history.latest().machines, self_)) return;

@@ -108,6 +108,7 @@ class Agreement final : private Receiver {
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
+  void pass_on_outdating(const MemberState& later);
   void lead();
   void take_newest_evict_after(const std::map<Machine, const MemberState*>& present);
   void keep_start_together();
