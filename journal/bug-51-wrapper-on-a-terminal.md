@@ -8,6 +8,7 @@
 
 **Fix.** It is so only if an interactive shell lies between it and the task, which shows in that the shell ignores SIGTSTP. Process groups do not
 tell: `timeout` makes one too. An interpreter's prompt that is itself one of several tasks, as in `srun -n 4 --pty python`, cannot be told from a
-script, and now counts as one: its run names the ranks that it waits for. A shell's inherited `PMI_RANK` no longer makes a rank either.
+script, so the Python package says that it has one. Under another interpreter the run names the ranks that it waits for. A shell's inherited
+`PMI_RANK` no longer makes a rank either.
 
 **Test.** `tests/cli/test_slurm.py`: `a_wrapper_on_a_terminal_is_a_rank`, and `a_command_in_an_interactive_shell_is_no_rank` with real shells.

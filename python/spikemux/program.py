@@ -112,6 +112,11 @@ def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
         pass_on_notes(messages.read())
 
 
+def _about_this_process() -> dict[str, str]:
+    """The program stops if its parent is killed, and what is typed at a prompt is no task of `srun --pty`."""
+    return {"SPIKEMUX_PARENT": str(os.getpid()), "SPIKEMUX_PROMPT": str(int(hasattr(sys, "ps1")))}
+
+
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)
@@ -133,7 +138,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
             encoding="utf-8",
             errors="replace",
             process_group=0 if is_main_thread() else None,
-            env=os.environ | {"SPIKEMUX_PARENT": str(os.getpid())},  # it stops if this process is killed
+            env=os.environ | _about_this_process(),
         )
     with sigterm_passed_on_to(process), process:
         reader = threading.Thread(target=relay, args=[process.stdout], daemon=True)

@@ -8,6 +8,7 @@
 #include <iostream>
 
 #include "cli/commands.hpp"
+#include "launch/start/task_environment.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/system/files.hpp"
@@ -65,6 +66,12 @@ class CommandLine {
     add_plan();
     add_rehearse();
     add_command("models", "List the models with their parameters and defaults, as JSON", models);
+    const Command tasks = [](const Arguments&) {
+      fmt::print("{}\n", launch::read_task_environment().size);
+      return launch::exit_finished;
+    };
+    add_command("tasks", "For the Python package: how many tasks were started with this one", tasks)
+        .group("");
   }
 
   int run(int count, char** words) {

@@ -39,8 +39,9 @@ def test_a_rank_that_never_starts_mpi_ends_the_job(lab):
 
 @needs_mpi
 def test_a_signal_is_heard_while_mpi_starts(lab):
-    job, pids = mpirun_with(lab, 0, "kill -STOP $$", *RUN)
+    job, pids = mpirun_with(lab, 2, "kill -STOP $$", *RUN)
     job.when_logged("waiting for all 3 ranks to start MPI")
+    job.when_logged("3 ranks, over MPI")
     send(pids[1:2], signal.SIGTERM)
     assert job.end() != 0 and "stopped on request" in job.log
 

@@ -8,6 +8,7 @@ import shlex
 import signal
 import struct
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -52,6 +53,30 @@ def test_a_command_in_an_interactive_shell_is_no_rank(lab: Lab, task: str, more:
     shell = start_as_first_task(lab, "sh", "-c", task, typed=f"{COMMAND}; exit\n", **more)
     assert shell.wait(PATIENCE_S) == 0 and lab.report()["layout"]["processes"] == 1
     lab.check()
+
+
+PYTHON = {"PYTHONPATH": ROOT / "python", "SPIKEMUX_PROGRAM": PROGRAM}
+
+
+def test_a_call_at_pythons_prompt_is_no_rank(lab: Lab) -> None:
+    typed = f"import spikemux; spikemux.run({str(MODEL)!r}, 'run', duration=10, timeout=20); exit()\n"
+    prompt = start_as_first_task(lab, sys.executable, typed=typed + "exit(1)\n", HOME=lab.path, **PYTHON)
+    assert prompt.wait(PATIENCE_S) == 0 and lab.report()["layout"]["processes"] == 1
+
+
+@pytest.mark.parametrize("is_typed", [False, True])
+def test_a_pynest_script_is_refused_only_as_one_of_many_tasks(lab: Lab, is_typed: bool) -> None:
+    (lab.path / "script.py").write_text("import nest\n")
+    command = f"{sys.executable} -m spikemux.nest script.py; exit"
+    words = ("sh", "-i") if is_typed else ("sh", "-c", command)
+    task = start_as_first_task(lab, *words, typed=command + "\n", **PYTHON)
+    assert task.wait(PATIENCE_S) == (0 if is_typed else 2)
+
+
+def test_a_step_without_mpi_ignores_that_of_the_step_above(lab: Lab) -> None:
+    step = {"SLURM_JOB_ID": 7, "SLURM_STEP_ID": 1, "PMIX_RANK": 0, "PMIX_NAMESPACE": "slurm.pmix.7.0"}
+    runs = [start_task(lab, i, 2, *RUN, **step) for i in range(2)]
+    assert [run.end() for run in runs] == [0, 0] and "over shared memory" in runs[0].log
 
 
 @pytest.mark.parametrize("wrapper", ["{}; exit", "timeout 600 {}; exit"])

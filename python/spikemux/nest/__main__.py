@@ -9,6 +9,7 @@ from itertools import dropwhile, takewhile
 from pathlib import Path
 
 from ..errors import InputError, RunStopped, SpikemuxError, UnsupportedError
+from ..program import call
 from .errors import PACKAGE, ResultsNeeded, say
 from .kernel import current, start
 from .options import Options
@@ -52,7 +53,8 @@ def parse_arguments() -> tuple[Options, list[str]]:
     command = given.pop("command")
     if not command or not Path(command[0]).is_file():
         parser.error(f"there is no script {command[0]}" if command else "name a script")
-    if any(os.environ.get(name, "1") != "1" for name in TASK_COUNTS):
+    # An interactive shell or a batch script may only have inherited them, which the program can tell.
+    if any(name in os.environ for name in TASK_COUNTS) and int(call("tasks")) > 1:
         parser.error("start it once, not by mpirun or srun: use --processes, --hosts or --write-model")
     paths = {key: given[key] and Path(given[key]).absolute() for key in ("out", "write_model", "secret_file")}
     given |= paths  # The script may change the working folder.

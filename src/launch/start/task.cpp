@@ -70,21 +70,26 @@ class StartedRank {
     // A task can start MPI only once, so a single one leaves it alone.
     const bool prefers_mpi =
         task_.offers_mpi && built_with_mpi && request_.interface.empty() && task_.size > 1;
-    if (request_.transport == TransportChoice::mpi ||
-        (request_.transport == TransportChoice::automatic && prefers_mpi)) {
-      join_mpi();
-    }
+    const bool uses_mpi = request_.transport == TransportChoice::mpi ||
+                          (request_.transport == TransportChoice::automatic && prefers_mpi);
+    const std::string address = own_address();
+    const auto announce = [&] {
+      if (task_.rank != 0) return;
+      say(fmt::format("{} rank{}, over {}", task_.size, task_.size == 1 ? "" : "s",
+                      uses_mpi ? "MPI" : describe_tcp(address)));
+    };
+    // Before any wait is told of, unless only MPI may know the ranks.
+    const bool knows_ranks = task_.size > 1;
+    if (knows_ranks) announce();
+    if (uses_mpi) join_mpi();
+    if (!knows_ranks) announce();
     take_processes_from_environment();
     if (settings_from(request_.options).evict_after) {
       throw InputError(
           "--evict-after needs --hosts: under mpirun or srun, a lost machine ends the job, and resume goes "
           "on");
     }
-    const std::string address = own_address();
     session_.emplace(request_, group());
-    if (task_.rank == 0)
-      say(fmt::format("{} rank{}, over {}", task_.size, task_.size == 1 ? "" : "s",
-                      describe_transport(address)));
     if (task_.rank == 0 && mpi_ && !mpi_->network_warning().empty()) say(mpi_->network_warning());
     if (mpi_) {
       muster_->wait_for_all(session_->deputy());
@@ -105,8 +110,7 @@ class StartedRank {
     return task_.one_machine ? loopback_address : address;
   }
 
-  std::string describe_transport(const std::string& address) const {
-    if (mpi_) return "MPI";
+  std::string describe_tcp(const std::string& address) const {
     if (task_.one_machine) return "shared memory";
     if (!request_.interface.empty()) return fmt::format("TCP on {} ({})", request_.interface, address);
     return fmt::format("TCP by host name ({}), not MPI; --interface chooses another network", address);

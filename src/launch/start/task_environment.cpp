@@ -31,8 +31,9 @@ std::optional<Rank> tasks_on_node(const char* counts, std::optional<std::uint32_
 /// Whether this process was typed into a shell that `srun --pty` or `salloc` opened, and is not run by a
 /// script that all tasks run. SLURM_PTY_PORT does not tell: the steps that are started from such a shell
 /// inherit it.
-bool is_below_an_interactive_shell(int task) {
+bool is_below_an_interactive_shell(int task, bool parent_has_a_prompt) {
   if (task == getpid() || !reads_a_terminal(task)) return false;
+  if (parent_has_a_prompt) return true;
   for (int pid = getppid(); pid > 1 && pid != task; pid = parent_of(pid)) {
     if (controls_jobs(pid)) return true;
   }
@@ -72,7 +73,8 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
   };
   const auto slurm_task = static_cast<int>(number("SLURM_TASK_PID").value_or(0));
   const bool only_inherits =
-      slurm_task != 0 && (is_below_an_interactive_shell(slurm_task) || is_batch_script(slurm_task));
+      slurm_task != 0 && (is_below_an_interactive_shell(slurm_task, number("SPIKEMUX_PROMPT") == 1U) ||
+                          is_batch_script(slurm_task));
 
   // mpirun inside a job inherits Slurm's variables.
   const bool by_open_mpi = take("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE");
@@ -89,8 +91,13 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.size_here = tasks_on_node(variable("SLURM_STEP_TASKS_PER_NODE"), number("SLURM_NODEID"))
                          .value_or((task.size + nodes - 1) / nodes);
     task.one_machine = nodes == 1;
-    // A step without MPI inherits the ranks of one with it.
-    task.offers_mpi = (number("PMI_RANK") || number("PMIX_RANK")) && text("SLURM_MPI_TYPE") != "none";
+    // A step without MPI inherits the variables of one with it. The parts of a heterogeneous job share
+    // theirs.
+    const std::string pmix_job = text("PMIX_NAMESPACE");
+    const bool is_of_other_step =
+        pmix_job.starts_with("slurm.pmix.") && !number("SLURM_HET_SIZE") &&
+        pmix_job != fmt::format("slurm.pmix.{}.{}", text("SLURM_JOB_ID"), text("SLURM_STEP_ID"));
+    task.offers_mpi = number("PMI_RANK") || (number("PMIX_RANK") && !is_of_other_step);
     task.job = digest_of({"SLURM_CLUSTER_NAME", "SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"});
     task.starter = "srun ";
   } else if (!only_inherits && take("PMI_RANK", "PMI_SIZE")) {
