@@ -25,6 +25,7 @@ constexpr std::uint64_t most_lines_above_header = 1000;
 Column column_named(std::string_view title, bool is_strict) {
   const std::string name = letters_of(title);
   if (title.find("\u00b5") != none || title.find("\u03bc") != none) return EdgeTable::other;
+  if (is_strict && (name == "weight" || name == "delay") && has_other_script(title)) return EdgeTable::other;
   if (const auto effect = weight_effect_in(title))
     return is_strict || effect != WeightEffect::conductance ? EdgeTable::weight : EdgeTable::other;
   if (name == "delayms") return EdgeTable::delay;
@@ -179,6 +180,7 @@ void EdgeTable::read_comment(std::string_view line) {
   if (is_strict_) refuse_if_a_row(line);
   if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
+  if (!header && is_strict_) refuse_if_a_header(line);
   if (!header) return;
   if (has_rows_) {
     follow_commented_header(*std::move(header));
@@ -208,6 +210,19 @@ void EdgeTable::refuse_if_a_row(std::string_view comment) {
       "this row begins with {}, {}; if it is a comment, put a space after its {}", in_quotes(fields_.front()),
       header_.columns.front() == other ? "which needs quotes" : "which may be a spreadsheet's error",
       comment.front()));
+}
+
+/// For a comment that is no header of known titles. It may be that of a joined file in other units.
+void EdgeTable::refuse_if_a_header(std::string_view comment) const {
+  const std::vector<std::string> titles = titles_in(comment, header_.separator, true);
+  const auto is_named = [&](std::string_view column) {
+    return std::ranges::any_of(titles, [&](const std::string& each) {
+      return column == "weight" || column == "delay" ? letters_of(each).starts_with(column) : letters_of(each) == column;
+    });
+  };
+  if (titles.size() != header_.columns.size() || !std::ranges::all_of(column_names, is_named)) return;
+  const Names unknown = missing_from(columns_in(comment, header_.separator, true));
+  if (!unknown.empty()) refuse(fmt::format("this header gives the {} in a unit that cannot be read", unknown.front()));
 }
 
 /// One with another number of titles is a sentence, or else the next row is refused.

@@ -41,6 +41,7 @@ class EdgeTable {
   std::optional<Header> header_in(std::string_view line) const;
   bool adopt_header(std::string_view line);
   void read_comment(std::string_view line);
+  void refuse_if_a_header(std::string_view comment) const;
   void refuse_if_a_row(std::string_view comment);
   void follow_commented_header(Header header);
   bool read_plain_row(std::string_view line, Row& row);

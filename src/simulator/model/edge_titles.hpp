@@ -22,4 +22,7 @@ enum class TitleMatch { none, same, in_another_unit };
 /// Whether a title names a synapse's parameter, in any letter case and with or without a unit.
 TitleMatch match_parameter(std::string_view title, std::string_view parameter);
 
+/// Whether it has letters of another script than the Latin one, which letters_of() leaves out.
+bool has_other_script(std::string_view title);
+
 }  // namespace spikemux::sim
