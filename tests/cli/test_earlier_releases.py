@@ -113,3 +113,10 @@ def test_noise_that_a_branch_adds_gets_nests_default(lab):
         (lab.path / f"{name}.toml").write_text(text + end)
         lab.call("branch", "run", "--out", name, "--duration", 90, "--model", f"{name}.toml")
     lab.call("compare", "default", "given")
+
+
+@pytest.mark.xfail(reason="bug 62: a run of 0.4.0 keeps its coarse grid", strict=True)
+def test_a_weight_that_falls_far_in_a_stored_run_keeps_its_digits(lab):
+    model = stored(lab, "0.4.0", "fallen") / "model/model.toml"
+    lab.call("resume", "run", "--duration", 20)
+    assert_equals_reference(lab, "run", model, 20)

@@ -98,8 +98,10 @@ TEST_F(EdgeMeaningTest, ACommentedHeaderInAnotherOrderIsRefused) {
 
 TEST_F(EdgeMeaningTest, AnUnknownUnitIsRefusedInARepeatedHeaderAndInAnyScript) {
   const std::string first = "# " + header + "1,2,1,1\n";
-  expect_refused(first + "# target,source,weight (nA),delay\n4,3,1,1", "3: this header gives the weight", "1>2 1 10;4>3 1 10;");
-  expect_refused(first + "# source,target,weight,delay (s)\n3,4,1,1", "3: this header gives the delay", "1>2 1 10;3>4 1 10;");
+  expect_refused(first + "# target,source,weight (nA),delay\n4,3,1,1", "3: this header gives the weight",
+                 "1>2 1 10;4>3 1 10;");
+  expect_refused(first + "# source,target,weight,delay (s)\n3,4,1,1", "3: this header gives the delay",
+                 "1>2 1 10;3>4 1 10;");
   expect_refused("source,target,weight (\u043d\u0410),delay\n1,2,1,1", "has no column weight", "1>2 1 10;");
   expect_refused("source,target,weight,delay (\u79d2)\n1,2,1,1", "has no column delay", "1>2 1 10;");
   EXPECT_EQ(read("source (\u6e90),target,weight\u00a0,delay\uff08ms\uff09\n1,2,1,1"), "1>2 1 10;");

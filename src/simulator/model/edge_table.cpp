@@ -217,12 +217,14 @@ void EdgeTable::refuse_if_a_header(std::string_view comment) const {
   const std::vector<std::string> titles = titles_in(comment, header_.separator, true);
   const auto is_named = [&](std::string_view column) {
     return std::ranges::any_of(titles, [&](const std::string& each) {
-      return column == "weight" || column == "delay" ? letters_of(each).starts_with(column) : letters_of(each) == column;
+      return column == "weight" || column == "delay" ? letters_of(each).starts_with(column)
+                                                     : letters_of(each) == column;
     });
   };
   if (titles.size() != header_.columns.size() || !std::ranges::all_of(column_names, is_named)) return;
   const Names unknown = missing_from(columns_in(comment, header_.separator, true));
-  if (!unknown.empty()) refuse(fmt::format("this header gives the {} in a unit that cannot be read", unknown.front()));
+  if (!unknown.empty())
+    refuse(fmt::format("this header gives the {} in a unit that cannot be read", unknown.front()));
 }
 
 /// One with another number of titles is a sentence, or else the next row is refused.

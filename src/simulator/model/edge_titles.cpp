@@ -65,8 +65,11 @@ std::vector<std::string> join_words(const std::vector<std::string>& words) {
 }
 
 bool has_other_script(std::string_view title) {
-  // In UTF-8: from Greek to the Indic scripts, and from CJK to Hangul. The rest is mostly spaces and punctuation.
-  return std::ranges::any_of(title, [](unsigned char lead) { return (lead >= 0xcd && lead <= 0xe1) || (lead >= 0xe4 && lead <= 0xed); });
+  // In UTF-8: from Greek to the Indic scripts, and from CJK to Hangul. The rest is mostly spaces and
+  // punctuation.
+  return std::ranges::any_of(title, [](unsigned char lead) {
+    return (lead >= 0xcd && lead <= 0xe1) || (lead >= 0xe4 && lead <= 0xed);
+  });
 }
 
 TitleMatch match_parameter(std::string_view title, std::string_view parameter) {
