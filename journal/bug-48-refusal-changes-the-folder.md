@@ -14,5 +14,8 @@ with all that was made for it. Storing the options only after the recovery would
 its build. A rank that refuses under `mpirun` or `srun` waits a second, so that those on other disks can do the same.
 The agreement's messages changed.
 
+On one core, a machine read the terms and the leader's objection to them in one go, dropped both, and timed out. An
+objector's terms now count.
+
 **Test.** `tests/cli/test_identity.py`: `test_a_refusal_by_the_ranks_leaves_the_folder_as_it_was`,
 `test_all_machines_refuse_an_end_that_any_has_passed`, `test_a_branch_that_its_ranks_refuse_leaves_no_folder`.

@@ -284,6 +284,17 @@ def test_a_branch_that_its_ranks_refuse_leaves_no_folder(lab):
     assert not any((lab.path / folder).exists() for folder in cluster.folders)
 
 
+def test_a_refusal_leaves_the_remains_of_a_run(lab):
+    cluster = Cluster(lab, 2)
+    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
+    for folder in cluster.folders:
+        (lab.path / folder / "run.json").unlink()
+        shutil.rmtree(lab.path / folder / "record")
+    before = snapshot(lab.path / "run", SCRATCH)
+    assert ends([cluster.resume(each) for each in cluster.all]) == [2, 2]
+    assert snapshot(lab.path / "run", SCRATCH) == before
+
+
 def test_a_copy_of_the_model_that_cannot_be_read_is_fetched_again(lab):
     cluster = Cluster(lab, 2)
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]

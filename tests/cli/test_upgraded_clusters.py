@@ -1,9 +1,11 @@
 """Runs of release 0.4.0 meet new and old disks, and the commands that began them."""
 
 import shutil
+import signal
 
 import pytest
 from cluster import Cluster
+from lab import send, until
 from test_earlier_releases import stored
 from test_identity import ends
 
@@ -13,8 +15,11 @@ def test_a_wrong_run_is_refused_whichever_disk_is_lost(lab, kept):
     cluster = Cluster(lab, 2)
     stored(lab, "0.4.0", "conductances", cluster.folders[kept])
     for _ in range(2):
-        runs = [cluster.resume(each, "--duration", 500, "--timeout", 20) for each in cluster.all]
-        assert ends(runs) == [2, 2] and all("results may be wrong" in run.log for run in runs)
+        runs = [cluster.resume(each, "--duration", 500) for each in cluster.all]
+        assert runs[kept].end() == 2 and "results may be wrong" in runs[kept].log
+        # The other refuses too if it had the time to fetch the model, and else waits.
+        send([runs[1 - kept].pid], signal.SIGTERM)
+        assert runs[1 - kept].end() in (2, 3)
 
 
 def test_no_other_machines_verdict_covers_a_wrong_folder(lab):
@@ -55,3 +60,13 @@ def test_a_stored_branch_keeps_the_default_of_the_noise_that_it_added(lab):
             "branch", "noise", "--out", "noise-branch", "--model", model, "--duration", duration, "--resume"
         )
         assert lab.report("noise-branch")["first_step"] == 4 * (duration - 10)
+
+
+@pytest.mark.parametrize(("name", "cause"), [("gains", "another origin"), ("restarts", "restarts other")])
+def test_a_branch_whose_machines_differed_does_not_go_on(lab, name, cause):
+    cluster = Cluster(lab, 2)
+    stored(lab, "0.4.0", f"mixed-{name}/host0", "run")
+    stored(lab, "0.4.0", f"mixed-{name}/host1", "disk1")
+    runs = [cluster.resume(each, "--duration", 50) for each in cluster.all]
+    until(lambda: any(run.process.poll() is not None for run in runs))
+    assert any(run.process.returncode == 2 and cause in run.log for run in runs)

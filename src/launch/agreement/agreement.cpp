@@ -226,9 +226,10 @@ void Agreement::pass_on_outdating(const MemberState& later) {
 }
 
 void Agreement::consider(Machine from, const MemberState& state) {
-  if (!state.objection.empty() || !own_.objection.empty()) return;
+  // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
+  if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
-  dismissal_ = judge(from, state);
+  if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
   if (heeds_stop_of(from, state)) request_stop(state.stop);

@@ -40,8 +40,10 @@ std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (wanted.model != held.model) return "a run of another model or seed";
   if (!wanted.origin) return held.origin ? "a branch, whose record is not that of its model alone" : "";
   if (!held.origin) return "a run that is no branch";
-  if (wanted.origin->model != held.origin->model) return "a branch of another origin";
-  if (wanted.restarts && held.restarts && *wanted.restarts != *held.restarts)
+  const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
+  if (wanted.origin->model != held.origin->model || differ(wanted.origins_gains, held.origins_gains))
+    return "a branch of another origin";
+  if (differ(wanted.restarts, held.restarts))
     return "a branch that restarts other initial values, or whose origin does";
   return {};
 }
@@ -53,8 +55,9 @@ void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest
 }
 
 Manifest with_restarts(const Path& folder, Manifest manifest) {
-  if (manifest.origin && !manifest.restarts)
-    manifest.restarts = sim::restarts_in(model_folder(folder)).digest();
+  if (!manifest.origin || manifest.restarts) return manifest;
+  manifest.restarts = sim::restarts_in(model_folder(folder)).digest();
+  manifest.origins_gains = sim::digest_of_origins_gains(model_folder(folder));
   return manifest;
 }
 

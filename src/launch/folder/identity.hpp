@@ -13,8 +13,8 @@ std::string other_identity(const Manifest& wanted, const Manifest& held);
 /// Throws InputError if the run that `folder` holds is another than a command asks for.
 void refuse_other_run(const Path& folder, const Manifest& wanted, const Manifest& held);
 
-/// `manifest`, with the restarts that one from before format 3 leaves to the folder's intact copy of the
-/// model.
+/// `manifest`, with the restarts and gains that one from before format 3 leaves to the folder's intact copy
+/// of the model.
 Manifest with_restarts(const Path& folder, Manifest manifest);
 
 /// For the run with that id in `folder`, and for its origin. A subfolder without an intact run.json may be a

@@ -44,6 +44,7 @@ std::string to_text(const Manifest& manifest) {
                       {"digest", hex(origin->model)},
                       {"changes", hex(origin->changes)}};
   }
+  if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   return checked_text(json);
 }
@@ -64,6 +65,7 @@ Manifest manifest_from(std::string_view text) try {
     manifest.origin = {path_from(origin->at("folder")), origin->at("step"), from_hex(origin->at("digest")),
                        from_hex(origin->value("changes", Json("0")))};
   }
+  if (json.contains("origins_gains")) manifest.origins_gains = from_hex(json.at("origins_gains"));
   if (json.contains("restarts")) manifest.restarts = from_hex(json.at("restarts"));
   manifest.has_checksum = json.at("format") != 1;
   return manifest;

@@ -32,6 +32,8 @@ struct Manifest {
   /// Those that have simulated steps of the run or its origins, or were about to.
   std::set<sim::Release> simulated_by = {sim::Release::current};
   std::optional<Digest> restarts = {};  ///< Of a branch: sim::Restarts::digest(). Empty before format 3.
+  /// Of a branch from before format 3, whose machines did not compare their origins.
+  std::optional<Digest> origins_gains = {};
   sim::Release begun_by = sim::Release::current;  ///< In a branch, it may be later than `edition`.
   bool has_checksum = true;                       ///< False in format 1.
   friend bool operator==(const Manifest&, const Manifest&) = default;

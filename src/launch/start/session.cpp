@@ -83,6 +83,9 @@ void Session::enter(bool alone) {
   const bool is_being_set_up = is_new && !alone && held && held->run == 0;
   if (wanted_ && held && !is_being_set_up) refuse_other_run(folder, *wanted_, *held);
   found_no_run_ = !holds_a_run() || is_being_set_up;
+  const auto has = [&](const char* name) { return is_there(folder / name); };
+  found_nothing_ =
+      found_no_run_ && (wanted_ || is_being_set_up || !(has("model") || has("checkpoints") || has("record")));
   const std::uint64_t launcher = group_.role == Role::launcher ? random_id() : 0;
   status_.emplace(folder, ProcessStatus{.role = group_.role, .index = group_.member, .launcher = launcher});
   deputy_->keep_fresh(*status_);
@@ -160,7 +163,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     const auto values = [](const StoredSteps& each) {
       return std::tie(each.saved, each.recorded, each.ended);
     };
-    if (!found_no_run_) {
+    if (!found_nothing_) {
       if (values(steps) == values(found_steps_)) earlier_.put_back();
     } else if (lock_->alone() && disk->list(folder / "record").empty()) {
       status_->supersede_others();

@@ -89,6 +89,7 @@ class Session {
   // What a refusal goes back to.
   bool made_folder_ = false;
   bool found_no_run_ = false;
+  bool found_nothing_ = false;  ///< Nor the remains of one.
   bool has_left_ = false;
   std::optional<std::string> found_manifest_;
   EarlierFiles earlier_;

@@ -3,6 +3,7 @@
 #include "simulator/model/document.hpp"
 #include "simulator/model/fields.hpp"
 #include "simulator/model/lineage.hpp"
+#include "simulator/model/values.hpp"
 #include "spikemux/bytes.hpp"
 
 namespace spikemux::sim {
@@ -37,6 +38,15 @@ Restarts restarts_in(const std::filesystem::path& copy) {
   const Table values(document, "the model");
   const auto earlier = values.find("earlier");
   return {read_restarts(values), earlier ? read_restarts(earlier->table()) : std::set<Restart>()};
+}
+
+Digest digest_of_origins_gains(const std::filesystem::path& copy) {
+  if (!exists(copy / saved_with_name)) return 0;
+  const toml::table document = load_document(copy / saved_with_name, {});
+  std::vector<double> gains;
+  for (const Field& gain : Table(document, "the model").get("gains").elements())
+    gains.push_back(read_gain(gain).factor());
+  return checksum(std::as_bytes(std::span(gains)));
 }
 
 }  // namespace spikemux::sim

@@ -22,4 +22,7 @@ std::set<Restart> read_restarts(const Table& values);
 /// Of the branch whose copy of the model is in that folder.
 Restarts restarts_in(const std::filesystem::path& copy);
 
+/// Of the origin's gains in that branch's copy, by which it has scaled the learned weights.
+Digest digest_of_origins_gains(const std::filesystem::path& copy);
+
 }  // namespace spikemux::sim
