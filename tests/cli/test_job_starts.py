@@ -1,12 +1,15 @@
 """The start and the end of a job: no wait is silent or endless, and a busy rank is not missing."""
 
+import contextlib
 import os
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
+from cluster import Cluster
 from gates import Gates, needs_gates
 from lab import ENDLESS, MOCKS, MODEL, is_gone, send, until
 from test_slurm import RUN, start_task
@@ -206,3 +209,35 @@ def test_ranks_of_two_steps_never_meet(lab):
     assert stranger.end() == 2 and "in use" in stranger.log
     assert [start_task(lab, 1, 2, *RUN, **STEP).end(), first.end()] == [0, 0]
     lab.check()
+
+
+@needs_mpi
+@pytest.mark.xfail(reason="bug 94: status knows of no job while MPI starts", strict=True)
+def test_status_shows_a_job_that_waits_for_mpi_to_start(lab):
+    job, _ = mpirun_with(lab, 2, "kill -STOP $$", *RUN)
+    job.when_logged("waiting for all 3 ranks to start MPI")
+    assert lab.status() is not None
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 104: over TCP, a rank that first checks the model counts as late")
+def test_a_tcp_rank_that_checks_the_model_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch):
+    first = start_task(lab, 0, 2, *RUN, "--timeout", 1)
+    with Gates(lab, monkeypatch).closed("read", "edges") as reached:
+        start_task(lab, 1, 2, *RUN)
+        reached()
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            first.process.wait(10)
+    assert first.end() == 0
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 109: a launcher that first checks the model stops alone", strict=True)
+def test_a_signal_to_a_launcher_that_checks_the_model_stops_the_other_hosts(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    first = cluster.run(0, "--timeout", 5)
+    with Gates(lab, monkeypatch).closed("read", "edges") as reached:
+        second = cluster.run(1)
+        reached()
+        second.stop(signal.SIGTERM)
+    assert first.end() == 3 and "stopped on request" in first.log
