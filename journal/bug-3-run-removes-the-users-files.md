@@ -9,7 +9,7 @@
 
 **Fix.** `own_names.cpp` knows the run's names. Every command refuses a folder that has held no run and has one of them,
 before it makes its lock, and the clean-up removes exact patterns only. A folder without an intact `run.json` has held a
-run if it has two of: a lock, an intact mark, and `model/given.toml`. A marker file would have been simpler, but stored
+run if it has two of: a lock, stored files, and `model/given.toml`. A marker file would have been simpler, but stored
 folders have none, and it would vouch for files that the user adds later. A folder that keeps only one of the three
 signs beside its `model/` must be removed by hand.
 

@@ -284,6 +284,17 @@ def test_a_branch_that_its_ranks_refuse_leaves_no_folder(lab):
     assert not any((lab.path / folder).exists() for folder in cluster.folders)
 
 
+def test_a_refused_branch_of_a_branch_leaves_no_folder(lab):
+    lab.call("run", MODEL, "--out", "warm", "--duration", 50)
+    lab.call("branch", "warm", "--out", "first", "--duration", 70, *RESTART)
+    part = max((lab.path / "first/checkpoints").glob("step*")) / "part0.state"
+    data = bytearray(part.read_bytes())
+    data[100] ^= 1  # in an item, which only the ranks read
+    part.write_bytes(data)
+    assert "branching from" in lab.call("branch", "first", "--out", "run", "--duration", 90, expect=2).stderr
+    assert not (lab.path / "run").exists()
+
+
 def test_a_refusal_leaves_the_remains_of_a_run(lab):
     cluster = Cluster(lab, 2)
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]

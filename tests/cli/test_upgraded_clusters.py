@@ -70,3 +70,18 @@ def test_a_branch_whose_machines_differed_does_not_go_on(lab, name, cause):
     runs = [cluster.resume(each, "--duration", 50) for each in cluster.all]
     until(lambda: any(run.process.poll() is not None for run in runs))
     assert any(run.process.returncode == 2 and cause in run.log for run in runs)
+
+
+def test_a_disk_of_an_early_release_rejoins_with_every_file_damaged(lab):
+    cluster = Cluster(lab, 2)
+    for each in cluster.all:
+        stored(lab, "0.2.1", f"host{each}", cluster.folders[each])
+    cluster.finish(at_least=602)
+    for file in (lab.path / "disk1").rglob("*"):
+        if file.is_file():
+            file.write_bytes(bytes(file.stat().st_size))
+    second = cluster.resume(1, "--duration", 200)
+    first = cluster.resume(0, "--duration", 200)
+    assert second.end() == 0 and first.end() == 0
+    assert lab.report()["first_step"] > 602
+    lab.check()

@@ -8,7 +8,7 @@
 #include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/model/lineage.hpp"
-#include "spikemux/record.hpp"
+#include "simulator/model/recordings.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -35,16 +35,15 @@ bool is_checked_json(const Path& file) try {
 bool is_locked_folder(const Path& folder) { return type_of(folder / "lock") == file_type::regular; }
 
 /// Without its run.json, no single sign is enough: a command that only waited leaves a lock, a library's host
-/// leaves marks, and users copy a run's model.
+/// leaves checkpoints, and users copy a run's model.
 bool has_held_a_run(const Path& folder) {
   if (readable_manifest(folder)) return true;
   const auto copy_has = [&](const char* name) {
     return type_of(folder / "model" / name) == file_type::regular;
   };
-  const int signs = static_cast<int>(is_locked_folder(folder)) +
-                    static_cast<int>(format_of_mark(*make_system_disk(), folder) != 0) +
-                    static_cast<int>(copy_has(sim::given_name) || copy_has(sim::origin_name));
-  return signs >= 2;
+  const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name);
+  if (has_stored_files(folder)) return is_locked_folder(folder) || has_copy || has_manifest(folder);
+  return is_locked_folder(folder) && has_copy;
 }
 
 /// For a folder that has held no run, where a command may yet have left its files.
@@ -93,7 +92,17 @@ bool belongs_to_model_copy(std::string_view name) {
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();
   return name == "model.toml" || name == sim::given_name || name == sim::origin_name ||
          name == sim::origin_given_name || name == sim::saved_with_name ||
-         is_numbered(name, "edges_", ".csv");
+         name == sim::recorded_before_name || is_numbered(name, "edges_", ".csv");
+}
+
+bool has_stored_files(const Path& folder) {
+  const auto is_stored = [](const std::string& name) {
+    return (name.starts_with("step") || name.starts_with("saved")) &&
+           name.find("-epoch") != std::string::npos;
+  };
+  const auto disk = make_system_disk();
+  return std::ranges::any_of(disk->list(folder / "record"), is_stored) ||
+         std::ranges::any_of(disk->list(folder / "checkpoints"), is_stored);
 }
 
 void refuse_foreign_names(const Path& folder) try {

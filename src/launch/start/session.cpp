@@ -145,8 +145,7 @@ void Session::inspect_folder() {
 
 /// Other machines can make up for a lost run.json.
 bool Session::holds_a_run() const {
-  return has_manifest(job_.folder) ||
-         (group_.members > 1 && format_of_mark(*make_system_disk(), job_.folder) != 0);
+  return has_manifest(job_.folder) || (group_.members > 1 && has_stored_files(job_.folder));
 }
 
 bool Session::speaks() const { return group_.role == Role::launcher || group_.member == 0; }
