@@ -7,8 +7,8 @@
 **Cause.** Each host exported from its own folder.
 
 **Fix.** The first host reads and answers the others. Learned weights get into its record by a `weight_sampler`. That
-needs a link between the scripts, which is made on the first host's own port before the first run, and signs each
-message with the secret. It is a star, with one message each way for a `Simulate`. Keeping the record on all hosts would
-have needed no link, but would not mend bug 126.
+needs a link between the scripts, which is made on the first host's own port between two runs (bug 204), and signs each
+message with the secret. It is a star. Keeping the record on all hosts would have needed no link, but would not mend bug
+126.
 
 **Test.** `tests/python/test_nest_hosts.py`: `test_every_host_reads_and_sets_the_state_and_learned_weights`.

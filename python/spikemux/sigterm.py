@@ -1,4 +1,7 @@
-"""Lets a simulation save, and temporary folders go, before a SIGTERM ends Python."""
+"""Lets a simulation save, and temporary folders go, before a SIGTERM ends Python.
+
+No handler outlasts a simulation: a forked worker would inherit it, and could miss its pool's SIGTERM.
+"""
 
 import signal
 import subprocess
@@ -13,28 +16,10 @@ def is_main_thread() -> bool:
     return threading.current_thread() is threading.main_thread()
 
 
-def _clean_up_and_end(*_: object) -> None:
-    for clean_up in list(before_sigterm):
-        clean_up()
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
-    signal.raise_signal(signal.SIGTERM)
-
-
-def _would_end_at_once() -> bool:
-    """A handler of the user's own is left alone."""
-    return is_main_thread() and signal.getsignal(signal.SIGTERM) in (signal.SIG_DFL, _clean_up_and_end)
-
-
-def clean_up_at_sigterm(clean_up: Callable[[], None]) -> None:
-    before_sigterm.add(clean_up)
-    if _would_end_at_once():
-        signal.signal(signal.SIGTERM, _clean_up_and_end)
-
-
 @contextmanager
 def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
     """A SIGTERM that would end this process at once goes to `process`, and ends this one after the block."""
-    if not _would_end_at_once():
+    if not is_main_thread() or signal.getsignal(signal.SIGTERM) != signal.SIG_DFL:
         yield
         return
     came = threading.Event()
@@ -43,10 +28,12 @@ def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
         came.set()
         process.terminate()
 
-    before = signal.signal(signal.SIGTERM, pass_on)
+    signal.signal(signal.SIGTERM, pass_on)
     try:
         yield
     finally:
-        signal.signal(signal.SIGTERM, before)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         if came.is_set():
+            for clean_up in list(before_sigterm):
+                clean_up()
             signal.raise_signal(signal.SIGTERM)

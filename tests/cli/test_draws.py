@@ -94,3 +94,20 @@ def test_a_stimulus_repeats_anothers_noise_at_a_later_time(lab, signal, later_ms
     first, second = ([row[2] for row in rows(lab, "traces", "run", "--recorder", name)] for name in "AB")
     assert first == second
     assert len(set(first)) > 1000
+
+
+def test_noise_from_time_0_is_repeated_too(lab):
+    text = ""
+    for name, first_id, start in (("A", 1, 0), ("B", 38, 20)):
+        text += f'[[stimulus]]\nmodel = "noise_generator"\nstd = 100\ndt = 5\ntarget = "{name}"\n'
+        text += f"start = {start}\n"
+        text += f"draws = {{ stream = 0, first_id = {first_id}, start = {start} }}\n"
+        text += (
+            f'[[recorder]]\nname = "{name}"\nmodel = "multimeter"\ntarget = "{name}"\nrecord_from = ["V_m"]\n'
+        )
+        # Both have then had their first current for nine steps.
+        text += f"interval = 0.1\nstart = {max(start, 0.1) + 0.9}\nstop = {max(start, 0.1) + 1}\n"
+    lab.call("run", write(lab, text), "--out", "run")
+    first, second = ([row[2] for row in rows(lab, "traces", "run", "--recorder", name)] for name in "AB")
+    assert first == second
+    assert len(set(first)) == 37

@@ -74,3 +74,31 @@ def test_a_rescale_that_cannot_act_is_refused(lab):
             cause
             in lab.call("branch", "warm", "--out", "new", "--duration", 60, "--set", rescale, expect=2).stderr
         )
+
+
+def test_the_changes_of_branches_that_made_no_step_add_up(lab):
+    warm_up(lab)
+    origin = "warm"
+    changes = [
+        "gain=3",
+        "rescale={at = 50, from = 1, to = 2}",
+        "gain=12",
+        "rescale={at = 50, from = 1, to = 8}",
+    ]
+    for number, change in enumerate(changes):
+        lab.call("branch", origin, "--out", origin := f"run{number}", "--set", f"projection.0.{change}")
+    lab.call(
+        "branch", origin, "--out", "last", "--duration", 51, "--set", "synapse_type.learning.params.lambda=0"
+    )
+    assert learned(lab, "last") == [weight * 3 * 2 * 4 * 8 for weight in learned(lab, "warm")]
+
+
+def test_a_rescale_that_the_origin_had_all_along_does_nothing(lab):
+    (lab.path / "model.toml").write_text(MODEL)
+    lab.call(
+        "run", "model.toml", "--out", "warm", "--set", "projection.0.rescale={at = 50, from = 1, to = 2}"
+    )
+    lab.call(
+        "branch", "warm", "--out", "next", "--duration", 51, "--set", "synapse_type.learning.params.lambda=0"
+    )
+    assert learned(lab, "next") == learned(lab, "warm")

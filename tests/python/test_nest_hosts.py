@@ -112,6 +112,27 @@ def test_one_host_reads_while_the_others_go_on_or_end(reader, tmp_path):
         assert hosts.ends() == [(0, expected if index == reader else "") for index in range(3)]
 
 
+def test_the_others_wait_for_a_first_host_that_lives_and_link_again(tmp_path):
+    text = """
+import contextlib, gc, socket, time, nest
+def dawdle():
+    for _ in range(20 * (nest.Rank() == 0)):
+        time.sleep(0.5)
+        for each in gc.get_objects():
+            with contextlib.suppress(OSError):
+                if type(each) is socket.socket and each.getpeername():
+                    each.shutdown(socket.SHUT_RDWR)
+dawdle()
+neuron = nest.Create("iaf_psc_exp", params={"I_e": 300.0})
+nest.Simulate(10)
+dawdle()
+nest.Simulate(10)
+print(neuron.V_m)
+"""
+    with Hosts(tmp_path, text, 2, "--timeout", "9") as hosts:
+        assert hosts.ends() == [(0, alone(text.replace("20 *", "0 *"), tmp_path))] * 2
+
+
 def test_scripts_that_part_say_so(tmp_path):
     with Hosts(tmp_path, NETWORK + "if nest.Rank() == 0:\n    nest.Simulate(5)", 2) as hosts:
         assert hosts.ends() == [(3, "")] * 2

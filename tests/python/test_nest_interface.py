@@ -233,7 +233,7 @@ def test_a_refused_value_changes_nothing():
     nest.Simulate(10)
     before = neurons.V_m
     with pytest.raises(nest.NESTError):
-        neurons.set(I_e=0.0, V_m=nest.math.redraw(uniform() * uniform(), 5, 6))
+        neurons.set(I_e=0.0, V_m=nest.math.redraw(normal(), 100, 101))
     assert (neurons.V_m, neurons.I_e) == (before, (300.0, 300.0))
 
 

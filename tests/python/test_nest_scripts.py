@@ -185,3 +185,25 @@ def test_sigterm_leaves_no_runs(end, tmp_path, monkeypatch):
     text += f"threading.Timer(0.5, os.kill, [os.getpid(), signal.SIGTERM]).start()\n{end}"
     assert run_text(text, "--threads", "1", folder=tmp_path).returncode == -signal.SIGTERM
     assert not list(tmp_path.glob("spikemux-*"))
+
+
+def test_a_pools_workers_read_beside_the_script_and_end_by_sigterm_at_once(tmp_path):
+    text = """
+import multiprocessing, signal
+import nest
+
+def look(at):
+    return round(neurons[at].V_m, 3), synapses[at].weight, signal.getsignal(signal.SIGTERM) == signal.SIG_DFL
+
+neurons = nest.Create("iaf_psc_exp", 2, {"I_e": 600.0})
+nest.Connect(neurons, neurons, syn_spec="stdp_pl_synapse_hom")
+synapses = nest.GetConnections()
+nest.Simulate(30)
+with multiprocessing.get_context("fork").Pool(2) as pool:
+    seen = pool.map(look, [0, 1], 1)
+nest.Simulate(0)
+print(seen == [look(0), look(1)], seen[0][2])
+nest.Simulate(30)
+"""
+    result = run_text(text, "--threads", "1", folder=tmp_path)
+    assert (result.returncode, result.stdout) == (0, "True True\n"), result.stderr

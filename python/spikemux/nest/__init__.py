@@ -8,7 +8,7 @@ From the script to the program:
 - description (wiring, stimuli, meters): the same as a model.
 - runner or model_writer (stages): simulates or saves that model.
 - recorders (recording), readings, listing: bring spikes, samples and weights back.
-- hosts (crew, host_link): the scripts of several machines.
+- hosts (round, host_link): the scripts of several machines.
 """
 
 import sys

@@ -102,6 +102,7 @@ def write_model(command: list[str]) -> None:
 
 def simulate(command: list[str]) -> None:
     hosts = current().options.hosts
+    hosts.start()
     try:
         try:
             run_script(command)
@@ -112,9 +113,10 @@ def simulate(command: list[str]) -> None:
             current().close()
         hosts.check_results()
     except BaseException:
-        hosts.leave()
+        hosts.leave(has_failed=True)
         current().keep_lost_results()
         raise
+    hosts.leave(has_failed=False)
 
 
 def main() -> int:

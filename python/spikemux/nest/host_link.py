@@ -7,7 +7,6 @@ import json
 import os
 import socket
 import struct
-import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
@@ -61,7 +60,6 @@ class HostLink:
 
     def __init__(self, connection: socket.socket, secret: bytes, is_caller: bool) -> None:
         self.socket = connection
-        self._sending = threading.Lock()
         self._is_caller = is_caller
         self._sent = self._received = 0
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -77,9 +75,11 @@ class HostLink:
         body.write(json.dumps(message).encode() + b"\n")
         if rows is not None:
             np.save(body, rows, allow_pickle=False)
-        with self._sending, _as_connection_error():
+        with _as_connection_error():
             for part in (struct.pack("<Q", body.tell()), body.getvalue()):
-                self.socket.sendall(part + self._signature(self._is_caller, self._sent, part))
+                data = memoryview(part + self._signature(self._is_caller, self._sent, part))
+                while data:  # The timeout of a sendall would be for all of it.
+                    data = data[self.socket.send(data) :]
                 self._sent += 1
 
     def receive(self) -> tuple[Message, Rows]:

@@ -6,9 +6,9 @@ such runs made for whoever reads, and gives the answers. A single machine is the
 """
 
 import json
-import time
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+import os
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -17,8 +17,9 @@ from numpy.typing import NDArray
 from ..errors import InputError, RunStopped
 from ..model import Table
 from ..runs import Run
-from .crew import Crew
+from .errors import unsupported
 from .host_link import Message, Rows, address_of
+from .round import Caller, Desk, Round
 
 DEFAULT_TIMEOUT_S = 300.0
 END = ["end"]
@@ -38,7 +39,11 @@ class Hosts:
         self._members = dict(enumerate(listed.split(",")))  # By their index in the script's list.
         self._listed = len(self._members)
         self._index = int(options.get("host_index") or 0) if listed else 0
-        self._crew: Crew | None = None
+        self._side: Desk | Caller | None = None  # Of the round that is open.
+        self._rounds = 0
+        self._process = os.getpid()
+        self._timeout_s = DEFAULT_TIMEOUT_S
+        self._evict_after_s: float | None = None
         self._provided: set[str] = set()  # Since the last meeting.
         self._denied: set[str] = set()  # What the script was not given, since this host was not the first.
         self._has_failed = False
@@ -82,46 +87,65 @@ class Hosts:
             history = json.loads((run.folder / f"generation-{indices.index(self._index)}.json").read_bytes())
             self._keep_only([indices[at] for at in history["ran"]["hosts"]])
 
+    def start(self) -> None:
+        """Opens a round, in which this host's script shows that it lives."""
+        if self._side is not None or len(self._members) == 1:
+            return
+        if self._index not in self._members or not self._options.get("secret_file"):
+            raise InputError(f"--hosts needs a --secret-file, and a --host-index below {self._listed}")
+        try:
+            secret = Path(self._options["secret_file"]).read_bytes().rstrip()
+            self._timeout_s = float(self._options.get("timeout") or DEFAULT_TIMEOUT_S)
+            evict_after = self._options.get("evict_after") or "never"
+            self._evict_after_s = None if evict_after == "never" else float(evict_after)
+            address_of(self._members[min(self._members)])
+        except (OSError, ValueError) as error:
+            raise InputError(f"the options for several hosts cannot be used: {error}") from None
+        own = Round(self._rounds, self._members, secret, self._timeout_s)
+        self._side = Desk(own) if self.is_first else Caller(own, self._index)
+
     def ask(self, kind: str, name: str, service: Service) -> NDArray[Any]:
-        with self._talking():
-            rows = None
-            while rows is None:
-                rows = (
-                    self._answer(kind, name, service)
-                    if self.is_first
-                    else self._request(["ask", kind, name], service)[1]
-                )
-            return rows
+        if self.are_several and os.getpid() != self._process:
+            raise unsupported("reading the state or weights in a forked process, with --hosts")
+        while True:
+            self.start()
+            if isinstance(self._side, Caller):
+                order, rows = self._request(self._side, ["ask", kind, name])
+                if rows is not None:
+                    return rows
+                if order[0] != "provide":
+                    raise RunStopped(f"the script on host {min(self._members)} has ended, and cannot answer")
+                self._provide(order, service)
+            elif kind in self._provided:
+                return service.answer(kind, name)
+            else:
+                self._provide(self._order("provide", kind, self._gather(lambda _: False)), service)
 
-    def meet(self, occasion: Message, service: Service) -> None:
-        """All scripts must name the same occasion."""
-        with self._talking():
-            reply = None
-            while reply is None and len(self._members) > 1:
-                reply = (
-                    self._wait_for_all(occasion, service)
-                    if self.is_first
-                    else self._request(["meet", occasion], service)[0]
-                )
-            if reply is not None:
-                if reply[1] != occasion:
-                    raise RunStopped(
-                        "the hosts' scripts have parted: not all have come to this Simulate, or to their end"
-                    )
-                self._keep_only(reply[2])
+    @contextmanager
+    def meeting(self, occasion: Message, service: Service) -> Iterator[None]:
+        """All scripts must name the same occasion. Within the block, the hosts' ports are free for runs."""
+        while (order := self._order_for(occasion, service))[0] == "provide":
+            self._provide(order, service)
+        if order[1] != occasion:
+            raise RunStopped(
+                "the hosts' scripts have parted: not all have come to this Simulate, or to their end"
+            )
         self._provided.clear()
+        with self._carrying_out(order):
+            yield
 
-    def leave(self) -> None:
-        """For a script that fails. The others may still end well."""
-        if self._crew is not None:
-            if self.is_first:
-                self._crew.tell_all(["go", END, list(self._members)])
-            self._crew.close()
+    def leave(self, has_failed: bool) -> None:
+        """At the script's end. If it has failed, the others may still end well."""
+        side, self._side = self._side, None
+        if isinstance(side, Desk):
+            waiting = list(self._members)[1:] if has_failed else []
+            side.close(["go", END, list(self._members)], waiting)
+        elif side is not None:
+            side.close(["meet", END] if has_failed else None)
 
     def check_events(self) -> None:
         """On the first host. Whatever its script has made of none, as one of the others, is wrong."""
         if "events" in self._denied:
-            self._linked()  # So that the others hear of its end.
             self.check_results()
 
     def check_results(self) -> None:
@@ -131,85 +155,69 @@ class Hosts:
                 f"already read its {' and '.join(sorted(self._denied))} as one of the others"
             )
 
-    @contextmanager
-    def _talking(self) -> Iterator[None]:
-        """A talk that breaks off cannot go on. The others notice that at once."""
+    def _order_for(self, occasion: Message, service: Service) -> Message:
+        """The first host answers questions until all have come, or one needs a run."""
+        self.start()
+        if isinstance(self._side, Caller):
+            return self._request(self._side, ["meet", occasion])[0]
+        while True:
+            requests = self._gather(lambda request: request[0] == "ask")
+            question = next((each for each in requests.values() if each[0] == "ask"), None)
+            if question is None or self._side is None:
+                agree = all(each[1] == occasion for each in requests.values())
+                return self._order("go", occasion if agree else None, requests)
+            if question[1] not in self._provided:
+                return self._order("provide", question[1], self._gather(lambda _: False))
+            self._side.answer(question, service.answer(question[1], question[2]))
+
+    def _gather(self, is_urgent: Callable[[Message], bool]) -> dict[int, Message]:
+        if not isinstance(self._side, Desk):
+            return {}
+        # The scripts may start as far apart as a run's commands.
+        silence_s = self._evict_after_s if self._rounds > 0 and self._evict_after_s else self._timeout_s
+        return self._side.gather(silence_s, is_urgent, self._is_majority)
+
+    def _is_majority(self, others: Collection[int]) -> bool:
+        return 2 * (1 + len(others)) > len(self._members)
+
+    def _order(self, verb: str, subject: Any, requests: dict[int, Message]) -> Message:
+        """Ends the round on the first host. With --evict-after, a majority goes on without the missing."""
+        missing = [index for index in list(self._members)[1:] if index not in requests]
+        if subject == END:  # One that is late can still end well.
+            missing = []
+        if missing and not (self._evict_after_s and self._is_majority(requests)):
+            raise RunStopped(f"no word from the script on host {', '.join(map(str, missing))}")
+        left = [index for index in self._members if index not in missing]
+        order = [verb, subject, left]
+        side, self._side = self._side, None
+        if isinstance(side, Desk):
+            side.close(order, left[1:])
+        return order
+
+    def _request(self, caller: Caller, request: Message) -> tuple[Message, Rows]:
         try:
-            yield
-        except BaseException:
-            if self._crew is not None:
-                self._crew.close()
-            raise
-
-    def _linked(self) -> Crew:
-        if self._crew is None:
-            if self._index not in self._members or not self._options.get("secret_file"):
-                raise InputError(f"--hosts needs a --secret-file, and a --host-index below {self._listed}")
-            try:
-                secret = Path(self._options["secret_file"]).read_bytes().rstrip()
-                timeout_s = float(self._options.get("timeout") or DEFAULT_TIMEOUT_S)
-                address_of(self._members[min(self._members)])
-            except (OSError, ValueError) as error:
-                raise InputError(f"--hosts, --secret-file or --timeout cannot be used: {error}") from None
-            self._crew = Crew(self._members, self._index, secret, timeout_s)
-        return self._crew
-
-    def _keep_only(self, indices: list[int]) -> None:
-        first = min(self._members)
-        self._members = {index: self._members[index] for index in indices}
-        if self._crew is not None and first not in self._members:
-            self._crew.close()
-            self._crew = None
-        for index in self._crew.links.keys() - self._members.keys() if self._crew else ():
-            self._linked().drop(index)
-
-    def _request(self, message: Message, service: Service) -> tuple[Message | None, Rows]:
-        """Gives nothing if another host has become the first meanwhile."""
-        first = min(self._members)
-        try:
-            if (link := self._linked().links.get(first)) is None:
-                raise ConnectionError("an earlier call broke off")
-            with suppress(ConnectionError):  # The first host may have left its last word.
-                link.send(message)
-            while first in self._members:
-                reply, rows = link.receive()
-                if reply[0] == "provide":
-                    self._provided.add(reply[1])
-                    service.provide(reply[1])
-                elif reply[0] == "go" and message[0] != "meet":
-                    raise RunStopped(f"the script on host {first} has ended, and cannot answer")
-                elif reply[0] != "alive":
-                    return reply, rows
+            reply, rows = caller.request(request)
         except ConnectionError as error:
             self._has_failed = True
-            raise RunStopped(f"no word from the script on host {first}: {error}") from None
-        return None, None
+            raise RunStopped(f"no word from the script on host {min(self._members)} {error}") from None
+        if rows is None:
+            self._side = None
+            caller.close()
+        return reply, rows
 
-    def _answer(self, kind: str, name: str, service: Service) -> NDArray[Any]:
-        if kind not in self._provided:
-            if len(self._members) > 1:
-                self._linked().tell_all(["provide", kind])
-            service.provide(kind)
-            self._provided.add(kind)
-        return service.answer(kind, name)
+    def _provide(self, order: Message, service: Service) -> None:
+        with self._carrying_out(order):
+            service.provide(order[1])
+        self._provided.add(order[1])
 
-    def _wait_for_all(self, occasion: Message, service: Service) -> Message:
-        crew, occasions = self._linked(), {self._index: occasion}
-        since = time.monotonic()
-        for index, link in list(crew.links.items()):
-            with suppress(ConnectionError):
-                while index in crew.links and index not in occasions:
-                    message = crew.receive_from(index, since)
-                    if message[0] == "meet":
-                        occasions[index] = message[1]
-                    else:
-                        link.send(["answer"], self._answer(message[1], message[2], service))
-                        since = time.monotonic()
-        present = [index for index in self._members if index in occasions or occasion == END]
-        may_evict = self._options.get("evict_after") not in (None, "never")
-        if len(present) < len(self._members) and not (may_evict and 2 * len(present) > len(self._members)):
-            missing = ", ".join(str(index) for index in self._members if index not in present)
-            raise RunStopped(f"no word from the script on host {missing}")
-        reply = ["go", occasion if all(each == occasion for each in occasions.values()) else None, present]
-        crew.tell_all(reply)
-        return reply
+    @contextmanager
+    def _carrying_out(self, order: Message) -> Iterator[None]:
+        self._rounds += 1
+        if self._index not in order[2]:
+            raise RunStopped(f"host {self._index} came too late, and was evicted")
+        self._keep_only(order[2])
+        yield
+        self.start()
+
+    def _keep_only(self, indices: list[int]) -> None:
+        self._members = {index: self._members[index] for index in indices}

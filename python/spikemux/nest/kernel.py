@@ -92,7 +92,8 @@ class Kernel:
         if self._simulating_process != os.getpid():  # A forked child leaves its parent's runs alone.
             return
         if self.settings.step > 0:
-            self._hosts.meet(END, self._readings)
+            with self._hosts.meeting(END, self._readings):
+                pass
         self.keep_lost_results()
         self._runner.close()
 
@@ -142,8 +143,10 @@ class Kernel:
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         model = self._description.model_for(first_step, last_step, self.passed_step)
         restarts = sorted(f"population.{each.name}.params.{key}" for each, key in self.new_state)
-        self._hosts.meet(["simulate", self.settings.step, last_step], self._readings)
-        (self.writer or self._runner).advance(Stage(model.document, restarts, last_step), self.passed_step)
+        with self._hosts.meeting(["simulate", self.settings.step, last_step], self._readings):
+            (self.writer or self._runner).advance(
+                Stage(model.document, restarts, last_step), self.passed_step
+            )
 
     def _begin_files(self) -> None:
         if self.writer is None and self._hosts.is_first and not self._has_files:

@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass, replace
+from statistics import NormalDist
 
 from ..model import Table
 from .seeding import Draws
 
 LARGEST_DEVIATE = 6.34  # No normal draw of the program lies further out.
+LEAST_KEPT_SHARE = 1e-4  # The program refuses bounds that keep less.
 
 
 @dataclass(frozen=True)
@@ -51,7 +53,18 @@ class Law:
         has_bounds = math.isfinite(self.low) or math.isfinite(self.high)
         if low > high or (has_bounds and clips != self.clips):  # A uniform has bounds, and never clips.
             return None
-        return replace(self, low=low, high=high, clips=clips)
+        law = replace(self, low=low, high=high, clips=clips)
+        return law if clips or law.kept_share() >= LEAST_KEPT_SHARE else None
+
+    def kept_share(self) -> float:
+        """Of the draws, by its bounds."""
+        ends = [self.low, self.high]
+        if self.kind == "lognormal":
+            ends = [math.log(end) if end > 0 else -math.inf for end in ends]
+        if self.kind == "uniform" or self.std == 0:
+            return float(self.kind == "uniform" or ends[0] <= self.mean <= ends[1])
+        normal = NormalDist(self.mean, self.std)
+        return normal.cdf(ends[1]) - normal.cdf(ends[0])
 
     def extremes(self) -> tuple[float, float]:
         """No draw lies outside them."""

@@ -226,7 +226,9 @@ class Runner:
         sampled = sampled or range(stage.last_step, stage.last_step + bool(self._state_samples))
         if self._state_samples:
             self._state_samples.add_recorders(model, sampled)
-        scratch = self._scratch = self._scratch or Scratch()
+        if self._scratch is None or not self._scratch.is_own:  # A forked child may read, too.
+            self._scratch = Scratch()
+        scratch = self._scratch
         file = self._files.save(model, scratch.path / "model.toml")
         out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
         options = self._run_options(stage)
@@ -264,5 +266,5 @@ class Runner:
         return options | self._options.hosts.run_options()
 
     def _discard(self, run: Run) -> None:
-        if self._options.out is None:
+        if self._scratch and self._scratch.is_own and run.folder.parent == self._scratch.path:
             shutil.rmtree(run.folder)

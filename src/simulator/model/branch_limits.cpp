@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "simulator/model/gain.hpp"
 #include "simulator/model/time_grid.hpp"
 #include "simulator/numerics/distribution.hpp"
 #include "spikemux/errors.hpp"
@@ -106,8 +107,9 @@ class BranchLimits {
     const auto takes_weights = [&](const Population& each) {
       return !each.model->counts_spikes && overlap(now.targets, each.neurons) > 0;
     };
-    if (now.rescaling && now.rescaling->step == step_) return {};
-    if (now.rescaling && change.key == "rescale")
+    if (rescales({before, origin_.projections[*change.now].rescaling}, {now.gain, now.rescaling}, step_))
+      return {};
+    if (now.rescaling && now.rescaling->step != step_ && change.key == "rescale")
       return {
           fmt::format("its time must be the {:.10g} ms at which the branch begins", step_ * branch_.step_ms)};
     if (before == now.gain) return {};

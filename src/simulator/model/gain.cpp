@@ -27,10 +27,28 @@ Projection with_gain(const Model& model, Projection projection, Gain gain) {
   return projection;
 }
 
-std::optional<Gain> learned_scaling(const Projection& before, const Projection& now, Step step) {
-  if (now.rescaling && now.rescaling->step == step) return now.rescaling->by;
-  if (now.gain == before.gain) return {};
-  return now.gain.factor() / before.gain.factor();
+bool rescales(const Weighting& before, const Weighting& now, Step step) {
+  const auto factor_of = [&](const Weighting& each) {
+    return each.rescaling && each.rescaling->step == step ? std::optional(each.rescaling->by) : std::nullopt;
+  };
+  return factor_of(now) && factor_of(now) != factor_of(before);
+}
+
+std::vector<Gain> learned_scalings(std::span<const Weighting> chain, Step step) {
+  std::vector<Gain> factors;
+  Gain held = chain.front().gain;
+  const auto follow = [&](Gain gain) {
+    if (gain != held) factors.emplace_back(gain.factor() / held.factor());
+  };
+  for (std::size_t at = 1; at < chain.size(); ++at) {
+    if (const auto& rescaling = chain[at].rescaling; rescaling && rescales(chain[at - 1], chain[at], step)) {
+      follow(chain[at - 1].gain);
+      factors.push_back(rescaling->by);
+      held = chain[at].gain;
+    }
+  }
+  follow(chain.back().gain);
+  return factors;
 }
 
 }  // namespace spikemux::sim

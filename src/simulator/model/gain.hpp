@@ -11,7 +11,17 @@ void apply_gain(const Model& model, Projection& projection);
 /// One of the model's projections with another gain. An edge file is read again for that.
 Projection with_gain(const Model& model, Projection projection, Gain gain);
 
-/// What a branch that begins after `step` does to a projection's learned weights. Empty if it keeps them.
-std::optional<Gain> learned_scaling(const Projection& before, const Projection& now, Step step);
+/// What a model says of a projection's weights, and a branch may change.
+struct Weighting {
+  Gain gain;
+  std::optional<Rescaling> rescaling;
+};
+
+/// Whether a branch that begins after `step` has a rescaling for that step which its origin has not.
+bool rescales(const Weighting& before, const Weighting& now, Step step);
+
+/// The factors on learned weights that were saved after `step` under the first of these, and go on under the
+/// last. Those between are of branches that made no step.
+std::vector<Gain> learned_scalings(std::span<const Weighting> chain, Step step);
 
 }  // namespace spikemux::sim

@@ -24,6 +24,9 @@ toml::table saved_values(toml::table values, Step step) {
   if (earlier != nullptr && values["earlier_step"].value<Step>() == step) {
     for (const toml::node& restart : *values["restarts"].as_array())
       (*earlier)["restarts"].as_array()->push_back(*restart.as_array());
+    toml::table weighting{{"gains", *values["gains"].as_array()}};
+    if (const toml::table* rescales = values["rescales"].as_table()) weighting.insert("rescales", *rescales);
+    earlier->emplace<toml::array>("stepless").first->second.as_array()->push_back(std::move(weighting));
     return *earlier;
   }
   values.erase("earlier");
@@ -38,6 +41,10 @@ toml::table list_saved_values(const Inheritance& inheritance) {
   }
   toml::array gains, restarts;
   for (const toml::table* projection : sections_of(origin, "projection")) {
+    if (const toml::table* rescale = (*projection)["rescale"].as_table())
+      values.emplace<toml::table>("rescales")
+          .first->second.as_table()
+          ->insert(std::to_string(gains.size()), *rescale);
     const auto gain = (*projection)["gain"];
     gain.is_table() ? gains.push_back(*gain.as_table()) : gains.push_back(gain.value_or(1.0));
   }
@@ -71,6 +78,27 @@ std::vector<Projection> with_gains(const Model& model, const std::vector<Gain>& 
   for (const Projection& each : model.projections)
     projections.push_back(with_gain(model, each, gains.at(projections.size())));
   return projections;
+}
+
+std::vector<std::vector<Gain>> read_scalings(const Table& saved, const Model& branch, Step step) {
+  std::vector<Table> tables = saved.tables("stepless");
+  tables.insert(tables.begin(), saved);
+  std::vector<std::vector<Weighting>> chains(branch.projections.size());
+  for (const Table& table : tables) {
+    const std::vector<Gain> gains = read_gains(table);
+    const auto rescales = table.find("rescales");
+    for (std::size_t at = 0; at < chains.size(); ++at) {
+      Weighting& own = chains[at].emplace_back(Weighting{gains.at(at), {}});
+      if (const auto rescale = rescales ? rescales->table().find(std::to_string(at)) : std::nullopt)
+        own.rescaling = read_rescaling(*rescale, branch.step_ms);
+    }
+  }
+  std::vector<std::vector<Gain>> scalings;
+  for (std::size_t at = 0; at < chains.size(); ++at) {
+    chains[at].push_back({branch.projections[at].gain, branch.projections[at].rescaling});
+    scalings.push_back(learned_scalings(chains[at], step));
+  }
+  return scalings;
 }
 
 }  // namespace
@@ -132,7 +160,8 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.projections = with_gains(branch, gains_until.at(step));
   std::set<Restart> restarts = read_restarts(document);
   return std::make_shared<OriginModel>(OriginModel{step, std::move(model), std::move(restarts),
-                                                   std::move(gains_until), values.contains("earlier_step")});
+                                                   std::move(gains_until), values.contains("earlier_step"),
+                                                   read_scalings(document, branch, step)});
 }
 
 std::optional<Model> with_gains_of(Step step, const Model& model) {

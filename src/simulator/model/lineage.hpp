@@ -30,7 +30,8 @@ struct OriginModel {
   std::set<Restart> restarts;
   /// Each projection's gain, in this run and all that it descends from, by the last step in which it held.
   std::map<Step, std::vector<Gain>> gains_until;
-  bool is_branch = false;  ///< Whether that checkpoint was saved by a branch.
+  bool is_branch = false;                        ///< Whether that checkpoint was saved by a branch.
+  std::vector<std::vector<Gain>> scalings = {};  ///< Each projection's learned_scalings().
 };
 
 /// For a branch from the run whose copy is in the folder `copy`. `model` is that copy's model file, or a

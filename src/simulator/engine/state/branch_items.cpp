@@ -7,7 +7,6 @@
 #include "simulator/dynamics/neuron_parameters.hpp"
 #include "simulator/dynamics/synapses.hpp"
 #include "simulator/engine/state/stored_input.hpp"
-#include "simulator/model/gain.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/replay/stored_neuron.hpp"
 
@@ -29,11 +28,8 @@ bool BranchItems::are_needed(const Model& model, Step step) {
 BranchItems::BranchItems(const Model& model, const Placement& placement, Communicator& communicator,
                          ItemReader& saved)
     : model_(model), saved_(saved), has_traces_(!spikes_give_input(model)) {
-  const auto keeps_weights = [&](const Projection& before, const Projection& now) {
-    return !learned_scaling(before, now, model.origin->step);
-  };
-  if (std::ranges::equal(model.origin->model.projections, model.projections, keeps_weights) &&
-      !types_change_the_grid(model.origin->model, model))
+  const OriginModel& origin = *model.origin;
+  if (std::ranges::all_of(origin.scalings, std::ranges::empty) && !types_change_the_grid(origin.model, model))
     return;
   const auto is_own = [&](SourceId neuron) { return placement.rank_of(neuron) == communicator.rank(); };
   synapses_.emplace(model, is_own,

@@ -4,7 +4,6 @@
 
 #include "simulator/engine/state/connection_lists.hpp"
 #include "simulator/engine/state/stored_input.hpp"
-#include "simulator/model/gain.hpp"
 #include "simulator/model/lineage.hpp"
 
 namespace spikemux::sim {
@@ -20,11 +19,11 @@ Model with_types_apart(const Model& model) {
   return apart;
 }
 
-bool scales_learned_weights(const Model& origin, const Model& branch, Step step) {
-  return !std::ranges::equal(
-      origin.projections, branch.projections, [&](const Projection& before, const Projection& now) {
-        return !learned_scaling(before, now, step) || !learns(origin.synapse_types[before.type]);
-      });
+bool scales_learned_weights(const OriginModel& origin) {
+  return !std::ranges::equal(origin.model.projections, origin.scalings,
+                             [&](const Projection& each, const std::vector<Gain>& factors) {
+                               return factors.empty() || !learns(origin.model.synapse_types[each.type]);
+                             });
 }
 
 }  // namespace
@@ -38,7 +37,7 @@ OriginSynapses::OriginSynapses(const Model& branch, const std::function<bool(Sou
       apart_(with_types_apart(origin_)),
       in_flight_(std::move(in_flight)),
       has_fired_(origin_.neurons()),
-      scales_(scales_learned_weights(origin_, branch, step_)),
+      scales_(scales_learned_weights(*branch.origin)),
       // A model that has spikes in flight has no learning synapses.
       wiring_(apart_, wanted, [&](SynapseType type) {
         return !in_flight_.empty() || (scales_ && learns(apart_.synapse_types[type]));
@@ -54,9 +53,7 @@ void OriginSynapses::scale(SourceId neuron, std::span<double> learned) const {
     return std::pair(origin_.projections[each.type].type, each.source);
   });
   for (std::size_t i = 0; i < list.size(); ++i) {
-    const SynapseType at = list[i].type;
-    if (const auto gain = learned_scaling(origin_.projections[at], branch_.projections[at], step_))
-      learned[i] = gain->times(learned[i]);
+    for (const Gain& gain : branch_.origin->scalings[list[i].type]) learned[i] = gain.times(learned[i]);
   }
 }
 

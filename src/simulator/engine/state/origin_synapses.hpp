@@ -17,7 +17,7 @@ class OriginSynapses {
   OriginSynapses(const Model& branch, const std::function<bool(SourceId)>& wanted,
                  std::vector<Volley> in_flight);
 
-  /// Multiplies each of a neuron's learned weights by its projection's learned_scaling().
+  /// Multiplies each of a neuron's learned weights by its projection's learned_scalings().
   void scale(SourceId neuron, std::span<double> learned) const;
 
   /// Reads the pending sums of the neuron's item, and adds them and the spikes in flight to `inputs`.

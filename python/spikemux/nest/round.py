@@ -1,0 +1,200 @@
+"""The talk of the hosts' scripts between two runs, on the first host's own port, which runs use otherwise.
+
+The others call the first host, and say what they wait for, or only that they live. Each request can be
+repeated, so a link that ends costs only a new one. A round ends with the first host's order.
+"""
+
+import resource
+import socket
+import threading
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ..errors import InputError
+from .host_link import HostLink, Message, Rows, address_of, listen_as
+
+RETRY_S = 0.05
+BEAT_S = 0.5  # The longest time between two words of a host that lives.
+LINK_S = 5.0  # A link that is silent for so long is made anew.
+ALIVE = ["alive"]
+DONE = ["done"]
+
+
+@dataclass(frozen=True)
+class Round:
+    number: int
+    hosts: dict[int, str]  # By their index in the script's list.
+    secret: bytes
+    timeout_s: float
+
+    @property
+    def name(self) -> Message:
+        return [self.number, list(self.hosts)]
+
+
+class Desk:
+    """The first host's side. Threads answer the others, whatever its script does meanwhile."""
+
+    def __init__(self, own: Round) -> None:
+        self._round = own
+        self._changed = threading.Condition()
+        self._heard = dict.fromkeys(list(own.hosts)[1:], time.monotonic())
+        self._requests: dict[int, Message] = {}
+        self._answers: dict[str, Rows] = {}
+        self._order: Message | None = None
+        self._is_open = True
+        soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 1024 + 2 * len(own.hosts))), hard))
+        first = own.hosts[min(own.hosts)]
+        try:
+            self._server = listen_as(first)
+        except OSError as error:
+            raise InputError(f"cannot listen as {first}: {error}") from None
+        self._listener = threading.Thread(target=self._listen, daemon=True)
+        self._listener.start()
+
+    def gather(
+        self,
+        silence_s: float,
+        is_urgent: Callable[[Message], bool],
+        suffice: Callable[[Collection[int]], bool],
+    ) -> dict[int, Message]:
+        """The requests, once one is urgent, or enough have come and the rest are silent, or time is up."""
+        deadline = time.monotonic() + self._round.timeout_s
+
+        def is_complete() -> bool:
+            awaited = [index for index in self._heard if index not in self._requests]
+            are_silent = all(time.monotonic() - self._heard[index] > silence_s for index in awaited)
+            return any(map(is_urgent, self._requests.values())) or (are_silent and suffice(self._requests))
+
+        with self._changed:
+            while not is_complete() and time.monotonic() < deadline:
+                self._changed.wait(BEAT_S)
+            return dict(self._requests)
+
+    def answer(self, question: Message, rows: Rows) -> None:
+        with self._changed:
+            self._answers[repr(question)] = rows
+            self._requests = {index: each for index, each in self._requests.items() if each != question}
+            self._changed.notify_all()
+
+    def close(self, order: Message | None, indices: list[int]) -> None:
+        """Gives the order to these hosts, or waits for them only as long as a new link may take."""
+        deadline = time.monotonic() + 2 * LINK_S
+        with self._changed:
+            self._order = order
+            self._changed.notify_all()
+            while time.monotonic() < deadline and any(self._requests.get(index) != DONE for index in indices):
+                self._changed.wait(BEAT_S)
+            self._is_open = False
+        with suppress(OSError):
+            self._server.shutdown(
+                socket.SHUT_RDWR
+            )  # It frees the port, also if a forked child has the socket.
+        self._listener.join()
+        self._server.close()
+
+    def _listen(self) -> None:
+        self._server.settimeout(BEAT_S)
+        while self._is_open:
+            with suppress(OSError):
+                threading.Thread(target=self._serve, args=[self._server.accept()[0]], daemon=True).start()
+
+    def _serve(self, connection: socket.socket) -> None:
+        with connection, suppress(OSError):
+            connection.settimeout(LINK_S)
+            link = HostLink(connection, self._round.secret, is_caller=False)
+            while self._is_open:
+                (index, name, request), _ = link.receive()
+                if name != self._round.name or index not in self._heard:
+                    return
+                link.send(*self._reply(index, request))
+
+    def _reply(self, index: int, request: Message) -> tuple[Message, Rows]:
+        with self._changed:
+            self._heard[index] = time.monotonic()
+            if request == ALIVE:
+                return self._order or ALIVE, None
+            if repr(request) not in self._answers and self._requests.get(index) != request:
+                self._requests[index] = request
+                self._changed.notify_all()
+            if request == DONE:
+                return DONE, None
+            self._changed.wait_for(lambda: self._order or repr(request) in self._answers, BEAT_S)
+            if repr(request) in self._answers:
+                return ["answer"], self._answers[repr(request)]
+            return self._order or ALIVE, None
+
+
+class Caller:
+    """Another host's side. A thread shows that it lives."""
+
+    def __init__(self, own: Round, index: int) -> None:
+        self._round = own
+        self._index = index
+        self._link: HostLink | None = None
+        self._calling = threading.Lock()
+        self._order: Message | None = None
+        self._closed = threading.Event()
+        threading.Thread(target=self._show_life, daemon=True).start()
+
+    def request(self, request: Message) -> tuple[Message, Rows]:
+        """Gives the answer or the order. A silence beyond the timeout is a ConnectionError."""
+        heard = time.monotonic()
+        with self._calling:
+            while self._order is None:
+                try:
+                    # A new link first gets a word at once, in case it does not last either.
+                    reply, rows = self._call(request if self._link else ALIVE)
+                    if reply == ["answer"]:
+                        return reply, rows
+                    heard = time.monotonic()
+                except OSError as error:
+                    if time.monotonic() - heard > self._round.timeout_s:
+                        raise ConnectionError(f"for {self._round.timeout_s:g} s: {error}") from None
+                    time.sleep(RETRY_S)
+            return self._order, None
+
+    def close(self, last_word: Message | None = None) -> None:
+        self._closed.set()
+        with self._calling:
+            if last_word and self._order is None:
+                with suppress(OSError):
+                    self._call(last_word)
+            self._hang_up()
+
+    def _call(self, request: Message) -> tuple[Message, Rows]:
+        try:
+            if self._link is None:
+                connection = socket.create_connection(
+                    address_of(self._round.hosts[min(self._round.hosts)]), LINK_S
+                )
+                try:
+                    self._link = HostLink(connection, self._round.secret, is_caller=True)
+                except OSError:
+                    connection.close()
+                    raise
+            self._link.send([self._index, self._round.name, request])
+            reply, rows = self._link.receive()
+        except BaseException:
+            self._hang_up()
+            raise
+        if reply not in (ALIVE, DONE, ["answer"]):
+            self._order = reply
+            with suppress(OSError):
+                self._link.send([self._index, self._round.name, DONE])
+            self._hang_up()
+        return reply, rows
+
+    def _hang_up(self) -> None:
+        if self._link is not None:
+            self._link.socket.close()
+            self._link = None
+
+    def _show_life(self) -> None:
+        while not self._closed.wait(BEAT_S):
+            with self._calling, suppress(OSError):
+                if self._order is None and not self._closed.is_set():
+                    self._call(ALIVE)
