@@ -7,6 +7,7 @@ function(add_mock name source)
 endfunction()
 
 add_mock(clock clock.cpp)
+add_mock(disk_log disk_log.cpp)
 add_mock(gates gates.cpp)
 add_mock(mpi_end mpi_end.cpp)
 add_mock(nfs nfs.cpp)

@@ -1,0 +1,74 @@
+"""What the program calls saved would outlast a power loss, by the order of its own system calls."""
+
+import re
+from pathlib import Path
+
+from gates import needs_gates
+from lab import MOCKS, MODEL
+
+PROCESSES = 2
+
+
+class Disk:
+    """Follows the lines of mocks/disk_log.cpp."""
+
+    def __init__(self):
+        self.folders = set()
+        self.names = set()
+        self.unsynced_names = set()
+        self.synced_files = set()
+
+    def follow(self, call, path, target=None):
+        if call == "write":
+            self.synced_files.discard(path)
+        elif call == "sync":
+            self.synced_files.add(path)
+            self.unsynced_names -= {name for name in self.unsynced_names if name.parent == path}
+        elif call == "make" and path not in self.folders:
+            self.folders.add(path)
+            self.unsynced_names.add(path)
+        elif call == "rename":
+            for paths in (self.folders, self.names, self.unsynced_names, self.synced_files):
+                moved = {each for each in paths if each.is_relative_to(path)}
+                paths -= moved
+                paths |= {target / each.relative_to(path) for each in moved}
+            self.names.add(target)
+            self.unsynced_names.add(target)
+
+    def would_lose(self, files):
+        def is_safe(file):
+            synced = file in self.synced_files and file.parent in self.synced_files
+            return synced and self.unsynced_names.isdisjoint((file, *file.parents))
+
+        return [file for file in files if not is_safe(file)]
+
+
+def unsafe_claims(calls, run):
+    """Each mark names its checkpoint as saved, and the end of the command all that it leaves."""
+    disk, saved_steps, lost = Disk(), set(), []
+    terms = [run / "run.json", *(run / "model").iterdir()]
+    for call, *paths in calls:
+        disk.follow(call, *paths)
+        if call == "rename" and (mark := re.match(r"saved([1-9]\d*)-", paths[1].name)):
+            saved_steps.add(step := int(mark[1]))
+            parts = [name for name in disk.names if name.parent.name.startswith(f"step{step:010}-")]
+            assert len(parts) == PROCESSES
+            lost += disk.would_lose([*terms, *parts])
+            lost += [] if paths[1] in disk.synced_files else [paths[1]]
+    assert len(saved_steps) == 4
+    return lost + disk.would_lose([run / "report.json", *run.glob("record/*"), *run.glob("checkpoints/*/*")])
+
+
+@needs_gates
+def test_all_that_is_called_saved_has_been_synced(lab, monkeypatch):
+    run, log = lab.path.resolve() / "new" / "run", lab.path / "disk.log"
+    monkeypatch.setenv("MOCK_DISK_LOG", str(log))
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libdisk_log.so"))
+    lab.call("run", MODEL, "--out", run, "--processes", PROCESSES, "--duration", 120, "--checkpoint-every", 30)
+    lines = [line.split("\t") for line in log.read_text().splitlines()]
+    calls = [(call, *map(Path, paths)) for call, *paths in lines]
+    assert unsafe_claims(calls, run) == []
+
+    for left_out in ("part1.", "/model.toml", "run.json", ".spikes", "/record$", "/checkpoints$", "/run$", "/new$"):
+        fewer = [each for each in calls if each[0] != "sync" or not re.search(left_out, str(each[1]))]
+        assert unsafe_claims(fewer, run), left_out
