@@ -117,6 +117,7 @@ def _about_this_process() -> dict[str, str]:
     return {"SPIKEMUX_PARENT": str(os.getpid()), "SPIKEMUX_PROMPT": str(int(hasattr(sys, "ps1")))}
 
 
+@keeping_exit_statuses()
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)
