@@ -13,3 +13,5 @@ have needed no C++, but misleads whoever changes a written model.
 
 **Test.** `tests/data/pynest/changing_weights.py`, beside what NEST prints for it. `tests/cli/test_rescale.py` tests the
 key.
+
+What remains is shown by `test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them`, which is expected to fail.

@@ -12,3 +12,5 @@ bound or they are sure to reach it. A rule that is too large to list counts with
 learning synapse's delay to a longer one, after which NEST's result is not that of a `Connect` with this delay; ours is.
 
 **Test.** `tests/data/pynest/defaults_and_delays.py`, beside what NEST prints for it.
+
+What remains is shown by `test_min_delay_is_the_shortest_drawn_one_of_any_rule`, which is expected to fail.

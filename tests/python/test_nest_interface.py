@@ -282,3 +282,28 @@ def test_tau_plus_may_become_longer():
     nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 40.0})
     nest.Simulate(100)
     assert nest.GetConnections().weight > 1
+
+
+@pytest.mark.xfail(reason="bug 81: one gain cannot round twice", strict=True, raises=AssertionError)
+def test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them():
+    weights = np.linspace(0.11, 9.7, 50)
+    source = nest.Create("parrot_neuron")
+    targets = nest.Create("iaf_psc_delta", 50, params={"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": 99.0})
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": [8.0]}), source)
+    nest.Connect(source, targets, syn_spec={"weight": weights[:, None]})
+    for factor in (0.3, 0.7):
+        nest.Simulate(2)
+        weights = weights * factor
+        nest.GetConnections(source).weight = weights.tolist()
+    nest.Simulate(6)
+    assert targets.V_m == pytest.approx(weights, rel=1e-12)
+    assert list(targets.V_m) == weights.tolist()
+
+
+@pytest.mark.xfail(
+    reason="bug 82: a rule too large to list counts with its bound", strict=True, raises=AssertionError
+)
+def test_min_delay_is_the_shortest_drawn_one_of_any_rule():
+    neurons = nest.Create("iaf_psc_exp", 5000)
+    nest.Connect(neurons, neurons, syn_spec={"delay": nest.math.redraw(normal(5.0, 0.1), min=0.1, max=10.0)})
+    assert nest.min_delay > 4
