@@ -64,11 +64,22 @@ def test_all_that_is_called_saved_has_been_synced(lab, monkeypatch):
     run, log = lab.path.resolve() / "new" / "run", lab.path / "disk.log"
     monkeypatch.setenv("MOCK_DISK_LOG", str(log))
     monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libdisk_log.so"))
-    lab.call("run", MODEL, "--out", run, "--processes", PROCESSES, "--duration", 120, "--checkpoint-every", 30)
+    lab.call(
+        "run", MODEL, "--out", run, "--processes", PROCESSES, "--duration", 120, "--checkpoint-every", 30
+    )
     lines = [line.split("\t") for line in log.read_text().splitlines()]
     calls = [(call, *map(Path, paths)) for call, *paths in lines]
     assert unsafe_claims(calls, run) == []
 
-    for left_out in ("part1.", "/model.toml", "run.json", ".spikes", "/record$", "/checkpoints$", "/run$", "/new$"):
+    for left_out in (
+        "part1.",
+        "/model.toml",
+        "run.json",
+        ".spikes",
+        "/record$",
+        "/checkpoints$",
+        "/run$",
+        "/new$",
+    ):
         fewer = [each for each in calls if each[0] != "sync" or not re.search(left_out, str(each[1]))]
         assert unsafe_claims(fewer, run), left_out

@@ -17,7 +17,7 @@ from reference import UNKNOWN, Reference
 from timeline import witnessed
 
 CHECKS = (*record_checks.CHECKS, *command_checks.CHECKS, *waiting_checks.CHECKS)
-TIMED_CHECKS = (*record_checks.TIMED_CHECKS, *waiting_checks.TIMED_CHECKS)
+TIMED_CHECKS = waiting_checks.TIMED_CHECKS
 SHOWN_PER_CHECK = 8
 STATUS_LAG_S = 0.25
 

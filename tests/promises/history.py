@@ -40,9 +40,10 @@ class Exit(Event):
 
 @dataclass
 class Line(Event):
-    """A line on the command's standard error."""
+    """A line on the command's standard error, read at most `late_s` after it came."""
 
     text: str
+    late_s: float = 0.0
 
 
 @dataclass

@@ -7,12 +7,14 @@ import re
 from collections.abc import Callable
 
 from evidence import Evidence, Violations
-from history import Exit, Fault, Line, Read, Refusal, Sample, Start
+from history import Exit, Lags, Line, Read, Refusal, Sample, Start
 from reference import UNKNOWN
 
 COUNTS = ("record_digest", "delivery_digest", "spikes", "synaptic_events", "neurons", "synapses", "intervals")
-# The clocks of two machines differ, and each machine hears of a save at its own time.
-NEWS_DELAY_S = 1.0
+# A rank publishes its state a moment after it has read it.
+STATUS_DELAY_S = 1.0
+# What the beacons leave of the difference between two machines' clocks.
+CLOCK_ERROR_S = 0.05
 GOING_ON = re.compile(r"going on from step (\d+)")
 
 
@@ -83,7 +85,8 @@ def saved_never_goes_back(evidence: Evidence) -> Violations:
 def _saved_by(evidence: Evidence) -> Callable[[float], int]:
     claims = evidence.saved_claims()
     highest = [0, *itertools.accumulate((step for _, step in claims), max)]
-    return lambda time: highest[bisect.bisect(claims, (time, math.inf))]
+    error_s = CLOCK_ERROR_S if evidence.history.of(Lags) else 0.0
+    return lambda time: highest[bisect.bisect(claims, (time - error_s, math.inf))]
 
 
 def resumes_at_saved(evidence: Evidence) -> Violations:
@@ -93,13 +96,13 @@ def resumes_at_saved(evidence: Evidence) -> Violations:
     for ending in endings:
         # A report covers the oldest of the commands that ended together.
         begin = min(other.begin for other in endings if other.end >= ending.begin)
-        if ending.report and ending.report["first_step"] < saved_by(begin - NEWS_DELAY_S):
+        if ending.report and ending.report["first_step"] < saved_by(begin):
             yield ending, f"began at step {ending.report['first_step']}, before a saved one"
     for machine in evidence.history.machines():
         for earlier, later in itertools.pairwise(evidence.history.of(Sample, machine)):
             # A machine that is held up shows old news; one that has moved since must be past the save.
             moved = later.state == "running" and later.done_step != earlier.done_step
-            saved = saved_by(earlier.begin - NEWS_DELAY_S)
+            saved = saved_by(earlier.begin - STATUS_DELAY_S)
             if moved and later.done_step < saved:
                 yield later, f"running at step {later.done_step}, although {saved} was saved"
     for line in evidence.history.of(Line):
@@ -108,16 +111,20 @@ def resumes_at_saved(evidence: Evidence) -> Violations:
 
 
 def recoveries_name_a_saved_step(evidence: Evidence) -> Violations:
-    """Each "going on from step" is at or after all that was reported as saved before the latest fault.
+    """Each "going on from step" is at or after all that was reported as saved before it was written.
 
-    This is exact, but takes for granted that a line is logged before the next save and the next fault.
+    No step is saved while a rank has yet to write that line, unless the others have evicted it. MPI passes
+    lines on later, but there each recovery is a command of its own.
     """
     saved_by = _saved_by(evidence)
     for line in evidence.history.of(Line):
-        if said := GOING_ON.search(line.text):
-            struck = max((f.begin for f in evidence.history.of(Fault) if f.begin < line.begin), default=0)
-            if int(said[1]) < (saved := saved_by(max(struck, line.begin - NEWS_DELAY_S))):
-                yield line, f"{line.text}, although {saved} was saved"
+        if not (said := GOING_ON.search(line.text)):
+            continue
+        written = line.begin - line.late_s
+        if evidence.under_mpi(line.begin) or line.machine in evidence.evicted_at(line.begin):
+            written = max(s.begin for s in evidence.history.of(Start, line.machine) if s.begin <= line.begin)
+        if int(said[1]) < (saved := saved_by(written)):
+            yield line, f"{line.text}, although {saved} was saved"
 
 
 def saved_is_done(evidence: Evidence) -> Violations:
@@ -130,11 +137,18 @@ def saved_is_done(evidence: Evidence) -> Violations:
 
 
 def two_checkpoints_are_kept(evidence: Evidence) -> Violations:
-    """A finished run leaves its two newest checkpoints, and room for three is enough, beside an anchor."""
+    """A finished run leaves its two newest checkpoints, and no other but an anchor of brief ones."""
     brief = any(start.option("--weights-every") for start in evidence.history.of(Start))
+    last = evidence.last_step
     for ending in evidence.history.of(Exit):
-        newest = any(name.startswith(f"step{evidence.last_step:010}-") for name in ending.checkpoints)
-        if ending.status == 0 and not (newest and 2 <= len(ending.checkpoints) <= 3 + brief):
+        if ending.status != 0:
+            continue
+        steps = sorted(int(name.removeprefix("step").partition("-")[0]) for name in ending.checkpoints)
+        period = evidence.checkpoint_steps(ending.begin)
+        last_due = (last - 1) // period * period if period else 0
+        if not (
+            2 <= len(set(steps)) == len(steps) <= 2 + brief and last_due <= steps[-2] < steps[-1] == last
+        ):
             yield ending, f"left {ending.checkpoints}"
 
 
@@ -145,7 +159,7 @@ CHECKS = (
     readers_answer,
     saved_never_goes_back,
     resumes_at_saved,
+    recoveries_name_a_saved_step,
     saved_is_done,
     two_checkpoints_are_kept,
 )
-TIMED_CHECKS = (recoveries_name_a_saved_step,)

@@ -6,13 +6,16 @@ It ends when the run has finished or was stopped on request. It talks to no othe
 import argparse
 import hashlib
 import json
+import os
 import re
+import select
 import shlex
 import subprocess
 import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import IO
 
 from history import Exit, Line, Listeners, Log, Read, Refusal, Sample, Start
 from processes import listening_addresses, processes_of
@@ -22,6 +25,7 @@ LINGER_LIMIT_S = 10.0
 DYING_S = 0.5  # A killed process loses its command line a moment before the kernel closes its files.
 RESTART_DELAY_S = 0.3
 MOST_COMMANDS = 100
+LISTENING_S = 0.02
 
 
 class Recorder:
@@ -62,8 +66,8 @@ class Recorder:
         arguments = [*wrapper, str(self._program), *command, *self._settings.options]
         begin = time.time()
         self._log.add(Start(self._machine, begin, begin, arguments))
-        process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
-        listener = threading.Thread(target=self._log_lines, args=(process,), daemon=True)
+        process = subprocess.Popen(arguments, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        listener = threading.Thread(target=self._log_lines, args=(process.stderr, begin), daemon=True)
         listener.start()
         status = process.wait()
         listener.join(LINGER_LIMIT_S)
@@ -78,10 +82,19 @@ class Recorder:
         sample = self._sample_between_commands()
         return status == 0 or (sample is not None and sample.state == "stopped" and fresh)
 
-    def _log_lines(self, process: "subprocess.Popen[str]") -> None:
-        for text in process.stderr or ():
-            now = time.time()
-            self._log.add(Line(self._machine, now, now, text.rstrip()))
+    def _log_lines(self, pipe: IO[bytes], empty_at: float) -> None:
+        """A line came after the pipe was last seen empty, however late this thread gets a core."""
+        rest, is_open = b"", True
+        while is_open:
+            asked_at = time.time()
+            if not select.select([pipe], [], [], LISTENING_S)[0]:
+                empty_at = asked_at
+                continue
+            chunk = os.read(pipe.fileno(), 1 << 16)
+            now, is_open = time.time(), bool(chunk)
+            *lines, rest = (rest + (chunk or b"\n")).split(b"\n")
+            for text in filter(None, lines):
+                self._log.add(Line(self._machine, now, now, text.decode().rstrip(), now - empty_at))
 
     def _repeat(self, action: Callable[[], object], period_s: float) -> None:
         while not self._over.wait(period_s):

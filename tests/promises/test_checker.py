@@ -21,6 +21,7 @@ REPORT |= {"weights_digest": "cd"}
 REPORT |= {"synapses": 4, "intervals": 10, "last_step": 150, "interval_steps": 15, "step_ms": 0.1}
 OPTIONS = ["--audit", "--shares", "1,3", "--timeout", "10", "--checkpoint-every", "1.5"]
 KEPT = ["step0000000135-parts2-epoch3", "step0000000150-parts2-epoch3"]
+OLDER = "step0000000120-parts2-epoch3"
 
 Doctoring = Callable[[list[Event]], list[Event]]
 
@@ -100,9 +101,14 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("resumes_at_saved", change(Sample, 25, done_step=30)),
     ("resumes_at_saved", add(Line(0, 23, 23, "rank 1's state is lost; recomputing from the start"))),
     ("recoveries_name_a_saved_step", change(Line, 23, text="going on from step 30 (3 ms)")),
+    ("resumes_at_saved", add(sample(1, 39.99, "stopped", 105))),
+    ("recoveries_name_a_saved_step", add(sample(1, 22.99, "running", 60))),
     ("saved_is_done", change(Sample, 26, last_saved_step=90)),
     ("saved_is_done", change(Sample, 26, done_step=76)),
     ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=KEPT[1:])),
+    ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=[OLDER, *KEPT])),
+    ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=[OLDER, KEPT[1]])),
+    ("two_checkpoints_are_kept", change(Exit, 45, checkpoints=[KEPT[1], KEPT[1].replace("ch3", "ch4")])),
     ("exit_statuses", change(Exit, 13, status=1)),
     ("exit_statuses", change(Fault, 20, end=5)),
     ("failures_say_how_to_go_on", change(Line, 13, text="failed")),
@@ -116,7 +122,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("one_run_to_a_folder", change(Refusal, 1.5, status=0)),
     ("strangers_are_turned_away", add(Refusal(0, 2, 2, "stranger", 0, ""))),
     ("loopback_only", change(Listeners, 1, addresses=["0.0.0.0:7600"])),
-    ("done_stays_behind", change(Sample, 7, done_step=75)),
+    ("done_stays_behind", change(Sample, 7, done_step=60)),
     ("agree_within_two_seconds", change(Sample, 6, done_step=30)),
     ("agree_within_two_seconds", change(Sample, 6, state="running")),
     ("name_the_missing", change(Sample, 7, waiting_for=[0, 1])),
@@ -147,6 +153,11 @@ class CheckerTest(unittest.TestCase):
         for state, rejected in (("running", True), ("waiting", False)):
             events = [*honest(), lagging, sample(0, 27.5, state, 60), line]
             self.assertEqual("resumes_at_saved" in judge(events), rejected, state)
+
+    def test_a_line_that_was_read_late_is_judged_by_when_it_came(self) -> None:
+        for late_s, rejected in ((0.4, True), (0.6, False)):
+            events = change(Line, 23, late_s=late_s)([*honest(), sample(1, 22.5, "running", 60)])
+            self.assertEqual("recoveries_name_a_saved_step" in judge(events), rejected, late_s)
 
     def test_only_machines_that_a_cut_link_parts_may_differ_by_an_interval(self) -> None:
         def far_end(*steps: int, missing: int = 0) -> list[Event]:

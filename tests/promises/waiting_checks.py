@@ -13,8 +13,8 @@ GRACE_S = 5.0
 def done_stays_behind(evidence: Evidence) -> Violations:
     """No machine's `done_step` passes what a paused or cut-off process could have received.
 
-    The witness is that process's folder, not its word: it cannot have sent its spikes from beyond a
-    checkpoint that it has not begun to write. With a checkpoint in each interval, the slack is one interval.
+    The witness is that process's folder, not its word: it acknowledges a checkpoint's step only after it has
+    begun to write it. Only the run's last step is acknowledged before, in the closing round.
     """
     for fault in evidence.history.faults(["pause", "link_cut", *CUTS]):
         period = evidence.checkpoint_steps(fault.begin)
@@ -24,7 +24,8 @@ def done_stays_behind(evidence: Evidence) -> Violations:
         for machine in {sample.machine for sample in samples}:
             witness = [sample for sample in samples if sample.machine == machine][-1]
             if witness.written_step is not None:
-                limit = witness.written_step + period
+                due = (witness.written_step // period + 1) * period
+                limit = due if due >= evidence.last_step else due - evidence.interval_steps
                 past = [s for s in samples if s.end <= witness.begin and s.done_step > limit]
                 if past:
                     yield past[0], f"done_step {past[0].done_step} is past machine {machine}'s {limit}"
