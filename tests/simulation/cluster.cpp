@@ -140,7 +140,7 @@ void Cluster::start_ranks(Duration delay) {
   first_process_ = all_processes_.size();
   current_.assign(machines().processes(), nullptr);
   starts_.assign(machines().processes(), 0);
-  is_excused_ = false;
+  has_failed_ = false;
   for (Rank rank = 0; rank < machines().processes(); ++rank) start(rank, delay);
 }
 
@@ -186,7 +186,7 @@ bool Cluster::has_result() const {
                      [](const Process& process) { return process.result.has_value(); });
 }
 
-bool Cluster::is_ending() const { return is_excused_ || has_result() || has_seen_disk_error(); }
+bool Cluster::is_ending() const { return has_failed_ || has_result() || has_seen_disk_error(); }
 
 // Also in a replaced process, if it took part in one of the job's epochs.
 bool Cluster::has_seen_disk_error() const {
@@ -359,12 +359,31 @@ void Cluster::on_exit(Process& process) {
   start_job(chance_.spread(1ms, 300ms));
 }
 
+// It missed the others' end, which only a fault of that time explains. It may blame only those that have
+// left.
+bool Cluster::is_stranded(const Process& process) const {
+  std::set<Rank> gone;
+  Duration first_left = timeline_.now();
+  for (auto other = all_processes_.begin() + first_process_; other != all_processes_.end(); ++other) {
+    if (!other->left_at || &*other == &process) continue;
+    gone.insert(other->rank);
+    first_left = std::min(first_left, *other->left_at);
+  }
+  const bool came_late = process.epoch == 0 && has_seen_disk_error();
+  if (gone.empty() || !(came_late || first_left <= news_lost_until_)) return false;
+  if (process.timed_out_on.empty()) return process.failure.ends_with("have already left the run");
+  return std::ranges::all_of(process.timed_out_on, [&](Rank rank) { return gone.contains(rank); });
+}
+
 void Cluster::judge_exit(const Process& process) {
   if (process.failure.empty()) return;
-  is_excused_ = (has_seen_faults_ && is_ending()) || timeline_.now() < excused_until_;
+  has_failed_ = true;
+  const bool is_excused = (process.failure.ends_with("a simulated failure") && has_seen_disk_error()) ||
+                          (!process.timed_out_on.empty() && timeline_.now() < excused_until_) ||
+                          is_stranded(process);
   if (process.exit_status != 3) {
     timeline_.fail(fmt::format("resume: exit status {}: {}", *process.exit_status, process.failure));
-  } else if (!is_excused_) {
+  } else if (!is_excused) {
     timeline_.fail(
         fmt::format("stop: the run failed, though every fault ended in time: {}", process.failure));
   }

@@ -47,7 +47,8 @@ class Cluster {
   void evict(Machine machine);
   /// Timeouts are to be expected until then.
   void excuse_until(Duration time) { excused_until_ = std::max(excused_until_, time); }
-  void note_fault() { has_seen_faults_ = true; }
+  /// A process may miss the others' end until then.
+  void lose_news_until(Duration time) { news_lost_until_ = std::max(news_lost_until_, time); }
 
  private:
   bool has_seen_disk_error() const;
@@ -68,6 +69,7 @@ class Cluster {
   void on_stage(Process& process, Stage stage);
   void on_start(const Process& process);
   void on_exit(Process& process);
+  bool is_stranded(const Process& process) const;
   void judge_exit(const Process& process);
 
   Timeline& timeline_;
@@ -85,12 +87,12 @@ class Cluster {
   std::size_t first_process_ = 0;
   std::vector<Process*> current_;      ///< By rank. Null while the rank waits to be started.
   std::vector<std::uint64_t> starts_;  ///< By rank: the number of the start that is due.
-  bool is_excused_ = false;
+  bool has_failed_ = false;
 
   unsigned jobs_started_ = 0;
   std::uint64_t starts_made_ = 0;
   Duration excused_until_{};
-  bool has_seen_faults_ = false;
+  Duration news_lost_until_{};
   bool has_lost_files_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
   bool had_sleepers_ = false;

@@ -86,18 +86,21 @@ void Faults::strike(Process& victim) {
   countdown_ = 0;
   timeline_.trace(Detail::events, "at stage {}:", int(trigger_));
   Process& target = chance_.one_in(4) ? *chance_.pick(cluster_.processes()) : victim;
-  if (const std::optional<Duration> duration = (this->*chance_.pick(menu_))(target)) {
+  const auto fault = chance_.pick(menu_);
+  if (const std::optional<Duration> duration = (this->*fault)(target)) {
     --left_;
     ++struck_;
-    account_for(*duration);
+    const std::array quiet{&Faults::fill_disk, &Faults::fail_write, &Faults::request_stop,
+                           &Faults::request_move};
+    account_for(*duration, std::ranges::count(quiet, fault) == 0);
   } else if (chance_.one_in(4)) {
     --left_;
   }
   timeline_.after(std::max(quiet_until_ - timeline_.now(), 0ns), [this] { arm(); });
 }
 
-void Faults::account_for(Duration duration) {
-  cluster_.note_fault();
+void Faults::account_for(Duration duration, bool loses_news) {
+  if (loses_news) cluster_.lose_news_until(timeline_.now() + duration + aftermath);
   if (timeline_.now() > troubled_until_) troubled_since_ = timeline_.now();
   troubled_until_ = std::max(troubled_until_, timeline_.now() + duration + aftermath);
   // A process that times out lingers for a while, and then takes the others with it.

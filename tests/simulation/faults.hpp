@@ -18,7 +18,7 @@ class Faults {
 
   void arm();
   void strike(Process& victim);
-  void account_for(Duration duration);
+  void account_for(Duration duration, bool loses_news = true);
 
   // Faults that overlap freely.
   std::optional<Duration> crash(Process& victim);
@@ -64,6 +64,9 @@ class Faults {
   Outage slow_outage(Process& victim, Duration duration);
   Outage pause_outage(Process& victim, Duration duration);
   Outage cut_outage(Process& victim, Duration duration);
+  /// After `delay`, one more process is paused or dead for the rest of the outage.
+  void overlap(Outage& outage, Duration delay);
+  void take_out(Process& process, bool dies, Duration duration);
 
   Duration draw_duration();
   Machine machine_of(const Process& process) const { return cluster_.machines().of(process.rank); }

@@ -5,7 +5,7 @@
 
 namespace spikemux::simulation {
 
-/// What the processes must say while one fault, and no other, holds the run up.
+/// What the processes must say while one fault or two, and no other, hold the run up.
 struct Outage {
   /// The ranks that can still talk to each other, and whom they must name.
   struct Side {

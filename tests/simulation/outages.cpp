@@ -1,4 +1,4 @@
-// A long fault with no other beside it, so that it is clear whom the processes must name.
+// A long fault with at most one known other beside it, so that it is clear whom the processes must name.
 #include <algorithm>
 
 #include "simulation/faults.hpp"
@@ -35,9 +35,35 @@ std::optional<Duration> Faults::outage(Process& victim) {
   const bool is_cut = cluster_.machines().count() > 1 && chance_.one_in(2);
   const Duration duration = chance_.one_in(5) ? (is_slow ? progress_timeout : peer_timeout) + 4s : 3s;
   const auto begin = is_slow ? &Faults::slow_outage : is_cut ? &Faults::cut_outage : &Faults::pause_outage;
-  onlooker_.watch((this->*begin)(victim, duration));
-  quiet_until_ = timeline_.now() + duration;
-  return duration;
+  const Duration second_after = !is_slow && chance_.one_in(2) ? chance_.spread(100us, 1500ms) : 0s;
+  Outage outage = (this->*begin)(victim, duration + second_after);
+  if (second_after > 0s) overlap(outage, second_after);
+  quiet_until_ = timeline_.now() + outage.duration;
+  onlooker_.watch(std::move(outage));
+  return duration + second_after;
+}
+
+void Faults::overlap(Outage& outage, Duration delay) {
+  const Outage::Side& side = outage.sides[chance_.below(outage.sides.size())];
+  if (!side.names_all || side.ranks.empty()) return;
+  const Rank rank = chance_.pick(side.ranks);
+  const std::vector<Process*> alive = cluster_.processes();
+  Process* victim = *std::ranges::find(alive, rank, &Process::rank);
+  for (Outage::Side& each : outage.sides) {
+    if (std::erase(each.ranks, rank) > 0)
+      each.missing.insert(std::ranges::lower_bound(each.missing, rank), rank);
+  }
+  timeline_.after(delay, [this, victim, rest = outage.duration - delay, dies = chance_.one_in(2)] {
+    if (!victim->is_alive() || !cluster_.is_present(*victim)) return;
+    onlooker_.note_activity();
+    take_out(*victim, dies, rest);
+  });
+}
+
+void Faults::take_out(Process& process, bool dies, Duration duration) {
+  if (!dies) return pause_for(process, duration);
+  timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process.name, to_seconds(duration));
+  cluster_.crash(process.rank, duration);
 }
 
 Outage Faults::slow_outage(Process& victim, Duration duration) {
@@ -53,9 +79,7 @@ Outage Faults::pause_outage(Process& victim, Duration duration) {
   std::vector<Rank> missing;
   for (Process* process : victims_around(victim)) {
     missing.push_back(process->rank);
-    if (dies)
-      timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process->name, to_seconds(duration));
-    dies ? cluster_.crash(process->rank, duration) : pause_for(*process, duration);
+    take_out(*process, dies, duration);
   }
   return outage_of(cluster_.machines(), missing, duration);
 }

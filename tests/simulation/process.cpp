@@ -54,6 +54,8 @@ void Process::main() {
       in_run_ = nullptr;
       status = exit_status_of(error);
       failure = error.what();
+      left_at = left_at.value_or(timeline_.now());
+      if (const auto* timeout = dynamic_cast<const PeerTimeout*>(&error)) timed_out_on = timeout->ranks;
     }
   }
   timeline_.trace(Detail::events, "exits with status {} {}", status, failure);
@@ -79,6 +81,7 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
         continue;
       }
       result = outcome;
+      left_at = left_at.value_or(timeline_.now());
       in_run_ = nullptr;
       timeline_.trace(Detail::events, "has run to step {}", result->last_step);
       if (result->finished && rank == 0 && !volume->is_spoilt)

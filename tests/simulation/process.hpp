@@ -95,6 +95,8 @@ class Process final : public Actor, HostWitness, RunObserver {
   std::optional<RunResult> result;
   std::optional<int> exit_status;
   std::string failure;
+  std::optional<Duration> left_at;  ///< When run() first returned or threw.
+  std::vector<Rank> timed_out_on;
 
  private:
   void main();
