@@ -284,6 +284,20 @@ def test_a_branch_that_its_ranks_refuse_leaves_no_folder(lab):
     assert not any((lab.path / folder).exists() for folder in cluster.folders)
 
 
+def test_a_refused_branch_removes_what_its_ended_processes_were_writing(lab):
+    cluster = Cluster(lab, 2)
+    origins = warm_up(cluster)
+    for part in itertools.chain(*((lab.path / origin).glob("checkpoints/*/*1.state") for origin in origins)):
+        part.unlink()
+    first = branch(cluster, 0, origins[0], "--duration", 70)
+    until((lab.path / "run/run.json").exists)
+    (lab.path / "run/checkpoints").mkdir()
+    for name in ("checkpoints/machine0-epoch1.probe", "generation-0.json.1f.tmp"):
+        (lab.path / "run" / name).touch()
+    assert ends([first, branch(cluster, 1, origins[1], "--duration", 70)]) == [2, 2]
+    assert not (lab.path / "run").exists()
+
+
 def test_a_refused_branch_of_a_branch_leaves_no_folder(lab):
     lab.call("run", MODEL, "--out", "warm", "--duration", 50)
     lab.call("branch", "warm", "--out", "first", "--duration", 70, *RESTART)

@@ -23,6 +23,10 @@ void remove_unbegun_run(const Path& folder) {
   const auto disk = make_system_disk();
   remove_manifest(folder);
   remove_model_copy(folder);
+  // A rank that hears of the refusal early, or is slow to end, leaves its machine's probe.
+  for (const std::string& name : disk->list(folder / "checkpoints")) {
+    if (name.starts_with("machine") && name.ends_with(".probe")) disk->remove(folder / "checkpoints" / name);
+  }
   bool is_clear = true;
   for (const std::string& name : disk->list(folder)) {
     const Path path = folder / name;
