@@ -1,11 +1,13 @@
 // Reads and writes the record, with its spikes and samples, in a run's folder.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
+#include "spikemux/origin.hpp"
 #include "spikemux/sample.hpp"
 
 namespace spikemux {
@@ -65,6 +67,10 @@ StoredSteps stored_steps(Disk& disk, const Path& folder);
 Step last_saved_step(Disk& disk, const Path& folder);
 /// The version of the stored formats in which the folder's mark was written. 0 if it has no intact one.
 std::uint32_t format_of_mark(Disk& disk, const Path& folder);
+/// For each version of the stored formats, the last step of any file that a recovery might use, in the folder
+/// and the subfolders that count. It may lie beyond the mark.
+std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder,
+                                                   const SubfolderFilter& counts);
 /// No less than the number of any launcher that has worked on the folder; see Launchers.
 std::uint64_t newest_epoch(Disk& disk, const Path& folder);
 

@@ -9,7 +9,7 @@
 
 namespace spikemux::checkpoint {
 
-inline constexpr std::uint32_t format_version = 3;
+inline constexpr std::uint32_t format_version = 4;
 inline constexpr std::uint64_t body_offset = 24;
 inline constexpr std::string_view unfinished_suffix = ".tmp";
 

@@ -1,6 +1,7 @@
 """Runs that releases 0.3.0 and 0.4.0 stored: they go on as they began, unless their results were wrong."""
 
 import json
+import os
 import shutil
 
 import pytest
@@ -77,6 +78,27 @@ def test_a_wrong_run_is_read_but_never_goes_on(lab, release, name, cause):
     assert cause in lab.call("branch", "run", "--out", "branch", "--duration", 50, expect=2).stderr
     assert files_of(run) == before
     assert len(lab.call("spikes", "run").stdout.splitlines()) == lab.report()["spikes"]
+
+
+@pytest.mark.parametrize("name", ["conductances", "template-continued"])
+@pytest.mark.parametrize("subfolder", [".", "leaver"])
+def test_a_wrong_run_is_known_without_its_mark(lab, name, subfolder):
+    run = stored(lab, "0.4.0", name)
+    next(run.glob("record/saved*")).unlink()
+    for each in ("checkpoints", "record"):
+        os.renames(run / each, run / subfolder / each)
+    assert "results may be wrong" in lab.call("resume", "run", "--duration", 50, expect=2).stderr
+
+
+def test_wrong_files_that_come_back_after_the_upgrade_are_judged(lab):
+    run = stored(lab, "0.4.0", "conductances")
+    for each in ("checkpoints", "record"):
+        (run / each).rename(lab.path / each)
+    for duration in (20, 25):  # The steps of this release are not held against it.
+        lab.call("resume", "run", "--duration", duration)
+    for each in ("checkpoints", "record"):
+        shutil.copytree(lab.path / each, run / each, dirs_exist_ok=True)
+    assert "results may be wrong" in lab.call("resume", "run", "--duration", 50, expect=2).stderr
 
 
 @pytest.mark.parametrize(

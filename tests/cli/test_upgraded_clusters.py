@@ -1,5 +1,6 @@
 """Runs of release 0.4.0 meet new and old disks, and the commands that began them."""
 
+import json
 import shutil
 import signal
 
@@ -20,6 +21,8 @@ def test_a_wrong_run_is_refused_whichever_disk_is_lost(lab, kept):
         # The other refuses too if it had the time to fetch the model, and else waits.
         send([runs[1 - kept].pid], signal.SIGTERM)
         assert runs[1 - kept].end() in (2, 3)
+        for file in lab.path.glob("*/run.json"):  # Either way, it has not passed the run.
+            assert "0.5" not in json.loads(file.read_text()).get("simulated_by", [])
 
 
 def test_no_other_machines_verdict_covers_a_wrong_folder(lab):
@@ -31,6 +34,19 @@ def test_no_other_machines_verdict_covers_a_wrong_folder(lab):
     lab.call("resume", "run", "--duration", 1, "--processes", 2)
     runs = [cluster.resume(each, "--duration", 500) for each in cluster.all]
     assert runs[1].end() == 2 and "results may be wrong" in runs[1].log
+
+
+@pytest.mark.parametrize("old", [0, 1])
+def test_what_one_disk_shows_of_a_wrong_release_counts_on_all(lab, old):
+    cluster = Cluster(lab, 2)
+    folders = [stored(lab, "0.4.0", "template-continued", each) for each in cluster.folders]
+    for path in folders[old].glob("*/*-epoch41877574*"):  # all that 0.4.0 added to the run of 0.3.0
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for duration in (45, 46):  # which is right, and makes its run.json the one that counts
+        lab.call("resume", cluster.folders[old], "--duration", duration, "--processes", 2)
+    runs = [cluster.resume(each, "--duration", 50) for each in cluster.all]
+    assert ends(runs) == [2, 2]
+    assert all("release 0.4.0 delivered wrong weights" in run.log for run in runs)
 
 
 @pytest.mark.parametrize("kept", [0, 1])

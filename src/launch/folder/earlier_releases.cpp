@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/identity.hpp"
 #include "launch/folder/past_flaws.hpp"
 #include "simulator/model/lineage.hpp"
 #include "spikemux/record.hpp"
@@ -10,8 +11,23 @@ namespace spikemux::launch {
 
 using sim::Release;
 
-void infer_releases(const Path& folder, Manifest& manifest) {
-  constexpr std::uint32_t format_of_0_4 = 3;
+namespace {
+
+void add_work(Manifest& manifest, Release release, Step step) {
+  if (release == Release::current) return;
+  if (manifest.simulated_by.insert(release).second || step > manifest.earlier_step)
+    manifest.simulated_by.erase(Release::current);
+  manifest.earlier_step = std::max(manifest.earlier_step, step);
+}
+
+Release writer_of(std::uint32_t format) {
+  if (format <= 2) return Release::up_to_0_3;
+  return format == 3 ? Release::v0_4 : Release::current;
+}
+
+}  // namespace
+
+void infer_releases(Manifest& manifest) {
   const auto lists = [&](std::string_view name) {
     return std::ranges::find(manifest.files, name, &StoredFile::name) != manifest.files.end();
   };
@@ -21,15 +37,26 @@ void infer_releases(const Path& folder, Manifest& manifest) {
   manifest.begun_by = manifest.edition;
   manifest.simulated_by = {manifest.edition};
   if (is_branch_of_0_4 && !lists(sim::origin_given_name)) manifest.simulated_by.insert(Release::up_to_0_3);
-  if (manifest.edition == Release::up_to_0_3 && format_of_mark(*make_system_disk(), folder) >= format_of_0_4)
-    manifest.simulated_by.insert(Release::v0_4);
+  manifest.earlier_step = manifest.origin.value_or(Origin()).step;
 }
 
-void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model,
-                       Step saved_elsewhere) {
-  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-  const std::string flaw = sim::past_flaw(model, manifest.simulated_by,
-                                          std::max({stored.saved, stored.recorded, saved_elsewhere}));
+void add_earlier_work(Manifest& manifest, const Manifest& other) {
+  if (manifest.begun_by == Release::current) return;  // A branch's origin was judged when it began.
+  for (const Release release : other.simulated_by) add_work(manifest, release, other.earlier_step);
+}
+
+Manifest with_earlier_work(const Path& folder, Manifest manifest) {
+  if (manifest.begun_by == Release::current) return manifest;
+  for (const MachinesFolder& leaver : leavers_in(folder, manifest))
+    add_earlier_work(manifest, leaver.manifest);
+  for (const auto& [format, step] :
+       last_steps_by_format(*make_system_disk(), folder, subfolder_filter(folder, manifest.run)))
+    add_work(manifest, writer_of(format), step);
+  return manifest;
+}
+
+void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model) {
+  const std::string flaw = sim::past_flaw(model, manifest.simulated_by, manifest.earlier_step);
   if (flaw.empty()) return;
   throw InputError(
       fmt::format("{} holds a run whose results may be wrong: {}. It can be read, but neither resumed nor "

@@ -6,11 +6,15 @@
 
 namespace spikemux::launch {
 
-/// For a run.json from before format 3, which names no releases: tells them from the folder's files.
-void infer_releases(const Path& folder, Manifest& manifest);
+/// For a run.json from before format 3, which names no releases: tells them from the files that it lists.
+void infer_releases(Manifest& manifest);
 
-/// Throws InputError if an earlier release has simulated this run wrongly.
-void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model,
-                       Step saved_elsewhere = 0);
+/// Adds what `other`, of the same run, knows of earlier releases. Anything new is yet to be judged.
+void add_earlier_work(Manifest& manifest, const Manifest& other);
+/// Likewise with what the folder's files show, and those of the leavers in it.
+Manifest with_earlier_work(const Path& folder, Manifest manifest);
+
+/// Throws InputError if an earlier release has simulated this run wrongly, by what `manifest` knows.
+void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model);
 
 }  // namespace spikemux::launch

@@ -85,7 +85,6 @@ std::vector<MachinesFolder> leavers_in(const Path& folder, const Manifest& manif
 
 Manifest with_latest_options(Manifest manifest, const std::vector<MachinesFolder>& leavers) {
   for (const auto& [folder, theirs] : leavers) {
-    manifest.simulated_by.insert(theirs.simulated_by.begin(), theirs.simulated_by.end());
     if (theirs.revision <= manifest.revision) continue;
     manifest.revision = theirs.revision;
     manifest.options = changed(manifest.options, common_part(theirs.options));

@@ -44,6 +44,7 @@ std::string to_text(const Manifest& manifest) {
                       {"digest", hex(origin->model)},
                       {"changes", hex(origin->changes)}};
   }
+  if (manifest.earlier_step > 0) json["earlier_step"] = manifest.earlier_step;
   if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   return checked_text(json);
@@ -60,6 +61,7 @@ Manifest manifest_from(std::string_view text) try {
   manifest.edition = json.value("edition", manifest.edition);
   manifest.begun_by = json.value("begun_by", manifest.begun_by);
   manifest.simulated_by = json.value("simulated_by", std::set<sim::Release>());
+  manifest.earlier_step = json.value("earlier_step", Step());
   for (const Json& file : json.at("model_files")) manifest.files.push_back(stored_file_from(file));
   if (const auto origin = json.find("origin"); origin != json.end()) {
     manifest.origin = {path_from(origin->at("folder")), origin->at("step"), from_hex(origin->at("digest")),
@@ -86,7 +88,7 @@ std::optional<Manifest> read_manifest(const Path& folder) try {
   const auto text = read_file(manifest_file(folder));
   if (!text) return {};
   Manifest manifest = manifest_from(*text);
-  if (manifest.simulated_by.empty()) infer_releases(folder, manifest);
+  if (manifest.simulated_by.empty()) infer_releases(manifest);
   return manifest;
 } catch (const LaterFormat& error) {
   throw LaterFormat(fmt::format("{} cannot be read: {}", manifest_file(folder).string(), error.what()));

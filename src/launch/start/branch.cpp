@@ -89,15 +89,14 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
     if (const std::string damage = find_damage(model_folder(folder), manifest.files); !damage.empty())
       throw InputError(damage);
     const std::vector<MachinesFolder> leavers = leavers_in(folder, manifest);
-    auto point = std::make_unique<BranchPoint>(folder, with_latest_options(manifest, leavers));
+    auto point = std::make_unique<BranchPoint>(
+        folder, with_earlier_work(folder, with_latest_options(manifest, leavers)));
     point->doubt_ = doubt_about_duration(folder, manifest);
     point->find_last_step(members, leavers);
     return point;
   };
   auto point = unless_left_to_others(members, read).value_or(nullptr);
-  if (point)
-    refuse_flawed_run(folder, point->manifest_, point->stored_.model(),
-                      point->origin_.value_or(Origin()).step);
+  if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
   return point;
 }
 

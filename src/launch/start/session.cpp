@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/start/rendezvous.hpp"
@@ -130,17 +131,14 @@ void Session::inspect_folder() {
     stored_ = wanted_;
   }
   const std::vector<MachinesFolder> leavers = leavers_in(folder, stored_.value_or(Manifest()));
-  const auto note_steps = [&](const Path& each, const std::optional<Manifest>& manifest) {
-    const StoredSteps steps = stored_steps(*make_system_disk(), each);
-    const Step reached = std::max(steps.saved, steps.recorded);
-    saved_here_ = std::max(saved_here_, reached);
-    is_unjudged_ |= reached > 0 && manifest && !manifest->simulated_by.contains(sim::Release::current);
-  };
-  note_steps(folder, stored_);
-  for (const MachinesFolder& leaver : leavers) note_steps(leaver.folder, leaver.manifest);
+  saved_here_ = std::max(found_steps_.saved, found_steps_.recorded);
+  for (const MachinesFolder& leaver : leavers) {
+    const StoredSteps steps = stored_steps(*make_system_disk(), leaver.folder);
+    saved_here_ = std::max({saved_here_, steps.saved, steps.recorded});
+  }
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);
-  stored_ = with_latest_options(with_restarts(folder, *stored_), leavers);
+  stored_ = with_earlier_work(folder, with_latest_options(with_restarts(folder, *stored_), leavers));
 }
 
 /// Other machines can make up for a lost run.json.

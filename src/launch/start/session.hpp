@@ -84,7 +84,6 @@ class Session {
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   Step saved_here_ = 0;               ///< Likewise.
-  bool is_unjudged_ = false;          ///< Only earlier releases have worked in the folder.
 
   // What a refusal goes back to.
   bool made_folder_ = false;

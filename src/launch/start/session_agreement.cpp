@@ -201,11 +201,11 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   if (requested_model_ != agreed.model) requested_projections_.clear();
   job_.model = load_model_copy(job_.folder, agreed, std::exchange(requested_projections_, {}));
   has_model_ = true;
-  const bool is_judged = agreed.simulated_by.contains(sim::Release::current);
-  // This folder's steps may be beyond those by which the other machines have judged the run.
-  if (is_unjudged_) agreed.simulated_by.erase(sim::Release::current);
-  refuse_flawed_run(job_.folder, agreed, job_.model,
-                    is_judged ? saved_here_ : std::max(saved_here_, saved_elsewhere));
+  // A folder with a damaged model has brought nothing to the agreement, and one that rejoins has come too
+  // late.
+  add_earlier_work(agreed, *stored_);
+  agreed = with_earlier_work(job_.folder, agreed);
+  refuse_flawed_run(job_.folder, agreed, job_.model);
   agreed.simulated_by.insert(sim::Release::current);
   job_.manifest = agreed;
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);

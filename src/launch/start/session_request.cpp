@@ -106,7 +106,9 @@ std::optional<std::string> Session::check_request(const Manifest& held) {
   Manifest wanted{.model = load_requested_model(request, {}).digest};
   if (was_copied_from(job_.folder, held, wanted.model)) wanted.model = held.model;
   // Lest the user turn to `branch --resume` in vain.
-  if (held.origin) refuse_flawed_run(job_.folder, held, StoredModel(job_.folder, held).model());
+  if (held.origin)
+    refuse_flawed_run(job_.folder, with_earlier_work(job_.folder, held),
+                      StoredModel(job_.folder, held).model());
   refuse_other_run(job_.folder, wanted, held);
   return request.options.at("duration");
 }

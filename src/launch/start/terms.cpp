@@ -1,5 +1,6 @@
 #include "launch/start/terms.hpp"
 
+#include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/identity.hpp"
 
 namespace spikemux::launch {
@@ -59,13 +60,14 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
     newest = folders.size() - 1;
     terms.origin = machine;
   }
-  const Manifest manifest = newest ? folders[*newest].manifest.value() : Manifest();
+  Manifest manifest = newest ? folders[*newest].manifest.value() : Manifest();
   std::size_t witnesses = 0;
   for (const FolderState& folder : folders) {
     if (manifest.run == 0 && terms.refusal.empty()) terms.refusal = folder.cannot_begin;
     if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
     terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
     if (!folder.manifest) continue;
+    add_earlier_work(manifest, *folder.manifest);
     witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
   if (witnesses == 1 && !is_duration_given) terms.refusal = folders[newest.value()].doubt;
