@@ -25,6 +25,15 @@ void CleanUp::make_room(const CheckpointChoice& choice, const Mark& mark) const 
     remove_before(context_, {.id = *choice.id, .anchor = choice.replay.anchor}, *older, reserve);
 }
 
+void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {
+  if (!may_be_brief_ || choice.step() >= mark.saved) return;
+  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  if (!context_.leads() || std::ranges::count(all, mark.saved, &CheckpointId::step) > 0) return;
+  const Path folder = checkpoints_in(context_.folder);
+  context_.disk.create(folder / LossNote{mark.saved, mark.epoch}.name())->sync();
+  context_.disk.sync_folder(folder);
+}
+
 void CleanUp::remove_outdated(StartingPoint& start) const {
   const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
   start.reserve.later = later_than(start.saved, all);
@@ -51,6 +60,10 @@ std::vector<OtherCheckpoint> CleanUp::later_than(Step step, const std::vector<Ch
   std::vector<OtherCheckpoint> later;
   for (const CheckpointId& id : all) {
     if (may_be_brief_ && id.step > step) later.push_back({id, anchor_steps_of(context_, folders_, id)});
+  }
+  if (!context_.leads()) return later;  // which alone removes what earlier epochs left
+  for (const LossNote& note : parse_all<LossNote>(context_.disk.list(checkpoints_in(context_.folder)))) {
+    if (note.step > step) later.push_back({{.step = note.step, .epoch = note.epoch}, {0, note.step - 1}});
   }
   return later;
 }

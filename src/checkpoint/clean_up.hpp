@@ -13,6 +13,8 @@ class CleanUp {
 
   /// Before the recovery writes anything. `mark` is the agreed one.
   void make_room(const CheckpointChoice& choice, const Mark& mark) const;
+  /// Before the mark goes back from a checkpoint that has left no file, since nothing else would tell of it.
+  void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
   /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
   /// reserve.
   void remove_outdated(StartingPoint& start) const;

@@ -112,6 +112,13 @@ std::optional<SummaryId> SummaryId::parse(std::string_view name) {
   return if_named(SummaryId{narrow(numbers[0]), numbers[1]}, name);
 }
 
+std::string LossNote::name() const { return fmt::format("step{:010}-epoch{}.lost", step, epoch); }
+
+std::optional<LossNote> LossNote::parse(std::string_view name) {
+  const auto numbers = numbers_in<2>(name);
+  return if_named(LossNote{narrow(numbers[0]), numbers[1]}, name);
+}
+
 std::string FolderProbe::name() const { return fmt::format("machine{}-epoch{}.probe", machine, epoch); }
 
 std::optional<FolderProbe> FolderProbe::parse(std::string_view name) {

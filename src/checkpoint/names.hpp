@@ -82,6 +82,16 @@ struct SummaryId {
   static std::optional<SummaryId> parse(std::string_view name);
 };
 
+/// An empty file among the checkpoints. It stands for a saved one of which no disk has anything left, and
+/// which was of this epoch or an earlier one.
+struct LossNote {
+  Step step = 0;
+  Epoch epoch = 0;
+
+  std::string name() const;
+  static std::optional<LossNote> parse(std::string_view name);
+};
+
 /// A file that lets processes see whether they share a folder. Until the epoch has a mark, it also holds its
 /// attendance, and keeps later starts from choosing an earlier epoch.
 struct FolderProbe {

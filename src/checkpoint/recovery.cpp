@@ -174,8 +174,10 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
 
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
-  CleanUp(context, simulation, options, observer).make_room(choice, mark);
+  const CleanUp clean_up(context, simulation, options, observer);
+  clean_up.make_room(choice, mark);
   restore_record(context, record, start.held, choice.parts.supplied);
+  clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   if (choice.id)
     start.reserve.first = choice.step() == context.origin_step() ? start.checkpoint.value().id

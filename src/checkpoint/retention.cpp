@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "checkpoint/commit.hpp"
+#include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -24,6 +25,14 @@ bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckp
          may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);
 }
 
+void remove_passed_notes(const Context& context, Step saved) {
+  if (!context.leads()) return;
+  const Path folder = checkpoints_in(context.folder);
+  for (const LossNote& note : parse_all<LossNote>(list_unless_broken(context.disk, folder))) {
+    if (note.step <= saved && note.epoch < context.epoch) discard(context.disk, folder / note.name());
+  }
+}
+
 }  // namespace
 
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
@@ -36,6 +45,7 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
         return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
       },
       StateKind::base);
+  remove_passed_notes(context, newest.id.step);
 }
 
 void remove_before(const Context& context, const SavedCheckpoint& newest, const SavedCheckpoint& older,

@@ -114,6 +114,21 @@ TEST_F(Retention, ALostCheckpointAndItsAnchorGoOnceTheRunHasPassedIt) {
   EXPECT_THAT(kept_steps(), ElementsAre(100, 120));
 }
 
+TEST_F(Retention, AnAnchorStaysAlthoughNoFileIsLeftOfWhatBuildsOnIt) {
+  run_on_an_anchor(2, 1, 200);
+  const std::vector<Path> saved = checkpoints();
+  ASSERT_THAT(kept_steps(), ElementsAre(20, 180, 200));
+  for (const Path& each : {saved[1], saved[2]}) fs::rename(each, scratch.path() / each.filename());
+  policy = {When::periodic, 20, Replayable::copied};
+  for (const Step stop : {50, 110}) {
+    wants_stop = [=](Rank, Step step) { return step == stop; };
+    EXPECT_EQ(run_all(2, 1, 200)[0].result.last_saved_step, stop + 5);
+  }
+  for (const Path& each : {saved[1], saved[2]}) fs::rename(scratch.path() / each.filename(), each);
+  EXPECT_EQ(finish(2, 1, 240).result.first_step, 200U);
+  EXPECT_EQ(checkpoints().size(), 2U);
+}
+
 TEST_F(Retention, OnOneDiskNoDamagedPartCostsBothCheckpoints) {
   run_on_an_anchor(2, 1, 100);
   for_each_stored([](const Path& path) { return path.extension() == ".state"; },
