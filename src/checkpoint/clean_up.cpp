@@ -15,14 +15,16 @@ CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryO
       folders_(search_path(context, false)),
       may_be_brief_(simulation.replayer() != nullptr) {}
 
-void CleanUp::make_room(const CheckpointChoice& choice, const Mark& mark) const {
-  if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
+std::vector<CheckpointId> CleanUp::make_room(const CheckpointChoice& choice, const Mark& mark) const {
+  std::vector<CheckpointId> interrupted;
+  if (choice.step() >= mark.saved) interrupted = remove_interrupted(choice, mark);
   // A crash between a save and its clean-up leaves three checkpoints, and storing one anew would make four.
-  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
-  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return interrupted;
+  const std::vector<CheckpointId> all = list_without(interrupted);
   const Reserve reserve{.later = later_than(choice.step(), all)};
   if (const std::optional<SavedCheckpoint> older = best_before(choice.step(), all))
     remove_before(context_, {.id = *choice.id, .anchor = choice.replay.anchor}, *older, reserve);
+  return interrupted;
 }
 
 void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {
@@ -35,25 +37,34 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
 }
 
 void CleanUp::remove_outdated(StartingPoint& start) const {
-  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  const std::vector<CheckpointId> all = list_without(start.interrupted);
   start.reserve.later = later_than(start.saved, all);
   if (start.checkpoint)
     remove_leftovers(context_, *start.checkpoint, best_before(start.saved, all), start.reserve);
 }
 
+/// Nothing is removed from a leaver's subfolder, where an interrupted save would pass for a lost checkpoint.
+std::vector<CheckpointId> CleanUp::list_without(const std::vector<CheckpointId>& interrupted) const {
+  std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  std::erase_if(all, [&](const CheckpointId& id) { return std::ranges::count(interrupted, id) > 0; });
+  return all;
+}
+
 /// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes
 /// the mark back.
-void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const {
+std::vector<CheckpointId> CleanUp::remove_interrupted(const CheckpointChoice& choice,
+                                                      const Mark& mark) const {
   std::vector<CheckpointId> unsaved;
   for (const auto& [id, missing] : choice.incomplete) {
     if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
       unsaved.push_back(id);
   }
-  if (unsaved.empty() || !context_.leads()) return;
+  if (unsaved.empty() || !context_.leads()) return unsaved;
   throw_if_overtaken(context_);
   remove_earlier_checkpoints(context_,
                              [&](const CheckpointId& id) { return std::ranges::count(unsaved, id) > 0; });
   context_.disk.sync_folder(checkpoints_in(context_.folder));
+  return unsaved;
 }
 
 std::vector<OtherCheckpoint> CleanUp::later_than(Step step, const std::vector<CheckpointId>& all) const {

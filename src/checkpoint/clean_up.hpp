@@ -11,8 +11,8 @@ class CleanUp {
   CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
           RunObserver& observer);
 
-  /// Before the recovery writes anything. `mark` is the agreed one.
-  void make_room(const CheckpointChoice& choice, const Mark& mark) const;
+  /// Before the recovery writes anything. `mark` is the agreed one. Gives the interrupted saves.
+  std::vector<CheckpointId> make_room(const CheckpointChoice& choice, const Mark& mark) const;
   /// Before the mark goes back from a checkpoint that has left no file, since nothing else would tell of it.
   void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
   /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
@@ -20,7 +20,8 @@ class CleanUp {
   void remove_outdated(StartingPoint& start) const;
 
  private:
-  void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  std::vector<CheckpointId> list_without(const std::vector<CheckpointId>& interrupted) const;
+  std::vector<CheckpointId> remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
   std::vector<OtherCheckpoint> later_than(Step step, const std::vector<CheckpointId>& all) const;
   std::optional<SavedCheckpoint> best_before(Step step, std::vector<CheckpointId> all) const;
   std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, const CheckpointId& id) const;

@@ -175,7 +175,7 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
   const CleanUp clean_up(context, simulation, options, observer);
-  clean_up.make_room(choice, mark);
+  start.interrupted = clean_up.make_room(choice, mark);
   restore_record(context, record, start.held, choice.parts.supplied);
   clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);

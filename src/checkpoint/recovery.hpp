@@ -24,7 +24,8 @@ struct StartingPoint {
   Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
   std::optional<SavedCheckpoint> checkpoint = {};
   Reserve reserve = {};
-  Counts counts = {};  ///< This process's share.
+  std::vector<CheckpointId> interrupted = {};  ///< Never saved. Leavers' subfolders may still have them.
+  Counts counts = {};                          ///< This process's share.
   std::uint64_t recoveries = 0;
   std::optional<SpikeLog> log = {};  ///< Up to `step`, if the epoch needs one.
   Step replayed_steps = 0;

@@ -74,6 +74,18 @@ TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
   EXPECT_THAT(kept_steps(), ElementsAre(40, 50));
 }
 
+TEST_F(Retention, AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint) {
+  model.replays = true;
+  policy = {When::periodic, 20, Replayable::copied};
+  finish(2, 2, 40);
+  auto interrupted = checkpoint::CheckpointId::parse(checkpoints().back().filename().string()).value();
+  interrupted.step = 100;
+  fs::create_directory(folder(1) / "checkpoints" / interrupted.name());
+  fs::rename(folder(1), folder() / "left");
+  EXPECT_EQ(finish(2, 1, 80).result.first_step, 40U);
+  EXPECT_THAT(kept_steps(), ElementsAre(60, 80));
+}
+
 TEST_F(Retention, AnInterruptedMoveToAnotherLayoutDoesToo) {
   finish(3, 1, 40);
   for (int crash = 0; crash < 3; ++crash) {
