@@ -13,4 +13,5 @@ since [bug 10](bug-10-lost-checkpoints-anchor-removed.md) keeps all that it may 
 **What remains.** The next recovery has a newer mark, and cannot tell. If the subfolders are still there then, and the run has not passed that
 step, the checkpoints from before the move that are left stay until it has. Those are at most the two kept ones and their anchor.
 
-**Test.** `Retention.AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint` in `tests/checkpoint/retention_test.cpp`.
+**Test.** `Retention.AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint` in `tests/checkpoint/retention_test.cpp`. The test
+after it is expected to fail, and shows what remains.

@@ -1,4 +1,6 @@
 // What stays on the disks: enough for every saved step, and no more than the stated room.
+#include <gtest/gtest-spi.h>
+
 #include "checkpoint/names.hpp"
 #include "checkpoint/toy_run.hpp"
 
@@ -28,6 +30,18 @@ class Retention : public ToyRun {
     finish(processes, machines, 20);
     policy = {When::periodic, 20, Replayable::replayed, 1000};
     finish(processes, machines, last_step);
+  }
+
+  /// Of two machines that have saved step 40, one leaves its folder, with the beginning of a save of step
+  /// 100.
+  void leave_with_an_interrupted_save() {
+    model.replays = true;
+    policy = {When::periodic, 20, Replayable::copied};
+    finish(2, 2, 40);
+    auto interrupted = checkpoint::CheckpointId::parse(checkpoints().back().filename().string()).value();
+    interrupted.step = 100;
+    fs::create_directory(folder(1) / "checkpoints" / interrupted.name());
+    fs::rename(folder(1), folder() / "left");
   }
 
   /// Ends the run when rank 0's part of `step` is stored, and rank 1's is not.
@@ -75,18 +89,20 @@ TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
 }
 
 TEST_F(Retention, AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint) {
-  model.replays = true;
-  policy = {When::periodic, 20, Replayable::copied};
-  finish(2, 2, 40);
-  auto interrupted = checkpoint::CheckpointId::parse(checkpoints().back().filename().string()).value();
-  interrupted.step = 100;
-  fs::create_directory(folder(1) / "checkpoints" / interrupted.name());
-  fs::rename(folder(1), folder() / "left");
+  leave_with_an_interrupted_save();
   EXPECT_EQ(finish(2, 1, 80).result.first_step, 40U);
   EXPECT_THAT(kept_steps(), ElementsAre(60, 80));
 }
 
-TEST_F(Retention, AnInterruptedMoveToAnotherLayoutDoesToo) {
+// Expected to fail, by bug 231: the second recovery's mark no longer shows that the save was interrupted.
+TEST_F(Retention, AnInterruptedSaveInALeaversFolderKeepsNoneAfterASecondRecovery) {
+  leave_with_an_interrupted_save();
+  finish(2, 1, 40);
+  finish(2, 1, 80);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept_steps(), ElementsAre(60, 80)), "kept_steps()");
+}
+
+TEST_F(Retention, AnInterruptedMoveToAnotherLayoutGivesUpItsRoom) {
   finish(3, 1, 40);
   for (int crash = 0; crash < 3; ++crash) {
     crash_in_the_save_of(40, 100);
