@@ -6,6 +6,6 @@
 
 **Cause.** The threads that give signs of life and read signals also printed, with blocking writes.
 
-**Fix.** They skip a line while the console takes no output (`mention`). Notices of losses and the last lines still wait for it.
+**Fix.** They skip a line while the console takes no output (`mention`). The last lines still wait for it, and notices are kept (bug 213).
 
 **Test.** `tests/cli/test_majorities.py`: `a_terminal_that_takes_no_output_holds_nothing_up`.

@@ -148,7 +148,7 @@ void BalancedEngine::build(Shares shares) {
   const TimePoint began = Clock::now();
   if (engine_) {
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-      say("moving neurons to balance the load");
+      monitor_.on_notice("moving neurons to balance the load");
     add_times_and_counts(earlier_, engine_->stats());
   }
   options_.shares = std::move(shares);

@@ -50,6 +50,7 @@ void Monitor::finish(const Outcome& outcome) {
   thread_.join();
   refresh_status();
   publish(outcome, status_);
+  outbox_.flush();
 }
 
 void Monitor::on_start(Step step) {
@@ -64,7 +65,7 @@ void Monitor::on_start(Step step) {
     remove_report(folder_);
   on_saved(step);
   simulates_in_ = communicator_.liveness().epoch;
-  if (started_.exchange(true) || step > 0) progress_.tell_of_start(step);
+  if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
   interval_began_ = Clock::now();
 }
 
@@ -76,10 +77,11 @@ void Monitor::on_interval(Interval /*interval*/) {
 
 void Monitor::on_saved(Step step) { saved_step_ = step; }
 
-void Monitor::on_notice(const std::string& text) { say(text); }
+void Monitor::on_notice(const std::string& text) { outbox_.post(text); }
 
 void Monitor::watch() {
   const Liveness liveness = refresh_status();
+  outbox_.try_again();
   progress_.update(status_.status(), liveness.waited, Clock::now());
   if (liveness.datagrams_blocked && !std::exchange(has_told_of_datagrams_, true)) {
     progress_.tell_of_blocked_datagrams();
@@ -161,6 +163,7 @@ void Monitor::give_up_if_failed(const Liveness& liveness) {
 
 void Monitor::end_with(const Outcome& outcome) {
   publish(outcome, status_);
+  outbox_.flush();
   end_now_(outcome);
 }
 

@@ -69,6 +69,7 @@ class Monitor final : public RunObserver {
   RankNotes& notes_;
   Binding& binding_;
   Progress progress_;
+  Outbox outbox_;
   EndNow end_now_;
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;

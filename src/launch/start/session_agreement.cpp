@@ -164,7 +164,7 @@ void Session::check_agreement(const Manifest& theirs, const std::string& whose, 
 }
 
 void Session::fetch_model(Startup& startup, const Manifest& agreed) {
-  say(damage_ + "; getting the model and the options from the other machines");
+  mention(damage_ + "; getting the model and the options from the other machines");
   job_.check_folder();
   ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;

@@ -17,11 +17,6 @@ constexpr std::string_view clear_line = "\r\033[K";
 
 void print(const std::string& text) { std::fwrite(text.data(), 1, text.size(), stderr); }
 
-bool takes_output() {
-  pollfd console{STDERR_FILENO, POLLOUT, 0};
-  return poll(&console, 1, 10) != 0;
-}
-
 std::string name_some(const std::vector<std::string>& names) {
   const std::size_t shown = std::min<std::size_t>(names.size(), 12);
   std::string text = fmt::to_string(fmt::join(std::span(names).first(shown), ", "));
@@ -35,14 +30,19 @@ void say(std::string_view text) {
   print(fmt::format("{}spikemux: {}\n", console_is_terminal() ? clear_line : "", text));
 }
 
+bool console_takes_output() {
+  pollfd console{STDERR_FILENO, POLLOUT, 0};
+  return poll(&console, 1, 10) != 0;
+}
+
 void mention(std::string_view text) {
-  if (takes_output()) say(text);
+  if (console_takes_output()) say(text);
 }
 
 bool console_is_terminal() { return isatty(STDERR_FILENO) == 1; }
 
 void show_in_place(std::string_view text) {
-  if (!takes_output()) return;
+  if (!console_takes_output()) return;
   winsize window{};
   if (ioctl(STDERR_FILENO, TIOCGWINSZ, &window) == 0 && window.ws_col > 0) {
     text = text.substr(0, window.ws_col - 1);  // a line that wraps cannot be replaced

@@ -16,6 +16,7 @@ void say(std::string_view text);
 /// no output, as after Ctrl-S.
 void mention(std::string_view text);
 
+bool console_takes_output();
 bool console_is_terminal();
 
 /// On a terminal: a line that the next one replaces. Like mention(), it never waits.

@@ -45,8 +45,9 @@ void Progress::update(const ProcessStatus& status, Duration waited, TimePoint no
   }
 }
 
-void Progress::tell_of_start(Step step) const {
-  if (shows_line_) say(fmt::format("going on from step {} ({:.10g} ms)", step, step * model_.step_ms));
+void Progress::tell_of_start(Step step, Outbox& outbox) const {
+  if (shows_line_)
+    outbox.post(fmt::format("going on from step {} ({:.10g} ms)", step, step * model_.step_ms));
 }
 
 void Progress::tell_of_blocked_datagrams() const {

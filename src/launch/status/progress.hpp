@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "launch/status/console.hpp"
+#include "launch/status/outbox.hpp"
 #include "launch/status/status_file.hpp"
 #include "simulator/model/model.hpp"
 
@@ -29,7 +30,7 @@ class Progress {
   /// Call several times a second.
   void update(const ProcessStatus& status, Duration waited, TimePoint now);
   /// Names the step from which a resume or a recovery goes on. Safe from another thread.
-  void tell_of_start(Step step) const;
+  void tell_of_start(Step step, Outbox& outbox) const;
   void tell_of_blocked_datagrams() const;
 
  private:
