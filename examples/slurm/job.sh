@@ -34,27 +34,35 @@ saved_step() {
   spikemux status "$folder" --json 2>/dev/null | grep -Po '"last_saved_step":\K\d+' || echo 0
 }
 
-# The number of an array's last element names the whole array.
-job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
-job=${job:-$SLURM_JOB_ID}
-
 requeue_if_worthwhile() {
   # A job that saved nothing new, as on a full disk, would only fail again.
   (($(saved_step) > saved_before)) || return
-  # Slurm would requeue a cancelled job too.
-  case $(squeue --noheader --states=all --jobs="$job" --format='%T %r') in
-    RUNNING* | *TimeLimit) scontrol requeue "$job" && saved_before=$(saved_step) ;;
-  esac
+  # The number of an array's last element names the whole array, and SLURM_ARRAY_* may be the submitter's.
+  local job state reason
+  read -r _ job state reason < <(
+    squeue --noheader --array --states=all --jobs="$SLURM_JOB_ID" --format='%A %i %T %r' | grep "^$SLURM_JOB_ID "
+  )
+  # Slurm would requeue a cancelled job too. After `scancel --signal=TERM`, it even counts as running.
+  if [[ $reason == TimeLimit || ($state == RUNNING && -z $terminated) ]]; then
+    scontrol requeue "$job" && saved_before=$(saved_step)
+  fi
 }
 
-saved_before=$(saved_step)
-# The time limit sends SIGTERM, and if a rank hangs, the step outlasts this script.
-trap requeue_if_worthwhile TERM
+on_sigterm() {
+  terminated=yes
+  # The signal may have been for this script alone.
+  kill -USR1 "$step" 2>/dev/null
+  # The time limit sends it too, and if a rank hangs, the step outlasts this script.
+  requeue_if_worthwhile
+}
+
+saved_before=$(saved_step) terminated=
 # Some versions of srun do not inherit the cores per task. Slurm restarts no rank, so a dead one ends the step.
 srun --mpi="$plugin" --cpus-per-task="${SLURM_CPUS_PER_TASK:-1}" \
   --threads-per-core="${SLURM_THREADS_PER_CORE:-1}" --kill-on-bad-exit \
   spikemux "$command" "$start" --out "$folder" --resume "$@" &
 step=$!
+trap on_sigterm TERM
 # Only a wait lets the trap run at once, and each signal ends one.
 while kill -0 "$step" 2>/dev/null; do wait "$step"; done
 wait "$step"

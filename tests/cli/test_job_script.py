@@ -10,17 +10,18 @@ from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 
 COMMANDS = {
     "srun": 'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
-    "squeue": 'echo "$@" > asked; cat state',
+    "squeue": 'sed "s/$/ $(cat state)/" queue',
     "scontrol": 'echo "$@" >> requeued',
 }
 
 
 class Job:
-    def __init__(self, lab: Lab, every: object = 30, **variables: str) -> None:
+    def __init__(self, lab: Lab, every: object = 30, queue: str = "7 7\n", **variables: str) -> None:
         self.lab = lab
         for name, text in COMMANDS.items():
             (lab.path / name).write_text(f"#!/bin/sh\n{text}\n")
             (lab.path / name).chmod(0o755)
+        (lab.path / "queue").write_text(queue)  # each job's number and name
         self.set_state("RUNNING None")
         path = f"{lab.path}:{Path(PROGRAM).parent}:{os.environ['PATH']}"
         words = ("bash", ROOT / "examples/slurm/job.sh", MODEL, "run", *ENDLESS, "--checkpoint-every", every)
@@ -51,13 +52,23 @@ class Job:
 
 
 @pytest.mark.parametrize(
-    "array, name", [({}, "7"), ({"SLURM_ARRAY_JOB_ID": "7", "SLURM_ARRAY_TASK_ID": "3"}, "7_3")]
+    "array, queue, name",
+    [(None, "7 7\n", "7"), ("7", "78 7_2\n7 7_3\n", "7_3"), ("5", "7 7\n", "7")],
+    ids=["plain", "last element", "submitted by an element"],
 )
-def test_a_warned_job_requeues_only_itself(lab: Lab, array: dict[str, str], name: str) -> None:
-    job = Job(lab, **array)
+def test_a_warned_job_requeues_only_itself(lab: Lab, array: str | None, queue: str, name: str) -> None:
+    job = Job(
+        lab, queue=queue, **({"SLURM_ARRAY_JOB_ID": array, "SLURM_ARRAY_TASK_ID": "3"} if array else {})
+    )
     job.signal_step(signal.SIGUSR1)
     assert job.end() == 3 and job.requeues() == [f"requeue {name}"]
-    assert f"--jobs={name} " in (lab.path / "asked").read_text()
+
+
+def test_a_job_whose_script_is_told_to_end_saves_and_ends(lab: Lab) -> None:
+    job = Job(lab)
+    job.script.terminate()
+    until(lambda: job.requeues() or job.script.poll() is not None)
+    assert job.requeues() == [] and job.end() == 3 and lab.status()["state"] == "stopped"
 
 
 def test_a_job_that_hangs_at_its_limit_is_requeued(lab: Lab) -> None:
