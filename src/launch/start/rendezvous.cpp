@@ -82,7 +82,7 @@ void write_table(const Path& folder, Rank ranks) {
 /// Polls, since a network file system tells of no changes.
 std::string await_table(const Path& folder, const TaskEnvironment& task, Duration timeout, Deputy& deputy) {
   LimitedWait wait(timeout, task.rank < 2);
-  std::size_t missed_before = task.size;
+  std::filesystem::file_time_type last_arrival;
   for (Duration pause = 1ms;; pause = std::min<Duration>(2 * pause, 100ms)) {
     const std::vector<Rank> missing = missing_ranks(folder, task);
     StopWord(folder, task).heed();
@@ -92,7 +92,10 @@ std::string await_table(const Path& folder, const TaskEnvironment& task, Duratio
       deputy.show(State::building, {});
       return std::move(*table);
     }
-    if (missing.size() < std::exchange(missed_before, missing.size())) wait.start_anew();
+    // Every note changes the folder's time, which a rank can look at without a listing.
+    std::error_code ignored;
+    const auto arrival = std::filesystem::last_write_time(note_of(folder, 0).parent_path(), ignored);
+    if (arrival != std::exchange(last_arrival, arrival)) wait.start_anew();
     wait.go_on(missing.empty() ? "rank 0 to find all ranks in " + folder.string()
                                : fmt::format("{} to start and to write into {}, which all ranks must share",
                                              name_ranks(missing), folder.string()));
