@@ -1,5 +1,6 @@
 """Who is evicted, and who goes on: a majority does, and leaves out nobody that it can reach."""
 
+import contextlib
 import json
 import os
 import pty
@@ -86,7 +87,7 @@ def test_an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder
     runs[0].when(lambda status: status["state"] == "running" and not status["waiting_for"], "the truth")
 
 
-def resume_from_before_an_eviction(lab, copy):
+def resume_from_before_an_eviction(lab, copy, put_back=None):
     cluster = Cluster(lab, 3)
     cluster.stop(cluster.start_endless(3, *EVICT))
     shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=copy)
@@ -95,7 +96,9 @@ def resume_from_before_an_eviction(lab, copy):
     cluster.stop(runs)
     for entry in (lab.path / "disk1").iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-    shutil.copytree(lab.path / "backup", lab.path / "disk1", copy_function=copy, dirs_exist_ok=True)
+    shutil.copytree(
+        lab.path / "backup", lab.path / "disk1", copy_function=put_back or copy, dirs_exist_ok=True
+    )
     runs = [cluster.resume(machine, "--timeout", 1) for machine in (1, 2)]
     until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3
@@ -103,22 +106,35 @@ def resume_from_before_an_eviction(lab, copy):
     cluster.finish("--timeout", 300)
 
 
-def test_a_folder_from_before_an_eviction_makes_no_majority(lab):
-    resume_from_before_an_eviction(lab, shutil.copy2)
+@pytest.mark.parametrize("copy", [shutil.copy2, os.link])
+def test_a_folder_from_before_an_eviction_makes_no_majority(lab, copy):
+    resume_from_before_an_eviction(lab, copy)
+
+
+def test_a_backup_by_hard_links_costs_no_vote(lab):
+    cluster = Cluster(lab, 3)
+    all_end_well([cluster.run(machine, *EVICT) for machine in cluster.all])
+    shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=os.link)
+    all_end_well([cluster.resume(machine, "--duration", 300) for machine in (0, 1)])
+    lab.check()
 
 
 @pytest.mark.xfail(reason="bug 151: a snapshot keeps the inodes, and so its vote", strict=True)
 def test_a_snapshot_from_before_an_eviction_makes_no_majority(lab):
-    resume_from_before_an_eviction(lab, os.link)
+    def with_its_time(source, target):
+        os.link(source, target)
+        os.utime(target)
+
+    resume_from_before_an_eviction(lab, os.link, with_its_time)
 
 
-def test_a_terminal_that_takes_no_output_holds_nothing_up(lab):
-    cluster = Cluster(lab, 3)
+def start_with_a_terminal(lab, cluster, at, *options):
+    """Gives the commands, and the other end of the terminal of machine `at`."""
     keyboard, terminal = pty.openpty()
     for end in (keyboard, terminal):
         lab.callback(os.close, end)
     through = ("sh", "-c", f'exec "$@" 2>{os.ttyname(terminal)}', "sh")
-    words = ("run", MODEL, "--audit", *ENDLESS, "--checkpoint-every", 30, *EVICT)
+    words = ("run", MODEL, "--audit", *ENDLESS, "--checkpoint-every", 30, *options)
     runs = [
         lab.start(
             *words,
@@ -126,11 +142,40 @@ def test_a_terminal_that_takes_no_output_holds_nothing_up(lab):
             folder,
             *cluster.host_options(machine),
             folder=folder,
-            through=through * (machine == 1),
+            through=through * (machine == at),
         )
         for machine, folder in enumerate(cluster.folders)
     ]
-    runs[1].when_saved_again()
+    runs[at].when_saved_again()
+    return runs, keyboard
+
+
+def test_a_recovery_goes_on_while_the_terminal_takes_no_output(lab):
+    runs, keyboard = start_with_a_terminal(lab, Cluster(lab, 2), 0)
+    os.write(keyboard, b"\x13")  # Ctrl-S
+    time.sleep(0.5)
+    (rank,) = runs[1].status()["pids"]
+    send([rank], signal.SIGKILL)
+    runs[1].when(lambda status: status["pids"] not in ([], [rank]), "a new rank")
+    for _ in range(3):
+        runs[1].when_saved_again()
+    runs[1].stop(signal.SIGTERM)
+    assert runs[1].end() == 3
+    os.write(keyboard, b"\x11")
+    assert runs[0].end() == 3
+    os.set_blocking(keyboard, False)
+    shown = bytearray()
+
+    def has_told():
+        with contextlib.suppress(BlockingIOError):
+            shown.extend(os.read(keyboard, 1 << 16))
+        return b"going on from step" in shown
+
+    until(has_told, "the line that was kept")
+
+
+def test_a_terminal_that_takes_no_output_holds_nothing_up(lab):
+    runs, keyboard = start_with_a_terminal(lab, Cluster(lab, 3), 1, *EVICT)
     os.write(keyboard, b"\x13")  # Ctrl-S
     time.sleep(6)
     runs[1].when_saved_again()

@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -47,10 +50,44 @@ std::string identity_of(const Path& file) {
 
 Json json_in(const Path& file) { return Json::parse(read_file(file).value_or(""), nullptr, false); }
 
-/// Earlier releases did not note it.
+bool is_retired(const Path& file) {
+  struct stat status {};
+  return stat(file.c_str(), &status) == 0 && status.st_mtime == 0;
+}
+
+/// Earlier releases did not note the identity.
 bool is_original(const Path& file) {
+  if (is_retired(file)) return false;
   const Json json = json_in(file);
   return !json.contains("file") || json.at("file") == identity_of(file);
+}
+
+/// A hard link in a backup keeps a replaced file's identity alive. The time 0 marks such a file.
+void retire_links_to(const Path& file) {
+  if (Inode(file).names < 2 || !is_original(file)) return;
+  const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {0, 0}}};
+  const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (futimens(opened.get(), times.data()) == 0) fsync(opened.get());
+}
+
+/// The count is the run's, so it outlives a change of the list or the index.
+std::uint64_t commands_ended_in(const Path& folder, const HostOptions& host_options, std::uint64_t run) {
+  constexpr std::size_t most_files = 8;  // in a shared folder, the other machines read theirs
+  std::vector<Path> files{history_file(folder, host_options)};
+  for (const std::string& name : make_system_disk()->list(folder)) {
+    if (files.size() < most_files && is_numbered(name, "generation-", ".json"))
+      files.push_back(folder / name);
+  }
+  std::uint64_t count = 0;
+  for (const Path& file : files) {
+    try {
+      const Json json = parse_checked(read_file(file).value_or(""), format_version);
+      if (json.at("run") == hex(run)) count = std::max(count, json.value("commands_ended", count));
+    } catch (const FormatError&) {  // as good as missing
+    } catch (const Json::exception&) {
+    }
+  }
+  return count;
 }
 
 }  // namespace
@@ -80,6 +117,7 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
     return *history;
   }
   History history = History::blank(machine_count);
+  if (!host_options.hosts.empty()) history.commands_ended = commands_ended_in(folder, host_options, run);
   // Release 0.2.1 had no generations, so its machines have no vote to forget.
   const Path machine_file = folder / fmt::format("machine-{}.json", host_options.index.value_or(0));
   const Json json = json_in(machine_file);
@@ -96,6 +134,7 @@ void write_history(const Path& folder, const HostOptions& host_options, std::uin
   if (read_history(folder, host_options, run) == history) return;
   Json entered = Json::array();
   for (const Generation& generation : history.entered) entered.push_back(json_of(generation));
+  retire_links_to(history_file(folder, host_options));
   replace_file(history_file(folder, host_options), [&](const Path& draft) {
     return checked_text({{"format", format_version},
                          {"run", hex(run)},
