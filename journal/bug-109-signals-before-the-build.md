@@ -9,8 +9,8 @@ that the others waited out `--timeout`.
 
 **Fix.** A `Deputy` thread looks after a command until `Startup` or the ranks take over. It ends the process 1.5 s after a signal, which is safe
 wherever a crash is. It only peeks, so a short start is seen through and stops in order. A rank that leaves so writes `rendezvous/stop`, with its
-job's name and a byte for each rank: late ranks heed it too, and the next command of the same tasks does not. A launcher with `--hosts` that is
-stopped before it has called the others leaves alone, like one that was never started.
+job's name and a byte for each rank: late ranks heed it too, and the next command of the same tasks does not. A launcher with `--hosts` tells
+the others through its doorman (bug 211).
 
 **Test.** `tests/cli/test_job_starts.py`: `a_signal_is_heard_while_a_lone_command_reads_the_model`,
 `a_signal_at_the_rendezvous_stops_all_ranks_of_that_command` and `a_rank_that_is_stopped_before_it_has_a_folder_stops_the_others`.

@@ -10,8 +10,8 @@ went on from its last step.
 **Fix.** A launcher sees from its clock, which counts suspensions too, that it has stood still for over 1 s,
 or 0.3 s if SIGCONT confirms it. Until its ranks have simulated
 with the other machine again, it gives a restarted other machine no terms: it exits with 3, and says that the operator must choose between
-it and a successor. The other machine waits for either. This holds whatever the other disk shows, since an old disk from the time of the
-freeze looks like a current one. The cost is one `resume` by hand when one of two machines is restarted while the other is paused.
+it and a successor. The other machine waits for either. A disk that looks intact vouches only for a short stall (bug 215), since a snapshot from the time of the
+freeze looks so too. The cost is one `resume` by hand when one of two machines is restarted, and the other has stood still since they last simulated.
 
 **What remains open.** The replaced machine may have been cut off while it ran, or frozen together with its clock. Take two histories. In A,
 host 0 crashes, loses its disk and is resumed, while host 1 waits. In B, host 1 is cut off at the time of A's crash, a successor works with

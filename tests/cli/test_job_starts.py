@@ -219,6 +219,14 @@ def test_status_shows_a_job_that_waits_for_mpi_to_start(lab):
     assert lab.status() is not None
 
 
+def test_the_timeout_at_the_rendezvous_bounds_the_gaps_between_ranks(lab):
+    runs = []
+    for task in range(6):
+        time.sleep(2 if task > 1 else 0)
+        runs.append(start_task(lab, task, 6, *RUN, "--timeout", 6))
+    assert [run.end() for run in runs] == [0] * 6
+
+
 @needs_gates
 @pytest.mark.xfail(reason="bug 104: over TCP, a rank that first checks the model counts as late")
 def test_a_tcp_rank_that_checks_the_model_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch):
@@ -232,7 +240,6 @@ def test_a_tcp_rank_that_checks_the_model_for_longer_than_the_timeout_is_waited_
 
 
 @needs_gates
-@pytest.mark.xfail(reason="bug 109: a launcher that first checks the model stops alone", strict=True)
 def test_a_signal_to_a_launcher_that_checks_the_model_stops_the_other_hosts(lab, monkeypatch):
     cluster = Cluster(lab, 2)
     first = cluster.run(0, "--timeout", 5)

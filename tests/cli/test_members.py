@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 
+import pytest
 from cluster import Cluster, signal_all
 from gates import Gates, needs_gates
 from lab import send, until
@@ -137,6 +138,65 @@ def test_a_machine_that_stood_still_is_not_the_only_witness(lab):
     first.when_saved_again()
     cluster.stop(runs)
     cluster.finish()
+
+
+@pytest.mark.parametrize("order", [[0, 1, 2], [2, 0, 1]])
+def test_a_backup_from_before_a_change_of_the_list_throws_nobody_out(lab, order):
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3))
+    folders, ports = cluster.folders, cluster.ports
+    shutil.copytree(lab.path / folders[2], lab.path / "backup")
+    cluster.folders = [folders[machine] for machine in order]
+    hosts = ("--hosts", ",".join(f"localhost:{port}" for port in ports), "--secret-file", "secret")
+    runs = [
+        lab.start("resume", folder, *hosts, "--host-index", machine, folder=folder)
+        for machine, folder in enumerate(cluster.folders)
+    ]
+    runs[2].when_saved_again()
+    runs[2].crash()
+    cluster.folders[2] = "backup"
+    runs[2] = cluster.resume(2)
+    until(lambda: runs[0].process.poll() or "going on from" in runs[2].log, "an outcome")
+    assert runs[0].process.poll() is None
+    cluster.stop(runs)
+
+
+def pause_after_a_crash(lab, seconds):
+    cluster = Cluster(lab, 2)
+    first, second = cluster.start_endless(2)
+    first.crash()
+    second.when_waiting_for([0])
+    signal_all(second, signal.SIGSTOP)
+    time.sleep(seconds)
+    signal_all(second, signal.SIGCONT)
+    return cluster, second
+
+
+def outcome_of_resuming_the_first(cluster, second):
+    first = cluster.resume(0)
+    until(lambda: second.process.poll() or "going on from" in first.log, "an outcome")
+    return first, second.process.poll()
+
+
+def test_a_short_pause_does_not_end_the_wait_for_a_machine_with_its_own_disk(lab):
+    cluster, second = pause_after_a_crash(lab, 0.5)
+    first, status = outcome_of_resuming_the_first(cluster, second)
+    assert status is None
+    first.when_saved_again()
+    cluster.stop([first, second])
+    cluster.finish()
+
+
+def test_a_copied_disk_vouches_for_no_pause(lab):
+    cluster, second = pause_after_a_crash(lab, 0.5)
+    (lab.path / "run").rename(lab.path / "backup")
+    shutil.copytree(lab.path / "backup", lab.path / "run")
+    assert outcome_of_resuming_the_first(cluster, second)[1] == 3
+
+
+def test_a_disk_that_may_be_a_snapshot_vouches_for_no_long_pause(lab):
+    cluster, second = pause_after_a_crash(lab, 5.5)
+    assert outcome_of_resuming_the_first(cluster, second)[1] == 3
 
 
 def test_a_pause_that_the_other_machine_has_seen_through_is_forgotten(lab):

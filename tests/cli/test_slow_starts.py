@@ -1,14 +1,21 @@
 """A start that takes long: a busy machine answers, is waited for, and heeds signals."""
 
+import functools
 import shutil
 import signal
+import socket
 import time
 from pathlib import Path
 
 import pytest
 from cluster import Cable, Cluster
 from gates import Gates, needs_gates
-from lab import MOCKS, MODEL, send, until
+from lab import ENDLESS, MOCKS, MODEL, send, until
+
+
+def is_listening(port):
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
 def finished_cluster(lab, machines):
@@ -56,6 +63,57 @@ def test_a_signal_ends_all_while_one_loads(lab, monkeypatch, signalled):
         runs[signalled].stop(signal.SIGTERM)
         assert [run.end() for run in runs] == [3, 3, 3]
     cluster.finish()
+
+
+def model_in(lab, folder):
+    """A copy that only one machine reads."""
+    (lab.path / folder).mkdir()
+    shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path / folder)
+    return shutil.copy(MODEL, lab.path / folder)
+
+
+@needs_gates
+def test_a_machine_that_checks_its_command_is_not_evicted(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 3)
+    with Gates(lab, monkeypatch).closed("read", "slow/plastic_edges") as reached:
+        model = model_in(lab, "slow")
+        runs[2].crash()
+        runs[2] = cluster.run(2, *ENDLESS, "--resume", model=model)
+        reached()
+        time.sleep(6)
+    assert not any("without" in run.log for run in runs)
+    runs[2].when_saved_again()
+    cluster.stop(runs)
+    cluster.finish()
+
+
+@needs_gates
+@pytest.mark.parametrize("slow", [0, 2])
+def test_a_machine_that_checks_its_command_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch, slow):
+    cluster = Cluster(lab, 3)
+    with Gates(lab, monkeypatch).closed("read", "slow/plastic_edges") as reached:
+        runs = [cluster.run(slow, model=model_in(lab, "slow"))]
+        reached()
+        runs += [cluster.run(machine, "--timeout", 4) for machine in cluster.all if machine != slow]
+        time.sleep(6)
+    assert [run.end() for run in runs] == [0, 0, 0]
+    lab.check()
+
+
+@needs_gates
+@pytest.mark.parametrize(("readers", "signalled"), [({0}, 1), ({2}, 2), ({0, 1, 2}, 1)])
+def test_a_signal_ends_all_while_some_check_their_command(lab, monkeypatch, readers, signalled):
+    cluster = Cluster(lab, 3)
+    model = model_in(lab, "slow")
+    with Gates(lab, monkeypatch).closed("read", "slow/plastic_edges"):
+        runs = [cluster.run(machine, model=model if machine in readers else MODEL) for machine in cluster.all]
+        for port in cluster.ports:
+            until(functools.partial(is_listening, port), "a launcher to listen")
+        time.sleep(2)
+        runs[signalled].stop(signal.SIGTERM)
+        assert [run.end() for run in runs] == [3, 3, 3]
+    assert all("stopped on request" in run.log for run in runs)
 
 
 def test_the_model_arrives_over_a_slow_link(lab):

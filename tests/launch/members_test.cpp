@@ -99,6 +99,23 @@ TEST(Agreement, TheEndOfAnOutageEvictsNobody) {
   EXPECT_EQ(members[0].own().history.latest().machines, (MachineSet{0, 1, 2, 3}));
 }
 
+TEST(Agreement, TheEndOfAnOutageAtTheStartEvictsNobody) {
+  Members members(5, 3s);
+  History history = History::blank(5);
+  history.votes = true;
+  for (Machine machine = 0; machine < 5; ++machine) {
+    members.start(machine, {.history = history, .run = 7, .evict_after = 3s});
+    members.cut_off.insert(machine);
+  }
+  members.run_for(6s);
+  members.cut_off = {3, 4};
+  members.run_for(2s);
+  members.cut_off = {4};
+  EXPECT_FALSE(members[0].own().terms);
+  members.run_for(2s);
+  EXPECT_EQ(members[0].own().history.latest().machines, (MachineSet{0, 1, 2, 3}));
+}
+
 TEST(Agreement, AMachineIsGivenAllItsTime) {
   for (Duration phase = 0s; phase < 2 * Agreement::tick; phase += Agreement::tick / 5) {
     Members members(3, 3s);

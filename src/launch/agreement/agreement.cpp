@@ -19,6 +19,9 @@ constexpr Machine quick_search_width = 32;
 constexpr Duration links_return_within = std::chrono::seconds(10);
 /// Ranks that wake can finish an interval or two on what had come before.
 constexpr std::uint64_t intervals_from_buffers = 3;
+/// A disk that looks intact may be a snapshot, so it vouches only for a sleep in which hardly anybody is
+/// replaced.
+constexpr Duration short_sleep = std::chrono::seconds(5);
 
 void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
 
@@ -37,8 +40,12 @@ History history_in(std::uint64_t run, const MemberState& state, Machine machine_
   return state.run == run ? state.history : History::blank(machine_count);
 }
 
-/// Of the newest generation that any of them knows to have run.
-bool is_majority(const std::map<Machine, const MemberState*>& present, std::uint64_t run) {
+/// Of the newest generation that any of them knows to have run. Until one is `settled`, any folder names the
+/// run.
+bool is_majority(const std::map<Machine, const MemberState*>& present, const MemberState* settled) {
+  std::uint64_t run = 0;
+  for (const auto& [machine, state] : present) run = std::max(run, state->run);
+  if (settled != nullptr) run = settled->run;
   const Generation* newest = nullptr;
   for (const auto& [machine, state] : present) {
     const Generation& ran = state->history.ran;
@@ -61,7 +68,8 @@ const char* describe(Dismissal dismissal) {
     case Dismissal::displaced:
       return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
     case Dismissal::only_witness:
-      return "this machine stood still while the other one was restarted, so it cannot tell whether it was "
+      return "this machine has stood still since it last simulated with the other one, which was restarted, "
+             "so it cannot tell whether it was "
              "replaced meanwhile; if it was, resume its successor instead, which may have saved later steps";
   }
   return "";
@@ -83,7 +91,11 @@ void Agreement::wait(Duration limit) {
 
 void Agreement::turn() {
   transport_.poll(*this);
-  if (callbacks_.has_slept && callbacks_.has_slept()) woke_at_interval_ = intervals_;
+  if (const Duration slept = callbacks_.time_slept ? callbacks_.time_slept() : Duration();
+      slept > Duration()) {
+    longest_sleep_ = std::max(slept, has_slept() ? longest_sleep_ : Duration());
+    woke_at_interval_ = intervals_;
+  }
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
@@ -92,7 +104,10 @@ void Agreement::turn() {
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
   const std::optional<Machine> led_by = leader();
   if (led_by == self_ && is_active() && (is_tick || !own_.terms)) lead();
-  if (led_by && led_by != self_) own_.missing = states_.at(*led_by).missing;
+  if (led_by && led_by != self_) {
+    own_.missing = states_.at(*led_by).missing;
+    own_.missing_are_reading = states_.at(*led_by).missing_are_reading;
+  }
   for (const Machine from : senders) {
     if (std::exchange(states_.at(from).wants_answer, false)) tell(from);
   }
@@ -178,6 +193,7 @@ void Agreement::call(Machine machine) { tell(machine, true); }
 void Agreement::on_message(Rank from, ByteView message) {
   std::optional<MemberState> state = MemberState::decode(message, machine_count_, scheduler_.now());
   if (!state) return callbacks_.on_other_message ? callbacks_.on_other_message(from, message) : void();
+  if (state->phase == Phase::reading) return note_reader(from, state->stop);
   MemberState& known = states_[from];
   if (!state->objection.empty() && state->objection != known.objection && callbacks_.on_objection) {
     callbacks_.on_objection(from, state->objection);
@@ -192,6 +208,12 @@ void Agreement::on_message(Rank from, ByteView message) {
   unread_.push_back(from);
 }
 
+void Agreement::note_reader(Machine from, Stop stop) {
+  if (own_.terms && !contains(own_.history.latest().machines, from)) return;  // evicted: nobody waits for it
+  silences_[from].since_reading = silences_[from].unanswered_calls = 0;
+  if (!own_.terms) request_stop(stop);
+}
+
 void Agreement::on_link(Rank peer) {
   if (is_active() || !own_.objection.empty()) tell(peer, own_.objection.empty());
 }
@@ -200,7 +222,7 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
   if (state.outdates(own_)) return Dismissal::outdated;
-  return !state.terms && is_only_witness() ? Dismissal::only_witness : Dismissal::none;
+  return !state.terms && is_only_witness(state) ? Dismissal::only_witness : Dismissal::none;
 }
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
@@ -255,8 +277,11 @@ void Agreement::lead() {
     if (state->terms && (settled == nullptr || state->history.latest() > settled->history.latest()))
       settled = state;
   }
+  own_.missing_are_reading = !own_.missing.empty() && std::ranges::all_of(own_.missing, [&](Machine machine) {
+    return is_reading(machine);
+  });
   take_newest_evict_after(present);
-  if (settled != nullptr && !is_majority(present, settled->run)) ticks_in_majority_ = 0;
+  if (!is_majority(present, settled)) ticks_in_majority_ = 0;
   if (settled != nullptr && can_run(*settled, present)) return;
   if (!std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return;
   // A machine that fell silent just after the missing ones still counts as present, and must not make a
@@ -338,6 +363,7 @@ void Agreement::make_calls() {
     }
     count_up(silence.since_message);
     count_up(silence.since_call);
+    count_up(silence.since_reading);
   }
 }
 
@@ -365,14 +391,15 @@ void Agreement::tell(Machine machine, bool wants_answer) {
   own_.wants_answer = wants_answer;
   const bool is_newcomer = known != states_.end() && !known->second.terms;
   if (is_newcomer && callbacks_.refresh) callbacks_.refresh(own_);
-  const Bytes message = own_.encode(machine_count_, scheduler_.now(), is_newcomer && !is_only_witness());
+  const Bytes message =
+      own_.encode(machine_count_, scheduler_.now(), is_newcomer && !is_only_witness(known->second));
   const ByteView part = message;
   transport_.send(machine, {&part, 1});
 }
 
 void Agreement::tell_all_present() {
-  for (const auto& [machine, state] : states_) {
-    if (is_heard(machine)) tell(machine);
+  for (Machine machine = 0; machine < machine_count_; ++machine) {
+    if (is_heard(machine) || is_reading(machine)) tell(machine);
   }
 }
 
@@ -388,6 +415,10 @@ bool Agreement::is_active() const {
 }
 
 bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_present; }
+
+bool Agreement::is_reading(Machine machine) const {
+  return silences_[machine].since_reading <= ticks_present;
+}
 
 bool Agreement::is_present(Machine machine) const {
   if (machine == self_) return own_.has_working_ranks;
@@ -408,8 +439,11 @@ bool Agreement::is_ready(Machine machine) const {
 }
 
 /// A successor leaves its trace on all other machines. If there is only one, that may have lost it.
-bool Agreement::is_only_witness() const {
-  return woke_at_interval_ && own_.phase == Phase::running && own_.history.latest().machines.size() == 2;
+bool Agreement::is_only_witness(const MemberState& newcomer) const {
+  if (!has_slept() || own_.phase != Phase::running || own_.history.latest().machines.size() != 2)
+    return false;
+  const bool has_own_disk = newcomer.run == own_.run && newcomer.history.votes;
+  return !has_own_disk || longest_sleep_ > short_sleep;
 }
 
 bool Agreement::is_silent(Machine machine) const {

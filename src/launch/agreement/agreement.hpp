@@ -7,6 +7,8 @@
 // their current generation cannot run. Every message shows its sender's generation, and a receiver that may
 // enter it does. Two leaders do no harm; see generation.hpp.
 //
+// A member that is still reading its command is neither present nor silent, so all wait for it.
+//
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
 // silent one. The first machine of the generation sees to that, and the others follow whoever has started.
 #pragma once
@@ -49,8 +51,8 @@ class Agreement final : private Receiver {
     std::function<void(Machine from, ByteView message)> on_other_message = {};
     /// Brings `own.folder_state` up to date before a member without terms is sent it.
     std::function<void(MemberState& own)> refresh = {};
-    /// Whether the process has stood still since the last call, for long enough to be replaced.
-    std::function<bool()> has_slept = {};
+    /// For how long the process has stood still since the last call.
+    std::function<Duration()> time_slept = {};
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
   };
@@ -99,12 +101,14 @@ class Agreement final : private Receiver {
   /// Counted in ticks, so that a member's own pause makes nobody else seem silent.
   struct Silence {
     std::uint32_t since_message = ~0U;
-    std::uint32_t since_call = ~0U;  ///< The machine's last call to this member.
+    std::uint32_t since_call = ~0U;     ///< The machine's last call to this member.
+    std::uint32_t since_reading = ~0U;  ///< Its last message in that phase, which counts as no other.
     std::uint32_t unanswered_calls = 0;
   };
 
   void on_message(Rank from, ByteView message) override;
   void on_link(Rank peer) override;
+  void note_reader(Machine from, Stop stop);
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
@@ -120,10 +124,11 @@ class Agreement final : private Receiver {
 
   bool is_active() const;
   bool is_heard(Machine machine) const;
+  bool is_reading(Machine machine) const;
   bool is_present(Machine machine) const;
   bool is_fellow(const MemberState& state) const;
   bool is_ready(Machine machine) const;
-  bool is_only_witness() const;
+  bool is_only_witness(const MemberState& newcomer) const;
   bool is_silent(Machine machine) const;
   std::optional<Machine> leader() const;
   bool can_run(const MemberState& settled, const std::map<Machine, const MemberState*>& present) const;
@@ -143,6 +148,7 @@ class Agreement final : private Receiver {
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
   std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again
+  Duration longest_sleep_{};                       // likewise
   Dismissal dismissal_ = Dismissal::none;
 };
 

@@ -21,6 +21,7 @@ struct Terms {
 };
 
 enum class Phase : std::uint8_t {
+  reading,    ///< It is still checking its own command, and the rest of its state but `stop` says nothing.
   preparing,  ///< It has no terms yet, or is getting or loading the model.
   ready,      ///< It waits for the others to be so too.
   running,    ///< It has started its ranks.
@@ -45,6 +46,7 @@ struct MemberState {
   bool begins_run = false;     ///< Its command is to make a new run.
   std::optional<Duration> evict_after = {};  ///< Without it, the member leaves nobody out.
   bool names_evict_after = false;            ///< Its own command does, so no folder's value counts.
+  bool missing_are_reading = false;          ///< All of `missing` answer, in that phase.
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

@@ -48,7 +48,7 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
                        .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder)),
-                       .has_slept = std::bind_front(&SleepWatch::has_slept, &sleep_watch),
+                       .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
                        .is_displaced = is_displaced});
 
   SignalQueue signals;

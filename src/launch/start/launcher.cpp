@@ -7,6 +7,7 @@
 
 #include "launch/folder/history_file.hpp"
 #include "launch/start/agreement_process.hpp"
+#include "launch/start/doorman.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/rank_starter.hpp"
 #include "launch/start/session.hpp"
@@ -86,14 +87,18 @@ class Launcher {
         list_(host_options_.hosts),
         machine_(host_options_.index.value_or(0)),
         secret_(alone() ? random_secret() : read_secret(host_options_.secret_file)),
+        folder_(request.folder),
+        doorman_([this] { return connect_launchers(CallsBack::other_lists); }),
         session_(request, group(request)) {}
 
   int run() {
-    if (!alone()) say(fmt::format("host {} of {}, over TCP", machine_, list_.count()));
+    if (!alone()) mention(fmt::format("host {} of {}, over TCP", machine_, list_.count()));
     Outcome outcome;
     try {
-      const std::optional<Ending> ending =
-          session_.agree([this] { return connect_launchers(CallsBack::other_lists); });
+      const std::optional<Ending> ending = session_.agree([this] {
+        doorman_.leave();
+        return connect_launchers(CallsBack::other_lists);
+      });
       outcome = ending ? outcome_of(*ending) : run_generations();
     } catch (const std::exception& error) {
       outcome = outcome_of(error);
@@ -118,24 +123,24 @@ class Launcher {
     // secret.
     group.command = alone() ? random_id() : mix(checksum(secret_, list_.count()) & 0xffff);
     group.resume_command = resume_command(request);
-    group.is_displaced = [this] { return is_displaced_; };
+    group.is_displaced = [this] { return is_displaced_.load(); };
     group.end_now = [this](const Outcome& outcome) { _exit(end_with(outcome)); };
+    if (!alone()) group.look_out = [this] { doorman_.turn(); };
     return group;
   }
 
   std::unique_ptr<Transport> connect_launchers(CallsBack calls_back) {
-    return make_tcp_transport(
-        {.rank = machine_,
-         .machines = list_.machines(list_.count()),
-         .endpoints = list_.launcher_endpoints(),
-         .secret = secret_,
-         .run = list_.count(),
-         .shared_memory = false,
-         .spin = false,
-         .on_refusal = mention,
-         .calls_back = calls_back,
-         .on_displaced = [this] { is_displaced_ = true; },
-         .subject = readable_manifest(session_.job().folder).value_or(Manifest()).model});
+    return make_tcp_transport({.rank = machine_,
+                               .machines = list_.machines(list_.count()),
+                               .endpoints = list_.launcher_endpoints(),
+                               .secret = secret_,
+                               .run = list_.count(),
+                               .shared_memory = false,
+                               .spin = false,
+                               .on_refusal = mention,
+                               .calls_back = calls_back,
+                               .on_displaced = [this] { is_displaced_ = true; },
+                               .subject = readable_manifest(folder_).value_or(Manifest()).model});
   }
 
   Outcome run_generations() {
@@ -178,7 +183,7 @@ class Launcher {
                                              state,
                                              starter.notes(),
                                              getpid(),
-                                             [this] { return is_displaced_; },
+                                             [this] { return is_displaced_.load(); },
                                              [&] { tell("going on"); }};
     if (!alone()) {
       children.agreement_process = [&] {
@@ -238,8 +243,10 @@ class Launcher {
   MachineList list_;
   Machine machine_;
   Bytes secret_;
+  Path folder_;
+  std::atomic<bool> is_displaced_ = false;
+  Doorman doorman_;
   Session session_;
-  bool is_displaced_ = false;
   Stop stop_ = Stop::none;  // outlives the ranks that were asked for it
 };
 

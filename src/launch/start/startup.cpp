@@ -42,13 +42,13 @@ Startup::Startup(Transport& transport, const Group& group, const Path& folder, M
 Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks) {
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
-  callbacks.has_slept = std::bind_front(&SleepWatch::has_slept, &sleep_watch_);
+  callbacks.time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch_);
   callbacks.is_displaced = group_.is_displaced;
   return callbacks;
 }
 
 bool Startup::hears_from_another(Duration limit) {
-  while (agreement_.states().empty()) {
+  while (agreement_.states().empty() && !state().missing_are_reading) {
     if (scheduler_->now() - began_ > limit) return false;
     turn(state().missing);
   }
@@ -56,7 +56,19 @@ bool Startup::hears_from_another(Duration limit) {
 }
 
 void Startup::wait_for_terms() {
-  while (!state().terms) turn(state().missing);
+  while (!state().terms) {
+    if (state().missing_are_reading) {
+      silence_ = {};
+      // It was allowed to start so much later.
+      limit_loading(scheduler_->now() - began_ - timeout_);
+    }
+    turn(state().missing);
+  }
+}
+
+void Startup::limit_loading(Duration waited) const {
+  if (waited >= progress_timeout_)
+    throw Fault("another machine is still loading the model after " + time_text(progress_timeout_));
 }
 
 Launchers Startup::launchers() const {
@@ -176,8 +188,8 @@ void Startup::start_together() {
   const TimePoint ready = scheduler_->now();
   turn_until([&] {
     if (agreement_.may_start()) return true;
-    if (scheduler_->now() - ready < progress_timeout_) return false;
-    throw Fault("another machine is still loading the model after " + time_text(progress_timeout_));
+    limit_loading(scheduler_->now() - ready);
+    return false;
   });
   agreement_.set_phase(Phase::running);
   agreement_.turn();

@@ -52,6 +52,7 @@ class Startup {
   void look_for_holders();
   void turn(const MachineSet& awaited);
   void turn_until(const std::function<bool()>& is_done);
+  void limit_loading(Duration waited) const;
   void heed_signals();
   void show_waiting(const MachineSet& awaited);
   std::string describe(const MachineSet& members);

@@ -31,12 +31,13 @@ SleepWatch::SleepWatch() : looked_(time_since_boot()) {
 }
 
 // A short gap may also be the lack of a core, unless the process has been continued.
-bool SleepWatch::has_slept() {
+Duration SleepWatch::time_slept() {
   const Duration before = std::exchange(looked_, time_since_boot());
   const sigset_t set = continuation();
   const timespec at_once{};
   const bool was_continued = sigtimedwait(&set, nullptr, &at_once) == SIGCONT;
-  return looked_ - before > (was_continued ? 300ms : 1000ms);
+  const Duration gap = looked_ - before;
+  return gap > (was_continued ? 300ms : 1000ms) ? gap : Duration();
 }
 
 }  // namespace spikemux::launch

@@ -9,8 +9,8 @@ class SleepWatch {
  public:
   /// Keeps SIGCONT pending in this thread, and in those started later.
   SleepWatch();
-  /// Since the last call.
-  bool has_slept();
+  /// For how long since the last call; zero if it has not.
+  Duration time_slept();
 
  private:
   Duration looked_;
