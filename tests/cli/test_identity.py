@@ -320,6 +320,16 @@ def test_a_refusal_leaves_the_remains_of_a_run(lab):
     assert snapshot(lab.path / "run", SCRATCH) == before
 
 
+def test_a_report_that_cannot_be_examined_is_replaced(lab):
+    cluster = Cluster(lab, 2)
+    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
+    broken = lab.path / "disk1/report.json"
+    broken.unlink()
+    broken.symlink_to(broken.name)
+    assert ends([cluster.resume(each, "--duration", 210, "--timeout", 20) for each in (1, 0)]) == [0, 0]
+    assert lab.report("disk1")["last_step"] == 2100
+
+
 def test_a_copy_of_the_model_that_cannot_be_read_is_fetched_again(lab):
     cluster = Cluster(lab, 2)
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]

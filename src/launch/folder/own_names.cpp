@@ -50,7 +50,9 @@ bool has_held_a_run(const Path& folder) {
 bool is_foreign(const Path& folder, const std::string& name) {
   const Path path = folder / name;
   if (name == "run.json" || name == "trace.json") return true;
-  if (name == "model") return !is_locked_folder(folder) || !is_directory(path) || !is_empty(path);
+  std::error_code ignored;
+  if (name == "model")
+    return !is_locked_folder(folder) || !is_directory(path, ignored) || !is_empty(path, ignored);
   if (name == "lock") return !is_file_of_at_most(path, 0);
   if (name == "lock-probe") return !is_locked_folder(folder) || !is_file_of_at_most(path, 8);
   if (name == "status" || name == "rendezvous" || is_numbered(name, "model.", ".tmp"))

@@ -194,7 +194,9 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   }
   // A machine without the origin need not have the file that --model names either.
   const auto lacks_file = [](const Request& request) {
-    return request.model_file && !exists(*request.model_file);
+    std::error_code ignored;
+    return request.model_file && std::filesystem::status(*request.model_file, ignored).type() ==
+                                     std::filesystem::file_type::not_found;
   };
   if (unchecked_ && !wanted_ && !lacks_file(*unchecked_)) check_request(agreed);
   job_.settings = settings_from(agreed.options);
@@ -217,7 +219,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   }
   lock_->exclusively([&] {
     // Of the members that share a folder, only the first sees it as it was.
-    if (exists(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
+    if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
     if (read_file(manifest_file(job_.folder)) == found_manifest_) earlier_.keep(manifest_file(job_.folder));
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
