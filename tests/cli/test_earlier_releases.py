@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import subprocess
 
 import pytest
 from lab import MODEL, ROOT
@@ -88,6 +89,15 @@ def test_a_wrong_run_is_known_without_its_mark(lab, name, subfolder):
     for each in ("checkpoints", "record"):
         os.renames(run / each, run / subfolder / each)
     assert "results may be wrong" in lab.call("resume", "run", "--duration", 50, expect=2).stderr
+
+
+@pytest.mark.parametrize("copied", [["run/."], ["run/run.json", "run/model"]], ids=["all", "unsaved"])
+def test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it(lab, copied):
+    backup = stored(lab, "0.4.0", "conductances", "backup")
+    lab.call("run", backup / "model/given.toml", "--out", "run", "--duration", 20)
+    subprocess.run(["cp", "-a", *copied, "backup"], cwd=lab.path, check=True)
+    for command in (["resume", "--duration", 50], ["spikes"], ["branch", "--out", "new", "--duration", 50]):
+        assert "model" in lab.call(command[0], "backup", *command[1:], expect=2).stderr
 
 
 def test_wrong_files_that_come_back_after_the_upgrade_are_judged(lab):

@@ -20,12 +20,12 @@ void add_work(Manifest& manifest, Release release, Step step) {
   manifest.earlier_step = std::max(manifest.earlier_step, step);
 }
 
+}  // namespace
+
 Release writer_of(std::uint32_t format) {
   if (format <= 2) return Release::up_to_0_3;
   return format == 3 ? Release::v0_4 : Release::current;
 }
-
-}  // namespace
 
 void infer_releases(Manifest& manifest) {
   const auto lists = [&](std::string_view name) {

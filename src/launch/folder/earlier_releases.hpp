@@ -6,6 +6,9 @@
 
 namespace spikemux::launch {
 
+/// Of a checkpoint or record in that version of the formats.
+sim::Release writer_of(std::uint32_t format);
+
 /// For a run.json from before format 3, which names no releases: tells them from the files that it lists.
 void infer_releases(Manifest& manifest);
 

@@ -1,15 +1,30 @@
 #include "launch/folder/label.hpp"
 
+#include "launch/folder/earlier_releases.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 
-Digest label_of(const Manifest& manifest) { return stored_digest(manifest.model, manifest.origin); }
+Digest as_begun(const Manifest& manifest, Digest digest) {
+  constexpr Digest since_0_5 = 5;
+  return manifest.begun_by < sim::Release::v0_5 ? digest : mix(digest + since_0_5);
+}
+
+Digest label_of(const Manifest& manifest) {
+  return stored_digest(as_begun(manifest, manifest.model), manifest.origin);
+}
 
 void require_own_label(const Path& folder) {
   const std::optional<Manifest> manifest = readable_manifest(folder);
-  const Digest label = stored_steps(*make_system_disk(), folder).label;
-  if (!manifest || label == 0 || label == label_of(*manifest)) return;
+  if (!manifest) return;
+  const auto disk = make_system_disk();
+  const Digest label = stored_steps(*disk, folder).label;
+  if (label == label_of(*manifest)) return;
+  const std::uint32_t format = format_of_mark(*disk, folder);
+  // Earlier releases wrote no label, and a damaged mark has none.
+  if (label == 0 &&
+      (manifest->begun_by < sim::Release::v0_5 || format == 0 || writer_of(format) >= sim::Release::v0_5))
+    return;
   throw InputError(folder.string() +
                    " holds a record that was saved for another model than its run.json names, as when one "
                    "run is copied over another");

@@ -5,6 +5,10 @@
 
 namespace spikemux::launch {
 
+/// A model's `digest` as this run's files have it. A run that was made anew after the upgrade may give
+/// another record than the earlier release's, and must not take that one's files.
+Digest as_begun(const Manifest& manifest, Digest digest);
+
 /// For RunOptions::label.
 Digest label_of(const Manifest& manifest);
 

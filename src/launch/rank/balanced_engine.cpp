@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "launch/folder/label.hpp"
 #include "launch/rank/calibration.hpp"
 #include "simulator/engine/state/branch_items.hpp"
 #include "spikemux/hubs.hpp"
@@ -63,7 +64,7 @@ Digest BalancedEngine::connect() {
   }
   if (!engine_ || shares != options_.shares || agreed_.hubs != options_.hubs) build(std::move(shares));
   if (first_build_time_ == Duration()) first_build_time_ = Clock::now() - began;
-  return engine_->connect();
+  return as_begun(job_.manifest, engine_->connect());
 }
 
 std::optional<Placement> BalancedEngine::placement() const {
