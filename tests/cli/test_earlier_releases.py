@@ -100,6 +100,14 @@ def test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it(lab, copi
         assert "model" in lab.call(command[0], "backup", *command[1:], expect=2).stderr
 
 
+def test_an_old_leaver_does_not_make_this_releases_steps_suspect(lab):
+    model = stored(lab, "0.4.0", "conductances-early") / "model/given.toml"
+    stored(lab, "0.4.0", "conductances-early", "run/leaver")
+    for duration in (30, 50):
+        lab.call("resume", "run", "--duration", duration)
+    assert_equals_reference(lab, "run", model, 50)
+
+
 def test_wrong_files_that_come_back_after_the_upgrade_are_judged(lab):
     run = stored(lab, "0.4.0", "conductances")
     for each in ("checkpoints", "record"):
