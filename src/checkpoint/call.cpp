@@ -19,13 +19,15 @@ struct Term {
 std::vector<Term> terms_of(const RunOptions& options) {
   const CheckpointPolicy& policy = options.checkpoints;
   const bool is_periodic = policy.when == CheckpointPolicy::When::periodic;
+  std::optional<Origin> origin = options.origin;
+  if (origin) origin->step = 1;  // One that has gone on gives later processes a later step.
   return {{"last steps", options.last_step},
           {"intervals", options.interval_steps},
           {"checkpoint policies", static_cast<std::uint64_t>(policy.when)},
           {"checkpoint periods", is_periodic ? policy.period : 0},
           {"policies for replayable state", static_cast<std::uint64_t>(policy.replayable)},
           {"periods of bases", policy.base_period},
-          {"origins", stored_digest(0, options.origin)}};
+          {"origins", stored_digest(0, origin)}};
 }
 
 enum class Stage { before_join, after_join };
@@ -91,9 +93,9 @@ Epoch Call::join_with_folder() {
   return epoch;
 }
 
-void Call::compare(Digest model, const Placement& placement) const {
+void Call::compare(Digest model, const Placement& placement, Step origin_step) const {
   meet(communicator_, Stage::after_join, is_first_,
-       {{"digests from connect()", model}, {"placements", placement.digest()}});
+       {{"digests from connect()", model}, {"placements", placement.digest()}, {"origins", origin_step}});
 }
 
 void Call::end() const {

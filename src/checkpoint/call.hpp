@@ -14,7 +14,7 @@ class Call {
   /// Collective. Begins an epoch that is later than those in the folder. Throws if the options differ.
   Epoch join();
   /// Collective. Throws unless all have these.
-  void compare(Digest model, const Placement& placement) const;
+  void compare(Digest model, const Placement& placement, Step origin_step) const;
   /// Collective, once this process knows that the call has succeeded. Afterwards all know it, so the host may
   /// end the epoch.
   void end() const;

@@ -101,8 +101,8 @@ class Runner {
     const Epoch epoch = call_.join();
     const Digest model = simulation_.connect();
     const Placement placement = simulation_.placement().value_or(options_.placement);
-    call_.compare(model, placement);
     const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, options_, model);
+    call_.compare(model, placement, origin ? origin->step : 0);
     if (origin && origin->step > options_.last_step) {
       throw InputError(
           fmt::format("a branch from step {} cannot end at step {}", origin->step, options_.last_step));

@@ -87,6 +87,20 @@ TEST_F(Branch, KeepsItsFirstStepIfTheHostAsksAnOriginThatHasGoneOn) {
   EXPECT_THAT(run_all(4, 3, 300)[0].error, HasSubstr("another model"));
 }
 
+TEST_F(Branch, GoesOnIfOnlySomeProcessesHaveSeenTheOriginGoOn) {
+  finish(2, 1, 40);
+  branch_off();
+  const Origin before = origin_in(disk, origins_folder(0));
+  finish(4, 3, 100);
+  origin_on = [before](Machine machine) {
+    return Origin{before.folder, machine == 1 ? 80 : before.step, before.model};
+  };
+  EXPECT_EQ(finish(4, 3, 150).result.first_step, 100U);
+
+  for (const Machine machine : {0, 1, 2}) std::filesystem::remove_all(folder(machine));
+  EXPECT_THAT(run_all(4, 3, 150)[0].error, HasSubstr("different origins"));
+}
+
 TEST_F(Branch, NeverRecomputesFromTheStart) {
   finish(2, 1, 40);
   branch_off();
