@@ -2,6 +2,7 @@
 // all, and only from a peer that proved it belongs to the run. Communicator adds order, retries and epochs.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 
@@ -56,8 +57,9 @@ class Transport {
   /// Ends the current wait, or else the next one.
   virtual void wake() = 0;
 
-  /// For Communicator, which counts those that have left, so that the next ignores their messages.
-  std::uint64_t finished_runs = 0;
+  /// For Communicator, which counts those that have left, by their run's id, so that the next ignores their
+  /// messages.
+  std::map<std::uint64_t, std::uint64_t> finished_runs;
 };
 
 /// For a run of one process. It opens no socket.

@@ -22,7 +22,9 @@ void append_all(Bytes& message, std::vector<Bytes> fragments) {
 }
 
 CommunicatorOptions for_next_run(CommunicatorOptions options, const Transport& transport) {
-  if (transport.finished_runs > 0) options.run += mix(transport.finished_runs);
+  // A restarted process counts from 0, so a run with an id of its own must not depend on the count.
+  if (const auto before = transport.finished_runs.find(options.run); before != transport.finished_runs.end())
+    options.run += mix(before->second);
   return options;
 }
 
@@ -31,6 +33,7 @@ CommunicatorOptions for_next_run(CommunicatorOptions options, const Transport& t
 Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOptions& options)
     : transport_(transport),
       scheduler_(scheduler),
+      given_run_(options.run),
       options_(for_next_run(options, transport)),
       layout_(transport.machines()),
       plan_(options.stand_ins != nullptr ? RoutePlan() : layout_.routed(transport.rank())),
@@ -87,7 +90,7 @@ void Member::allow_departures() {
 
 void Member::finish() {
   Pump::Lock lock = pump_.lock();
-  if (!std::exchange(has_left_, true)) ++transport_.finished_runs;
+  if (!std::exchange(has_left_, true)) ++transport_.finished_runs[given_run_];
   declare({Verdict::Cause::finished, rank(), 0, {}, {}});
   if (options_.stand_ins != nullptr) return;  // They confirm nothing.
   const TimePoint deadline = scheduler_.now() + std::min(longest_farewell, options_.timeout);

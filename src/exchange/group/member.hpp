@@ -101,6 +101,7 @@ class Member final : Pump::Client, Roster::Listener {
 
   Transport& transport_;
   Scheduler& scheduler_;
+  std::uint64_t given_run_;
   CommunicatorOptions options_;
   Layout layout_;
   RoutePlan plan_;
