@@ -222,7 +222,7 @@ class Exchange::Impl {
   std::optional<Driver> driver;
   ExchangeStats stats;
   std::uint64_t joins = 0;  // the communicator's, at connect()
-  const std::shared_ptr<SaveGuard::Check> save_check = communicator.impl().save_guard.add([this] {
+  const std::shared_ptr<SaveGuard::Check> save_check = communicator.impl().save_guard.add(this, [this] {
     require(!is_connected() || all_delivered(), "every worker must deliver() before the state is saved");
   });
 
@@ -510,7 +510,7 @@ void Exchange::close() {
   impl_->driver->await_end_alone();
   impl_->driver->throw_if_failed();
   impl_->require(impl_->all_delivered(), "every worker must deliver() before close()");
-  impl_->communicator.impl().save_guard.check();
+  impl_->communicator.impl().save_guard.check(this);
   impl_->phase = Phase::finished;
   const TimePoint start = impl_->router.now();
   impl_->router.close();

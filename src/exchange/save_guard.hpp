@@ -18,16 +18,18 @@ class SaveGuard {
   /// Whether the state is saved, or the run ends, after an interval with this tally.
   using Rule = std::function<bool(const Ballot&)>;
 
-  /// The check counts for as long as the caller keeps the result.
-  [[nodiscard]] std::shared_ptr<Check> add(Check check) {
-    std::erase_if(checks_, [](const std::weak_ptr<Check>& each) { return each.expired(); });
+  /// The check counts for as long as the caller keeps the result. `owner` stands for the exchange that it is
+  /// about.
+  [[nodiscard]] std::shared_ptr<Check> add(const void* owner, Check check) {
+    std::erase_if(checks_, [](const auto& each) { return each.second.expired(); });
     auto kept = std::make_shared<Check>(std::move(check));
-    checks_.push_back(kept);
+    checks_.emplace_back(owner, kept);
     return kept;
   }
-  void check() const {
-    for (const std::weak_ptr<Check>& each : checks_) {
-      if (const auto alive = each.lock()) (*alive)();
+  /// Of all exchanges, or `only` of one.
+  void check(const void* only = nullptr) const {
+    for (const auto& [owner, each] : checks_) {
+      if (const auto alive = each.lock(); alive && (only == nullptr || only == owner)) (*alive)();
     }
   }
 
@@ -37,7 +39,7 @@ class SaveGuard {
   bool saves_after(const Ballot& tally) const { return rule_ && rule_(tally); }
 
  private:
-  std::vector<std::weak_ptr<Check>> checks_;
+  std::vector<std::pair<const void*, std::weak_ptr<Check>>> checks_;
   Rule rule_;
 };
 

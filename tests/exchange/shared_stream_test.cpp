@@ -50,6 +50,20 @@ struct AllToAll {
   std::optional<Dispatcher> dispatcher;
 };
 
+TEST(SharedStream, OneExchangeClosesWhileAnotherIsStillToBeDelivered) {
+  run_group({2, 1}, [&](Communicator& communicator) {
+    AllToAll first(communicator), second(communicator);
+    for (AllToAll* each : {&first, &second})
+      each->exchange.exchange(interval, std::array{Spike{3, each->rank}});
+    for (AllToAll* each : {&first, &second}) {
+      int deliveries = 0;
+      each->dispatcher.value().deliver(0, [&](SynapseType, Slot, Step) { ++deliveries; });
+      EXPECT_EQ(deliveries, 2);
+      each->exchange.close();
+    }
+  });
+}
+
 TEST(SharedStream, AnIntervalThatIsDoneAgainHasOnlyItsNewSpikes) {
   for (const Compression compression : {Compression::automatic, Compression::off}) {
     for (const Size size : {Size{2, 1}, Size{9, 3}}) {
