@@ -96,6 +96,19 @@ def test_a_stimulus_repeats_anothers_noise_at_a_later_time(lab, signal, later_ms
     assert len(set(first)) > 1000
 
 
+def test_noise_that_begins_later_in_each_trial_is_repeated_too(lab):
+    text = ""
+    for name, first_id, trial in (("A", 1, 0), ("B", 38, 20)):
+        text += f'[[stimulus]]\nmodel = "noise_generator"\nstd = 100\ndt = 5\ntarget = "{name}"\n'
+        text += f"start = {trial + 3}\ndraws = {{ stream = 0, first_id = {first_id}, start = {trial} }}\n"
+        text += f'[[recorder]]\nname = "{name}"\nmodel = "multimeter"\ntarget = "{name}"\n'
+        text += f'record_from = ["V_m"]\nstart = {trial + 4}\nstop = {trial + 5}\n'
+    lab.call("run", write(lab, text), "--out", "run")
+    first, second = ([row[2] for row in rows(lab, "traces", "run", "--recorder", name)] for name in "AB")
+    assert first == second
+    assert len(set(first)) == 37
+
+
 def test_noise_from_time_0_is_repeated_too(lab):
     text = ""
     for name, first_id, start in (("A", 1, 0), ("B", 38, 20)):

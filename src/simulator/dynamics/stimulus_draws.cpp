@@ -74,7 +74,8 @@ CurrentLevel::CurrentLevel(const Current& current, std::int64_t sent) {
 void draw_noise(const Model& model, const Stimulus& stimulus, const Sites& sites, Column<double>& values) {
   const RandomKey key = key_of(model, stimulus, Purpose::stimulus_noise);
   // No current is sent in step 0, so one that starts there has its first draw in step 1.
-  const Step first_step = stimulus.draws ? std::max<Step>(first_step_of(stimulus), 1) : 0;
+  const Step first_step =
+      stimulus.draws ? std::max<Step>(first_step_of(stimulus), stimulus.settings.start == 0 ? 1 : 0) : 0;
   Sites own;
   own.size = sites.size;
   for (std::size_t i = 0; i < sites.size; ++i) {
