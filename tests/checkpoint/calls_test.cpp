@@ -1,5 +1,6 @@
 // Hosts that do more with their communicator than one call of run(), and processes that deviate.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -120,6 +121,16 @@ TEST_F(Calls, AHostThatJoinsFirstResumes) {
       EXPECT_THAT(start(processes, program), Each(""));
     }
   }
+}
+
+// Expected to fail: bug 224.
+TEST_F(Calls, AProgramThatExtendsItsRunCanBeStartedAnew) {
+  const auto program = [&](Communicator& communicator) {
+    for (const Step last_step : {40, 80}) call(communicator, {"run", last_step}, silent);
+  };
+  ASSERT_THAT(start(2, program), Each(""));
+  const std::vector<std::string> errors = start(2, program);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, Each("")), "cannot end at step 40");
 }
 
 class Replacement : public Calls {
