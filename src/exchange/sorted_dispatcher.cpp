@@ -69,8 +69,9 @@ class Slack {
 struct alignas(64) SortedDispatcher::WorkerState {
   std::vector<Slack> slack;  // by type, up to the last that has any
   LaterRows waiting{most_waiting_rows};
-  Step last_step = 0;       // of the interval whose rows are waiting
-  std::uint64_t joins = 0;  // the communicator's, at that time
+  Step last_step = 0;         // of the interval whose rows are waiting
+  std::uint64_t joins = 0;    // the communicator's, at that time
+  bool is_under_run = false;  // whose joins take the host back
   std::vector<std::uint32_t> lengths;
   std::vector<RowSpike> due;
   std::vector<RowSpike> rests;
@@ -182,8 +183,7 @@ SortedDispatcher::WorkerState& SortedDispatcher::state_in_epoch(Worker worker, b
   WorkerState& state = state_of(worker);
   const Communicator::Impl& own = exchange_.communicator().impl();
   if (state.joins == own.joins) return state;
-  const bool run_has_joined = !own.joined_folder.empty();
-  if (!state.waiting.empty() && !went_back && !run_has_joined) {
+  if (!state.waiting.empty() && !went_back && !state.is_under_run) {
     throw UsageError(
         "deliveries were waiting at the join(): call deliver_waiting() before it, or drop_waiting() if you "
         "go back");
@@ -204,6 +204,7 @@ Duration SortedDispatcher::deliver(Worker worker, const Receive& receive, Then t
                     state.last_step, interval.first));
   }
   state.last_step = interval.last;
+  state.is_under_run = guard.has_rule();
 
   Visitor visitor(*this, worker, receive);
   const Duration time = exchange_.deliver(worker, visitor);

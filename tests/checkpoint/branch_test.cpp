@@ -1,4 +1,6 @@
 // Runs that begin with another run's state and record.
+#include <gtest/gtest-spi.h>
+
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -99,6 +101,27 @@ TEST_F(Branch, GoesOnIfOnlySomeProcessesHaveSeenTheOriginGoOn) {
 
   for (const Machine machine : {0, 1, 2}) std::filesystem::remove_all(folder(machine));
   EXPECT_THAT(run_all(4, 3, 150)[0].error, HasSubstr("different origins"));
+}
+
+// Expected to fail: bug 234.
+TEST_F(Branch, ThatWasKilledBeforeItsFirstCheckpointBeginsAnewIfTheOriginHasGoneOn) {
+  finish(2, 1, 40);
+  branch_off();
+  finish(2, 1, 40);
+  std::filesystem::remove_all(folder() / "checkpoints");
+  for (const auto& file : std::filesystem::directory_iterator(folder() / "record")) {
+    if (file.path().extension() != ".spikes") std::filesystem::remove(file);
+  }
+  const auto branch = std::pair(folder_of, model);
+  folder_of = [](Machine) { return 0; };
+  origin_on = [](Machine) { return std::nullopt; };
+  model = {};
+  finish(2, 1, 80);
+
+  std::tie(folder_of, model) = branch;
+  origin_on = [this](Machine) { return origin_in(disk, origins_folder(0)); };
+  const std::string error = run_all(2, 1, 150)[0].error;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "another model");
 }
 
 TEST_F(Branch, NeverRecomputesFromTheStart) {

@@ -136,7 +136,7 @@ TEST_F(Calls, AProgramThatExtendsItsRunCanBeStartedAnew) {
 class Replacement : public Calls {
  protected:
   /// Rank 1 is restarted in the last of `calls`.
-  std::vector<std::string> replace_in(const std::vector<Call>& calls) {
+  std::vector<std::string> replace_in(const std::vector<Call>& calls, bool reduces_first = false) {
     struct Killer : RunObserver {
       void on_interval(Interval interval) override {
         if (is_armed && interval.last == 15) throw EpochEnded("killed");
@@ -153,6 +153,7 @@ class Replacement : public Calls {
       Communicator communicator(*transport, *scheduler, {.progress_timeout = 30s});
       errors[rank] = error_of([&] {
         communicator.join();
+        if (reduces_first) all_reduce(communicator, Channel::main, {rank}, Reduction::sum);
         Killer killer;
         for (const Call& each : calls) {
           killer.is_armed = dies && &each == &calls.back();
@@ -171,6 +172,12 @@ class Replacement : public Calls {
 };
 
 TEST_F(Replacement, ThatJoinsFirstFindsTheOthersInRun) { EXPECT_THAT(replace_in({{}}), Each("")); }
+
+// Expected to fail: bug 244.
+TEST_F(Replacement, ThatMakesACollectiveFirstFindsTheOthersInRun) {
+  const std::vector<std::string> errors = replace_in({{}}, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, Each("")), "errors");
+}
 
 TEST_F(Replacement, InALaterCallEndsAllWithAFault) {
   const std::vector<Call> calls = {{"first"}, {.folder = "second", .model = {.seed = 2}}};

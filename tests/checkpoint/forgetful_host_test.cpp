@@ -104,12 +104,15 @@ class Host final : public Simulation, public RunObserver {
   }
 
   void deliver() {
-    dispatcher_.deliver(0, [&](SynapseType, std::span<const RowSpike> rows) {
-      for (const RowSpike& row : rows) {
-        for (Slot slot = row.first; slot < row.first + row.count; ++slot)
-          input_.add({static_cast<std::uint32_t>(slot % neurons), row.step + delay_of(slot), 1});
-      }
-    });
+    dispatcher_.deliver(
+        0,
+        [&](SynapseType, std::span<const RowSpike> rows) {
+          for (const RowSpike& row : rows) {
+            for (Slot slot = row.first; slot < row.first + row.count; ++slot)
+              input_.add({static_cast<std::uint32_t>(slot % neurons), row.step + delay_of(slot), 1});
+          }
+        },
+        SortedDispatcher::Then::next_interval);
   }
 
   Communicator& communicator_;
@@ -158,6 +161,29 @@ TEST(ForgetfulHost, GoesBackWhileDeliveriesAreWaiting) {
     EXPECT_EQ(result.recoveries, 1U);
     EXPECT_EQ(result.record_digest, right_record());
   }
+}
+
+TEST(ForgetfulHost, IsToldIfARunOfAnotherSimulationDropsWhatWaitsInItsOwnLoop) {
+  const Scratch folder;
+  run_host(folder, {});
+  const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  run_ranks(make_machines(1), [&](Transport& transport) {
+    Communicator communicator(transport, *scheduler, {});
+    communicator.join();
+    Host own(communicator, {}), other(communicator, {});
+    std::vector<Spike> record;
+    own.connect();
+    own.reset();
+    own.advance({1, 3}, {}, record);
+    run(other, communicator, *make_system_disk(),
+        {folder.path(), Placement::round_robin(neurons, 1), min_delay, last_step}, other);
+    own.connect();
+    EXPECT_THAT(
+        [&] {
+          own.advance({4, 6}, {}, record);
+        },
+        testing::ThrowsMessage<UsageError>(testing::HasSubstr("were waiting at the join()")));
+  });
 }
 
 TEST(ForgetfulHost, IsToldWhatTheLibraryCannotDoForIt) {
