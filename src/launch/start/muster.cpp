@@ -18,7 +18,7 @@ Muster::Muster(Transport& transport, const Settings& timeouts)
     : transport_(transport),
       peers_(rank_ == 0 ? transport.machines().processes() : 1),
       for_silent_(timeouts.timeout, rank_ < 2),
-      for_busy_(timeouts.progress_timeout, false) {}
+      for_busy_(timeouts.progress_timeout, true) {}
 
 void Muster::turn() {
   const std::lock_guard lock(mutex_);
@@ -43,8 +43,9 @@ void Muster::turn() {
   } else {
     for_silent_.go_on(name_ranks(silent_, transport_.machines()) + " to answer, before the first interval");
   }
-  // Only rank 0 knows who is busy, and the others wait for it as long as it answers.
-  if (rank_ != 0 || !peers_[0].is_ready) return for_busy_.start_anew();
+  // Only rank 0 knows who is busy, so it counts for all that wait, even if they wait for it. While all are
+  // busy, none waits.
+  if (rank_ != 0 || busy.size() == peers_.size()) return for_busy_.start_anew();
   for_busy_.go_on(name_ranks(busy, transport_.machines()) + " to load the model");
 }
 
