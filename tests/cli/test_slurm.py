@@ -47,7 +47,16 @@ def start_as_first_task(lab: Lab, *words: object, typed: str = "", **more: objec
     return task
 
 
-@pytest.mark.parametrize("task", ["exec bash --norc -i", "bash --norc -i; exit", "exec sh -i"])
+@pytest.mark.parametrize(
+    "task",
+    [
+        "exec bash --norc -i",
+        "bash --norc -i; exit",
+        "exec sh -i",
+        "exec bash --rcfile /dev/null -o noclobber -i",
+        "exec sh -is argument",
+    ],
+)
 @pytest.mark.parametrize("more", [{}, {"PMI_RANK": 0, "PMI_SIZE": 3}])
 def test_a_command_in_an_interactive_shell_is_no_rank(lab: Lab, task: str, more: dict[str, int]) -> None:
     shell = start_as_first_task(lab, "sh", "-c", task, typed=f"{COMMAND}; exit\n", **more)
@@ -73,15 +82,32 @@ def test_a_pynest_script_is_refused_only_as_one_of_many_tasks(lab: Lab, is_typed
     assert task.wait(PATIENCE_S) == (0 if is_typed else 2)
 
 
-def test_a_step_without_mpi_ignores_that_of_the_step_above(lab: Lab) -> None:
-    step = {"SLURM_JOB_ID": 7, "SLURM_STEP_ID": 1, "PMIX_RANK": 0, "PMIX_NAMESPACE": "slurm.pmix.7.0"}
+@pytest.mark.parametrize(
+    "above",
+    [
+        {"PMIX_RANK": 0, "PMIX_NAMESPACE": "slurm.pmix.7.0"},
+        {"PMI_RANK": 0, "PMI_SIZE": 1, "PMI_JOBID": "7.0"},
+    ],
+)
+def test_a_step_without_mpi_ignores_that_of_the_step_above(lab: Lab, above: dict[str, object]) -> None:
+    step = {"SLURM_JOB_ID": 7, "SLURM_STEP_ID": 1} | above
     runs = [start_task(lab, i, 2, *RUN, **step) for i in range(2)]
     assert [run.end() for run in runs] == [0, 0] and "over shared memory" in runs[0].log
 
 
-@pytest.mark.parametrize("wrapper", ["{}; exit", "timeout 600 {}; exit"])
-def test_a_wrapper_on_a_terminal_is_a_rank(lab: Lab, wrapper: str) -> None:
-    first = start_as_first_task(lab, "bash", "-c", wrapper.format(COMMAND))
+@pytest.mark.parametrize(
+    "words",
+    [
+        ("-c", f"{COMMAND}; exit"),
+        ("-c", f"timeout 600 {COMMAND}; exit"),
+        ("--norc", "-ic", f"\n{COMMAND}; exit"),
+        ("--norc", "-i", "wrapper.sh"),
+    ],
+    ids=["plain", "nested", "command-with-i", "script-with-i"],
+)
+def test_a_wrapper_on_a_terminal_is_a_rank(lab: Lab, words: tuple[str, ...]) -> None:
+    (lab.path / "wrapper.sh").write_text(f"{COMMAND}\nexit\n")
+    first = start_as_first_task(lab, "bash", *words)
     others = [start_task(lab, i, 3, *RUN, SLURM_PTY_PORT=1) for i in (1, 2)]
     assert first.wait(PATIENCE_S) == 0 and lab.report()["layout"]["processes"] == 3
     assert [run.end() for run in others] == [0, 0]

@@ -1,6 +1,7 @@
 #include "launch/start/task_environment.hpp"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -35,9 +36,9 @@ bool is_below_an_interactive_shell(int task, bool parent_has_a_prompt) {
   if (task == getpid() || !reads_a_terminal(task)) return false;
   if (parent_has_a_prompt) return true;
   for (int pid = getppid(); pid > 1 && pid != task; pid = parent_of(pid)) {
-    if (controls_jobs(pid)) return true;
+    if (is_typed_into(pid)) return true;
   }
-  return controls_jobs(task);
+  return is_typed_into(task);
 }
 
 /// `sbatch` passes on all variables of the step from which it is called. The daemon above a task names its
@@ -93,11 +94,14 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.one_machine = nodes == 1;
     // A step without MPI inherits the variables of one with it. The parts of a heterogeneous job share
     // theirs.
-    const std::string pmix_job = text("PMIX_NAMESPACE");
-    const bool is_of_other_step =
-        pmix_job.starts_with("slurm.pmix.") && !number("SLURM_HET_SIZE") &&
-        pmix_job != fmt::format("slurm.pmix.{}.{}", text("SLURM_JOB_ID"), text("SLURM_STEP_ID"));
-    task.offers_mpi = number("PMI_RANK") || (number("PMIX_RANK") && !is_of_other_step);
+    const std::string step = fmt::format("{}.{}", text("SLURM_JOB_ID"), text("SLURM_STEP_ID"));
+    const auto names_other_step = [&](const char* name, const std::string& prefix) {
+      const std::string value = text(name);
+      return !number("SLURM_HET_SIZE") && value != prefix + step &&
+             fnmatch((prefix + "[0-9]*.*[0-9]").c_str(), value.c_str(), 0) == 0;
+    };
+    task.offers_mpi = (number("PMI_RANK") && !names_other_step("PMI_JOBID", "")) ||
+                      (number("PMIX_RANK") && !names_other_step("PMIX_NAMESPACE", "slurm.pmix."));
     task.job = digest_of({"SLURM_CLUSTER_NAME", "SLURM_JOB_ID", "SLURM_RESTART_COUNT", "SLURM_STEP_ID"});
     task.starter = "srun ";
   } else if (!only_inherits && take("PMI_RANK", "PMI_SIZE")) {

@@ -18,6 +18,26 @@ std::uint64_t status_field(int pid, std::string_view name, int base) {
   return 0;
 }
 
+/// Only an interactive shell ignores the signal that suspends its commands.
+bool controls_jobs(int pid) { return (status_field(pid, "SigIgn:", 16) >> (SIGTSTP - 1) & 1) != 0; }
+
+/// A shell's first operand is one of the two, unless -s is given.
+bool has_script_or_command(int shell) {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", shell));
+  std::string word;
+  const auto next = [&] { return static_cast<bool>(std::getline(words, word, '\0')); };
+  next();  // its name
+  while (next() && !word.empty()) {
+    if (!word.starts_with('-') && !word.starts_with('+')) return true;
+    const bool is_long = word.starts_with("--");
+    if (!is_long && word.find('s') != std::string::npos) return false;
+    const bool takes_value = is_long ? word == "--rcfile" || word == "--init-file" || word == "--init-command"
+                                     : word.ends_with('o') || word.ends_with('O') || word == "-C";
+    if (takes_value) next();
+  }
+  return false;
+}
+
 }  // namespace
 
 int parent_of(int pid) { return static_cast<int>(status_field(pid, "PPid:", 10)); }
@@ -35,6 +55,6 @@ bool reads_a_terminal(int pid) {
          "/dev/pts";
 }
 
-bool controls_jobs(int pid) { return (status_field(pid, "SigIgn:", 16) >> (SIGTSTP - 1) & 1) != 0; }
+bool is_typed_into(int pid) { return controls_jobs(pid) && !has_script_or_command(pid); }
 
 }  // namespace spikemux::launch

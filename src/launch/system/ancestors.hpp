@@ -13,7 +13,7 @@ std::string command_line_of(int pid);
 
 bool reads_a_terminal(int pid);
 
-/// Whether it is an interactive shell, which alone ignores the signal that suspends its commands.
-bool controls_jobs(int pid);
+/// Whether it is an interactive shell that was given neither a script nor a command.
+bool is_typed_into(int pid);
 
 }  // namespace spikemux::launch
