@@ -34,20 +34,29 @@ saved_step() {
   spikemux status "$folder" --json 2>/dev/null | grep -Po '"last_saved_step":\K\d+' || echo 0
 }
 
+# The number of an array's last element names the whole array, and SLURM_ARRAY_* may be the submitter's.
+own_row_of_queue() (
+  unset "${!SQUEUE_@}" # the user's default filters
+  for pause in 1 2 4 8 0; do
+    squeue --noheader --all --array --states=all --jobs="$SLURM_JOB_ID" --format='%A %i %T %r' |
+      grep "^$SLURM_JOB_ID " && exit
+    sleep "$pause"
+  done
+  echo "job.sh: not requeued, since squeue does not tell whether job $SLURM_JOB_ID was cancelled" >&2
+)
+
 requeue_if_worthwhile() {
   # A job that saved nothing new, as on a full disk, would only fail again.
   (($(saved_step) > saved_before)) || return
-  # The number of an array's last element names the whole array, and SLURM_ARRAY_* may be the submitter's.
   local job state reason
-  read -r _ job state reason < <(
-    squeue --noheader --array --states=all --jobs="$SLURM_JOB_ID" --format='%A %i %T %r' | grep "^$SLURM_JOB_ID "
-  )
+  read -r _ job state reason < <(own_row_of_queue)
   # Slurm would requeue a cancelled job too. After `scancel --signal=TERM`, it even counts as running.
   if [[ $reason == TimeLimit || ($state == RUNNING && -z $terminated) ]]; then
     scontrol requeue "$job" && saved_before=$(saved_step)
   fi
 }
 
+# shellcheck disable=SC2317  # The trap calls it.
 on_sigterm() {
   terminated=yes
   # The signal may have been for this script alone.

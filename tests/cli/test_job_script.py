@@ -10,7 +10,7 @@ from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 
 COMMANDS = {
     "srun": 'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
-    "squeue": 'sed "s/$/ $(cat state)/" queue',
+    "squeue": '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
     "scontrol": 'echo "$@" >> requeued',
 }
 
@@ -62,6 +62,14 @@ def test_a_warned_job_requeues_only_itself(lab: Lab, array: str | None, queue: s
     )
     job.signal_step(signal.SIGUSR1)
     assert job.end() == 3 and job.requeues() == [f"requeue {name}"]
+
+
+@pytest.mark.parametrize("trouble", ["filter", "fault"])
+def test_a_requeue_depends_neither_on_the_users_squeue_nor_on_one_answer(lab: Lab, trouble: str) -> None:
+    job = Job(lab, SQUEUE_PARTITION="gpu" if trouble == "filter" else "")
+    (lab.path / trouble).touch()
+    job.signal_step(signal.SIGUSR1)
+    assert job.end() == 3 and job.requeues() == ["requeue 7"]
 
 
 def test_a_job_whose_script_is_told_to_end_saves_and_ends(lab: Lab) -> None:

@@ -170,6 +170,23 @@ def test_a_signal_at_the_rendezvous_stops_all_ranks_of_that_command(lab, late, s
     lab.check()
 
 
+def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab):
+    def start(rank, port):
+        below_proxy = ("sh", "-c", 'shift; "$@"; exit', "--control-port", f"first:{port}")
+        told = {"PMI_RANK": str(rank), "PMI_SIZE": "3", "MPI_LOCALNRANKS": "3"}
+        words = (*RUN, "--resume", "--transport", "tcp", "--timeout", 20)
+        return lab.start(*words, through=below_proxy, env=os.environ | told)
+
+    runs = [start(rank, 40001) for rank in (0, 2)]
+    until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2)
+    send(lab.status()["pids"][:1], signal.SIGTERM)
+    assert all(run.end() == 3 and "waited" not in run.log for run in runs)
+
+    runs = [start(rank, 40002) for rank in range(3)]
+    assert [run.end() for run in runs] == [0, 0, 0]
+    lab.check()
+
+
 @needs_gates
 def test_a_rank_that_is_stopped_before_it_has_a_folder_stops_the_others(lab, monkeypatch):
     with Gates(lab, monkeypatch).closed("read", "edges") as reached:

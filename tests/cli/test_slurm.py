@@ -114,6 +114,13 @@ def test_a_wrapper_on_a_terminal_is_a_rank(lab: Lab, words: tuple[str, ...]) -> 
     lab.check()
 
 
+def test_a_command_below_a_task_that_reads_no_terminal_is_a_rank(lab: Lab) -> None:
+    task = ("sh", "-c", 'exec </dev/null; trap "" TSTP; export SLURM_TASK_PID=$$; "$@"; exit', "sh")
+    runs = [start_task(lab, i, 2, *RUN, through=task, SLURM_PTY_PORT=1) for i in range(2)]
+    assert [run.end() for run in runs] == [0, 0] and lab.report()["layout"]["processes"] == 2
+    lab.check()
+
+
 @pytest.mark.parametrize("daemon", ["slurmstepd: [7.batch]", "hidden"])
 def test_a_batch_script_is_no_task_of_the_step_that_submitted_it(lab: Lab, daemon: str) -> None:
     (lab.path / "slurm_script").write_text('export SLURM_TASK_PID=$$\n"$@"\nexit\n')

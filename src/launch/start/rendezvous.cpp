@@ -125,12 +125,12 @@ void clear_rendezvous(const Path& folder) {
     checked(chmod(rendezvous.c_str(), S_IRWXU), "protect " + rendezvous.string());
 }
 
-// The word is the job's digest, and then one byte for each rank, which it sets as it leaves. So the next
+// The word is the job's name, and then one byte for each rank, which it sets as it leaves. So the next
 // command of a script that the same tasks run is not stopped too.
 StopWord::StopWord(Path folder, const TaskEnvironment& task)
     : folder_(std::move(folder)),
       file_(rendezvous_folder(folder_) / "stop"),
-      job_(task.job == 0 ? "" : fmt::format("{:016x}", task.job)),
+      job_(task.job == 0 ? task.control_port : fmt::format("{:016x}", task.job)),
       rank_(task.rank),
       ranks_(task.size) {}
 

@@ -86,6 +86,7 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
     task.offers_mpi = true;
     task.by_mpirun = true;
     if (by_open_mpi) task.job = digest_of({"PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"});
+    if (by_hydra) task.control_port = option_of_an_ancestor("--control-port");
     task.starter = fmt::format("mpirun -n {} ", task.size);
   } else if (!only_inherits && take("SLURM_PROCID", "SLURM_STEP_NUM_TASKS")) {
     const Rank nodes = std::max(number("SLURM_STEP_NUM_NODES").value_or(task.size), 1U);

@@ -1,6 +1,7 @@
 #include "launch/system/ancestors.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -47,6 +48,16 @@ std::string command_line_of(int pid) {
   std::string line;
   std::getline(file, line);
   return line;
+}
+
+std::string option_of_an_ancestor(std::string_view option) {
+  for (int pid = getppid(); pid > 0; pid = parent_of(pid)) {
+    std::ifstream words(fmt::format("/proc/{}/cmdline", pid));
+    for (std::string word; std::getline(words, word, '\0');) {
+      if (word == option && std::getline(words, word, '\0')) return word;
+    }
+  }
+  return {};
 }
 
 bool reads_a_terminal(int pid) {

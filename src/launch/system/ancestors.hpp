@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string>
+#include <string_view>
 
 namespace spikemux::launch {
 
@@ -10,6 +11,9 @@ int parent_of(int pid);
 
 /// Its arguments, or the title that it has put in their place. Empty if the process cannot be seen.
 std::string command_line_of(int pid);
+
+/// The word after `option` for the nearest ancestor that was given it, or nothing.
+std::string option_of_an_ancestor(std::string_view option);
 
 bool reads_a_terminal(int pid);
 
