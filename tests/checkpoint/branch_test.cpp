@@ -97,6 +97,7 @@ TEST_F(Branch, GoesOnIfOnlySomeProcessesHaveSeenTheOriginGoOn) {
   origin_on = [before](Machine machine) {
     return Origin{before.folder, machine == 1 ? 80 : before.step, before.model};
   };
+  std::filesystem::remove_all(folder(1));  // so only those that name the first step know it
   EXPECT_EQ(finish(4, 3, 150).result.first_step, 100U);
 
   for (const Machine machine : {0, 1, 2}) std::filesystem::remove_all(folder(machine));
