@@ -200,3 +200,17 @@ def test_a_machine_that_wakes_in_time_stays(lab):
     time.sleep(1)
     cluster.stop(runs)
     assert "without" not in runs[0].log
+
+
+def test_ranks_that_are_paused_by_turns_keep_their_machine(lab):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(6, "--evict-after", 8)
+    ranks = runs[2].status()["pids"]
+    for turn in range(5):
+        send([ranks[turn % 2]], signal.SIGSTOP)
+        time.sleep(2.3)
+        send([ranks[1 - turn % 2]], signal.SIGCONT)
+        time.sleep(1)
+    assert not any("without" in run.log for run in runs)
+    send(ranks, signal.SIGCONT)
+    runs[2].when_saved_again()

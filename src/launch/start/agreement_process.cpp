@@ -17,15 +17,29 @@ constexpr Duration longest_gap_between_signs = std::chrono::seconds(2);
 /// The ranks simulate nothing until their joining is noted.
 constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 
-/// What the ranks did before `woke` says nothing: the whole machine may have stood still.
-Agreement::RankHealth look_at_ranks(std::span<const RankNotes> notes, TimePoint woke) {
-  const TimePoint now = std::chrono::steady_clock::now();
-  const auto works = [&](const RankNotes& one) {
-    return now - std::max(one.last_sign.load(), woke) < longest_gap_between_signs;
-  };
-  return {any_in(notes, &RankNotes::has_joined), any_in(notes, &RankNotes::is_held_up),
-          std::ranges::all_of(notes, works), notes.front().intervals};
-}
+class RankWatch {
+ public:
+  explicit RankWatch(std::span<const RankNotes> notes) : notes_(notes) {}
+
+  Agreement::RankHealth look() {
+    const TimePoint now = std::chrono::steady_clock::now();
+    TimePoint oldest_sign = TimePoint::max();
+    for (const RankNotes& one : notes_) oldest_sign = std::min(oldest_sign, one.last_sign.load());
+    // The whole machine may have stood still. And the silences of different ranks must not add up.
+    const bool has_slept = now - std::exchange(looked_, now) > longest_gap_between_signs / 2;
+    if (has_slept || oldest_sign > missed_since_) counts_from_ = now;
+    const bool all_work = now - std::max(oldest_sign, counts_from_) < longest_gap_between_signs;
+    missed_since_ = all_work ? TimePoint::max() : std::min(missed_since_, now);
+    return {any_in(notes_, &RankNotes::has_joined), any_in(notes_, &RankNotes::is_held_up), all_work,
+            notes_.front().intervals};
+  }
+
+ private:
+  std::span<const RankNotes> notes_;
+  TimePoint looked_ = std::chrono::steady_clock::now();
+  TimePoint counts_from_ = looked_;
+  TimePoint missed_since_ = TimePoint::max();
+};
 
 /// The newest epoch is above the numbers of the launchers that have joined since the terms were drafted.
 void note_newest_epoch(const Path& folder, MemberState& own) try {
@@ -52,14 +66,11 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                        .is_displaced = is_displaced});
 
   SignalQueue signals;
-  TimePoint looked = scheduler->now();
-  TimePoint woke = looked;
+  RankWatch rank_watch(notes);
   while (agreement.own().history.latest() == state.history.latest()) {
     const bool is_unnoted = notes.front().joining_is_unnoted;
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
-    const TimePoint now = scheduler->now();
-    if (now - std::exchange(looked, now) > longest_gap_between_signs / 2) woke = now;
-    const Agreement::RankHealth ranks = look_at_ranks(notes, woke);
+    const Agreement::RankHealth ranks = rank_watch.look();
     agreement.report(ranks);
     if (is_unnoted && ranks.have_joined) {
       on_joining();
