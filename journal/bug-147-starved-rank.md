@@ -9,10 +9,10 @@ machine was named by the others.
 so the other is too. A second process could vouch for it, but that needs a core as well.
 
 **Why the first was left.** After its own pause, all that a rank knows of others is old. It begins the alarm anew, since it would otherwise
-name healthy ranks. Shortening that trades a late name for a false one. No code was tried.
+name healthy ranks. Counting the time that it was awake across its pauses might name the missing rank sooner. No code was tried.
 
-**What a passing name can no longer do.** A stop gives up only on a rank that has been silent for 8 s on end (bug 8). An eviction does not
-look at names: it needs the machine's launcher, or its ranks' signs of life, to be silent for all of `--evict-after` (bugs 106 and 179).
+**What a passing name can no longer do.** A stop gives up only once some rank has been named for 8 s on end (bugs 8 and 243). An eviction does not
+look at names: it needs the machine's launcher, or one of its ranks, to be silent for all of `--evict-after` (bugs 106, 179 and 243).
 
 **Tests.** `tests/cli/test_starved_ranks.py`: `a_rank_that_is_named_now_and_then_costs_no_save_and_no_machine`, and the expected failure
 `a_rank_that_gets_no_core_for_a_while_names_the_missing_one_in_time`.
