@@ -5,7 +5,6 @@ So a run may also go ahead of a series of short Simulates, and is repeated if th
 The same goes for one that a Ctrl-C has left beyond the script's clock.
 """
 
-import shutil
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
@@ -126,7 +125,7 @@ class Runner:
 
     def close(self) -> None:
         if self._scratch is not None:
-            self._scratch.remove()
+            self._scratch.close()
 
     def keep(self) -> Path | None:
         """Gives the folder of the latest run, which then outlasts the script; but only once."""
@@ -239,6 +238,7 @@ class Runner:
                 options |= {"restart": stage.restarts or None, "allow_no_effect": True}
                 simulate = partial(branch, origin, out, model=file, **options)
             done = self._timed(simulate)
+        scratch.claim(done.folder)
         return StageRun(stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled)
 
     def _timed(self, simulate: Callable[[], Run]) -> Run:
@@ -266,5 +266,5 @@ class Runner:
         return options | self._options.hosts.run_options()
 
     def _discard(self, run: Run) -> None:
-        if self._scratch and self._scratch.is_own and run.folder.parent == self._scratch.path:
-            shutil.rmtree(run.folder)
+        if self._scratch:
+            self._scratch.discard(run.folder)

@@ -1,0 +1,41 @@
+"""A PyNEST script's own child processes."""
+
+import pytest
+from test_nest_scripts import run_text
+
+START = """
+import multiprocessing, os
+import nest
+neurons = nest.Create("iaf_psc_exp", 2, {"I_e": 500.0})
+nest.Connect(neurons, neurons, syn_spec="stdp_pl_synapse_hom")
+synapses = nest.GetConnections()
+nest.Simulate(50)
+neurons.I_e = 600.0
+nest.Simulate(50)
+"""
+READING = "print(neurons.V_m, synapses.weight)"
+
+
+def test_a_simulate_leaves_no_child_to_wait_for(tmp_path):
+    result = run_text(START + "os.waitpid(-1, os.WNOHANG)", "--threads", "1", folder=tmp_path)
+    assert "ChildProcessError" in result.stderr
+
+
+@pytest.mark.parametrize("end", ["", "nest.ResetKernel()"])
+def test_a_worker_reads_the_values_at_its_fork_after_the_script_has_gone_on(end, tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    text = f"""{START}
+context = multiprocessing.get_context("fork")
+later = context.Event()
+context.Process(target=lambda: later.wait() and {READING}).start()
+for more in range(3):
+    neurons.I_e = 700.0 + more
+    nest.Simulate(50)
+{end}
+later.set()
+"""
+    result = run_text(text, "--threads", "1", folder=tmp_path)
+    assert result.stdout == run_text(START + READING, "--threads", "1", folder=tmp_path).stdout != "", (
+        result.stderr
+    )
+    assert not list(tmp_path.glob("spikemux-*"))
