@@ -19,7 +19,7 @@ from ..model import Table
 from ..runs import Run
 from .errors import unsupported
 from .host_link import Message, Rows, address_of
-from .round import Caller, Desk, Round
+from .round import FAILED, RELINK_S, Caller, Desk, Round
 
 DEFAULT_TIMEOUT_S = 300.0
 END = ["end"]
@@ -136,12 +136,13 @@ class Hosts:
 
     def leave(self, has_failed: bool) -> None:
         """At the script's end. If it has failed, the others may still end well."""
+        self._has_failed |= has_failed and self.is_first and self._index > 0
         side, self._side = self._side, None
         if isinstance(side, Desk):
             waiting = list(self._members)[1:] if has_failed else []
-            side.close(["go", END, list(self._members)], waiting)
+            side.close(["go", END, list(self._members)], waiting, RELINK_S)
         elif side is not None:
-            side.close(["meet", END] if has_failed else None)
+            side.close(FAILED if has_failed else None)
 
     def check_events(self) -> None:
         """On the first host. Whatever its script has made of none, as one of the others, is wrong."""
@@ -186,12 +187,14 @@ class Hosts:
         if subject == END:  # One that is late can still end well.
             missing = []
         if missing and not (self._evict_after_s and self._is_majority(requests)):
+            if isinstance(self._side, Desk) and self._side.failed:
+                raise RunStopped(f"the script on host {min(self._side.failed)} has failed")
             raise RunStopped(f"no word from the script on host {', '.join(map(str, missing))}")
         left = [index for index in self._members if index not in missing]
         order = [verb, subject, left]
         side, self._side = self._side, None
         if isinstance(side, Desk):
-            side.close(order, left[1:])
+            side.close(order, left[1:], RELINK_S if subject in (END, None) else self._timeout_s)
         return order
 
     def _request(self, caller: Caller, request: Message) -> tuple[Message, Rows]:

@@ -59,6 +59,8 @@ class Kernel:
             raise NESTError("Prepare was called twice without Cleanup")
         for recording in self.recorders.of_node.values():
             recording.prepare()
+            if not self._hosts.is_first:
+                recording.note_free_files()
         self._has_files = False
         self._begin_files()
         self.is_prepared = True

@@ -29,6 +29,7 @@ class Recording:
         self._settings = settings
         self._kept: list[Events] = []
         self._files: list[str] = []  # Those that have been begun.
+        self._free_files: set[str] = set()  # Those that may be begun, whoever has written to them.
         self._cleared_step = 0
         self._prepared_step = 0
         self._id_digits = 0
@@ -76,17 +77,30 @@ class Recording:
         self._prepared_step = self._settings.step
         self._has_names = self.values["record_to"] == "memory"
 
+    def note_free_files(self) -> None:
+        """On a host that may take the first's place, and may share its folder.
+
+        Until this one has come to the Run, the first host's files hold no more than their head.
+        """
+        if self.values["record_to"] == "ascii":
+            self._free_files = {name for name in self.filenames() if holds_at_most(name, self._head())}
+
     def begin_files(self) -> None:
         """NEST begins its files anew with each Simulate or Prepare."""
         if self.values["record_to"] != "ascii":
             return
         self._files = self.filenames()
+        for name in self._files:
+            may_overwrite = self._settings.values["overwrite_files"] or name in self._free_files
+            if Path(name).exists() and not may_overwrite:
+                raise NESTError(f"the file {name} exists, and nest.overwrite_files is False")
+            Path(name).write_text(self._head())
+        self._free_files = set()
+
+    def _head(self) -> str:
         times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]
         titles = "\t".join(["sender", *times, *self.values.get("record_from", [])])
-        for name in self._files:
-            if Path(name).exists() and not self._settings.values["overwrite_files"]:
-                raise NESTError(f"the file {name} exists, and nest.overwrite_files is False")
-            Path(name).write_text(f"# NEST version: 3.10.0\n# RecordingBackendASCII version: 2\n{titles}\n")
+        return f"# NEST version: 3.10.0\n# RecordingBackendASCII version: 2\n{titles}\n"
 
     def add(self, events: Events, last_step: int) -> bool:
         """Those of the Run that ended with this step. Returns whether they are for the screen."""
@@ -124,6 +138,14 @@ class Recording:
         for first in range(0, len(events["steps"]), ROWS_PER_WRITE):
             rows = zip(*(column[first : first + ROWS_PER_WRITE].tolist() for column in columns), strict=True)
             yield from map(row.__mod__, rows)
+
+
+def holds_at_most(name: str, text: str) -> bool:
+    try:
+        with open(name, "rb") as file:
+            return text.encode().startswith(file.read(len(text.encode()) + 1))
+    except OSError as error:
+        return isinstance(error, FileNotFoundError)
 
 
 def read_files(names: str | list[str]) -> NDArray[Any]:

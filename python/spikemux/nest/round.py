@@ -18,8 +18,10 @@ from .host_link import HostLink, Message, Rows, address_of, listen_as
 RETRY_S = 0.05
 BEAT_S = 0.5  # The longest time between two words of a host that lives.
 LINK_S = 5.0  # A link that is silent for so long is made anew.
+RELINK_S = 2 * LINK_S  # The longest time that a new link may take.
 ALIVE = ["alive"]
 DONE = ["done"]
+FAILED = ["failed"]
 
 
 @dataclass(frozen=True)
@@ -39,7 +41,11 @@ class Desk:
 
     def __init__(self, own: Round) -> None:
         self._round = own
-        self._changed = threading.Condition()
+        lock = threading.Lock()
+        self._arrived = threading.Condition(lock)  # The script waits for it,
+        self._changed = threading.Condition(lock)  # and the threads for this.
+        self._returned = float("-inf")  # When a host last spoke again after a silence.
+        self.failed: set[int] = set()
         self._heard = dict.fromkeys(list(own.hosts)[1:], time.monotonic())
         self._requests: dict[int, Message] = {}
         self._answers: dict[str, Rows] = {}
@@ -62,16 +68,28 @@ class Desk:
         suffice: Callable[[Collection[int]], bool],
     ) -> dict[int, Message]:
         """The requests, once one is urgent, or enough have come and the rest are silent, or time is up."""
-        deadline = time.monotonic() + self._round.timeout_s
+
+        def is_silent(index: int) -> bool:
+            return time.monotonic() - self._heard[index] > silence_s
+
+        def has_urgent() -> bool:
+            return any(map(is_urgent, self._requests.values()))
 
         def is_complete() -> bool:
-            awaited = [index for index in self._heard if index not in self._requests]
-            are_silent = all(time.monotonic() - self._heard[index] > silence_s for index in awaited)
-            return any(map(is_urgent, self._requests.values())) or (are_silent and suffice(self._requests))
+            awaited = self._heard.keys() - self._requests.keys() - self.failed
+            # After an outage, the links do not all come back at once.
+            is_settled = time.monotonic() - self._returned > min(silence_s, RELINK_S)
+            are_gone = is_settled and all(map(is_silent, awaited))
+            return has_urgent() or not awaited or (are_gone and suffice(self._requests))
 
-        with self._changed:
-            while not is_complete() and time.monotonic() < deadline:
-                self._changed.wait(BEAT_S)
+        with self._arrived:
+            if self._wait_for(is_complete, self._round.timeout_s) and not has_urgent():
+                # A roll call: a host may have died or been paused since its request.
+                self._requests.clear()
+                self._changed.notify_all()
+                self._wait_for(is_complete, self._round.timeout_s)
+            elif not has_urgent():
+                return {index: each for index, each in self._requests.items() if not is_silent(index)}
             return dict(self._requests)
 
     def answer(self, question: Message, rows: Rows) -> None:
@@ -80,14 +98,16 @@ class Desk:
             self._requests = {index: each for index, each in self._requests.items() if each != question}
             self._changed.notify_all()
 
-    def close(self, order: Message | None, indices: list[int]) -> None:
-        """Gives the order to these hosts, or waits for them only as long as a new link may take."""
-        deadline = time.monotonic() + 2 * LINK_S
+    def close(self, order: Message, indices: list[int], patience_s: float) -> None:
+        """Gives the order to these hosts. Afterwards none can get it."""
+
+        def all_have_it() -> bool:
+            return all(index in self.failed or self._requests.get(index) == DONE for index in indices)
+
         with self._changed:
             self._order = order
             self._changed.notify_all()
-            while time.monotonic() < deadline and any(self._requests.get(index) != DONE for index in indices):
-                self._changed.wait(BEAT_S)
+            self._wait_for(all_have_it, patience_s)
             self._is_open = False
         with suppress(OSError):
             self._server.shutdown(
@@ -95,6 +115,13 @@ class Desk:
             )  # It frees the port, also if a forked child has the socket.
         self._listener.join()
         self._server.close()
+
+    def _wait_for(self, condition: Callable[[], bool], patience_s: float) -> bool:
+        """The condition may also come true by time alone."""
+        deadline = time.monotonic() + patience_s
+        while not (holds := condition()) and time.monotonic() < deadline:
+            self._arrived.wait(BEAT_S)
+        return holds
 
     def _listen(self) -> None:
         self._server.settimeout(BEAT_S)
@@ -114,15 +141,24 @@ class Desk:
 
     def _reply(self, index: int, request: Message) -> tuple[Message, Rows]:
         with self._changed:
-            self._heard[index] = time.monotonic()
-            if request == ALIVE:
+            now = time.monotonic()
+            if now - self._heard[index] > 3 * BEAT_S:
+                self._returned = now
+            self._heard[index] = now
+            if request == FAILED:
+                self.failed.add(index)
+                self._requests.pop(index, None)
+                self._arrived.notify()
+            if request in (ALIVE, FAILED):
                 return self._order or ALIVE, None
             if repr(request) not in self._answers and self._requests.get(index) != request:
                 self._requests[index] = request
-                self._changed.notify_all()
+                self._arrived.notify()
             if request == DONE:
                 return DONE, None
-            self._changed.wait_for(lambda: self._order or repr(request) in self._answers, BEAT_S)
+            self._changed.wait_for(
+                lambda: self._order or index not in self._requests or repr(request) in self._answers, BEAT_S
+            )
             if repr(request) in self._answers:
                 return ["answer"], self._answers[repr(request)]
             return self._order or ALIVE, None
@@ -137,6 +173,7 @@ class Caller:
         self._link: HostLink | None = None
         self._calling = threading.Lock()
         self._order: Message | None = None
+        self._is_confirmed = False  # Whether the first host knows that the order is here.
         self._closed = threading.Event()
         threading.Thread(target=self._show_life, daemon=True).start()
 
@@ -181,11 +218,13 @@ class Caller:
         except BaseException:
             self._hang_up()
             raise
-        if reply not in (ALIVE, DONE, ["answer"]):
+        if reply == DONE:
+            self._is_confirmed = True
+            self._hang_up()
+        elif reply not in (ALIVE, ["answer"]):
             self._order = reply
             with suppress(OSError):
-                self._link.send([self._index, self._round.name, DONE])
-            self._hang_up()
+                self._call(DONE)
         return reply, rows
 
     def _hang_up(self) -> None:
@@ -198,3 +237,8 @@ class Caller:
             with self._calling, suppress(OSError):
                 if self._order is None and not self._closed.is_set():
                     self._call(ALIVE)
+        deadline = time.monotonic() + self._round.timeout_s
+        while self._order and not self._is_confirmed and time.monotonic() < deadline:
+            with self._calling, suppress(OSError):
+                self._call(DONE)
+            time.sleep(BEAT_S)
