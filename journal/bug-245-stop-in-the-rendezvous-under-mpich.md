@@ -10,4 +10,6 @@
 Two limits remain: ranks that cannot see their proxy, as in a container, still stop alone; and if `mpirun` gets the same port again, a word that a
 killed rank never took can fail one start.
 
+A rank of a plain `run` that starts after the others have left may be refused instead, as under `srun`: the folder holds a run by then.
+
 **Test.** `tests/cli/test_job_starts.py`: `a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich`.

@@ -170,17 +170,27 @@ def test_a_signal_at_the_rendezvous_stops_all_ranks_of_that_command(lab, late, s
     lab.check()
 
 
-def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab):
+HIDDEN_PROXY = pytest.mark.xfail(
+    reason="bug 245: ranks that cannot see MPICH's proxy stop alone", strict=True
+)
+
+
+@pytest.mark.parametrize(
+    "option, timeout", [("--control-port", 60), pytest.param("hidden", 5, marks=HIDDEN_PROXY)]
+)
+def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab, option, timeout):
     def start(rank, port):
-        below_proxy = ("sh", "-c", 'shift; "$@"; exit', "--control-port", f"first:{port}")
+        below_proxy = ("sh", "-c", 'shift; "$@"; exit', option, f"first:{port}")
         told = {"PMI_RANK": str(rank), "PMI_SIZE": "3", "MPI_LOCALNRANKS": "3"}
-        words = (*RUN, "--resume", "--transport", "tcp", "--timeout", 20)
+        words = (*RUN, "--resume", "--transport", "tcp", "--timeout", timeout)
         return lab.start(*words, through=below_proxy, env=os.environ | told)
 
     runs = [start(rank, 40001) for rank in (0, 2)]
-    until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2)
+    until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2 or runs[0].process.poll())
     send(lab.status()["pids"][:1], signal.SIGTERM)
-    assert all(run.end() == 3 and "waited" not in run.log for run in runs)
+    assert all(run.end() == 3 and "stopped on request" in run.log for run in runs)
+    late = start(1, 40001)
+    assert late.end() == 3 and "stopped on request" in late.log
 
     runs = [start(rank, 40002) for rank in range(3)]
     assert [run.end() for run in runs] == [0, 0, 0]
