@@ -32,7 +32,10 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
   const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
   if (!context_.leads() || std::ranges::count(all, mark.saved, &CheckpointId::step) > 0) return;
   const Path folder = checkpoints_in(context_.folder);
-  context_.disk.create(folder / LossNote{mark.saved, mark.epoch}.name())->sync();
+  const Path note = folder / LossNote{mark.saved, mark.epoch}.name();
+  // A recovery that was interrupted has left it.
+  const std::unique_ptr<File> file = context_.disk.open(note);
+  file ? file->sync() : context_.disk.create(note)->sync();
   context_.disk.sync_folder(folder);
 }
 

@@ -157,6 +157,22 @@ TEST_F(Retention, AnAnchorStaysAlthoughNoFileIsLeftOfWhatBuildsOnIt) {
   EXPECT_EQ(checkpoints().size(), 2U);
 }
 
+TEST_F(Retention, ARecoveryBehindALostCheckpointMayBeInterrupted) {
+  run_on_an_anchor(2, 1, 200);
+  fs::remove_all(checkpoints().back());
+  std::atomic<bool> has_noted = false;
+  before_disk = [&](std::string_view, const Path& path) {
+    if (path.extension() == ".lost") {
+      has_noted = true;
+    } else if (has_noted && path.filename().string().starts_with("saved")) {
+      throw Fault("killed");
+    }
+  };
+  EXPECT_THAT(run_all(2, 1, 240)[0].error, testing::HasSubstr("killed"));
+  before_disk = [](std::string_view, const Path&) {};
+  EXPECT_EQ(finish(2, 1, 240).result.first_step, 180U);
+}
+
 TEST_F(Retention, OnOneDiskNoDamagedPartCostsBothCheckpoints) {
   run_on_an_anchor(2, 1, 100);
   for_each_stored([](const Path& path) { return path.extension() == ".state"; },
