@@ -89,6 +89,19 @@ def test_a_machine_that_checks_its_command_is_not_evicted(lab, monkeypatch):
 
 
 @needs_gates
+def test_a_machine_that_hangs_in_checking_its_command_is_evicted_before_the_others_give_up(lab, monkeypatch):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 3, "--timeout", 20)
+    with Gates(lab, monkeypatch).closed("read", "slow/plastic_edges") as reached:
+        model = model_in(lab, "slow")
+        runs[2].crash()
+        runs[2] = cluster.run(2, *ENDLESS, "--resume", model=model)
+        reached()
+        runs[0].when(lambda _: "going on without" in runs[0].log, "an eviction")
+        runs[0].when_saved_again()
+
+
+@needs_gates
 @pytest.mark.parametrize("slow", [0, 2])
 def test_a_machine_that_checks_its_command_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch, slow):
     cluster = Cluster(lab, 3)

@@ -200,7 +200,7 @@ void Agreement::on_message(Rank from, ByteView message) {
   }
   Silence& silence = silences_[from];
   if (state->wants_answer) silence.since_call = 0;
-  silence.since_message = 0;
+  silence.since_message = silence.ticks_reading = 0;
   // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
   known = std::move(*state);
@@ -210,7 +210,11 @@ void Agreement::on_message(Rank from, ByteView message) {
 
 void Agreement::note_reader(Machine from, Stop stop) {
   if (own_.terms && !contains(own_.history.latest().machines, from)) return;  // evicted: nobody waits for it
-  silences_[from].since_reading = silences_[from].unanswered_calls = 0;
+  Silence& silence = silences_[from];
+  silence.since_reading = 0;
+  // Its reading may hang, as on a dead mount, and must then cost no more than its death.
+  const Duration patience = (callbacks_.timeout - own_.evict_after.value_or(Duration())) / 2;
+  if (silence.ticks_reading * tick < patience) silence.unanswered_calls = 0;
   if (!own_.terms) request_stop(stop);
 }
 
@@ -364,6 +368,7 @@ void Agreement::make_calls() {
     count_up(silence.since_message);
     count_up(silence.since_call);
     count_up(silence.since_reading);
+    if (is_reading(machine)) count_up(silence.ticks_reading);
   }
 }
 

@@ -51,6 +51,8 @@ class Agreement final : private Receiver {
     std::function<void(Machine from, ByteView message)> on_other_message = {};
     /// Brings `own.folder_state` up to date before a member without terms is sent it.
     std::function<void(MemberState& own)> refresh = {};
+    /// After which ranks that wait give up. A machine that still reads its model is evicted before that.
+    Duration timeout = Duration::max();
     /// For how long the process has stood still since the last call.
     std::function<Duration()> time_slept = {};
     /// Whether a peer has answered that another process has this one's place in its list.
@@ -103,6 +105,7 @@ class Agreement final : private Receiver {
     std::uint32_t since_message = ~0U;
     std::uint32_t since_call = ~0U;     ///< The machine's last call to this member.
     std::uint32_t since_reading = ~0U;  ///< Its last message in that phase, which counts as no other.
+    std::uint32_t ticks_reading = 0;
     std::uint32_t unanswered_calls = 0;
   };
 

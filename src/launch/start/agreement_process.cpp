@@ -62,6 +62,7 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
                        .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder)),
+                       .timeout = job.settings.timeout,
                        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
                        .is_displaced = is_displaced});
 

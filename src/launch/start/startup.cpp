@@ -33,13 +33,14 @@ Startup::Startup(Transport& transport, const Group& group, const Path& folder, M
       machines_(transport.machines()),
       member_(transport.rank()),
       model_transfer_(transport, folder, FolderState::of(own).manifest.value_or(Manifest()).files),
-      agreement_(transport, *scheduler_, std::move(own), completed(std::move(callbacks))),
+      agreement_(transport, *scheduler_, std::move(own), completed(std::move(callbacks), settings.timeout)),
       status_(status),
       timeout_(settings.timeout),
       progress_timeout_(settings.progress_timeout),
       ranks_of_(std::move(ranks_of)) {}
 
-Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks) {
+Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, Duration timeout) {
+  callbacks.timeout = timeout;
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
   callbacks.time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch_);
