@@ -65,7 +65,8 @@ struct StoredSteps {
 StoredSteps stored_steps(Disk& disk, const Path& folder);
 /// Short for stored_steps().saved.
 Step last_saved_step(Disk& disk, const Path& folder);
-/// The version of the stored formats in which the folder's mark was written. 0 if it has no intact one.
+/// The version of the stored formats in which the folder's mark was written. 0 if it has none, or a damaged
+/// one.
 std::uint32_t format_of_mark(Disk& disk, const Path& folder);
 /// For each version of the stored formats, the last step of any file that a recovery might use, in the folder
 /// and the subfolders that count. It may lie beyond the mark.

@@ -174,10 +174,7 @@ Step last_saved_step(Disk& disk, const Path& folder) { return stored_steps(disk,
 
 std::uint32_t format_of_mark(Disk& disk, const Path& folder) {
   using namespace checkpoint;
-  std::uint32_t newest = 0;
-  for (const MarkFile& file : read_marks(disk, folder, disk.list(record_in(folder))))
-    newest = std::max(newest, file.format);
-  return newest;
+  return newest_file(disk, folder, list_record(disk, folder)).value_or(MarkFile()).format;
 }
 
 Epoch newest_epoch(Disk& disk, const Path& folder) {

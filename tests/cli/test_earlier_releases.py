@@ -91,6 +91,21 @@ def test_a_wrong_run_is_known_without_its_mark(lab, name, subfolder):
     assert "results may be wrong" in lab.call("resume", "run", "--duration", 50, expect=2).stderr
 
 
+def test_a_branch_names_the_cause_whichever_runs_mark_is_the_latest(lab):
+    """Epochs have random bits, so the rerun is made until its own is the earlier one."""
+    backup = stored(lab, "0.4.0", "conductances", "backup")
+
+    def epoch(folder):
+        return int(next((folder / "record").glob("*.ended")).stem.rpartition("epoch")[2])
+
+    for rerun in (lab.path / f"run{number}" for number in range(200)):
+        lab.call("run", backup / "model/given.toml", "--out", rerun, "--duration", 20)
+        if epoch(rerun) < epoch(backup):
+            break
+    shutil.copytree(rerun, backup, dirs_exist_ok=True)
+    assert "another model" in lab.call("branch", "backup", "--out", "new", "--duration", 50, expect=2).stderr
+
+
 @pytest.mark.parametrize("copied", [["run/."], ["run/run.json", "run/model"]], ids=["all", "unsaved"])
 def test_a_rerun_that_is_copied_over_the_wrong_run_takes_nothing_of_it(lab, copied):
     backup = stored(lab, "0.4.0", "conductances", "backup")
