@@ -39,3 +39,24 @@ later.set()
         result.stderr
     )
     assert not list(tmp_path.glob("spikemux-*"))
+
+
+def test_the_runs_of_earlier_trials_go_once_their_workers_have_ended(tmp_path, monkeypatch):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    text = """
+import glob, multiprocessing, os
+import nest
+context = multiprocessing.get_context("fork")
+for trial in range(4):
+    nest.Create("iaf_psc_exp")
+    nest.Simulate(5)
+    later = context.Event()
+    worker = context.Process(target=later.wait)
+    worker.start()
+    nest.ResetKernel()
+    later.set()
+    worker.join()
+print(len(glob.glob(os.environ["TMPDIR"] + "/spikemux-*/run*")))
+"""
+    result = run_text(text, "--threads", "1", folder=tmp_path)
+    assert result.stdout == "1\n", result.stderr

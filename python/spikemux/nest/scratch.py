@@ -8,6 +8,7 @@ import tempfile
 from contextlib import suppress
 from multiprocessing.util import Finalize
 from pathlib import Path
+from typing import ClassVar
 
 from ..sigterm import before_sigterm
 
@@ -38,6 +39,8 @@ class Claim:
 class Scratch:
     """It goes when its process ends, also as a pool's worker or by a signal, but not with a forked child."""
 
+    _still_read: ClassVar[list["Scratch"]] = []  # Closed ones, which outlive their kernels.
+
     def __init__(self) -> None:
         self.path = Path(tempfile.mkdtemp(prefix="spikemux-")).absolute()
         self._owner = os.getpid()
@@ -66,16 +69,23 @@ class Scratch:
             return
         claim = self._released[folder] = self._claims.pop(folder)
         claim.release()
+        self._remove_unused()
+
+    def _remove_unused(self) -> None:
         for unused in [each for each, claim in self._released.items() if claim.has_ended()]:
             self._released.pop(unused).close()
             shutil.rmtree(unused, ignore_errors=True)
 
     def close(self) -> None:
-        """If a forked child may still read, the rest goes when this process ends."""
+        """If a forked child may still read, the rest goes with a later kernel's, or when this process ends."""
         for folder in list(self._claims):
             self.discard(folder)
-        if not self._released:
-            self.remove()
+        closed = [each for each in (*Scratch._still_read, self) if each.is_own]
+        for each in closed:
+            each._remove_unused()
+            if not each._released:
+                each.remove()
+        Scratch._still_read = [each for each in closed if each._released]
 
     def remove(self) -> None:
         if self.is_own:
