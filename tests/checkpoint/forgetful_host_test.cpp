@@ -23,6 +23,7 @@ struct Plan {
   Step stop_after = max_step;
   Step end_epoch_after = max_step;
   CheckpointPolicy checkpoints = {CheckpointPolicy::When::periodic, 30};
+  SortedDispatcher::Then then = SortedDispatcher::Then::anything;
 };
 
 /// All to all, and each spike depends on all earlier input. It never calls deliver_waiting or drop_waiting.
@@ -112,7 +113,7 @@ class Host final : public Simulation, public RunObserver {
               input_.add({static_cast<std::uint32_t>(slot % neurons), row.step + delay_of(slot), 1});
           }
         },
-        SortedDispatcher::Then::next_interval);
+        plan_.then);
   }
 
   Communicator& communicator_;
@@ -170,7 +171,7 @@ TEST(ForgetfulHost, IsToldIfARunOfAnotherSimulationDropsWhatWaitsInItsOwnLoop) {
   run_ranks(make_machines(1), [&](Transport& transport) {
     Communicator communicator(transport, *scheduler, {});
     communicator.join();
-    Host own(communicator, {}), other(communicator, {});
+    Host own(communicator, {.then = SortedDispatcher::Then::next_interval}), other(communicator, {});
     std::vector<Spike> record;
     own.connect();
     own.reset();

@@ -10,7 +10,8 @@ from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 
 COMMANDS = {
     "srun": 'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
-    "squeue": '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
+    "squeue": 'case "$*" in *"--all --array --states=all --jobs=7 "*) ;; *) exit 1 ;; esac; '
+    '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
     "scontrol": 'echo "$@" >> requeued',
 }
 

@@ -77,7 +77,7 @@ class Scratch:
             shutil.rmtree(unused, ignore_errors=True)
 
     def close(self) -> None:
-        """If a forked child may still read, the rest goes with a later kernel's, or when this process ends."""
+        """If a forked child may still read, the rest goes with a later kernel's, or with this process."""
         for folder in list(self._claims):
             self.discard(folder)
         closed = [each for each in (*Scratch._still_read, self) if each.is_own]
