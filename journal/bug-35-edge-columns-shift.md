@@ -13,3 +13,5 @@ run keeps the old reading, and goes on with the network that it began with.
 
 **Test.** `tests/model/edge_meaning_test.cpp`: `TheWordsOfATitleAreNoColumns`, which also holds each file to its old
 rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
+
+What remains is shown by `tests/cli/test_edge_titles.py`, which is expected to fail.
