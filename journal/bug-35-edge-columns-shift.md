@@ -8,10 +8,14 @@
 
 **Fix.** In a header with spaces, brackets, units and the known titles of two words are joined to their title, so such a
 header now also works without row names. A header that another separator splits into four titles is never split at
-spaces. An unknown title of two words in a file with spaces still counts as two columns: no reader could tell. A stored
-run keeps the old reading, and goes on with the network that it began with.
+spaces. A stored run keeps the old reading, and goes on with the network that it began with.
+
+For an unknown title of two words the header cannot tell, and 0.5.0 took it for two columns. Refusing every header with spaces and a
+further column would have refused ordinary files. So `RowNameCheck` lets the rows decide: a repeated first id, or a field that could be
+no id, weight or delay after the shift, shows that there are no row names. A file that bears both readings to its end is refused as
+ambiguous. That also meets a small file with two real further columns, and quotes in the header settle it.
 
 **Test.** `tests/model/edge_meaning_test.cpp`: `TheWordsOfATitleAreNoColumns`, which also holds each file to its old
 rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
 
-What remains is shown by `tests/cli/test_edge_titles.py`, which is expected to fail.
+For unknown titles: `TitlesThatMayMakeUpForRowNamesAreRefused` and `tests/cli/test_edge_titles.py`.

@@ -1,4 +1,4 @@
-"""Runs that releases 0.3.0 and 0.4.0 stored: they go on as they began, unless their results were wrong."""
+"""Runs that releases since 0.3.0 stored: they go on as they began, unless their results were wrong."""
 
 import json
 import os
@@ -27,6 +27,8 @@ def assert_equals_reference(lab, folder, model, duration, *changes):
 @pytest.mark.parametrize(
     ("release", "name"),
     [
+        ("0.5.0", "static"),
+        ("0.5.0", "brief"),
         ("0.4.0", "static"),
         ("0.4.0", "brief"),
         ("0.4.0", "unused"),
@@ -46,8 +48,9 @@ def test_a_right_run_goes_on_to_the_references_record(lab, release, name):
     assert json.loads((run / "run.json").read_text())["format"] == 3  # which release 0.4.0 refuses
 
 
-def test_a_branch_goes_on_without_its_origin(lab):
-    stored(lab, "0.4.0", "branch")
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_a_branch_goes_on_without_its_origin(lab, release):
+    stored(lab, release, "branch")
     change = ("--set", "population.E.params.I_e=320")
     lab.call("resume", "run", "--duration", 200, "--processes", 3)
     assert lab.report()["first_step"] == 1300

@@ -1,7 +1,5 @@
 """Headers whose titles could be taken for more columns than they are."""
 
-import pytest
-
 MODEL = """
 [simulation]
 duration_ms = 1
@@ -15,9 +13,10 @@ file = "edges.txt"
 """
 
 
-@pytest.mark.xfail(reason="bug 35: the title's second word makes up for the row names", strict=True)
 def test_an_unknown_title_of_two_words_shifts_no_column_beside_row_names(lab):
     (lab.path / "model.toml").write_text(MODEL)
     (lab.path / "edges.txt").write_text("source target weight delay path length\n1 3 4 5 2 7\n")
-    if lab.call("run", "model.toml", "--out", "run", expect=None).returncode != 2:
-        assert lab.call("weights", "run", "--synapse-type", "static_synapse").stdout.endswith("\n3,4,5,2\n")
+    assert "'path length' may be two titles" in lab.call("run", "model.toml", "--out", "run", expect=2).stderr
+    (lab.path / "edges.txt").write_text('row source target weight delay "path length"\n1 3 4 5 2 7\n')
+    lab.call("run", "model.toml", "--out", "run")
+    assert lab.call("weights", "run", "--synapse-type", "static_synapse").stdout.endswith("\n3,4,5,2\n")

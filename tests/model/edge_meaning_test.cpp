@@ -16,7 +16,7 @@ class EdgeMeaningTest : public testing::Test {
  protected:
   /// The rows, or why they are refused. Neurons 1 to 10 take currents, 11 to 15 are parrots, 16 takes
   /// conductances and 17 jumps.
-  std::string read(const std::string& content, Release edition = Release::current) {
+  std::string read(const std::string& content, std::optional<Release> edition = {}) {
     write_file(folder_.path() / "e.csv", content);
     std::string rows;
     const std::string refusal = refusal_of([&] {
@@ -41,6 +41,12 @@ class EdgeMeaningTest : public testing::Test {
     EXPECT_EQ(read(content, Release::v0_4), rows) << content;
   }
 
+  /// Release 0.5.0 read `content` as `rows`.
+  void expect_newly_refused(const std::string& content, const std::string& cause, const std::string& rows) {
+    EXPECT_THAT(read(content), HasSubstr(cause)) << content;
+    EXPECT_EQ(read(content, Release::v0_5), rows) << content;
+  }
+
  private:
   test::Scratch folder_;
 };
@@ -58,6 +64,44 @@ TEST_F(EdgeMeaningTest, ARowThatBeginsLikeACommentIsRefused) {
     expect_refused(fmt::format("label,{}red,1,2,1,1\n{},3,4,1,1", header, label), "needs quotes",
                    "1>2 1 10;");
   EXPECT_EQ(read("label," + header + "\"#1f77b4\",3,4,1,1"), "3>4 1 10;");
+}
+
+TEST_F(EdgeMeaningTest, TitlesThatMayMakeUpForRowNamesAreRefused) {
+  expect_newly_refused("source target weight delay path length\n1 3 4 5 2 7\n2 3 6 5 2 7",
+                       "e.csv:1: 'path length' may be two titles", "1>3 4 50;2>3 6 50;");
+  expect_newly_refused("source target synaptic weight delay\n2 3 4 5 2\n1 3 6 5 2",
+                       "'synaptic weight' may be two titles", "2>3 5 20;1>3 5 20;");
+  expect_newly_refused("source target weight delay\n1 2 1 1\nsource id target weight delay\n1 3 4 5 2",
+                       "e.csv:3: 'id target' may be", "1>2 1 10;1>4 5 20;");
+}
+
+TEST_F(EdgeMeaningTest, FurtherTitlesAreColumnsIfTheRowsOrQuotesShowIt) {
+  const std::string titles = "source target weight delay a b\n";
+  EXPECT_EQ(read(titles + "1 3 4 5 2 7\n1 4 4 5 2 7"), "1>3 4 50;1>4 4 50;");
+  EXPECT_EQ(read(titles + "1 3 4 5 2 7\n2 4 4.5 5 2 7"), "1>3 4 50;2>4 4.5 50;");
+  EXPECT_EQ(read(titles + "1 3 18 5 2 7\n" + titles + "1 3 4 5 2 7"), "1>3 18 50;1>3 4 50;");
+  EXPECT_EQ(read(titles + "1 3 4 5 a 7"), "1>3 4 50;");
+  EXPECT_EQ(read(titles + "1 3 4 5 0 7"), "1>3 4 50;");
+  EXPECT_EQ(read(titles + "\"1\" 1 3 4 5 2 7"), "1>3 4 50;");
+  EXPECT_EQ(read("source target weight delay \"a\" \"b\"\n1 3 4 5 2 7"), "1>3 4 50;");
+  EXPECT_EQ(read("source\ttarget\tweight\tdelay\ta\tb\n1\t3\t4\t5\t2\t7"), "1>3 4 50;");
+}
+
+TEST_F(EdgeMeaningTest, ACommentedHeaderCountsWithAnySeparatorOrPadding) {
+  const std::string first = header + "1,2,1,1\n", rows = "1>2 1 10;3>4 1 10;";
+  expect_newly_refused(first + "# target,source,weight,delay,\n3,4,1,1,", "another order", rows);
+  expect_newly_refused(first + "# source target weight(nA) delay\n3,4,1,1", "unit that cannot be read", rows);
+  expect_newly_refused(first + "# source target weight(mV) delay\n3,4,1,1", "is in pA", rows);
+  EXPECT_EQ(read(first + "# source;target;weight;delay;;\n3,4,1,1"), rows);
+  EXPECT_EQ(read("source,target,weight,delay,\n1,2,1,1,\n# " + header + "3,4,1,1,"), rows);
+}
+
+TEST_F(EdgeMeaningTest, AUnitInOneSignOrWideLettersIsRefused) {
+  for (const std::string unit : {"\u3381", "\uff4e\uff21"}) {
+    expect_newly_refused(fmt::format("source,target,weight ({}),delay\n1,2,1,1", unit), "plain letters",
+                         "1>2 1 10;");
+  }
+  EXPECT_EQ(read("source,target,weight\u3000\uff08pA\uff09,delay\n1,2,1,1"), "1>2 1 10;");
 }
 
 TEST_F(EdgeMeaningTest, CommentsAndRowsThatWereCommentedOutAreSkipped) {
@@ -81,7 +125,7 @@ TEST_F(EdgeMeaningTest, TheWordsOfATitleAreNoColumns) {
                  "1>3 5 10;");
   expect_refused("source target weight delay (s)\n1 3 4 5 1", "has no column delay", "1>3 4 50;");
   expect_refused("source target weight delay synapse model\n1 3 4 5 1 tired", "a title", "1>3 4 50;");
-  EXPECT_EQ(read("source \ttarget weight\tdelay s\n3 4\t5 1 7"), "3>4 5 10;");
+  EXPECT_EQ(read("source \ttarget weight\tdelay s\n3 4\t5 1 7\n3 5\t5 1 7"), "3>4 5 10;3>5 5 10;");
 }
 
 TEST_F(EdgeMeaningTest, ACommentedHeaderInAnotherOrderIsRefused) {

@@ -12,7 +12,7 @@ namespace {
 
 /// Whether the model of a `run` has an edge file that has come to be refused.
 bool only_earlier_releases_read(const Request& request) {
-  const auto is_read_by = [&](sim::Release edition) {
+  const auto is_read_by = [&](std::optional<sim::Release> edition) {
     sim::ModelOverrides overrides = request.overrides;
     overrides.edition = edition;
     try {
@@ -22,7 +22,8 @@ bool only_earlier_releases_read(const Request& request) {
       return false;
     }
   };
-  return !request.origin && is_read_by(sim::Release::v0_4) && !is_read_by(sim::Release::current);
+  return !request.origin && !is_read_by({}) &&
+         (is_read_by(sim::Release::v0_5) || is_read_by(sim::Release::v0_4));
 }
 
 }  // namespace
@@ -56,7 +57,7 @@ void Session::check_new_run() try {
                   .options = changed(defaults, request.options),
                   .reference = reference_,
                   .origin = branch_point_ ? branch_point_->origin() : std::nullopt,
-                  .edition = request.overrides.edition};
+                  .edition = model.edition};
   check_memory(model, *request.model_file, settings_from(wanted.options), group_);
   sim::check_neurons(model);
   if (branch_point_) wanted.simulated_by.merge(branch_point_->simulated_by());

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "simulator/model/edge_columns.hpp"
+#include "simulator/model/edge_row_names.hpp"
 #include "simulator/model/given_weights.hpp"
 #include "simulator/model/limits.hpp"
 
@@ -60,7 +61,8 @@ Digest digest_of(std::span<const Edge> edges, Digest seed) {
 /// Returns the rows' digest.
 Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
-  EdgeTable table(projection.file.path, model.edition);
+  EdgeTable table(projection.file.path, model.is_new ? std::nullopt : std::optional(model.edition));
+  RowNameCheck row_names(table, static_cast<double>(model.neurons()));
   ColumnCheck columns(model, model.synapse_types[projection.type], table);
   std::vector<Edge> batch;
   Digest digest = 0;
@@ -69,11 +71,13 @@ Digest stream_edges(const Model& model, const Projection& projection,
     while (batch.size() < rows_per_batch && (more = table.next(row))) {
       batch.push_back(edge_of(row, model, projection, table));
       columns.check_row(batch.back().target);
+      if (model.is_new) row_names.note_row(row);
     }
     if (batch.empty()) break;
     digest = digest_of(batch, digest);
     take(batch);
   }
+  row_names.finish();
   return digest;
 }
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cmath>
 #include <utility>
 
 #include "simulator/model/csv.hpp"
@@ -84,11 +85,11 @@ bool parse_number(std::string_view text, double& value) {
 }
 
 /// In any spelling that a file may have.
-bool is_number(std::string_view text) {
-  double ignored = 0;
+std::optional<double> number_in(std::string_view text) {
+  double value = 0;
   std::string number = with_plain_sign(text);
   std::ranges::replace(number, ',', '.');
-  return parse_number(number, ignored);
+  return parse_number(number, value) ? std::optional(value) : std::nullopt;
 }
 
 bool looks_like_a_row(std::string_view line) {
@@ -137,8 +138,8 @@ bool may_group_thousands(std::string_view number) {
 
 }  // namespace
 
-EdgeTable::EdgeTable(const std::filesystem::path& file, Release edition)
-    : lines_(file), is_strict_(edition >= Release::v0_5) {
+EdgeTable::EdgeTable(const std::filesystem::path& file, std::optional<Release> edition)
+    : lines_(file), is_strict_(!edition || edition >= Release::v0_5), is_new_(!edition) {
   HeaderDiagnosis diagnosis;
   while (const auto line = lines_.next()) {
     if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");
@@ -153,13 +154,30 @@ const std::string& EdgeTable::title_of(Column column) const {
   return header_.titles[std::ranges::find(header_.columns, column) - header_.columns.begin()];
 }
 
+double EdgeTable::number_at(std::size_t position, const Row& row) const {
+  const Column column = header_.columns[position];
+  return column == other ? number_in(fields_[position]).value_or(NAN) : row[column];
+}
+
+/// A spreadsheet pads some lines with separators.
+std::size_t EdgeTable::width(const std::vector<std::string>& titles) const {
+  const auto last = std::find_if_not(titles.rbegin(), titles.rend(), [](auto& each) { return each.empty(); });
+  return is_new_ ? titles.rend() - last : titles.size();
+}
+
 std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) const {
   for (const char separator : separators) {
     std::vector<Column> columns = columns_in(line, separator, is_strict_);
     if (!missing_from(columns).empty()) continue;
     if (!repeated_in(columns).empty()) break;
-    return Header{separator, std::move(columns), titles_in(line, separator, is_strict_), is_comment(line),
-                  lines_.line_number()};
+    std::vector<std::string> titles = titles_in(line, separator, is_strict_);
+    for (std::size_t index = 0; is_new_ && index < titles.size(); ++index) {
+      if (columns[index] != other && has_unit_symbol(titles[index]))
+        refuse(fmt::format("the unit in {} cannot be read; spell it in plain letters",
+                           in_quotes(titles[index])));
+    }
+    return Header{separator,        std::move(columns),   std::move(titles),
+                  is_comment(line), lines_.line_number(), separator == ' ' && line.find('"') == none};
   }
   return std::nullopt;
 }
@@ -180,7 +198,10 @@ void EdgeTable::read_comment(std::string_view line) {
   if (is_strict_) refuse_if_a_row(line);
   if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
-  if (!header && is_strict_) refuse_if_a_header(line);
+  for (const char separator : separators) {
+    if (!header && is_strict_ && (is_new_ || separator == header_.separator))
+      refuse_if_a_header(line, separator);
+  }
   if (!header) return;
   if (has_rows_) {
     follow_commented_header(*std::move(header));
@@ -198,11 +219,11 @@ void EdgeTable::refuse_if_a_row(std::string_view comment) {
   if (!split_fields(comment, header_.separator, fields_)) return;
   while (fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
   if (fields_.size() != header_.columns.size()) return;
-  const bool is_commented_out = header_.columns.front() != other && is_number(fields_.front().substr(text));
+  const bool is_commented_out = header_.columns.front() != other && number_in(fields_.front().substr(text));
   bool has_values = false;
   for (std::size_t index = 1; index < fields_.size(); ++index) {
     if (header_.columns[index] == other || fields_[index].empty()) continue;
-    if (!is_number(fields_[index]) && !is_comment(fields_[index])) return;
+    if (!number_in(fields_[index]) && !is_comment(fields_[index])) return;
     has_values = true;
   }
   if (is_commented_out || !has_values) return;
@@ -213,29 +234,34 @@ void EdgeTable::refuse_if_a_row(std::string_view comment) {
 }
 
 /// For a comment that is no header of known titles. It may be that of a joined file in other units.
-void EdgeTable::refuse_if_a_header(std::string_view comment) const {
-  const std::vector<std::string> titles = titles_in(comment, header_.separator, true);
+void EdgeTable::refuse_if_a_header(std::string_view comment, char separator) const {
+  const std::vector<std::string> titles = titles_in(comment, separator, true);
   const auto is_named = [&](std::string_view column) {
     return std::ranges::any_of(titles, [&](const std::string& each) {
       return column == "weight" || column == "delay" ? letters_of(each).starts_with(column)
                                                      : letters_of(each) == column;
     });
   };
-  if (titles.size() != header_.columns.size() || !std::ranges::all_of(column_names, is_named)) return;
-  const Names unknown = missing_from(columns_in(comment, header_.separator, true));
+  if (width(titles) != width(header_.titles) || !std::ranges::all_of(column_names, is_named)) return;
+  const Names unknown = missing_from(columns_in(comment, separator, true));
   if (!unknown.empty())
     refuse(fmt::format("this header gives the {} in a unit that cannot be read", unknown.front()));
 }
 
 /// One with another number of titles is a sentence, or else the next row is refused.
 void EdgeTable::follow_commented_header(Header header) {
-  if (header.columns.size() != header_.columns.size()) return;
+  if (width(header.titles) != width(header_.titles)) return;
+  header.columns.resize(header_.columns.size(), other);
+  header.titles.resize(header_.titles.size());
   if (header.columns != header_.columns) {
     lines_.refuse_at(
         header.line,
         "this names the columns in another order than the header; if it is a new header, remove its #");
   }
-  if (is_strict_ && header.separator == header_.separator) header_ = std::move(header);  // for its units
+  if (!is_strict_ || (!is_new_ && header.separator != header_.separator)) return;
+  header.separator = header_.separator;
+  header.has_bare_words = header_.has_bare_words;
+  header_ = std::move(header);  // for its units
 }
 
 bool EdgeTable::next(Row& row) {
@@ -315,6 +341,7 @@ void EdgeTable::fit_row_to_header(std::string_view line) {
   if (has_name) {
     header_.columns.insert(header_.columns.begin(), other);
     header_.titles.emplace(header_.titles.begin());
+    header_.has_bare_words = false;
     return;
   }
   const bool may_be_commas = header_.separator == ',' && fields_.size() > header_.columns.size();

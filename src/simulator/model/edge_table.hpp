@@ -14,20 +14,29 @@ class EdgeTable {
   using Row = std::array<double, other>;  ///< By Column.
 
   /// Reads up to the header. A stored run's file must give the rows that its release found, even if wrongly.
-  EdgeTable(const std::filesystem::path& file, Release edition);
+  /// Without an edition, the file is that of a new model.
+  EdgeTable(const std::filesystem::path& file, std::optional<Release> edition);
   bool is_strict() const { return is_strict_; }
 
   /// False at the end of the file. A value may be infinite or NaN.
   bool next(Row& row);
   /// The titles in the latest row's header, which a file may repeat in another order.
   const std::vector<std::string>& titles() const { return header_.titles; }
+  const std::vector<Column>& columns() const { return header_.columns; }
+  /// Whether only spaces say where a title ends.
+  bool has_bare_words() const { return header_.has_bare_words; }
   const std::string& title_of(Column column) const;
   std::uint64_t header_line() const { return header_.line; }
   /// The latest row's text in a column that is `other`, by its position among the titles.
   std::string_view field(std::size_t position) const { return fields_[position]; }
+  /// The latest row's value in any column; NaN if it is no number.
+  double number_at(std::size_t position, const Row& row) const;
   std::uint64_t line_number() const { return lines_.line_number(); }
   /// Throws an InputError that names the line of the latest row.
   [[noreturn]] void refuse(std::string_view cause) const { lines_.refuse(cause); }
+  [[noreturn]] void refuse_at(std::uint64_t line, std::string_view cause) const {
+    lines_.refuse_at(line, cause);
+  }
 
  private:
   struct Header {
@@ -36,13 +45,15 @@ class EdgeTable {
     std::vector<std::string> titles;
     bool is_comment = false;
     std::uint64_t line = 0;
+    bool has_bare_words = false;
   };
 
   std::optional<Header> header_in(std::string_view line) const;
   bool adopt_header(std::string_view line);
   void read_comment(std::string_view line);
-  void refuse_if_a_header(std::string_view comment) const;
+  void refuse_if_a_header(std::string_view comment, char separator) const;
   void refuse_if_a_row(std::string_view comment);
+  std::size_t width(const std::vector<std::string>& titles) const;
   void follow_commented_header(Header header);
   bool read_plain_row(std::string_view line, Row& row);
   bool read_any_row(std::string_view line, Row& row);
@@ -54,6 +65,7 @@ class EdgeTable {
 
   LineReader lines_;
   bool is_strict_;
+  bool is_new_;
   Header header_;
   /// From a later comment. It serves if the first row shows that a sentence has passed for the header.
   std::optional<Header> spare_header_;

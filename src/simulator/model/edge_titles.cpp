@@ -72,6 +72,16 @@ bool has_other_script(std::string_view title) {
   });
 }
 
+bool has_unit_symbol(std::string_view title) {
+  for (std::size_t at = 0; at < title.size(); ++at) {
+    const std::string_view sign = title.substr(at, 3);
+    if ((sign >= "\u3040" && sign <= "\u3fff") || (sign >= "\uff21" && sign <= "\uff3a") ||
+        (sign >= "\uff41" && sign <= "\uff5a"))
+      return true;
+  }
+  return false;
+}
+
 TitleMatch match_parameter(std::string_view title, std::string_view parameter) {
   const std::string letters = letters_of(title), name = letters_of(parameter);
   // Δx is no x, and neither is a position such as x (mm).

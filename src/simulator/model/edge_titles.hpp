@@ -24,5 +24,7 @@ TitleMatch match_parameter(std::string_view title, std::string_view parameter);
 
 /// Whether it has letters of another script than the Latin one, which letters_of() leaves out.
 bool has_other_script(std::string_view title);
+/// The same for kana, wide letters, and the East Asian signs that hold a whole unit.
+bool has_unit_symbol(std::string_view title);
 
 }  // namespace spikemux::sim

@@ -1,0 +1,61 @@
+#include "simulator/model/edge_row_names.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "simulator/model/names.hpp"
+
+namespace spikemux::sim {
+
+void RowNameCheck::read_header() {
+  header_line_ = table_.header_line();
+  names_.clear();
+  const auto [entry, is_new] = doubts_.try_emplace(table_.titles(), Doubt{header_line_, {}});
+  doubt_ = &entry->second;
+  if (!is_new || !table_.has_bare_words()) return;
+  const std::vector<EdgeTable::Column>& columns = table_.columns();
+  bool shifts_a_column = false;
+  for (std::size_t joint = 0; joint + 1 < columns.size(); ++joint) {
+    shifts_a_column = shifts_a_column || columns[joint] != EdgeTable::other;
+    const bool has_unknown_word = std::max(columns[joint], columns[joint + 1]) == EdgeTable::other;
+    if (shifts_a_column && has_unknown_word) doubt_->joints.push_back(joint);
+  }
+}
+
+/// Whether the row is a connection too if the titles up to `joint` belong to the next field.
+bool RowNameCheck::fits(std::size_t joint, const EdgeTable::Row& row) const {
+  for (std::size_t position = 0; position <= joint; ++position) {
+    const EdgeTable::Column column = table_.columns()[position];
+    if (column == EdgeTable::other) continue;
+    const double value = table_.number_at(position + 1, row);
+    const bool is_id = value >= 1 && value <= neurons_ && value == std::trunc(value);
+    if (!(column <= EdgeTable::target  ? is_id
+          : column == EdgeTable::delay ? value > 0
+                                       : std::isfinite(value)))
+      return false;
+  }
+  return true;
+}
+
+void RowNameCheck::note_row(const EdgeTable::Row& row) {
+  if (header_line_ != table_.header_line()) read_header();
+  std::erase_if(doubt_->joints, [&](std::size_t joint) { return !fits(joint, row); });
+  if (doubt_->joints.empty()) return;
+  // No two rows have one name. A file whose sources never repeat has no more rows than there are neurons.
+  const bool is_id = table_.columns().front() <= EdgeTable::target;
+  if (is_id && !names_.insert(row[table_.columns().front()]).second) doubt_->joints.clear();
+}
+
+void RowNameCheck::finish() const {
+  for (const auto& [titles, doubt] : doubts_) {
+    if (doubt.joints.empty()) continue;
+    const std::size_t joint = doubt.joints.back();
+    table_.refuse_at(
+        doubt.line, fmt::format("{} may be two titles, or one above rows that begin with a name or number of "
+                                "their own; put each title in quotes, or separate the fields by commas",
+                                in_quotes(titles[joint] + ' ' + titles[joint + 1])));
+  }
+}
+
+}  // namespace spikemux::sim
