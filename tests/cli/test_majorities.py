@@ -87,7 +87,8 @@ def test_an_evicted_machine_that_reaches_nobody_does_not_show_in_a_shared_folder
     runs[0].when(lambda status: status["state"] == "running" and not status["waiting_for"], "the truth")
 
 
-def resume_from_before_an_eviction(lab, copy, put_back=None):
+@pytest.mark.parametrize("copy", [shutil.copy2, os.link])
+def test_a_folder_from_before_an_eviction_makes_no_majority(lab, copy):
     cluster = Cluster(lab, 3)
     cluster.stop(cluster.start_endless(3, *EVICT))
     shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=copy)
@@ -96,19 +97,12 @@ def resume_from_before_an_eviction(lab, copy, put_back=None):
     cluster.stop(runs)
     for entry in (lab.path / "disk1").iterdir():
         shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
-    shutil.copytree(
-        lab.path / "backup", lab.path / "disk1", copy_function=put_back or copy, dirs_exist_ok=True
-    )
+    shutil.copytree(lab.path / "backup", lab.path / "disk1", copy_function=copy, dirs_exist_ok=True)
     runs = [cluster.resume(machine, "--timeout", 1) for machine in (1, 2)]
     until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3
     assert runs[1].end() == 3
     cluster.finish("--timeout", 300)
-
-
-@pytest.mark.parametrize("copy", [shutil.copy2, os.link])
-def test_a_folder_from_before_an_eviction_makes_no_majority(lab, copy):
-    resume_from_before_an_eviction(lab, copy)
 
 
 def test_a_backup_by_hard_links_costs_no_vote(lab):
@@ -117,15 +111,6 @@ def test_a_backup_by_hard_links_costs_no_vote(lab):
     shutil.copytree(lab.path / "disk1", lab.path / "backup", copy_function=os.link)
     all_end_well([cluster.resume(machine, "--duration", 300) for machine in (0, 1)])
     lab.check()
-
-
-@pytest.mark.xfail(reason="bug 151: a snapshot keeps the inodes, and so its vote", strict=True)
-def test_a_snapshot_from_before_an_eviction_makes_no_majority(lab):
-    def with_its_time(source, target):
-        os.link(source, target)
-        os.utime(target)
-
-    resume_from_before_an_eviction(lab, os.link, with_its_time)
 
 
 def start_with_a_terminal(lab, cluster, at, *options):

@@ -26,6 +26,17 @@ TEST(Generation, OneThatMayHaveRunMustBeOutvotedToo) {
   EXPECT_TRUE(history.follow(proposing(history, {2, {0, 1, 2}, {}}), 1)) << "all can always come together";
 }
 
+TEST(Generation, AVoterInDoubtTakesTwoMachinesInCommonWithAnyRival) {
+  const auto follows = [](Machine machines, const MachineSet& voters) {
+    History history = voter_of(machines);
+    return history.follow(proposing(history, {1, voters, voters, {1}}), 0);
+  };
+  EXPECT_FALSE(follows(3, {0, 1}));
+  EXPECT_TRUE(follows(4, {0, 1, 2}));
+  EXPECT_FALSE(follows(5, {0, 1, 2}));
+  EXPECT_TRUE(follows(5, {0, 1, 2, 3}));
+}
+
 TEST(Generation, AVoteDoesNotOutliveItsDisk) {
   History emptied = History::blank(3);
   const Generation next{1, {1, 2}, {1, 2}};

@@ -116,6 +116,20 @@ TEST(Agreement, TheEndOfAnOutageAtTheStartEvictsNobody) {
   EXPECT_EQ(members[0].own().history.latest().machines, (MachineSet{0, 1, 2, 3}));
 }
 
+// Its successor, on another machine, may have helped to evict machine 2.
+TEST(Agreement, AMachineThatHasMissedAnEpochMakesNoBareMajority) {
+  for (const Epoch missed : {0, 1}) {
+    Members members(3, 3s);
+    members.cut_off = {0};
+    for (const Machine machine : {1, 2}) {
+      const History history{.ran = History::blank(3).ran, .votes = true, .epoch = 5 + missed * (machine - 1)};
+      members.start(machine, {.history = history, .run = 7, .evict_after = 3s});
+    }
+    members.run_for(10s);
+    EXPECT_EQ(members[2].own().terms.has_value(), missed == 0);
+  }
+}
+
 TEST(Agreement, AMachineIsGivenAllItsTime) {
   for (Duration phase = 0s; phase < 2 * Agreement::tick; phase += Agreement::tick / 5) {
     Members members(3, 3s);

@@ -19,8 +19,8 @@ constexpr Machine quick_search_width = 32;
 constexpr Duration links_return_within = std::chrono::seconds(10);
 /// Ranks that wake can finish an interval or two on what had come before.
 constexpr std::uint64_t intervals_from_buffers = 3;
-/// A disk that looks intact may be a snapshot, so it vouches only for a sleep in which hardly anybody is
-/// replaced.
+/// A whole machine may have been put back, memory and all, so its disk vouches only for a sleep in which
+/// hardly anybody is replaced.
 constexpr Duration short_sleep = std::chrono::seconds(5);
 
 void count_up(std::uint32_t& count) { count += count < ~0U ? 1 : 0; }
@@ -119,7 +119,7 @@ void Agreement::report(const RankHealth& ranks) {
   intervals_ = ranks.intervals;
   if (woke_at_interval_ && intervals_ > *woke_at_interval_ + intervals_from_buffers)
     woke_at_interval_.reset();
-  if (ranks.have_joined && own_.history.note_joining()) callbacks_.store(own_);
+  if (ranks.have_joined && own_.history.note_joining(ranks.epoch)) callbacks_.store(own_);
 }
 
 void Agreement::set_folder_state(Bytes folder_state) {
@@ -255,6 +255,9 @@ void Agreement::consider(Machine from, const MemberState& state) {
   // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
+  // A successor on another machine may have had this one's place, and voted there.
+  if (!own_.terms && state.run == own_.run && state.history.epoch > own_.history.epoch)
+    own_.history.is_in_doubt = true;
   if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
@@ -312,6 +315,7 @@ void Agreement::lead() {
     next.number = std::max(next.number, history.latest().number + 1);
     next.machines.push_back(machine);
     if (history.votes) next.voters.push_back(machine);
+    if (history.votes && history.is_in_doubt) next.doubted.push_back(machine);
   }
   const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
   if (!is_unchanged) proposal.entered.push_back(next);
@@ -447,7 +451,8 @@ bool Agreement::is_ready(Machine machine) const {
 bool Agreement::is_only_witness(const MemberState& newcomer) const {
   if (!has_slept() || own_.phase != Phase::running || own_.history.latest().machines.size() != 2)
     return false;
-  const bool has_own_disk = newcomer.run == own_.run && newcomer.history.votes;
+  const bool has_own_disk =
+      newcomer.run == own_.run && newcomer.history.votes && !newcomer.history.is_in_doubt;
   return !has_own_disk || longest_sleep_ > short_sleep;
 }
 

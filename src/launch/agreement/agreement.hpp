@@ -65,6 +65,7 @@ class Agreement final : private Receiver {
     bool are_held_up = false;
     bool are_working = true;
     std::uint64_t intervals = 0;  ///< Counts those that they simulate.
+    Epoch epoch = 0;              ///< In which they have joined.
   };
 
   /// `transport` has a rank for each machine.

@@ -8,19 +8,23 @@ namespace {
 
 bool may_replace(const Generation& next, const Generation& earlier) {
   if (std::ranges::includes(next.machines, earlier.machines)) return true;
-  const std::size_t votes = std::ranges::count_if(
-      earlier.machines, [&](Machine machine) { return contains(next.voters, machine); });
-  return 2 * votes > earlier.machines.size();
+  const auto count = [&](const MachineSet& among) -> std::size_t {
+    return std::ranges::count_if(earlier.machines, [&](Machine machine) { return contains(among, machine); });
+  };
+  const std::size_t margin = count(next.doubted) > 0 ? 1 : 0;
+  return 2 * count(next.voters) > earlier.machines.size() + margin;
 }
 
 void put_generation(ByteWriter& writer, const Generation& generation, Machine count) {
   writer.varint(generation.number);
   put_machines(writer, generation.machines, count);
   put_machines(writer, generation.voters, count);
+  put_machines(writer, generation.doubted, count);
 }
 
 Generation get_generation(ByteReader& reader, Machine count) {
-  return {reader.varint(), get_machines(reader, count), get_machines(reader, count)};
+  return {reader.varint(), get_machines(reader, count), get_machines(reader, count),
+          get_machines(reader, count)};
 }
 
 }  // namespace
@@ -41,9 +45,10 @@ void History::learn_that_it_ran(const Generation& generation) {
   std::erase_if(entered, [&](const Generation& one) { return one.number <= ran.number; });
 }
 
-bool History::note_joining() {
-  if (votes && entered.empty()) return false;
-  *this = {.ran = latest(), .votes = true, .commands_ended = commands_ended};
+bool History::note_joining(Epoch joined) {
+  if (has_joined() && !is_in_doubt && joined <= epoch) return false;
+  *this = {
+      .ran = latest(), .votes = true, .commands_ended = commands_ended, .epoch = std::max(epoch, joined)};
   return true;
 }
 
@@ -52,7 +57,9 @@ bool History::follow(const History& other, Machine machine) {
   History changed = *this;
   changed.learn_that_it_ran(other.ran);
   if (changed.latest() != next) {
-    if (!votes && contains(next.voters, machine)) return false;  // its disk was lost since it was counted
+    // Its disk may have been lost or put back since it was counted.
+    if (contains(next.voters, machine) && (!votes || (is_in_doubt && !contains(next.doubted, machine))))
+      return false;
     const auto is_replaceable = [&](const Generation& earlier) {
       return next.number > earlier.number && may_replace(next, earlier);
     };
@@ -84,6 +91,8 @@ void put_history(ByteWriter& writer, const History& history, Machine count) {
   for (const Generation& generation : history.entered) put_generation(writer, generation, count);
   writer.varint(history.votes ? 1 : 0);
   writer.varint(history.commands_ended);
+  writer.varint(history.is_in_doubt ? 1 : 0);
+  writer.put(history.epoch);
 }
 
 History get_history(ByteReader& reader, Machine count) {
@@ -92,6 +101,8 @@ History get_history(ByteReader& reader, Machine count) {
     history.entered.push_back(get_generation(reader, count));
   history.votes = reader.varint() != 0;
   history.commands_ended = reader.varint();
+  history.is_in_doubt = reader.varint() != 0;
+  history.epoch = reader.get<Epoch>();
   return history;
 }
 

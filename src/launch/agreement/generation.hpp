@@ -6,11 +6,15 @@
 // that the machine has entered since, which may have run without its knowing. So every generation that runs
 // shares a machine with the one before, and that one can never run again. No second round of messages is
 // needed.
+//
+// A machine whose disk may be an old one can have forgotten a vote. With such a voter, a generation needs so
+// many that it shares two machines with any other majority.
 #pragma once
 
 #include <vector>
 
 #include "spikemux/bytes.hpp"
+#include "spikemux/communicator.hpp"
 #include "spikemux/machines.hpp"
 
 namespace spikemux::launch {
@@ -23,7 +27,8 @@ bool contains(const MachineSet& machines, Machine machine);
 struct Generation {
   std::uint64_t number = 0;
   MachineSet machines;
-  MachineSet voters = {};  ///< Those of `machines` that remembered the run when it was proposed.
+  MachineSet voters = {};   ///< Those of `machines` that remembered the run when it was proposed.
+  MachineSet doubted = {};  ///< Those of `voters` that were in doubt.
   friend auto operator<=>(const Generation&, const Generation&) = default;
 };
 
@@ -36,14 +41,20 @@ struct History {
   bool votes = false;
   /// How many commands had ended in order when this machine last saw one do so.
   std::uint64_t commands_ended = 0;
+  /// Nothing shows that the disk is not an old one. Likewise until the machine's ranks have joined all
+  /// others.
+  bool is_in_doubt = false;
+  Epoch epoch = 0;  ///< The newest in which they have.
 
   /// The history of a machine that knows of no run. Generation 0 has all machines.
   static History blank(Machine machine_count);
 
   const Generation& latest() const { return entered.empty() ? ran : entered.back(); }
   void learn_that_it_ran(const Generation& generation);
+  /// Whether the latest generation has run with this machine.
+  bool has_joined() const { return votes && entered.empty(); }
   /// The machine's ranks have joined all others of the latest generation. False if that changes nothing.
-  bool note_joining();
+  bool note_joining(Epoch joined);
   /// Takes `machine`, whose history this is, into another's latest generation. False if the rule above
   /// forbids it.
   bool follow(const History& other, Machine machine);

@@ -5,9 +5,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/history_witness.hpp"
 #include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/own_names.hpp"
@@ -18,16 +20,21 @@ namespace {
 
 constexpr int format_version = 2;
 
+std::string history_name(Machine machine) { return fmt::format("generation-{}.json", machine); }
+
 Path history_file(const Path& folder, const HostOptions& host_options) {
-  return folder / fmt::format("generation-{}.json", host_options.index.value_or(0));
+  return folder / history_name(host_options.index.value_or(0));
 }
 
 Json json_of(const Generation& generation) {
-  return {{"number", generation.number}, {"hosts", generation.machines}, {"voters", generation.voters}};
+  return {{"number", generation.number},
+          {"hosts", generation.machines},
+          {"voters", generation.voters},
+          {"doubted", generation.doubted}};
 }
 
 Generation generation_from(const Json& json) {
-  return {json.at("number"), json.at("hosts"), json.at("voters")};
+  return {json.at("number"), json.at("hosts"), json.at("voters"), json.value("doubted", MachineSet())};
 }
 
 std::string digest_of_list(const HostOptions& host_options) {
@@ -35,7 +42,7 @@ std::string digest_of_list(const HostOptions& host_options) {
 }
 
 /// Differs for any copy of the file or of its folder, by their inodes and times of birth.
-std::string identity_of(const Path& file) {
+Digest identity_of(const Path& file) {
   Digest digest = 0;
   for (const Path& path : {file, file.parent_path()}) {
     struct statx status {};
@@ -45,7 +52,7 @@ std::string identity_of(const Path& file) {
         status.stx_ino, static_cast<std::uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
     digest = checksum(std::as_bytes(std::span(words)), digest);
   }
-  return hex(digest);
+  return digest;
 }
 
 Json json_in(const Path& file) { return Json::parse(read_file(file).value_or(""), nullptr, false); }
@@ -59,7 +66,7 @@ bool is_retired(const Path& file) {
 bool is_original(const Path& file) {
   if (is_retired(file)) return false;
   const Json json = json_in(file);
-  return !json.contains("file") || json.at("file") == identity_of(file);
+  return !json.contains("file") || json.at("file") == hex(identity_of(file));
 }
 
 /// A hard link in a backup keeps a replaced file's identity alive. The time 0 marks such a file.
@@ -68,6 +75,40 @@ void retire_links_to(const Path& file) {
   const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {0, 0}}};
   const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   if (futimens(opened.get(), times.data()) == 0) fsync(opened.get());
+}
+
+HistoryWitness witness_of(const HostOptions& host_options, std::uint64_t run) {
+  return HistoryWitness(checksum(text_bytes(host_options.hosts), mix(run) + host_options.index.value_or(0)));
+}
+
+enum class Sharers { none, some, all };
+
+/// Which of the other `machines` keep their histories in the same folder.
+Sharers sharers_of(const Path& folder, Machine own, MachineSet machines) {
+  std::erase(machines, own);
+  const std::size_t others = machines.size();
+  std::vector<std::string> names = make_system_disk()->list(folder);
+  std::ranges::sort(names);
+  std::erase_if(machines,
+                [&](Machine machine) { return !std::ranges::binary_search(names, history_name(machine)); });
+  // A leaver's folder may have been merged into this one.
+  if (machines.empty() || !is_original(folder / history_name(machines.front()))) return Sharers::none;
+  return machines.size() == others ? Sharers::all : Sharers::some;
+}
+
+/// An old disk has forgotten the votes that the machine has given since.
+void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run) {
+  const Path file = history_file(folder, host_options);
+  history.votes &= is_original(file);
+  const HistoryWitness witness = witness_of(host_options, run);
+  const std::vector<Digest> newest = witness.recall();
+  const Digest identity = identity_of(file);
+  if (std::ranges::find(newest, identity) != newest.end()) return witness.remember({&identity, 1});
+  const Sharers sharers = sharers_of(folder, host_options.index.value_or(0), history.ran.machines);
+  if (sharers == Sharers::all) return;  // no other disk can know more
+  history.is_in_doubt = true;
+  // A majority allows for one forgetful voter, and this disk would make several.
+  if (!newest.empty() || sharers == Sharers::some) history.votes = false;
 }
 
 /// The count is the run's, so it outlives a change of the list or the index.
@@ -100,7 +141,9 @@ std::optional<History> read_history(const Path& folder, const HostOptions& host_
     return {};
   History history{.ran = generation_from(json.at("ran")),
                   .votes = json.at("votes"),
-                  .commands_ended = json.value("commands_ended", std::uint64_t{0})};
+                  .commands_ended = json.value("commands_ended", std::uint64_t{0}),
+                  .is_in_doubt = json.value("in_doubt", false),
+                  .epoch = json.value("epoch", Epoch{0})};
   for (const Json& generation : json.at("entered")) history.entered.push_back(generation_from(generation));
   return history;
 } catch (const FormatError&) {
@@ -112,19 +155,19 @@ std::optional<History> read_history(const Path& folder, const HostOptions& host_
 History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                       Machine machine_count) {
   if (auto history = read_history(folder, host_options, run)) {
-    // A restored backup has forgotten the votes that the machine has given since.
-    history->votes &= is_original(history_file(folder, host_options));
+    question_vote(*history, folder, host_options, run);
     return *history;
   }
   History history = History::blank(machine_count);
   if (!host_options.hosts.empty()) history.commands_ended = commands_ended_in(folder, host_options, run);
-  // Release 0.2.1 had no generations, so its machines have no vote to forget.
+  // Release 0.2.1 had no generations, so its machines have no vote, unless given after the upgrade.
   const Path machine_file = folder / fmt::format("machine-{}.json", host_options.index.value_or(0));
   const Json json = json_in(machine_file);
   const auto has = [&](const char* key, const Json& value) {
     return json.contains(key) && json.at(key) == value;
   };
   history.votes = run != 0 && has("format", 1) && has("hosts", host_options.hosts);
+  if (history.votes) question_vote(history, folder, host_options, run);
   return history;
 }
 
@@ -134,8 +177,13 @@ void write_history(const Path& folder, const HostOptions& host_options, std::uin
   if (read_history(folder, host_options, run) == history) return;
   Json entered = Json::array();
   for (const Generation& generation : history.entered) entered.push_back(json_of(generation));
-  retire_links_to(history_file(folder, host_options));
-  replace_file(history_file(folder, host_options), [&](const Path& draft) {
+  const Path file = history_file(folder, host_options);
+  retire_links_to(file);
+  const HistoryWitness witness = witness_of(host_options, run);
+  std::vector<Digest> newest = witness.recall();
+  replace_file(file, [&](const Path& draft) {
+    newest.push_back(identity_of(draft));
+    witness.remember(newest);  // a crash may leave either
     return checked_text({{"format", format_version},
                          {"run", hex(run)},
                          {"list", digest_of_list(host_options)},
@@ -143,8 +191,11 @@ void write_history(const Path& folder, const HostOptions& host_options, std::uin
                          {"entered", entered},
                          {"votes", history.votes},
                          {"commands_ended", history.commands_ended},
-                         {"file", identity_of(draft)}});
+                         {"in_doubt", history.is_in_doubt},
+                         {"epoch", history.epoch},
+                         {"file", hex(newest.back())}});
   });
+  witness.remember(std::span(newest).last(1));
 }
 
 }  // namespace spikemux::launch

@@ -9,7 +9,8 @@ namespace spikemux::launch {
 /// Empty if the file is missing or damaged, or of another run or list of machines.
 std::optional<History> read_history(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
-/// What a machine starts with: the stored history, or else a blank one. A copy has no vote.
+/// What a machine starts with: the stored history, or else a blank one. A copy has no vote, nor has a
+/// file that the machine remembers replacing. One of which it remembers nothing is in doubt.
 History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                       Machine machine_count);
 

@@ -55,16 +55,17 @@ void Monitor::finish(const Outcome& outcome) {
 
 void Monitor::on_start(Step step) {
   // A crash must not cost the machine its vote once it has simulated.
-  notes_.has_joined = true;
-  for (const auto end = Clock::now() + patience_with_launcher;
-       notes_.joining_is_unnoted && Clock::now() < end;)
+  const Epoch epoch = communicator_.liveness().epoch;
+  for (const auto end = Clock::now() + patience_with_launcher; notes_.noted < epoch && Clock::now() < end;) {
+    notes_.joined = epoch;
     std::this_thread::sleep_for(1ms);
+  }
   // Only ranks that have joined all others know that theirs is the newest generation.
   if (!started_ && !notes_.has_reported &&
       speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
     remove_report(folder_);
   on_saved(step);
-  simulates_in_ = communicator_.liveness().epoch;
+  simulates_in_ = epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
   interval_began_ = Clock::now();
 }
@@ -118,7 +119,7 @@ Liveness Monitor::refresh_status() {
   notes_.done_step = status.done_step;
   notes_.saved_step = status.last_saved_step;
   notes_.is_held_up = !status.waiting_for.empty();
-  if (status.epoch != 0) notes_.has_joined = true;
+  if (status.epoch != 0) notes_.joined = status.epoch;
   return liveness;
 }
 

@@ -15,12 +15,11 @@ struct alignas(64) RankNotes {
   std::atomic<std::uint64_t> intervals{0};
   std::atomic<Step> done_step{0};
   std::atomic<Step> saved_step{0};
-  std::atomic<bool> has_joined{false};
+  std::atomic<Epoch> joined{0};         ///< The newest epoch in which it has joined all others.
+  std::atomic<Epoch> noted{~Epoch{0}};  ///< That the launcher has put on its disk, if it is to.
   std::atomic<bool> is_held_up{false};
   std::atomic<bool> has_reported{false};  ///< The folder's report is of this generation.
   std::atomic<Stop> stop{Stop::none};     ///< Either side raises it.
-  /// The launcher has yet to put on its disk that the ranks have joined.
-  std::atomic<bool> joining_is_unnoted{false};
 
   void ask_to_stop(Stop how) {
     for (Stop known = stop; known < how && !stop.compare_exchange_weak(known, how);) continue;
@@ -34,6 +33,13 @@ inline Stop stop_in(std::span<const RankNotes> notes) {
   Stop stop = Stop::none;
   for (const RankNotes& one : notes) stop = std::max(stop, one.stop.load());
   return stop;
+}
+
+/// 0 until they have joined all others.
+inline Epoch epoch_in(std::span<const RankNotes> notes) {
+  Epoch epoch = 0;
+  for (const RankNotes& one : notes) epoch = std::max(epoch, one.joined.load());
+  return epoch;
 }
 
 inline bool any_in(std::span<const RankNotes> notes, std::atomic<bool> RankNotes::*flag) {

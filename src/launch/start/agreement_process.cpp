@@ -30,8 +30,8 @@ class RankWatch {
     if (has_slept || oldest_sign > missed_since_) counts_from_ = now;
     const bool all_work = now - std::max(oldest_sign, counts_from_) < longest_gap_between_signs;
     missed_since_ = all_work ? TimePoint::max() : std::min(missed_since_, now);
-    return {any_in(notes_, &RankNotes::has_joined), any_in(notes_, &RankNotes::is_held_up), all_work,
-            notes_.front().intervals};
+    const Epoch epoch = epoch_in(notes_);
+    return {epoch != 0, any_in(notes_, &RankNotes::is_held_up), all_work, notes_.front().intervals, epoch};
   }
 
  private:
@@ -69,14 +69,12 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
   SignalQueue signals;
   RankWatch rank_watch(notes);
   while (agreement.own().history.latest() == state.history.latest()) {
-    const bool is_unnoted = notes.front().joining_is_unnoted;
+    const bool is_unnoted = notes.front().noted == 0;
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
     const Agreement::RankHealth ranks = rank_watch.look();
     agreement.report(ranks);
-    if (is_unnoted && ranks.have_joined) {
-      on_joining();
-      for (RankNotes& one : notes) one.joining_is_unnoted = false;
-    }
+    if (is_unnoted && ranks.have_joined && !state.history.has_joined()) on_joining();
+    for (RankNotes& one : notes) one.noted = ranks.epoch;
     if (any_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
     if (ranks.are_held_up || !ranks.are_working) agreement.request_stop(stop_in(notes));
     // A machine that has left may already have begun the next command, which must not take this one's terms.
@@ -97,8 +95,8 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
 
 void AgreementProcess::close(bool in_order) const try {
   History history = stored_history();
-  if (history.latest() == state.history.latest() && any_in(notes, &RankNotes::has_joined))
-    history.note_joining();
+  if (history.latest() == state.history.latest() && epoch_in(notes) != 0)
+    history.note_joining(epoch_in(notes));
   if (in_order) history.commands_ended = state.terms.value().commands_ended + 1;
   store(history);
 } catch (const DiskError&) {  // which must not hide the ranks' outcome

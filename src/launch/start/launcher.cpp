@@ -165,10 +165,10 @@ class Launcher {
     session_.status().status().generation = generation.number;
     RankStarter starter(job, members, machine, secret_, digest_of(generation), session_.status(),
                         all.ranks_on(machine_));
-    const bool is_noted = alone() || !History(state.history).note_joining();
+    const bool is_noted = alone() || state.history.has_joined();
     for (RankNotes& notes : starter.notes()) {
       notes.stop = stop_;
-      notes.joining_is_unnoted = !is_noted;
+      if (!alone()) notes.noted = 0;
     }
     const auto tell = [&](const char* what) {
       tell_of(what, generation, starter.machines().ranks_on(machine));

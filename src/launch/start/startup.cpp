@@ -23,6 +23,13 @@ constexpr std::size_t shortest_chunk = 16 << 10;
 /// A short start is seen through, so that the ranks can stop in order.
 constexpr Duration patience_while_loading = 1s;
 
+const char* doubt_about(const MemberState& own) {
+  if (own.terms || !own.history.is_in_doubt) return "";
+  return "; this machine's disk may be an old one, as after any reboot, so a bare majority does not go on. "
+         "If the "
+         "missing machines are lost for good, resume with a shorter --hosts";
+}
+
 }  // namespace
 
 Startup::Startup(Transport& transport, const Group& group, const Path& folder, MemberState own,
@@ -239,8 +246,8 @@ void Startup::show_waiting(const MachineSet& awaited) {
   status_.status().waiting_for = ranks_of_(awaited_);
   const Duration evict_after = agreement_.longest_evict_after();
   if (silence_ > (evict_after > 0s ? std::max(timeout_, evict_after + time_to_evict) : timeout_)) {
-    throw Fault(fmt::format("no word from {} for {}, before the first interval", describe(awaited_),
-                            time_text(silence_)));
+    throw Fault(fmt::format("no word from {} for {}, before the first interval{}", describe(awaited_),
+                            time_text(silence_), evict_after > 0s ? doubt_about(state()) : ""));
   }
   if (!waits) next_complaint_.reset();
   const Duration waited = state().terms ? silence_ : now - began_;

@@ -60,7 +60,7 @@ void Fleet::launch(Machine machine, Process& process) {
   const auto store = [&](const MemberState& own) {
     take_step(machine, process);
     timeline_.trace(Detail::events, "is in {}", describe(own.history.latest()));
-    node.history = own.history;
+    node.history = node.snapshots.emplace_back(own.history);
     take_step(machine, process);
   };
   const auto draft = [](const auto& /*states*/) { return Terms{run_id, 1, Bytes(1)}; };

@@ -19,6 +19,7 @@ class Fleet {
   struct Node {
     Process* process = nullptr;  ///< The latest.
     std::optional<launch::History> history;
+    std::vector<launch::History> snapshots;  ///< All that it has stored.
     std::uint64_t saved_step = 0;
     std::uint64_t messages = 0;
   };
@@ -28,6 +29,10 @@ class Fleet {
   /// Does nothing if the machine has a launcher.
   void start(Machine machine);
   void crash(Machine machine);
+  /// As a reboot does.
+  void put_in_doubt(Machine machine) {
+    if (nodes_[machine].history) nodes_[machine].history->is_in_doubt = true;
+  }
   void cut(const std::vector<Route>& routes);
   void heal(const std::vector<Route>& routes);
 

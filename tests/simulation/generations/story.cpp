@@ -76,6 +76,23 @@ class Story {
     if (fleet_.ran() != before) timeline_.fail("waking: an evicted machine disturbs the run");
   }
 
+  /// A majority goes on. Then one of it gets its disk from before, and meets only those that were evicted.
+  void tempt_old_disk() {
+    const Machine majority = count_ / 2 + 1;
+    const auto old = static_cast<Machine>(chance_.below(majority));
+    const std::optional<launch::History> snapshot = fleet_[old].history;
+    const std::uint64_t saved = fleet_.saved_step();
+    for (Machine machine = majority; machine < count_; ++machine) fleet_.crash(machine);
+    expect_progress(evict_after_ + longest_eviction, "the loss of a minority");
+    for (Machine machine = 0; machine < majority; ++machine) fleet_.crash(machine);
+    fleet_[old].history = snapshot;
+    fleet_[old].saved_step = saved;
+    fleet_.put_in_doubt(old);
+    fleet_.start(old);
+    for (Machine machine = majority; machine < count_; ++machine) fleet_.start(machine);
+    timeline_.sleep(2 * evict_after_ + longest_eviction);
+  }
+
   Fleet& fleet() { return fleet_; }
 
  private:
@@ -109,17 +126,26 @@ class Story {
     } else {
       if (kind == 5) process.steps_to_live = chance_.spread(1, 200);
       if (kind > 5) fleet_.crash(machine);
-      if (kind > 6) empty_disk(machine);
+      if (kind == 6 && chance_.one_in(2)) fleet_.put_in_doubt(machine);
+      if (kind > 6) spoil_disk(machine);
       later([this, machine] { fleet_.start(machine); });
     }
   }
 
-  /// The promises cover one lost disk at a time.
-  void empty_disk(Machine machine) {
-    if (emptied_ && !fleet_[*emptied_].history.value_or(launch::History()).votes) return;
-    emptied_ = machine;
-    fleet_[machine].history.reset();
-    fleet_[machine].saved_step = 0;
+  /// The promises cover one lost or old disk at a time.
+  void spoil_disk(Machine machine) {
+    if (spoilt_) {
+      const launch::History history = fleet_[*spoilt_].history.value_or(launch::History());
+      if (!history.votes || history.is_in_doubt) return;
+    }
+    spoilt_ = machine;
+    Fleet::Node& node = fleet_[machine];
+    node.history.reset();
+    node.saved_step = 0;
+    if (node.snapshots.empty() || chance_.one_in(2)) return;
+    timeline_.trace(Detail::events, "host {} gets an old disk", machine);
+    node.history = chance_.pick(node.snapshots);
+    fleet_.put_in_doubt(machine);
   }
 
   /// Between two sides, or else single links at random, which gives several leaders with shared followers.
@@ -144,7 +170,7 @@ class Story {
   Fleet fleet_;
   Actor teller_;
   Duration calm_at_{};
-  std::optional<Machine> emptied_;
+  std::optional<Machine> spoilt_;
 };
 
 }  // namespace
@@ -158,6 +184,10 @@ Verdict tell_story(std::uint64_t seed, StackPool& stacks, Detail detail) {
     story.start_all();
     story.strike_at_random();
     story.start_all();
+    if (chance.one_in(4)) {
+      story.tempt_old_disk();
+      story.start_all();
+    }
     while (story.fleet().ran().machines.size() > 2) {
       const Machine lost = chance.pick(story.fleet().ran().machines);
       story.lose_for_good(lost);

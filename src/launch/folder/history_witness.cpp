@@ -1,0 +1,63 @@
+#include "launch/folder/history_witness.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+
+#include "base/descriptor.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+constexpr std::string_view prefix = "spikemux-vote-";
+/// Each takes a page of memory, and nothing tells that a run will never be resumed.
+constexpr std::size_t most_witnesses = 4096;
+
+/// 0 stands for no file.
+using Content = std::array<Digest, 2>;
+
+void remove_oldest(const Path& folder) {
+  std::multimap<std::filesystem::file_time_type, Path, std::greater<>> newest_first;
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(folder, error), end; each != end; each.increment(error)) {
+    if (each->path().filename().native().starts_with(prefix))
+      newest_first.emplace(each->last_write_time(error), each->path());
+  }
+  std::size_t count = 0;
+  for (const auto& [time, file] : newest_first) {
+    if (++count > most_witnesses) unlink(file.c_str());
+  }
+}
+
+Descriptor open_witness(const Path& file, int flags) {
+  return Descriptor(open(file.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, 0600));
+}
+
+}  // namespace
+
+HistoryWitness::HistoryWitness(Digest place) : file_(fmt::format("/dev/shm/{}{:016x}", prefix, place)) {}
+
+std::vector<Digest> HistoryWitness::recall() const {
+  Content content{};
+  if (pread(open_witness(file_, O_RDONLY).get(), content.data(), sizeof content, 0) != sizeof content)
+    return {};
+  return {content.begin(), std::ranges::find(content, 0)};
+}
+
+void HistoryWitness::remember(std::span<const Digest> files) const {
+  if (const Descriptor made = open_witness(file_, O_WRONLY | O_CREAT | O_EXCL); made.get() >= 0) {
+    fchmod(made.get(), 0666);  // a colleague who resumes the run must keep it true
+    remove_oldest(file_.parent_path());
+  }
+  Content content{};
+  std::ranges::copy(files.last(std::min(files.size(), content.size())), content.begin());
+  if (pwrite(open_witness(file_, O_WRONLY).get(), content.data(), sizeof content, 0) != sizeof content)
+    unlink(file_.c_str());
+}
+
+}  // namespace spikemux::launch

@@ -1,0 +1,27 @@
+// Remembers which history file a machine wrote last, in /dev/shm. A snapshot of a disk keeps every inode and
+// time, so only something that is on no disk can show that it was put back.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "spikemux/digest.hpp"
+#include "spikemux/disk.hpp"
+
+namespace spikemux::launch {
+
+class HistoryWitness {
+ public:
+  /// `place` names the run, the list of hosts and the machine's index.
+  explicit HistoryWitness(Digest place);
+
+  /// The files that may be the newest: two while one replaces the other. None after a reboot.
+  std::vector<Digest> recall() const;
+  /// Forgets everything if it cannot.
+  void remember(std::span<const Digest> files) const;
+
+ private:
+  Path file_;
+};
+
+}  // namespace spikemux::launch

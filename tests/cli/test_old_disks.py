@@ -1,0 +1,101 @@
+"""A disk that was put back from a snapshot, with its inodes and times, makes no majority."""
+
+import json
+import os
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from cluster import Cluster, signal_all
+from lab import send, until
+
+EVICT = ("--evict-after", 2)
+
+
+def take_snapshot(lab, folder):
+    shutil.copytree(lab.path / folder, lab.path / "snapshot", copy_function=os.link)
+
+
+def put_back(lab, folder):
+    def link_anew(source, target):
+        os.link(source, target)
+        os.utime(target)  # a snapshot would not show that the file was replaced
+
+    for entry in (lab.path / folder).iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+    shutil.copytree(lab.path / "snapshot", lab.path / folder, copy_function=link_anew, dirs_exist_ok=True)
+
+
+def reboot(lab, cluster, machines):
+    """Loses what the machines have in memory of their newest history files."""
+    for machine in machines:
+        history = lab.path / cluster.folders[machine] / f"generation-{machine}.json"
+        identity = int(json.loads(history.read_text())["file"], 16).to_bytes(8, sys.byteorder)
+        for witness in Path("/dev/shm").glob("spikemux-vote-*"):
+            try:
+                if identity in witness.read_bytes():
+                    witness.unlink()
+            except (FileNotFoundError, PermissionError):  # another run's
+                continue
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_a_snapshot_from_before_an_eviction_makes_no_majority(lab, is_rebooted):
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3, *EVICT))
+    take_snapshot(lab, "disk1")
+    runs = [cluster.resume(machine) for machine in (0, 1)]
+    runs[1].when_saved_again()
+    cluster.stop(runs)
+    reboot(lab, cluster, [1] * is_rebooted)
+    put_back(lab, "disk1")
+    runs = [cluster.resume(machine, "--timeout", 1) for machine in (1, 2)]
+    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
+    assert runs[0].process.poll() == 3 and "may be an old one" in runs[0].log
+    assert runs[1].end() == 3
+    cluster.finish("--timeout", 300)
+
+
+@pytest.mark.parametrize("machines, shared_folder", [(4, False), (3, True)])
+def test_a_majority_goes_on_after_a_reboot_if_no_old_disk_could_mislead_it(lab, machines, shared_folder):
+    cluster = Cluster(lab, machines, shared_folder)
+    assert [run.end() for run in [cluster.run(machine, *EVICT) for machine in cluster.all]] == [0] * machines
+    reboot(lab, cluster, cluster.all)
+    runs = [cluster.resume(machine, "--duration", 300) for machine in cluster.all[:-1]]
+    assert [run.end() for run in runs] == [0] * len(runs)
+    lab.check()
+
+
+def test_a_rebooted_machine_counts_in_full_once_it_has_joined(lab):
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3, *EVICT))
+    reboot(lab, cluster, cluster.all)
+    runs = [cluster.resume(machine) for machine in cluster.all]
+    runs[0].when_saved_again()
+    runs[2].crash()
+    runs[0].when_logged("going on without")
+
+
+def test_a_snapshot_from_before_a_recovery_vouches_for_no_sleeper(lab):
+    """That recovery may have been with the sleeper's successor."""
+    cluster = Cluster(lab, 2)
+    first, sleeper = cluster.start_endless(2)
+    signal_all(first, signal.SIGSTOP)
+    take_snapshot(lab, "run")
+    signal_all(first, signal.SIGCONT)
+    (rank,) = sleeper.status()["pids"]
+    send([rank], signal.SIGKILL)
+    sleeper.when(lambda status: status["pids"] not in ([], [rank]), "a new rank")
+    for _ in range(2):
+        sleeper.when_saved_again()
+    first.crash()
+    signal_all(sleeper, signal.SIGSTOP)
+    put_back(lab, "run")
+    time.sleep(1.5)
+    signal_all(sleeper, signal.SIGCONT)
+    first = cluster.resume(0)
+    until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
+    assert sleeper.process.poll() == 3 and "cannot tell whether it was replaced" in sleeper.log
