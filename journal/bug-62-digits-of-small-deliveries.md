@@ -13,7 +13,14 @@ are as before, so only deliveries that lost digits change. With several planes, 
 **Cost.** Blocks of sums of a plastic model take about four times the memory, and each delivery one comparison more.
 
 Checkpoints hold sums by plane, so a stored run keeps the grid of its edition, and never becomes a mixture. It is refused by name if its parameters show that it
-lost digits: a release of `U` or `u`·`x` with fewer than six, or given weights that cancel. A learned weight that has fallen far shows in no parameter. Such a
-stored run goes on, and delivers it to about 2^-28 of its first weight.
+lost digits: a release of `U` or `u`·`x` with fewer than six, or given weights that cancel. A weight that has fallen far shows in no parameter, and 0.5.0 went on
+with it. Now the old grid turns a delivery that it would change in the sixth digit into infinity, which stops the run at the same step on every layout,
+with its saved steps kept. A run that is small enough is first simulated again in the reference, to judge its past.
 
-**Tests.** `PlasticWeights.*`, `GivenWeights.ThatAFloat32HoldsAreSummedExactlyToo`, and `small-releases` and `cancelling` in `test_earlier_releases.py`.
+Stopping at any lost bit was tried first: it ended a network with the default learning rule within 22 ms, for an error below that of its float32 weights. At six digits,
+seven small plastic networks and `lognormal_learning` went on for 5 to 20 s without a stop.
+
+**What remains.** A branch, a large run, or one that 0.5.0 has gone on with may have had such a delivery before, and none since. A checkpoint holds only the present weights and
+traces, so only simulating all of it again could tell, and a branch does not even have its origin's state. Refusing all of them would lock out every right one.
+
+**Tests.** `PlasticWeights.*`, `GivenWeights.ThatAFloat32HoldsAreSummedExactlyToo`, and `small-releases`, `cancelling`, `fallen` and `depleted` in `test_earlier_releases.py`.

@@ -69,6 +69,8 @@ def test_a_branch_goes_on_without_its_origin(lab, release):
         ("0.4.0", "conductances", "computed iaf_cond_exp inexactly near its threshold"),
         ("0.4.0", "round-jumps", "delivers onto iaf_psc_delta to float32"),
         ("0.4.0", "small-releases", "dropped digits of the small releases"),
+        ("0.4.0", "depleted", "a plastic weight that had fallen far"),
+        ("0.4.0", "depleted-in-flight", "a plastic weight that had fallen far"),
         ("0.4.0", "frozen-branch", "rounded frozen weights"),
         ("0.4.0", "cancelling", "where large ones cancel"),
         ("0.3.0", "conductances", "release 0.3.0 computed iaf_cond_exp inexactly"),
@@ -173,8 +175,16 @@ def test_noise_that_a_branch_adds_gets_nests_default(lab):
     lab.call("compare", "default", "given")
 
 
-@pytest.mark.xfail(reason="bug 62: a run of 0.4.0 keeps its coarse grid", strict=True)
-def test_a_weight_that_falls_far_in_a_stored_run_keeps_its_digits(lab):
-    model = stored(lab, "0.4.0", "fallen") / "model/model.toml"
-    lab.call("resume", "run", "--duration", 20)
-    assert_equals_reference(lab, "run", model, 20)
+@pytest.mark.parametrize("name", ["fallen", "fallen-jump"])
+def test_a_stored_run_stops_before_a_fallen_weight_loses_its_digits(lab, name):
+    model = stored(lab, "0.4.0", name) / "model/model.toml"
+    lab.call("resume", "run", "--duration", 14)
+    for command in ("branch", "run", "--out", "branch"), ("resume", "run", "--threads", 1):
+        assert "sums of releases up to 0.4.0" in lab.call(*command, "--duration", 20, expect=2).stderr
+    assert_equals_reference(lab, "run", model, 14)
+
+
+@pytest.mark.xfail(reason="bug 62: nothing that is stored shows an earlier delivery", strict=True)
+def test_a_stored_branch_whose_release_once_fell_far_never_goes_on(lab):
+    stored(lab, "0.4.0", "depleted-branch")
+    lab.call("resume", "run", "--duration", 50, expect=2)

@@ -21,15 +21,18 @@ bool has_conductances(const Model& model) {
   });
 }
 
-/// No parameter tells whether a neuron met the flaw, so the saved steps are simulated again, where that is
+/// No parameter tells whether a run met some flaws, so its saved steps are simulated again, where that is
 /// quick.
-bool may_have_refined(const Model& model, Step saved) {
+bool can_simulate_again(const Model& model, Step saved) {
   constexpr double most_updates = 2e8, most_synapses = 1e7;
   double synapses = 0;
   for (const Projection& each : model.projections) synapses += bounds_of(model, each).expected_connections;
-  return saved > 0 &&
-         (model.is_branch || synapses > most_synapses ||
-          static_cast<double>(model.neurons()) * saved > most_updates || refines_conductances(model, saved));
+  return !model.is_branch && synapses <= most_synapses &&
+         static_cast<double>(model.neurons()) * saved <= most_updates;
+}
+
+bool may_have_refined(const Model& model, Step saved) {
+  return saved > 0 && (!can_simulate_again(model, saved) || refines_conductances(model, saved));
 }
 
 /// What is known of the models that a run has gone through, earliest first: each set of gains, and the
@@ -180,6 +183,9 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
       return "releases up to 0.4.0 " + flaw;
     finest = std::min(finest, grid.quantum());
   }
+  if (!releases.contains(Release::current) && has_coarse_grid(model) && can_simulate_again(model, saved) &&
+      overflows(model, saved))
+    return "releases up to 0.4.0 dropped digits of a plastic weight that had fallen far";
   return {};
 }
 

@@ -159,14 +159,21 @@ double unit_for(const Model& model, double quantum) {
   return largest < unit * 0x1p29 && unit <= 0x1p90 && counts_parrots ? unit : 0;
 }
 
+bool has_plastic_synapses(const Model& model) {
+  return std::ranges::any_of(
+      model.projections, [&](const Projection& each) { return has_trace(model.synapse_types[each.type]); });
+}
+
 }  // namespace
 
-InputGrid::InputGrid(const Model& model) : has_doubles_(model.synapse_types.size()) {
+bool has_coarse_grid(const Model& model) {
+  return model.edition < Release::v0_5 && has_plastic_synapses(model);
+}
+
+InputGrid::InputGrid(const Model& model)
+    : is_coarse_(has_coarse_grid(model)), has_doubles_(model.synapse_types.size()) {
   const Demand demand = demand_of(model);
-  const bool has_fine_planes =
-      model.edition >= Release::v0_5 && std::ranges::any_of(model.projections, [&](const Projection& each) {
-        return has_trace(model.synapse_types[each.type]);
-      });
+  const bool has_fine_planes = has_plastic_synapses(model) && !is_coarse_;
   // A branch may hold learned weights although its model asks for none.
   if (demand.large == nullptr && !has_fine_planes) return;
   if (!(demand.sum < std::ldexp(1.0, SumGrid::highest_limit))) {
@@ -226,6 +233,12 @@ std::string overflow_message(const Model& model, Spike where) {
   if (population.model->counts_spikes) {
     return fmt::format("{} would fire more than {} times in one step; do parrots feed each other in a loop?",
                        place, max_multiplicity);
+  }
+  if (has_coarse_grid(model)) {
+    return fmt::format(
+        "{} got a plastic weight that has fallen or grown too far for the sums of releases up to 0.4.0, "
+        "with which this run began; run its model anew in another folder",
+        place);
   }
   return fmt::format(
       "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "

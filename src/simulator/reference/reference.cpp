@@ -48,6 +48,10 @@ class PendingInput {
     return present_;
   }
 
+  bool is_finite() const {
+    return std::all_of(sums_.begin(), sums_.end(), [](double sum) { return std::isfinite(sum); });
+  }
+
  private:
   /// Below rows_, the difference wraps around to a large number.
   std::size_t row(Step delay) const { return std::min(now_ + delay, now_ + delay - rows_) * 2 * neurons_; }
@@ -79,6 +83,8 @@ class Network {
   }
 
   std::uint64_t synapses() const { return adjacency_.size(); }
+
+  const PendingInput& pending() const { return pending_; }
 
   Neurons& neurons() { return neurons_; }
 
@@ -194,6 +200,21 @@ bool refines_conductances(const Model& model, Step last) {
     network.advance(step, fired, ignored);
   }
   return network.neurons().has_refined();
+}
+
+bool overflows(const Model& model, Step last) {
+  reference::Network network(model, false);
+  ReferenceResult ignored;
+  std::vector<Spike> fired;
+  try {
+    for (Step step = 1; step <= last; ++step) {
+      fired.clear();
+      network.advance(step, fired, ignored);
+    }
+  } catch (const InputError&) {
+    return true;
+  }
+  return !network.pending().is_finite();
 }
 
 }  // namespace spikemux::sim

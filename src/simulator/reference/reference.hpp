@@ -28,4 +28,7 @@ ReferenceResult run_reference(const Model& model, bool audit, const RecordStep& 
 /// Whether any iaf_cond_exp needs more stages up to `last` than release 0.4.0 gave it.
 bool refines_conductances(const Model& model, Step last);
 
+/// Whether a neuron gets input that cannot be summed, from a spike up to `last`.
+bool overflows(const Model& model, Step last);
+
 }  // namespace spikemux::sim
