@@ -79,7 +79,10 @@ def _command(arguments: Sequence[PathLike]) -> Iterator[tuple[list[PathLike], IO
 @keeping_exit_statuses()
 def attempt(*arguments: PathLike) -> subprocess.CompletedProcess[str]:
     with _command(arguments) as (command, stdin):
-        return subprocess.run(command, stdin=stdin, capture_output=True, encoding="utf-8", errors="replace")
+        environment = os.environ | _about_this_process()
+        return subprocess.run(
+            command, stdin=stdin, capture_output=True, encoding="utf-8", errors="replace", env=environment
+        )
 
 
 def call(*arguments: PathLike) -> str:

@@ -35,5 +35,6 @@ int status(const Arguments& arguments);
 int plan(const Arguments& arguments);
 int rehearse(const Arguments& arguments);
 int models(const Arguments& arguments);
+int census(const Arguments& arguments);
 
 }  // namespace spikemux::cli

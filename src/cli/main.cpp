@@ -72,6 +72,7 @@ class CommandLine {
     };
     add_command("tasks", "For the Python package: how many tasks were started with this one", tasks)
         .group("");
+    add_model(*add_command("census", "For the Python package: count the connections", census).group(""));
   }
 
   int run(int count, char** words) {

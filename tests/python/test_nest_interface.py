@@ -300,9 +300,6 @@ def test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them():
     assert list(targets.V_m) == weights.tolist()
 
 
-@pytest.mark.xfail(
-    reason="bug 82: a rule too large to list counts with its bound", strict=True, raises=AssertionError
-)
 def test_min_delay_is_the_shortest_drawn_one_of_any_rule():
     neurons = nest.Create("iaf_psc_exp", 5000)
     nest.Connect(neurons, neurons, syn_spec={"delay": nest.math.redraw(normal(5.0, 0.5), min=0.1, max=10.0)})

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from .connect import MOST_LISTED, Connector
+from .connect import Connector
 from .links import Link
 from .listing import Listing
 from .pairs import expected_count
@@ -52,7 +52,9 @@ class DelayRange:
             return bound
         count = size if link.rule is None else expected_count(link.rule, len(link.sources), size)
         tried = link.values["delay"].draw(np.random.default_rng(0), min(int(count) // 100, MOST_TRIED))
-        if count > MOST_LISTED or np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
+        if np.count_nonzero(self._settings.delay_steps(tried) == bound) >= SURE_HITS:
             return bound
-        listed = self._listing.listed(link)
-        return self._bound(listed, end) if len(listed.targets) > 0 else self._bound(link, 1 - end)
+        if link.rule is None:
+            return self._bound(self._listing.listed(link), end)
+        drawn = self._listing.census(link).delay_steps
+        return drawn[end] if drawn else self._bound(link, 1 - end)

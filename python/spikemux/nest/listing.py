@@ -1,13 +1,16 @@
 """Lists the connections of a link, as the program draws them and as they have learned."""
 
+import json
 import tempfile
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ..model import Model
+from ..program import call
 from ..runs import run
 from .connect import MOST_LISTED
 from .drawn_values import drawn_values
@@ -20,11 +23,18 @@ from .settings import Settings
 from .wiring import Part, projection_of
 
 
+@dataclass(frozen=True)
+class Census:
+    connections: int
+    delay_steps: tuple[int, int] | None = None  # The shortest and the longest, if there is any.
+
+
 class Listing:
     def __init__(self, nodes: Nodes, settings: Settings) -> None:
         self._nodes = nodes
         self._settings = settings
         self._drawn: dict[Link, Link] = {}
+        self._counted: dict[Link, Census] = {}
 
     def listed(self, link: Link) -> Link:
         """The link itself if the program draws nothing of it, or else a copy with what it draws."""
@@ -35,14 +45,23 @@ class Listing:
     def forget(self, link: Link) -> None:
         """After its values have changed."""
         self._drawn.pop(link, None)
+        self._counted.pop(link, None)
+
+    def census(self, link: Link) -> Census:
+        """Of a rule. The program keeps none of its connections, so there may be any number."""
+        if link not in self._counted:
+            with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
+                file = self._model_of(link).save(Path(folder) / "model.toml")
+                self._counted[link] = Census(**json.loads(call("census", file)))
+        return self._counted[link]
 
     def count(self, link: Link) -> int:
-        """Exact, but for a pairwise_bernoulli that is too large to be listed."""
+        link = self._drawn.get(link, link)
         if link.rule is None:
             return len(link.sources)
         name, expected = link.rule["rule"], expected_count(link.rule, len(link.sources), len(link.targets))
-        if name == "pairwise_bernoulli" and expected <= MOST_LISTED:
-            return len(self.listed(link).sources)
+        if name == "pairwise_bernoulli":
+            return self.census(link).connections
         if not link.rule["allow_autapses"] and name == "all_to_all":
             expected -= len(np.intersect1d(link.sources, link.targets))
         if not link.rule["allow_autapses"] and name == "one_to_one":
@@ -69,19 +88,22 @@ class Listing:
         }
         return replace(link, values=link.values | drawn)
 
-    def _draw(self, link: Link) -> Link:
+    def _model_of(self, link: Link) -> Model:
         """Each piece names its draws, so the link can be drawn alone."""
-        assert link.rule is not None
-        if expected_count(link.rule, len(link.sources), len(link.targets)) > MOST_LISTED:
-            raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
         model = Model(0, step_ms=self._settings.file_ms(1), seed=self._settings.model_seed())
         for population in self._nodes.populations:
             model.add_population(population.name, population.size, population.model.original)
         model.document["projection"] = [
             projection_of(link, piece, self._nodes) for piece in range(len(link.pieces))
         ]
+        return model
+
+    def _draw(self, link: Link) -> Link:
+        assert link.rule is not None
+        if expected_count(link.rule, len(link.sources), len(link.targets)) > MOST_LISTED:
+            raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
         with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
-            rows = run(model, f"{folder}/run", progress=False).weights("static_synapse")
+            rows = run(self._model_of(link), f"{folder}/run", progress=False).weights("static_synapse")
         sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))
         values = {
             key: rows[key] if isinstance(value, Parameter) else value for key, value in link.values.items()
