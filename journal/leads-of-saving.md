@@ -14,5 +14,4 @@ A model's reading of 0.4.0 left these leads.
 | New parents of the run's folder are not synced | By reading, no: every epoch syncs all parents of `record/` before it saves. |
 | Two disks that decay between two readings lose saved steps | Not tried. Those are two faults, and more reading would only narrow the time. |
 
-On one disk, a damaged segment still takes the run back to a checkpoint before it, or to the start. The newer checkpoints
-are intact then, but only simulating gives the spikes again. A second copy of the record would prevent that, and was not built.
+On one disk, a damaged segment took the run back behind both checkpoints: [bug 251](bug-251-damaged-segment-loses-both-checkpoints.md).

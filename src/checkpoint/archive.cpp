@@ -33,12 +33,12 @@ Bytes SegmentPieceReader::next(std::size_t bytes) {
   return blocks;
 }
 
-void Archive::prune(Step through) {
+void SeriesArchive::prune(Step through) {
   remove_needless(list_segments(), through);
   remove_damaged(through);
 }
 
-void Archive::compact(Step through) {
+void SeriesArchive::compact(Step through) {
   const std::vector<SegmentId> segments = list_segments();
   const std::vector<SegmentPiece> pieces = whole_cover(segments, through);
   const std::span<const SegmentPiece> small = worth_merging(segments, pieces);
@@ -47,7 +47,7 @@ void Archive::compact(Step through) {
   remove_needless(list_segments(), through);
 }
 
-void Archive::verify(Step through) const {
+void SeriesArchive::verify(Step through) const {
   std::set<SegmentId> seen;
   // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
   for (bool vanished = true; std::exchange(vanished, false);) {
@@ -55,7 +55,7 @@ void Archive::verify(Step through) const {
     try {
       for (const SegmentPiece& piece : whole_cover(segments, through)) {
         const SegmentId& id = segments[piece.segment];
-        if (seen.insert(id).second) SegmentReader(context_.disk, folder_, id).verify();
+        if (seen.insert(id).second) SegmentReader(context_.disk, folder_, id, series_).verify();
       }
     } catch (const Damage& damage) {
       vanished = has_vanished(context_.disk, damage.file) && list_segments() != segments;
@@ -64,22 +64,33 @@ void Archive::verify(Step through) const {
   }
 }
 
+void SeriesArchive::give_up(Step through) const {
+  for (const SegmentId& id : list_segments()) {
+    if (id.range.last <= through) discard(context_.disk, folder_ / id.name(series_));
+  }
+  remove_damaged(through);
+}
+
 /// Leaves out a later epoch's segments: this process may have been paused and replaced.
-std::vector<SegmentId> Archive::list_segments() const {
-  std::vector<SegmentId> segments = parse_all<SegmentId>(context_.disk.list(folder_));
+std::vector<SegmentId> SeriesArchive::list_segments() const {
+  std::vector<SegmentId> segments = parse_all<SegmentId>(context_.disk.list(folder_), series_);
   std::erase_if(segments, [&](const SegmentId& id) { return id.epoch > context_.epoch; });
   return segments;
 }
 
-std::vector<SegmentPiece> Archive::whole_cover(std::span<const SegmentId> segments, Step through) const {
+std::vector<SegmentPiece> SeriesArchive::whole_cover(std::span<const SegmentId> segments,
+                                                     Step through) const {
   std::vector<SegmentPiece> pieces = cover(segments, {0, through});
   const Step end = pieces.empty() ? 0 : pieces.back().range.last;
-  if (end < through) throw Damage(folder_, fmt::format("the spikes after step {} are missing", end));
+  if (end < through) {
+    throw Damage(folder_, fmt::format("the {} after step {} are missing",
+                                      series_ == Series::copy ? "copies of the spikes" : "spikes", end));
+  }
   return pieces;
 }
 
-std::span<const SegmentPiece> Archive::worth_merging(std::span<const SegmentId> segments,
-                                                     std::span<const SegmentPiece> pieces) {
+std::span<const SegmentPiece> SeriesArchive::worth_merging(std::span<const SegmentId> segments,
+                                                           std::span<const SegmentPiece> pieces) {
   std::span<const SegmentPiece> worth;
   std::uint64_t total = 0;
   for (std::size_t first = pieces.size(); first-- > 0;) {
@@ -91,18 +102,19 @@ std::span<const SegmentPiece> Archive::worth_merging(std::span<const SegmentId> 
   return worth;
 }
 
-std::uint64_t Archive::bytes_of(const SegmentId& segment) {
+std::uint64_t SeriesArchive::bytes_of(const SegmentId& segment) {
   std::uint64_t& bytes = sizes_[segment];
-  if (bytes == 0) bytes = SealedFile(context_.disk, folder_ / segment.name(), FileKind::segment).body_end();
+  if (bytes == 0)
+    bytes = SealedFile(context_.disk, folder_ / segment.name(series_), FileKind::segment).body_end();
   return bytes;
 }
 
-void Archive::merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const {
+void SeriesArchive::merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const {
   SegmentWriter merged = begin_segment({pieces.front().range.after, pieces.back().range.last});
   for_each_kind([&]<class Entry>(Entry) {
     RecordEncoder<Entry> encoder;
     for (const SegmentPiece& piece : pieces) {
-      SegmentReader segment(context_.disk, folder_, segments[piece.segment]);
+      SegmentReader segment(context_.disk, folder_, segments[piece.segment], series_);
       for (std::span<const Entry> entries; entries = segment.next<Entry>(piece.range), !entries.empty();) {
         encoder.add(entries);
         merged.append(encoder.take());
@@ -114,22 +126,46 @@ void Archive::merge(std::span<const SegmentId> segments, std::span<const Segment
   merged.finish();
 }
 
-void Archive::remove_needless(std::span<const SegmentId> segments, Step through) {
+void SeriesArchive::remove_needless(std::span<const SegmentId> segments, Step through) {
   std::vector<bool> needed(segments.size());
   for (const SegmentPiece& piece : whole_cover(segments, through)) needed[piece.segment] = true;
   for (std::size_t i = 0; i < segments.size(); ++i) {
     if (needed[i] || segments[i].range.last > through) continue;
-    discard(context_.disk, folder_ / segments[i].name());
+    discard(context_.disk, folder_ / segments[i].name(series_));
     sizes_.erase(segments[i]);
   }
 }
 
-void Archive::remove_damaged(Step through) const {
+void SeriesArchive::remove_damaged(Step through) const {
   for (const Path name : context_.disk.list(folder_)) {
     if (name.extension() != damaged_suffix) continue;
-    const std::optional<SegmentId> id = SegmentId::parse(name.stem().string());
+    const std::optional<SegmentId> id = SegmentId::parse(name.stem().string(), series_);
     if (id && id->epoch < context_.epoch && id->range.last <= through) discard(context_.disk, folder_ / name);
   }
+}
+
+Archive::Archive(const Context& context) : context_(context) {
+  for (const Series series : context.kept_series()) series_.emplace_back(context, series);
+}
+
+SegmentWriter Archive::begin_segment(StepRange range) const {
+  return {context_.disk,
+          record_in(context_.folder),
+          {range, context_.epoch},
+          context_.model,
+          context_.kept_series()};
+}
+
+void Archive::prune(Step through) {
+  for (SeriesArchive& each : series_) each.prune(through);
+}
+
+void Archive::compact(Step through) {
+  for (SeriesArchive& each : series_) each.compact(through);
+}
+
+void Archive::verify(Step through) const {
+  for (const SeriesArchive& each : series_) each.verify(through);
 }
 
 }  // namespace spikemux::checkpoint

@@ -10,12 +10,14 @@ namespace spikemux::checkpoint {
 
 inline constexpr std::string_view damaged_suffix = ".damaged";
 
-class Archive {
+/// One series of it.
+class SeriesArchive {
  public:
-  explicit Archive(const Context& context) : context_(context), folder_(record_in(context.folder)) {}
+  SeriesArchive(const Context& context, Series series)
+      : context_(context), folder_(record_in(context.folder)), series_(series) {}
 
   SegmentWriter begin_segment(StepRange range) const {
-    return {context_.disk, folder_, {range, context_.epoch}, context_.model};
+    return {context_.disk, folder_, {range, context_.epoch}, context_.model, std::array{series_}};
   }
 
   /// Removes needless segments among the steps up to `through`. Throws Damage if it lacks one of those steps.
@@ -24,6 +26,8 @@ class Archive {
   void compact(Step through);
   /// Reads the steps up to `through`. Throws Damage if one has no segment, or one that is not intact.
   void verify(Step through) const;
+  /// For a series that is no longer kept. Removes its segments up to that step.
+  void give_up(Step through) const;
 
  private:
   std::vector<SegmentId> list_segments() const;
@@ -37,14 +41,30 @@ class Archive {
 
   const Context& context_;
   Path folder_;
+  Series series_;
   std::map<SegmentId, std::uint64_t> sizes_;
+};
+
+/// Does the same for all series that the epoch keeps.
+class Archive {
+ public:
+  explicit Archive(const Context& context);
+
+  SegmentWriter begin_segment(StepRange range) const;
+  void prune(Step through);
+  void compact(Step through);
+  void verify(Step through) const;
+
+ private:
+  const Context& context_;
+  std::vector<SeriesArchive> series_;
 };
 
 /// Gives some steps of a segment as a sequence of blocks.
 class SegmentPieceReader {
  public:
-  SegmentPieceReader(Disk& disk, const Path& folder, SegmentId id, StepRange range)
-      : spikes_(disk, folder, id), samples_(disk, folder, id), range_(range) {}
+  SegmentPieceReader(Disk& disk, const Path& folder, SegmentId id, Series series, StepRange range)
+      : spikes_(disk, folder, id, series), samples_(disk, folder, id, series), range_(range) {}
 
   /// About so many bytes. Empty at the end.
   Bytes next(std::size_t bytes);

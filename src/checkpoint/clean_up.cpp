@@ -44,6 +44,8 @@ void CleanUp::remove_outdated(StartingPoint& start) const {
   start.reserve.later = later_than(start.saved, all);
   if (start.checkpoint)
     remove_leftovers(context_, *start.checkpoint, best_before(start.saved, all), start.reserve);
+  if (context_.leads() && context_.sites.count() > 1)
+    SeriesArchive(context_, Series::copy).give_up(start.held);
 }
 
 /// Nothing is removed from a leaver's subfolder, where an interrupted save would pass for a lost checkpoint.

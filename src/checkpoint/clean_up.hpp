@@ -16,7 +16,7 @@ class CleanUp {
   /// Before the mark goes back from a checkpoint that has left no file, since nothing else would tell of it.
   void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
   /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
-  /// reserve.
+  /// reserve. Once the record is on two disks, its copy on one goes.
   void remove_outdated(StartingPoint& start) const;
 
  private:

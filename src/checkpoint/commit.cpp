@@ -166,8 +166,8 @@ void remove_unfinished_files(const Context& context) {
     if (name.extension() != unfinished_suffix) continue;
     const auto is_earlier = [&](const auto& id) { return id && id->epoch < context.epoch; };
     const std::string stem = name.stem();
-    if (is_earlier(SegmentId::parse(stem)) || is_earlier(SummaryId::parse(stem)) ||
-        is_earlier(Mark::parse(stem)))
+    if (is_earlier(SegmentId::parse(stem)) || is_earlier(SegmentId::parse(stem, Series::copy)) ||
+        is_earlier(SummaryId::parse(stem)) || is_earlier(Mark::parse(stem)))
       discard(disk, record_in(context.folder) / name);
   }
 }

@@ -35,6 +35,11 @@ struct Context {
   Machine keeper_sites() const { return std::min<Machine>(sites.count(), 2); }
   bool keeps_record() const { return leads() && site() < keeper_sites(); }
 
+  /// What each of them keeps. A single one also keeps what the second would.
+  std::span<const Series> kept_series() const {
+    return std::span(both_series).first(sites.count() == 1 ? 2 : 1);
+  }
+
   /// The process on the next site that stores a copy of this one's part, if there are several sites.
   std::optional<Rank> copy_holder() const;
   /// The processes whose copy_holder() this one is.

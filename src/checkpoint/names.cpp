@@ -26,9 +26,11 @@ std::array<std::uint64_t, count> numbers_in(std::string_view name) {
 std::uint32_t narrow(std::uint64_t number) { return static_cast<std::uint32_t>(number); }
 
 template <class T>
-std::optional<T> if_named(const T& value, std::string_view name) {
-  return value.name() == name ? std::optional(value) : std::nullopt;
+std::optional<T> if_named(const T& value, std::string_view name, auto... kind) {
+  return value.name(kind...) == name ? std::optional(value) : std::nullopt;
 }
+
+std::string_view suffix_of(Series series) { return series == Series::copy ? ".spikes.copy" : ".spikes"; }
 
 /// `found` begins with the root.
 void add_run_folders(Disk& disk, const Path& parent, int levels, const SubfolderFilter& counts,
@@ -48,8 +50,8 @@ void add_run_folders(Disk& disk, const Path& parent, int levels, const Subfolder
 }
 
 template <class T>
-void raise_to_newest(Epoch& epoch, const std::vector<std::string>& names) {
-  for (const T& value : parse_all<T>(names)) epoch = std::max(epoch, value.epoch);
+void raise_to_newest(Epoch& epoch, const std::vector<std::string>& names, auto... kind) {
+  for (const T& value : parse_all<T>(names, kind...)) epoch = std::max(epoch, value.epoch);
 }
 
 }  // namespace
@@ -82,15 +84,15 @@ std::optional<Epoch> writer_of_unfinished(std::string_view name, const Checkpoin
 
 std::string writer_tag(Epoch epoch) { return fmt::format(".epoch{}", epoch); }
 
-std::string SegmentId::name() const {
-  return fmt::format("steps{:010}-{:010}-epoch{}.spikes", range.after + 1, range.last, epoch);
+std::string SegmentId::name(Series series) const {
+  return fmt::format("steps{:010}-{:010}-epoch{}{}", range.after + 1, range.last, epoch, suffix_of(series));
 }
 
-std::optional<SegmentId> SegmentId::parse(std::string_view name) {
-  if (!name.ends_with(".spikes")) return {};
+std::optional<SegmentId> SegmentId::parse(std::string_view name, Series series) {
+  if (!name.ends_with(suffix_of(series))) return {};
   const auto numbers = numbers_in<3>(name);
   if (numbers[0] == 0 || numbers[0] > numbers[1] || numbers[1] > max_step) return {};
-  return if_named(SegmentId{{narrow(numbers[0] - 1), narrow(numbers[1])}, numbers[2]}, name);
+  return if_named(SegmentId{{narrow(numbers[0] - 1), narrow(numbers[1])}, numbers[2]}, name, series);
 }
 
 std::string Mark::name() const {
@@ -149,7 +151,7 @@ StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder, const Subfolde
     raise_to_newest<FolderProbe>(epochs.named, checkpoints);
     raise_to_newest<CheckpointId>(epochs.begun, checkpoints);
     const std::vector<std::string> record = disk.list(record_in(folder));
-    raise_to_newest<SegmentId>(epochs.begun, record);
+    for (const Series series : both_series) raise_to_newest<SegmentId>(epochs.begun, record, series);
     raise_to_newest<Mark>(epochs.begun, record);
   }
   epochs.named = std::max(epochs.named, epochs.begun);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -47,13 +48,18 @@ std::optional<Epoch> writer_of_unfinished(std::string_view name, const Checkpoin
 /// Goes between the name and the suffix of an unfinished file in an earlier epoch's folder.
 std::string writer_tag(Epoch epoch);
 
+/// On one disk the record is kept twice. Each series of segments is whole, and is merged and mended by
+/// itself.
+enum class Series : std::uint32_t { original, copy };
+inline constexpr std::array both_series = {Series::original, Series::copy};
+
 /// A file with all processes' recorded spikes of some steps.
 struct SegmentId {
   StepRange range;
   Epoch epoch = 0;
 
-  std::string name() const;
-  static std::optional<SegmentId> parse(std::string_view name);
+  std::string name(Series series = Series::original) const;
+  static std::optional<SegmentId> parse(std::string_view name, Series series = Series::original);
   friend auto operator<=>(const SegmentId&, const SegmentId&) = default;
 };
 
@@ -104,10 +110,10 @@ struct FolderProbe {
 
 /// The `names` that are names of a T, parsed.
 template <class T>
-std::vector<T> parse_all(const std::vector<std::string>& names) {
+std::vector<T> parse_all(const std::vector<std::string>& names, auto... kind) {
   std::vector<T> parsed;
   for (const std::string& name : names) {
-    if (const std::optional<T> value = T::parse(name)) parsed.push_back(*value);
+    if (const std::optional<T> value = T::parse(name, kind...)) parsed.push_back(*value);
   }
   return parsed;
 }

@@ -24,33 +24,35 @@ std::vector<StepRange> united(std::vector<StepRange> ranges) {
 
 RecordSurvey::RecordSurvey(const Context& context, SearchPath folders, RunObserver& observer)
     : context_(context), folders_(std::move(folders)) {
-  for (std::uint32_t i = 0; i < folders_.size(); ++i) examine_folder(i, observer);
+  for (std::uint32_t i = 0; i < folders_.size(); ++i) {
+    for (const Series series : both_series) examine_folder(i, series, observer);
+  }
   found_ = concatenate_all(context.communicator, found_);
   damaged_ = concatenate_all(context.communicator, damaged_);
   std::sort(found_.begin(), found_.end());
   for (const Found& found : found_) ids_.push_back({{found.id.range.after, found.last_step}, found.id.epoch});
 }
 
-void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observer) {
+void RecordSurvey::examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer) {
   const Path folder = record_folder(run_folder);
   const bool of_origin = folders_[run_folder].of_origin;
   const std::uint32_t is_adopted = folders_[run_folder].is_own() ? 0 : 1;
   std::set<SegmentId> seen;
   // A replaced process may still be merging segments. If one vanishes, a larger one has appeared.
   for (bool vanished = true; std::exchange(vanished, false);) {
-    for (const SegmentId& id : parse_all<SegmentId>(context_.disk.list(folder))) {
+    for (const SegmentId& id : parse_all<SegmentId>(context_.disk.list(folder), series)) {
       const bool counts = of_origin ? id.range.after < context_.origin_step() : id.epoch < context_.epoch;
       if (!counts || !seen.insert(id).second) continue;
       try {
         examine({id, is_adopted, context_.rank(), run_folder,
-                 std::min(id.range.last, of_origin ? context_.origin_step() : max_step)});
+                 std::min(id.range.last, of_origin ? context_.origin_step() : max_step), series});
       } catch (const Damage& damage) {
         if (has_vanished(context_.disk, damage.file)) {
           vanished = true;
           continue;
         }
         observer.on_notice(damage.what());
-        if (is_adopted == 0) damaged_.push_back({.id = id, .lister = context_.rank()});
+        if (is_adopted == 0) damaged_.push_back({.id = id, .lister = context_.rank(), .series = series});
       }
     }
   }
@@ -58,7 +60,7 @@ void RecordSurvey::examine_folder(std::uint32_t run_folder, RunObserver& observe
 
 void RecordSurvey::examine(const Found& segment) {
   const bool own = segment.is_adopted == 0;
-  SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id);
+  SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
   if (reader.model() != folders_[segment.run_folder].model(context_)) {
     if (own) refuse_other_model(reader.file().path());
     return;
@@ -68,10 +70,10 @@ void RecordSurvey::examine(const Found& segment) {
   found_.push_back(segment);
 }
 
-void RecordSurvey::restore(const Archive& archive, Step through) const {
+void RecordSurvey::restore(Step through) const {
   for (const Found& damaged : damaged_) {
     if (damaged.lister != context_.rank()) continue;
-    const Path file = record_folder(0) / damaged.id.name();
+    const Path file = record_folder(0) / damaged.id.name(damaged.series);
     try {
       context_.disk.rename(file, Path(file) += damaged_suffix);
     } catch (const BrokenFile&) {  // this epoch's segments will outrank it
@@ -80,17 +82,21 @@ void RecordSurvey::restore(const Archive& archive, Step through) const {
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
   for (Machine site = 0; site < context_.keeper_sites(); ++site) {
     const Rank keeper = context_.leader_of(site);
-    for (const StepRange gap : gaps_of(keeper, through)) {
-      for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, keeper);
+    for (const Series series : context_.kept_series()) {
+      const SeriesArchive archive(context_, series);
+      for (const StepRange gap : gaps_of(keeper, series, through)) {
+        for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, keeper);
+      }
     }
   }
 }
 
-std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Step through) const {
+std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, Step through) const {
   std::vector<StepRange> gaps;
   Step held = 0;
   for (const Found& found : found_) {
-    if (found.lister != keeper || found.is_adopted != 0 || found.id.range.after >= through) continue;
+    const bool is_its_own = found.lister == keeper && found.is_adopted == 0 && found.series == series;
+    if (!is_its_own || found.id.range.after >= through) continue;
     if (found.id.range.after > held) gaps.push_back({held, found.id.range.after});
     held = std::max(held, found.id.range.last);
   }
@@ -98,18 +104,18 @@ std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Step through) const {
   // A damaged segment that cannot be renamed would still outrank an earlier epoch's.
   for (const Found& damaged : damaged_) {
     const StepRange range = damaged.id.range;
-    if (damaged.lister == keeper && range.after < through)
+    if (damaged.lister == keeper && damaged.series == series && range.after < through)
       gaps.push_back({range.after, std::min(range.last, through)});
   }
   return united(std::move(gaps));
 }
 
-void RecordSurvey::copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const {
+void RecordSurvey::copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const {
   const Found& source = found_[piece.segment];
   const Rank supplier = source.lister;
   std::optional<SegmentPieceReader> reader;
   if (context_.rank() == supplier) {
-    reader.emplace(context_.disk, record_folder(source.run_folder), source.id, piece.range);
+    reader.emplace(context_.disk, record_folder(source.run_folder), source.id, source.series, piece.range);
   }
   const auto next_chunk = [&](Bytes& chunk) { chunk = reader->next(stream_chunk_bytes); };
   if (context_.rank() != keeper) {

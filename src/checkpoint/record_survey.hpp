@@ -15,8 +15,9 @@ class RecordSurvey {
   /// All steps up to this one are on some disk.
   Step whole_through() const { return covered_through(ids_, {0, max_step}); }
 
-  /// Collective. Afterwards each keeper holds the steps up to `through`, and no damaged segment counts.
-  void restore(const Archive& archive, Step through) const;
+  /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, and no damaged
+  /// segment counts.
+  void restore(Step through) const;
 
  private:
   struct Found {
@@ -25,16 +26,18 @@ class RecordSurvey {
     Rank lister = 0;
     std::uint32_t run_folder = 0;  ///< An index into the lister's folders_.
     Step last_step = 0;            ///< That counts: an origin may have gone on.
+    Series series = Series::original;
+    std::uint32_t padding = 0;
     friend auto operator<=>(const Found&, const Found&) = default;
   };
 
   Path record_folder(std::uint32_t run_folder) const {
     return record_in(folders_[run_folder].path(context_));
   }
-  void examine_folder(std::uint32_t run_folder, RunObserver& observer);
+  void examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer);
   void examine(const Found& segment);
-  std::vector<StepRange> gaps_of(Rank keeper, Step through) const;
-  void copy_piece(const Archive& archive, const SegmentPiece& piece, Rank keeper) const;
+  std::vector<StepRange> gaps_of(Rank keeper, Series series, Step through) const;
+  void copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const;
 
   const Context& context_;
   SearchPath folders_;

@@ -74,7 +74,7 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
   const StepRange only_in_tails = {std::min(record.whole_through(), step), step};
   Archive archive(context);
-  record.restore(archive, only_in_tails.after);
+  record.restore(only_in_tails.after);
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());

@@ -16,22 +16,27 @@ static_assert(sizeof(SegmentDescription) == 24);
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model)
-    : disk_(disk), folder_(folder), id_(id), model_(model), file_(disk, folder / id.name()) {}
+SegmentWriter::SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model,
+                             std::span<const Series> series)
+    : disk_(disk), folder_(folder), id_(id), model_(model) {
+  for (const Series each : series) files_.emplace_back(disk, folder / id.name(each));
+}
 
 void SegmentWriter::append(ByteView blocks) {
-  write_and_sync_early(file_.file(), end_, blocks);
+  for (NewFile& each : files_) write_and_sync_early(each.file(), end_, blocks);
   end_ += blocks.size();
 }
 
 void SegmentWriter::finish() {
-  seal(file_.file(), FileKind::segment, end_, bytes_of(SegmentDescription{id_, model_}));
-  file_.publish();
+  for (NewFile& each : files_) {
+    seal(each.file(), FileKind::segment, end_, bytes_of(SegmentDescription{id_, model_}));
+    each.publish();
+  }
   disk_.sync_folder(folder_);
 }
 
-SegmentReader::SegmentReader(Disk& disk, const Path& folder, SegmentId id)
-    : file_(disk, folder / id.name(), FileKind::segment),
+SegmentReader::SegmentReader(Disk& disk, const Path& folder, SegmentId id, Series series)
+    : file_(disk, folder / id.name(series), FileKind::segment),
       last_step_(id.range.last),
       passed_{id.range.after, id.range.after} {
   const auto description = naming_damage(

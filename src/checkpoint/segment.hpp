@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -13,11 +14,13 @@ namespace spikemux::checkpoint {
 
 class SegmentWriter {
  public:
-  /// `folder` is a record's. `model` is the digest from Simulation::connect.
-  SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model);
+  /// `folder` is a record's. `model` is the digest from Simulation::connect. It writes one file for each
+  /// series.
+  SegmentWriter(Disk& disk, const Path& folder, SegmentId id, Digest model,
+                std::span<const Series> series = std::array{Series::original});
 
   void append(ByteView blocks);
-  /// Makes the file and its name durable.
+  /// Makes the files and their names durable.
   void finish();
 
  private:
@@ -25,14 +28,14 @@ class SegmentWriter {
   Path folder_;
   SegmentId id_;
   Digest model_;
-  NewFile file_;
+  std::deque<NewFile> files_;
   std::uint64_t end_ = body_offset;
 };
 
 /// Throws Damage.
 class SegmentReader {
  public:
-  SegmentReader(Disk& disk, const Path& folder, SegmentId id);
+  SegmentReader(Disk& disk, const Path& folder, SegmentId id, Series series = Series::original);
 
   Digest model() const { return model_; }
   const SealedFile& file() const { return file_; }

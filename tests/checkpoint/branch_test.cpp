@@ -67,7 +67,7 @@ TEST_F(Branch, TakesItsRecordFromAnOriginThatHasGoneOn) {
   finish(2, 1, 200);  // which merges its segments across the branch's first step
 
   std::tie(folder_of, origin_on, model) = branch;
-  for (const Path& segment : files_in(folder(), ".spikes")) spoil(segment);
+  for (const char* series : {".spikes", ".copy"}) std::ranges::for_each(files_in(folder(), series), spoil);
   EXPECT_EQ(finish(2, 1, 120).result.first_step, origin.step);
 }
 

@@ -241,9 +241,7 @@ TEST_F(Faults, DamageToTheRecordDuringARunIsMendedBeforeItEnds) {
       };
       finish(2, machines, 25);
       is_due = true;
-      EXPECT_THAT(finish(2, machines, 35).starts,
-                  ElementsAre(25, machines == 1 ? testing::Le(20)
-                                                : testing::Matcher<Step>(testing::Ge(removes ? 25 : 35))));
+      EXPECT_THAT(finish(2, machines, 35).starts, ElementsAre(25, testing::Ge(removes ? 25 : 35)));
     }
   }
 }
@@ -346,7 +344,7 @@ TEST_F(Faults, AnyOtherLossAfterAnEvictionIsRecomputed) {
 
 TEST_F(Faults, ALostRecordIsRecomputed) {
   finish(2, 1, 200);
-  spoil(files_in(folder(), ".spikes").at(0));
+  for (const char* series : {".spikes", ".copy"}) spoil(files_in(folder(), series).at(0));
   const Outcome outcome = finish(2, 1, 200);
   EXPECT_THAT(outcome.notices, HasSubstr("no disk holds the intact record after step 0"));
   EXPECT_EQ(outcome.result.first_step, 0U);

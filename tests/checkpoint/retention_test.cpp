@@ -193,6 +193,37 @@ TEST_F(Retention, OnOneDiskOneFileOfAnAnchorAfterTheOtherMayBeDamaged) {
   EXPECT_THAT(files_in(folder(), ".state"), testing::SizeIs(4));
 }
 
+TEST_F(Retention, OnOneDiskAnyFileOfTheRecordMayBeDamagedGoneOrBroken) {
+  policy.period = 2;  // so that some segments are merged
+  finish(2, 1, 60);
+  const auto is_segment = [](const Path& path) { return path.filename().string().starts_with("steps"); };
+  for_each_stored(is_segment, [&](const Path& file) {
+    spoil(file);
+    EXPECT_EQ(finish(2, 1, 60).result.first_step, 60U);
+    for (const Path& each : files_in(folder(), file.extension() == ".copy" ? ".spikes" : ".copy"))
+      fs::remove(each);
+    EXPECT_EQ(finish(3, 1, 60).result.first_step, 60U);
+    EXPECT_THAT(files_in(folder(), ".damaged"), IsEmpty());
+  });
+  for_each_stored(is_segment, [&](const Path& broken) {
+    disk.is_broken = [&](const Path& path) { return path == broken; };
+    EXPECT_EQ(finish(2, 1, 100).result.first_step, 60U);
+    EXPECT_EQ(finish(2, 1, 110).result.first_step, 100U);
+    disk.is_broken = [](const Path&) { return false; };
+  });
+}
+
+TEST_F(Retention, TheRecordIsCopiedOnlyWhileItIsOnOneDisk) {
+  finish(2, 1, 40);
+  finish(2, 2, 80);
+  EXPECT_THAT(files_in(scratch.path(), ".copy"), IsEmpty());
+  fs::rename(folder(1), folder() / "left");
+  finish(2, 1, 80);
+  fs::remove_all(folder() / "left");
+  for (const Path& each : files_in(folder(), ".spikes")) spoil(each);
+  EXPECT_EQ(finish(2, 1, 100).result.first_step, 80U);
+}
+
 TEST_F(Retention, AnyBrokenFileOrCheckpointOnOneOfSeveralDisksIsMended) {
   run_on_an_anchor(3, 3, 60);
   policy.base_period = 20;

@@ -84,7 +84,12 @@ def damage_on_the_only_disk(client: Client) -> Claims:
     yield Claim("and falls back to the older checkpoint", client.report("run")["first_step"], 1800)
     flip_a_bit(client.stored("run", "*.spikes")[0], 100)
     yield Claim("`spikes` prints no damaged record", client.do("spikes run").status, slice(1, 2))
-    yield Claim("a damaged record is recomputed", client.do("resume run").words, LOSS)
+    client.do("resume run")
+    yield Claim("a damaged segment comes back from its copy", client.report("run")["first_step"], 3000)
+    for pattern in ("*.spikes", "*.spikes.copy"):
+        for segment in client.stored("run", pattern):
+            flip_a_bit(segment, 30)
+    yield Claim("a record that is damaged in both is recomputed", client.do("resume run").words, LOSS)
     yield from client.is_right("run", 300)
 
 
