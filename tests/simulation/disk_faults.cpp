@@ -61,16 +61,20 @@ std::optional<Duration> Faults::spoil_newest_checkpoint(Process& victim) {
   checker_.note_saved(marked);
   const Step newest = checker_.resume_floor();
   if (newest == 0) return std::nullopt;
-  timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is damaged everywhere", newest);
+  const bool is_gone = chance_.one_in(2);
+  timeline_.trace(Detail::events, "FAULT the checkpoint of step {} is {} everywhere", newest,
+                  is_gone ? "gone" : "damaged");
   for (Machine machine = 0; machine < cluster_.machines().count(); ++machine) {
     Volume volume = cluster_.place(machine).volume->clone();
     for (const Path& file : volume.files_in(run_folder)) {
       const auto id = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
-      if (id && id->step == newest) volume.spoil(file, chance_);
+      if (!id || id->step != newest || !volume.find(file)) continue;
+      is_gone ? volume.remove(file.parent_path()) : volume.spoil(file, chance_);
     }
     cluster_.change_disk(machine, std::move(volume));
   }
   checker_.forgive_newest_checkpoint();
+  if (is_gone) changes_until_crash_ = chance_.spread(1, 10 * cluster_.machines().processes());
   return end_job(victim);
 }
 
@@ -86,14 +90,17 @@ std::optional<Duration> Faults::spoil_all_disks(Process& victim) {
 
 std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
   std::vector<Path> files = victim.volume->files_in(run_folder);
+  // On one disk the record has a copy, and a checkpoint has none.
+  const bool is_one_disk = cluster_.has_shared_disk() || cluster_.machines().count() == 1;
   // Only what is saved: a file that is spoilt before it was copied is spoilt on both machines.
   std::erase_if(files, [&](const Path& file) {
     const auto state = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
-    const auto spikes = checkpoint::SegmentId::parse(file.filename().string());
-    const Step step = state ? state->step : spikes ? spikes->range.last : max_step;
+    const auto series = file.extension() == ".copy" ? checkpoint::Series::copy : checkpoint::Series::original;
+    const auto spikes = checkpoint::SegmentId::parse(file.filename().string(), series);
+    const Step step = state && !is_one_disk ? state->step : spikes ? spikes->range.last : max_step;
     return step > checker_.resume_floor() || file.extension() == checkpoint::unfinished_suffix;
   });
-  if (!may_lose_a_disk() || files.empty()) return std::nullopt;
+  if (!cluster_.has_recovered() || files.empty()) return std::nullopt;
   const Path file = chance_.pick(files);
   timeline_.trace(Detail::events, "FAULT {} rots on c{}", file.native(), victim.computer);
   victim.volume->spoil(file, chance_);

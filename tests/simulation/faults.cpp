@@ -77,6 +77,9 @@ void Faults::on_stage(Process& process, Stage stage) {
   if (stage == Stage::folder_sync && chance_.one_in(50)) {
     backups_.insert_or_assign(process.computer, process.volume->clone());
   }
+  const bool changes_disk = stage >= Stage::disk_write && stage <= Stage::removal;
+  if (changes_disk && changes_until_crash_ > 0 && --changes_until_crash_ == 0)
+    return account_for((chance_.one_in(2) ? crash(process) : end_job(process)).value());
   // A replay follows a fault closely, so few triggers would be armed for it in time.
   if (stage == Stage::replay && countdown_ > 0 && chance_.one_in(20)) return strike(process);
   if (stage == trigger_ && countdown_ > 0 && --countdown_ == 0) strike(process);

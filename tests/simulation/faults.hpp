@@ -88,7 +88,8 @@ class Faults {
   Weather climate_;
 
   Stage trigger_ = Stage::send;
-  std::uint64_t countdown_ = 0;  ///< Of the trigger's occurrences. 0 while no fault is armed.
+  std::uint64_t countdown_ = 0;            ///< Of the trigger's occurrences. 0 while no fault is armed.
+  std::uint64_t changes_until_crash_ = 0;  ///< To the disks. For a crash in the recovery from another fault.
   std::uint64_t armings_ = 0;
   Duration quiet_until_{};
   Duration troubled_since_{};

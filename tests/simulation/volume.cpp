@@ -100,11 +100,7 @@ void Volume::lose_client(Computer computer, Chance& chance) {
 void Volume::spoil(const Path& file, Chance& chance) {
   is_spoilt = true;
   Inode& inode = *find(file);
-  if (inode.content.empty() || chance.one_in(4)) {
-    Inode& folder = *find(file.parent_path());
-    folder.change({file.filename(), {}, nullptr});
-    return folder.sync();
-  }
+  if (inode.content.empty() || chance.one_in(4)) return remove(file);
   const std::size_t at = chance.below(inode.content.size());
   if (chance.one_in(3)) {
     inode.content.resize(at);
@@ -113,6 +109,13 @@ void Volume::spoil(const Path& file, Chance& chance) {
   }
   inode.durable_content = inode.content;
   inode.is_broken = at % 4 == 0;
+}
+
+void Volume::remove(const Path& path) {
+  is_spoilt = true;
+  Inode& folder = *find(path.parent_path());
+  folder.change({path.filename(), {}, nullptr});
+  folder.sync();
 }
 
 Volume Volume::clone() const {

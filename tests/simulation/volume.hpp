@@ -51,6 +51,8 @@ class Volume {
   void lose_client(Computer computer, Chance& chance);
   /// Flips a bit in the file, cuts it short, or removes it. Some can then not even be opened.
   void spoil(const Path& file, Chance& chance);
+  /// A file, or a folder with all in it.
+  void remove(const Path& path);
 
   Volume clone() const;
   /// Copies a folder of another volume, if it is there, and syncs all.
