@@ -4,6 +4,7 @@
 
 #include "cli/synapse_finder.hpp"
 #include "launch/folder/label.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
 #include "simulator/model/lineage.hpp"
@@ -20,7 +21,7 @@ void require_intact(const Path& folder, std::vector<launch::StoredFile> files,
   std::erase_if(files,
                 [&](const launch::StoredFile& file) { return std::ranges::count(names, file.name) == 0; });
   const std::string damage = launch::find_damage(launch::model_folder(folder), files);
-  if (!damage.empty()) throw InputError(damage);
+  if (!damage.empty()) throw InputError(damage + launch::how_to_mend(folder));
 }
 
 void require_run(const Path& folder) {

@@ -120,7 +120,7 @@ def _harm_the_only_disk(client: Client) -> Claims:
         yield from _readers_are_right_or_fail(client, "disks/run", damage, right)
         files = client.stored("disks/run")
         command = client.do("resume disks/run --duration 70")
-        if re.search(r"run\.json|model/", damage):
+        if re.search(r"run\.json|model/", damage) and ".spare" not in damage:
             yield Claim(f"{damage}: refused", command.status, 2)
             yield Claim(f"{damage}: nothing is removed", client.stored("disks/run"), files)
         else:

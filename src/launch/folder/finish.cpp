@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/model_copy.hpp"
+#include "launch/folder/spares.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
@@ -20,7 +21,8 @@ std::string find_damage_in_record(const Path& folder, Step last_step) try {
 void check_beside_record(const Path& folder, const Manifest& manifest) {
   if (!readable_manifest(folder)) write_manifest(folder, manifest);
   const std::string damage = find_damage(model_folder(folder), manifest.files);
-  if (!damage.empty()) throw Fault(damage + "; all is saved, but cannot be read without that file");
+  if (!damage.empty())
+    throw Fault(damage + "; all is saved, but cannot be read without that file" + how_to_mend(folder));
 }
 
 }  // namespace spikemux::launch

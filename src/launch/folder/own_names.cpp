@@ -6,6 +6,7 @@
 
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/manifest.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/recordings.hpp"
@@ -90,6 +91,8 @@ std::string_view final_name(std::string_view name) {
 }
 
 bool belongs_to_model_copy(std::string_view name) {
+  if (final_name(name) == spare_manifest_file({}).filename()) return true;
+  if (name.ends_with(spare_suffix)) name.remove_suffix(spare_suffix.size());
   constexpr std::string_view migrated = "migrated-";
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();
   return name == "model.toml" || name == sim::given_name || name == sim::origin_name ||

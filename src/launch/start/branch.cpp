@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/earlier_releases.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
@@ -27,6 +28,18 @@ auto unless_left_to_others(Rank members, const Read& read) -> std::optional<decl
   if (members == 1) throw InputError(error.what());
   say(fmt::format("{}; relying on the other machines", error.what()));
   return {};
+}
+
+Manifest intact_manifest(const Path& folder) {
+  std::string damage;
+  try {
+    Manifest manifest = read_manifest(folder).value();
+    damage = find_damage(model_folder(folder), manifest.files);
+    if (damage.empty()) return manifest;
+  } catch (const FormatError& error) {
+    damage = error.what();
+  }
+  throw InputError(damage + how_to_mend(folder));
 }
 
 bool sets_duration(const Request& request) {
@@ -76,7 +89,8 @@ bool is_origin(const Path& folder, const Origin& origin) {
 
 std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members) {
   const auto state = unless_left_to_others(members, [&] {
-    if (!has_manifest(folder)) throw InputError(folder.string() + " holds no run to branch from");
+    if (!has_manifest(folder))
+      throw InputError(folder.string() + " holds no run to branch from" + how_to_mend(folder));
     return read_run_status(folder).state;
   });
   if (!state) return nullptr;
@@ -85,9 +99,7 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
                           " is in use; stop its run, or let it finish, before you branch from it");
   }
   const auto read = [&] {
-    const Manifest manifest = read_manifest(folder).value();
-    if (const std::string damage = find_damage(model_folder(folder), manifest.files); !damage.empty())
-      throw InputError(damage);
+    const Manifest manifest = intact_manifest(folder);
     const std::vector<MachinesFolder> leavers = leavers_in(folder, manifest);
     auto point = std::make_unique<BranchPoint>(
         folder, with_earlier_work(folder, with_latest_options(manifest, leavers)));

@@ -5,6 +5,7 @@
 #include "launch/folder/finish.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/folder/identity.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
 #include "launch/start/terms.hpp"
@@ -17,7 +18,8 @@ namespace spikemux::launch {
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   if (group_.members > 1) return start_with_others(*connect());
   if (!damage_.empty())
-    throw InputError(damage_ + "; a run goes on only with the model that it started with");
+    throw InputError(damage_ + "; a run goes on only with the model that it started with" +
+                     how_to_mend(job_.folder));
   if (!doubt_.empty()) throw InputError(doubt_);
   adopt(decide(*stored_), 0);
   deputy_.reset();
@@ -115,7 +117,8 @@ void Session::take_terms(Startup& startup) {
     startup.leave();
     throw InputError(!terms.refusal.empty()
                          ? terms.refusal
-                         : damage_ + ", and no other machine has an intact copy of the model");
+                         : damage_ + ", and no other machine has an intact copy of the model" +
+                               how_to_mend(job_.folder));
   }
   if (group_.role == Role::launcher) job_.launchers = startup.launchers();
   if (yields_to(*terms.manifest)) {
@@ -220,12 +223,19 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   lock_->exclusively([&] {
     // Of the members that share a folder, only the first sees it as it was.
     if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
-    if (read_file(manifest_file(job_.folder)) == found_manifest_) earlier_.keep(manifest_file(job_.folder));
+    if (read_file(manifest_file(job_.folder)) == found_manifest_) {
+      earlier_.keep(manifest_file(job_.folder));
+      earlier_.keep(spare_manifest_file(job_.folder));
+    }
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
+    if (!reference_) write_spare_manifest(job_.folder, agreed);
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
   });
+  if (reference_ || group_.member != 0) return;
+  job_.check_folder();
+  keep_spares_of_model(job_.folder, agreed.files, earlier_);
 }
 
 /// It keeps no hold on the session, since another thread calls it while the model is loaded.

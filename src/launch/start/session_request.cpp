@@ -3,6 +3,7 @@
 
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/identity.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
 #include "simulator/dynamics/neuron_group.hpp"
@@ -82,7 +83,8 @@ void Session::check_resumption() {
     throw InputError(job_.folder.string() + " holds a reference, which cannot be resumed");
   if (request_.options.contains("processes")) group_.ranks_here(settings_from(request_.options).processes);
   if (group_.members == 1 && !has_manifest(job_.folder)) {
-    throw InputError(fmt::format("{} holds no run to resume", job_.folder.string()));
+    throw InputError(
+        fmt::format("{} holds no run to resume{}", job_.folder.string(), how_to_mend(job_.folder)));
   }
   if (!unchecked_) return;
   const bool has_begun = manifest && (manifest->run != 0 || group_.members == 1);

@@ -1,0 +1,82 @@
+#include "launch/folder/spares.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "launch/folder/model_copy.hpp"
+#include "launch/system/files.hpp"
+
+namespace spikemux::launch {
+namespace {
+
+/// What a link leads to may be another run's.
+bool has_place_for_spares(const Path& folder) {
+  std::error_code ignored;
+  return is_directory(symlink_status(model_folder(folder), ignored));
+}
+
+StoredFile spare_of(StoredFile file) {
+  file.name += spare_suffix;
+  return file;
+}
+
+bool is_intact(const Path& copy, const StoredFile& file) { return find_damage(copy, {file}).empty(); }
+
+std::string command_to_copy(const Path& from, const Path& to) {
+  return fmt::format("cp --remove-destination {} {}", shell_word(from), shell_word(to));
+}
+
+}  // namespace
+
+Path spare_manifest_file(const Path& folder) {
+  return (model_folder(folder) / manifest_file(folder).filename()) += spare_suffix;
+}
+
+void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
+  const Path spare = spare_manifest_file(folder);
+  const std::string text = to_text(manifest);
+  if (has_place_for_spares(folder) && read_file(spare) != text) replace_file(spare, text);
+} catch (const BrokenFile&) {  // No run could go on otherwise.
+}
+
+// A spare is checked before it is used, so it is written in place, and a crash leaves no draft behind.
+void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier) {
+  if (!has_place_for_spares(folder)) return;
+  const auto disk = make_system_disk();
+  const Path copy = model_folder(folder);
+  for (const StoredFile& file : files) {
+    if (is_intact(copy, spare_of(file))) continue;
+    const Path spare = copy / spare_of(file).name;
+    try {
+      disk->remove(spare);
+    } catch (const BrokenFile&) {
+      continue;
+    }
+    earlier.keep(spare);
+    std::error_code error;
+    copy_file(copy / file.name, spare, error);
+    if (error) throw DiskError(fmt::format("cannot write {}: {}", spare.string(), error.message()));
+    if (const auto written = disk->open(spare)) written->sync();
+  }
+  disk->sync_folder(copy);
+}
+
+std::string how_to_mend(const Path& folder) try {
+  std::vector<std::string> commands;
+  std::optional<Manifest> manifest = readable_manifest(folder);
+  if (!manifest) {
+    manifest = manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
+    commands.push_back(command_to_copy(spare_manifest_file(folder), manifest_file(folder)));
+  }
+  const Path copy = model_folder(folder);
+  for (const StoredFile& file : manifest->files) {
+    if (is_intact(copy, file)) continue;
+    if (!is_intact(copy, spare_of(file))) return {};
+    commands.push_back(command_to_copy(copy / spare_of(file).name, copy / file.name));
+  }
+  return commands.empty() ? "" : fmt::format("; put it back with: {}", fmt::join(commands, " && "));
+} catch (const Error&) {  // which must not hide the damage
+  return {};
+}
+
+}  // namespace spikemux::launch

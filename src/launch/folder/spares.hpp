@@ -1,0 +1,23 @@
+// No checkpoint can be loaded without run.json and the model's files, and on one disk nothing else has them.
+// So each has a spare in DIR/model. The user puts it back, since damage cannot be told from an edit.
+#pragma once
+
+#include "launch/folder/manifest.hpp"
+#include "launch/folder/take_back.hpp"
+
+namespace spikemux::launch {
+
+inline constexpr std::string_view spare_suffix = ".spare";
+
+/// Whenever the run's options are settled.
+void write_spare_manifest(const Path& folder, const Manifest& manifest);
+Path spare_manifest_file(const Path& folder);
+
+/// Copies each of the model's `files`, which are intact, unless its spare is. It may take long, so one member
+/// does it for all.
+void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier);
+
+/// For the end of a message: the command that puts back what is damaged. Empty if there is none.
+std::string how_to_mend(const Path& folder);
+
+}  // namespace spikemux::launch
