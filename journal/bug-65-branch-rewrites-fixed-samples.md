@@ -9,9 +9,12 @@ others than the origin's.
 
 **Fix.** A reader now knows what was recorded when (`model/recordings.hpp`). The origin's recorders are in the branch's
 `origin.toml`, and those before in the new `model/recorded-before.toml`. A branch of 0.4.0 has the first of these, so it
-is mended too. What an earlier release did not keep cannot be known: the steps before the origin's first in its branch
-of a branch, and all of the origin's in a branch of 0.3.0. There the oldest known recorders stand in; the weights at
-those times are right.
+is mended too. An earlier release did not keep the recorders of the steps before the origin's first in its branch
+of a branch, nor any of the origin's in a branch of 0.3.0. For those, readers ask the origin's folder, and its origin's, if they
+still hold those runs.
+
+**What remains.** If such an origin was moved or removed, no file has the facts. The oldest known recorders then stand in; the
+weights at those times are right. A refusal would also meet the many branches that changed no recorder, which must open whole.
 
 **Test.** `tests/cli/test_sampled_records.py`: the two tests in which a branch keeps samples. One compares a chain of
 five branches with the stored samples of a learning type.

@@ -29,14 +29,38 @@ void require_run(const Path& folder) {
   launch::require_own_label(folder);
 }
 
-std::vector<sim::Recording> past_recordings_of(const Path& folder) {
+using Recordings = std::vector<sim::Recording>;
+
+Recordings past_recordings_of(const Path& folder);
+
+/// Empty if the origin's folder is gone or damaged, or now holds another run.
+Recordings recordings_in(const Origin& origin) try {
+  if (origin_in(*make_system_disk(), origin.folder).model != origin.model) return {};
+  require_run(origin.folder);
+  require_intact(origin.folder, launch::read_manifest(origin.folder).value_or(launch::Manifest()).files,
+                 {"model.toml"});
+  Recordings all = past_recordings_of(origin.folder);
+  if (all.empty() || all.back().until < origin.step) {
+    all.push_back(sim::recording_of(sim::load_populations(launch::model_folder(origin.folder) / "model.toml"),
+                                    origin.step));
+  }
+  return all;
+} catch (const Error&) {
+  return {};
+}
+
+Recordings past_recordings_of(const Path& folder) {
   const Path copy = launch::model_folder(folder);
   // Only a branch needs its run.json for this.
   const auto manifest =
       sim::inheritance_of(copy) ? launch::read_manifest(folder) : launch::readable_manifest(folder);
   if (!manifest || !manifest->origin) return {};
   require_intact(folder, manifest->files, {sim::origin_name, sim::recorded_before_name});
-  return sim::load_past_recordings(copy, manifest->origin->step);
+  Recordings own = sim::load_past_recordings(copy, manifest->origin->step);
+  if (own.empty() || manifest->edition >= sim::Release::v0_5) return own;
+  // An earlier release did not hand them all on, so the origins may know more.
+  Recordings known = recordings_in(*manifest->origin);
+  return known.size() >= own.size() ? known : own;
 }
 
 }  // namespace

@@ -100,16 +100,44 @@ def test_a_branch_of_release_0_4_0_keeps_its_origins_samples(lab):
         assert [float(row.split(",")[2]) for row in samples(lab, folder)[::2]] == times
 
 
-@pytest.mark.xfail(reason="bug 65: release 0.4.0 did not keep what an origin's origin recorded", strict=True)
-def test_a_branch_of_a_branch_of_release_0_4_0_keeps_the_first_samples(lab):
-    shutil.copytree(ROOT / "tests/data/release-0.4.0/resampled-branch", lab.path / "old")
-    assert [float(row.split(",")[2]) for row in samples(lab, "old", "--to", 100)[::2]] == [
-        20,
-        40,
-        60,
-        80,
-        100,
-    ]
+def lost(bug):
+    reason = f"bug {bug}: release 0.4.0 did not keep what an origin's origin recorded"
+    return pytest.param("lost", marks=pytest.mark.xfail(reason=reason, strict=True))
+
+
+def store_nested_branch(lab, origin):
+    for name in ["last", "mid"] if origin == "kept" else ["last"]:
+        shutil.copytree(ROOT / "tests/data/release-0.4.0/nested" / name, lab.path / name)
+
+
+@pytest.mark.parametrize("origin", ["kept", lost(65)])
+def test_a_branch_of_a_branch_of_release_0_4_0_keeps_the_first_samples(lab, origin):
+    store_nested_branch(lab, origin)
+    lab.call("branch", "last", "--out", "new")
+    for folder in "last", "new":
+        times = [float(row.split(",")[2]) for row in samples(lab, folder, "--to", 200)[::2]]
+        assert times == [20, 40, 60, 80, 100, 150, 200]
+
+
+@pytest.mark.parametrize("origin", ["kept", lost(67)])
+def test_a_branch_of_a_branch_of_release_0_4_0_counts_no_unrecorded_time(lab, origin):
+    store_nested_branch(lab, origin)
+    lab.call("plot", "last", "--output", "p.svg")
+    assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
+
+
+@pytest.mark.parametrize("now", ["another run", "the branch itself", "damaged"])
+def test_an_old_branch_asks_only_its_own_intact_origin(lab, now):
+    store_nested_branch(lab, "lost")
+    alone = samples(lab, "last")
+    if now == "another run":
+        run(lab, "mid")
+    elif now == "damaged":
+        shutil.copytree(ROOT / "tests/data/release-0.4.0/nested/mid", lab.path / "mid")
+        (lab.path / "mid/model/origin.toml").write_text(MODEL)
+    else:
+        (lab.path / "mid").symlink_to("last")
+    assert samples(lab, "last") == alone
 
 
 @pytest.mark.parametrize("name", ["saved-with.toml", "origin.toml", "recorded-before.toml"])
