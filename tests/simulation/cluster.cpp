@@ -360,7 +360,7 @@ void Cluster::on_exit(Process& process) {
 }
 
 // It missed the others' end, which only a fault of that time explains. It may blame only those that have
-// left.
+// left, and beside them those that a fault still silences.
 bool Cluster::is_stranded(const Process& process) const {
   std::set<Rank> gone;
   Duration first_left = timeline_.now();
@@ -372,15 +372,28 @@ bool Cluster::is_stranded(const Process& process) const {
   const bool came_late = process.epoch == 0 && has_seen_disk_error();
   if (gone.empty() || !(came_late || first_left <= news_lost_until_)) return false;
   if (process.timed_out_on.empty()) return process.failure.ends_with("have already left the run");
-  return std::ranges::all_of(process.timed_out_on, [&](Rank rank) { return gone.contains(rank); });
+  const auto is_gone = [&](Rank rank) { return gone.contains(rank); };
+  const auto lasts = [&](const auto& span) { return process.timed_out_at <= span.second; };
+  return std::ranges::any_of(overdue_, lasts) ? std::ranges::any_of(process.timed_out_on, is_gone)
+                                              : std::ranges::all_of(process.timed_out_on, is_gone);
+}
+
+// The first to time out takes the others with it. One that was away meanwhile waits in vain once more.
+bool Cluster::follows_a_due_timeout(const Process& process) const {
+  const auto explains_it = [&](const Process& first) {
+    return first.timed_out_at && std::ranges::any_of(overdue_, [&](const auto& span) {
+             return span.first <= *first.timed_out_at && *first.timed_out_at <= span.second &&
+                    *process.timed_out_at <= span.second + peer_timeout + 1s;
+           });
+  };
+  return process.timed_out_at && std::ranges::any_of(all_processes_, explains_it);
 }
 
 void Cluster::judge_exit(const Process& process) {
   if (process.failure.empty()) return;
   has_failed_ = true;
   const bool is_excused = (process.failure.ends_with("a simulated failure") && has_seen_disk_error()) ||
-                          (!process.timed_out_on.empty() && timeline_.now() < excused_until_) ||
-                          is_stranded(process);
+                          follows_a_due_timeout(process) || is_stranded(process);
   if (process.exit_status != 3) {
     timeline_.fail(fmt::format("resume: exit status {}: {}", *process.exit_status, process.failure));
   } else if (!is_excused) {

@@ -45,8 +45,8 @@ class Cluster {
   void replace_machine(Machine machine, Duration downtime);
   /// The other launchers start new ranks without the machine, and leave its processes as they are.
   void evict(Machine machine);
-  /// Timeouts are to be expected until then.
-  void excuse_until(Duration time) { excused_until_ = std::max(excused_until_, time); }
+  /// A fault has lasted for a whole timeout at `first`, if it lasts so long, and is over at `last`.
+  void expect_timeouts(Duration first, Duration last) { overdue_.emplace_back(first, last); }
   /// A process may miss the others' end until then.
   void lose_news_until(Duration time) { news_lost_until_ = std::max(news_lost_until_, time); }
 
@@ -70,6 +70,7 @@ class Cluster {
   void on_start(const Process& process);
   void on_exit(Process& process);
   bool is_stranded(const Process& process) const;
+  bool follows_a_due_timeout(const Process& process) const;
   void judge_exit(const Process& process);
 
   Timeline& timeline_;
@@ -91,7 +92,7 @@ class Cluster {
 
   unsigned jobs_started_ = 0;
   std::uint64_t starts_made_ = 0;
-  Duration excused_until_{};
+  std::vector<std::pair<Duration, Duration>> overdue_;
   Duration news_lost_until_{};
   bool has_lost_files_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.

@@ -9,6 +9,8 @@ namespace {
 
 /// After a fault, links and restarts may take this long.
 constexpr Duration aftermath = 1s;
+/// A process is silent a little longer than its fault lasts, until it has started and its links are back.
+constexpr Duration comeback = 300ms;
 
 }  // namespace
 
@@ -104,11 +106,13 @@ void Faults::strike(Process& victim) {
 
 void Faults::account_for(Duration duration, bool loses_news) {
   if (loses_news) cluster_.lose_news_until(timeline_.now() + duration + aftermath);
-  if (timeline_.now() > troubled_until_) troubled_since_ = timeline_.now();
   troubled_until_ = std::max(troubled_until_, timeline_.now() + duration + aftermath);
-  // A process that times out lingers for a while, and then takes the others with it.
-  if (troubled_until_ - troubled_since_ >= peer_timeout)
-    cluster_.excuse_until(troubled_until_ + peer_timeout);
+}
+
+void Faults::note_silence(Duration duration) {
+  if (timeline_.now() > silent_until_) silent_since_ = timeline_.now();
+  silent_until_ = std::max(silent_until_, timeline_.now() + duration + comeback);
+  cluster_.expect_timeouts(silent_since_ + peer_timeout, silent_until_);
 }
 
 Duration Faults::draw_duration() {
@@ -129,6 +133,7 @@ std::optional<Duration> Faults::crash(Process& victim) {
   const Duration downtime = chance_.spread(1ms, 1s);
   timeline_.trace(Detail::events, "FAULT {} crashes", victim.name);
   cluster_.crash(victim.rank, downtime);
+  note_silence(downtime);
   return downtime;
 }
 
@@ -145,6 +150,7 @@ std::optional<Duration> Faults::lose_power(Process& victim) {
   timeline_.trace(Detail::events, "FAULT c{} loses power for {:.3f} s", victim.computer,
                   to_seconds(downtime));
   cluster_.lose_power(machine_of(victim), downtime);
+  note_silence(downtime);
   return downtime;
 }
 
@@ -164,6 +170,7 @@ void Faults::pause_for(Process& process, Duration duration) {
 std::optional<Duration> Faults::pause(Process& victim) {
   const Duration duration = draw_duration();
   for (Process* process : victims_around(victim)) pause_for(*process, duration);
+  note_silence(duration);
   return duration;
 }
 
@@ -195,6 +202,7 @@ void Faults::cut_for(const std::vector<Machine>& side, const std::vector<Machine
   timeline_.trace(Detail::events, "FAULT machines [{}] {} [{}] are cut for {:.3f} s", fmt::join(side, " "),
                   directions, fmt::join(other_side, " "), to_seconds(duration));
   network_.cut(routes);
+  note_silence(duration);
   timeline_.after(duration, [this, routes] { network_.heal(routes); });
 }
 
@@ -209,6 +217,7 @@ std::optional<Duration> Faults::cut(Process& victim) {
 std::optional<Duration> Faults::reset_links(Process& victim) {
   timeline_.trace(Detail::events, "FAULT the links of {} are reset", victim.name);
   network_.reset_links_of(victim);
+  note_silence(0s);
   return 0s;
 }
 
@@ -218,6 +227,7 @@ std::optional<Duration> Faults::storm(Process& /*victim*/) {
   timeline_.trace(Detail::events, "FAULT a storm for {:.3f} s", to_seconds(duration));
   network_.set_weather({rate(), rate(), rate(), rate()});
   timeline_.after(duration, [this] { network_.set_weather(climate_); });
+  note_silence(duration);
   return duration + 1s;  // late messages
 }
 

@@ -19,6 +19,8 @@ class Faults {
   void arm();
   void strike(Process& victim);
   void account_for(Duration duration, bool loses_news = true);
+  /// Some process cannot be heard for so long. Silences add up only if they overlap.
+  void note_silence(Duration duration);
 
   // Faults that overlap freely.
   std::optional<Duration> crash(Process& victim);
@@ -92,7 +94,8 @@ class Faults {
   std::uint64_t changes_until_crash_ = 0;  ///< To the disks. For a crash in the recovery from another fault.
   std::uint64_t armings_ = 0;
   Duration quiet_until_{};
-  Duration troubled_since_{};
+  Duration silent_since_{};
+  Duration silent_until_{-1h};
   Duration troubled_until_{-1h};
   std::map<Computer, Volume> backups_;
 };

@@ -61,6 +61,7 @@ void Faults::overlap(Outage& outage, Duration delay) {
 }
 
 void Faults::take_out(Process& process, bool dies, Duration duration) {
+  note_silence(duration);
   if (!dies) return pause_for(process, duration);
   timeline_.trace(Detail::events, "FAULT {} is dead for {:.3f} s", process.name, to_seconds(duration));
   cluster_.crash(process.rank, duration);
@@ -69,6 +70,7 @@ void Faults::take_out(Process& process, bool dies, Duration duration) {
 Outage Faults::slow_outage(Process& victim, Duration duration) {
   timeline_.trace(Detail::events, "FAULT {} is slow for {:.3f} s", victim.name, to_seconds(duration));
   victim.next_compute_delay = duration;
+  cluster_.expect_timeouts(timeline_.now() + progress_timeout, timeline_.now() + duration);
   Outage outage = outage_of(cluster_.machines(), {victim.rank}, duration);
   outage.timeout = progress_timeout;
   return outage;

@@ -55,7 +55,10 @@ void Process::main() {
       status = exit_status_of(error);
       failure = error.what();
       left_at = left_at.value_or(timeline_.now());
-      if (const auto* timeout = dynamic_cast<const PeerTimeout*>(&error)) timed_out_on = timeout->ranks;
+      if (const auto* timeout = dynamic_cast<const PeerTimeout*>(&error)) {
+        timed_out_on = timeout->ranks;
+        timed_out_at = timeline_.now();
+      }
     }
   }
   timeline_.trace(Detail::events, "exits with status {} {}", status, failure);

@@ -97,6 +97,7 @@ class Process final : public Actor, HostWitness, RunObserver {
   std::string failure;
   std::optional<Duration> left_at;  ///< When run() first returned or threw.
   std::vector<Rank> timed_out_on;
+  std::optional<Duration> timed_out_at;
 
  private:
   void main();

@@ -26,6 +26,7 @@ std::optional<Duration> Faults::replace_living_machine(Process& victim) {
   const Duration asleep = downtime + chance_.spread(1ms, 3s);
   for (Process* process : processes_on(machine_of(victim))) pause_for(*process, asleep);
   cluster_.replace_machine(machine_of(victim), downtime);
+  note_silence(downtime);
   return asleep;
 }
 
@@ -35,6 +36,7 @@ std::optional<Duration> Faults::wake_sleeper_alone(Process& victim) {
   const std::vector<Process*> sleepers = processes_on(machine_of(victim));
   for (Process* process : sleepers) ++process->pauses;
   cluster_.replace_machine(machine_of(victim), downtime);
+  note_silence(downtime);
   await_successor({sleepers, machine_of(victim), cluster_.jobs_started()});
   return downtime;
 }
@@ -68,6 +70,7 @@ void Faults::await_successor(const Sleeper& sleeper) {
 
 Duration Faults::take_down_witnesses(Machine replaced) {
   Duration longest = 1s + chance_.up_to(3s);
+  note_silence(longest);
   if (chance_.one_in(3)) {
     for (Process* process : processes_on(replaced)) pause_for(*process, longest);
   } else {
