@@ -83,8 +83,14 @@ def evicted_machines_stay_out(evidence: Evidence) -> Violations:
 
 
 def state_tells_the_cause(evidence: Evidence) -> Violations:
-    """A command leaves the state `finished` if it exits with 0, and `stopped` only on the user's request."""
+    """A command leaves the state `finished` if it exits with 0, and `stopped` only on the user's request.
+
+    No run shows as `finished` before its last step.
+    """
     history = evidence.history
+    for sample in history.of(Sample):
+        if sample.state == "finished" and sample.done_step != evidence.last_step:
+            yield sample, f"finished at step {sample.done_step} of {evidence.last_step}"
     for ending in history.of(Exit):
         after = (s for s in history.of(Sample, ending.machine) if s.idle and s.begin >= ending.end)
         if sample := next(after, None):

@@ -68,7 +68,8 @@ def readers_answer(evidence: Evidence) -> Violations:
         samples = evidence.history.of(Sample, refusal.machine)
         running = [s.begin for s in samples if s.state == "running" and s.end <= refusal.begin]
         unready = not running or evidence.disk_was_hit(refusal.machine, running[-1], refusal.end)
-        elsewhere = refusal.machine != 0 and "machine" in refusal.message
+        is_of_record = refusal.command != "status" and refusal.status == 2
+        elsewhere = is_of_record and refusal.machine != 0 and "machine" in refusal.message
         if refusal.status < 0 or not (unready or elsewhere):
             yield refusal, f"{refusal.command} exited with {refusal.status}: {refusal.message}"
 
@@ -138,7 +139,8 @@ def saved_is_done(evidence: Evidence) -> Violations:
 
 def two_checkpoints_are_kept(evidence: Evidence) -> Violations:
     """A finished run leaves its two newest checkpoints, and no other but an anchor of brief ones."""
-    brief = any(start.option("--weights-every") for start in evidence.history.of(Start))
+    asked = {start.option("--weights-every") for start in evidence.history.of(Start)}
+    brief = bool(asked - {None, "checkpoint"})
     last = evidence.last_step
     for ending in evidence.history.of(Exit):
         if ending.status != 0:

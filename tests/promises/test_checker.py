@@ -96,6 +96,8 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("reads_are_prefixes", add(read(0, 8, 45, b"1 3\n2 20\n2 20\n"))),
     ("reads_are_prefixes", add(read(0, 8, 45, TRACE, "V"))),
     ("readers_answer", add(Refusal(0, 8, 8, "spikes", 1, "a segment is missing"))),
+    ("readers_answer", add(Refusal(1, 8, 8, "spikes", 1, "this machine's segment is damaged"))),
+    ("readers_answer", add(Refusal(1, 8, 8, "status", 2, "the run is on another machine"))),
     ("saved_never_goes_back", change(Sample, 13, last_saved_step=30)),
     ("resumes_at_saved", change_report(first_step=75)),
     ("resumes_at_saved", change(Sample, 25, done_step=30)),
@@ -115,6 +117,7 @@ DOCTORED: list[tuple[str, Doctoring]] = [
     ("a_stop_saves_one_step", change(Sample, 31, last_saved_step=75)),
     ("evicted_machines_stay_out", add(Fault(-1, 3, 21, "eviction", machines=[1]))),
     ("state_tells_the_cause", change(Sample, 13, state="stopped")),
+    ("state_tells_the_cause", change(Sample, 13, state="finished")),
     ("state_tells_the_cause", change(Sample, 45, state="failed")),
     ("options_are_in_force", change_report(options={"shares": "equal"})),
     ("dead_is_not_alive", change(Sample, 13, state="waiting")),
@@ -146,6 +149,12 @@ class CheckerTest(unittest.TestCase):
         for number, (check, doctor) in enumerate(DOCTORED):
             with self.subTest(check, number=number):
                 self.assertIn(check, judge(doctor(honest())))
+
+    def test_only_brief_checkpoints_keep_an_anchor(self) -> None:
+        for every, rejected in (("checkpoint", True), ("5", False)):
+            start = Start(0, 22, 22, ["spikemux", "resume", *OPTIONS, "--weights-every", every])
+            events = change(Exit, 45, checkpoints=[OLDER, *KEPT])([*honest(), start])
+            self.assertEqual("two_checkpoints_are_kept" in judge(events), rejected, every)
 
     def test_no_recovery_excuses_running_below_a_save(self) -> None:
         lagging = replace(sample(0, 27.3, "waiting", 75, [1]), last_saved_step=60)
