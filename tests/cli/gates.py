@@ -18,12 +18,22 @@ class Gates:
         monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libgates.so"))
 
     @contextlib.contextmanager
-    def closed(self, call, part):
-        """`call` is sync, read or pread. Gives a function that waits until a call with `part` is held."""
+    def closed(self, call, part, passes=0):
+        """`call` is sync, read or pread. Gives a function that waits until a call with `part` is held.
+
+        So many calls as `passes` go through first.
+        """
         gate, reached = self.folder / call, self.folder / f"{call}.reached"
-        reached.unlink(missing_ok=True)
+        for earlier in self.folder.glob(f"{call}.*"):
+            earlier.unlink()
+        (self.folder / f"{call}.passes").symlink_to(str(passes))
         gate.symlink_to(part)
         try:
             yield lambda: until(reached.is_symlink, f"a {call} of {part}")
         finally:
             gate.unlink()
+
+    def held(self, call):
+        """The path of the first call that was held, if any."""
+        reached = self.folder / f"{call}.reached"
+        return reached.readlink() if reached.is_symlink() else None

@@ -1,9 +1,6 @@
 """Drawn lists of synapse types, through whole and brief checkpoints, other layouts and a branch."""
 
-import random
-
-import pytest
-from lab import SANITIZED
+from seeds import seeds
 
 PARAMETERS = {
     "static_synapse": [""],
@@ -69,9 +66,8 @@ def draw_layout(draw):
     )
 
 
-@pytest.mark.parametrize("seed", range(8 if SANITIZED else 40))
-def test_any_list_of_types_gives_the_references_record(lab, seed):
-    draw = random.Random(seed)
+@seeds(40, sanitized=8)
+def test_any_list_of_types_gives_the_references_record(lab, draw):
     model = lab.path / "model.toml"
     model.write_text(draw_model(draw))
     lab.call("run", model, "--out", "run", "--audit", "--duration", 45.3, *draw_layout(draw))

@@ -93,8 +93,8 @@ def test_a_single_task_of_mpirun_is_a_rank(lab, monkeypatch):
     lab.check()
 
 
-def on_nodes(lab, nodes, *words):
-    """One rank on each node, which is a daemon of Open MPI with a working folder of its own."""
+def on_nodes(lab, nodes, *words, workplace="$NODE"):
+    """One rank for each entry of `nodes`, which are daemons of Open MPI with a working folder each."""
     if "Open" not in subprocess.run([MPIEXEC, "--version"], capture_output=True, text=True).stdout:
         pytest.skip("needs Open MPI")
     agent = lab.path / "agent"
@@ -115,7 +115,7 @@ def on_nodes(lab, nodes, *words):
         ",".join(nodes),
         "sh",
         "-c",
-        'cd $NODE; exec "$@"',
+        f'cd {workplace}; exec "$@"',
         "sh",
     )
     job = lab.start(*words, through=through, env=variables, folder=f"{nodes[0]}/run")

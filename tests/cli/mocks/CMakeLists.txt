@@ -6,6 +6,7 @@ function(add_mock name source)
   target_link_libraries(mock_${name} PRIVATE ${CMAKE_DL_LIBS})
 endfunction()
 
+add_mock(bad_disk bad_disk.cpp)
 add_mock(clock clock.cpp)
 add_mock(disk_log disk_log.cpp)
 add_mock(gates gates.cpp)

@@ -2,22 +2,17 @@
 //
 // A change is noted before it is made, and a sync after it, so a sync that follows a change also does so
 // here.
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <array>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
 
-namespace {
+#include "interpose.hpp"
 
-template <class Function>
-Function* systems(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
-}
+namespace {
 
 void note(const std::string& line) {
   const char* file = std::getenv("MOCK_DISK_LOG");
@@ -25,12 +20,6 @@ void note(const std::string& line) {
   const int log = open(file, O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
   if (write(log, line.data(), line.size()) < 0) std::abort();
   close(log);
-}
-
-std::string path_of(int descriptor) {
-  std::array<char, 4096> text{};
-  const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
-  return readlink(link.c_str(), text.data(), text.size() - 1) > 0 ? text.data() : "";
 }
 
 }  // namespace

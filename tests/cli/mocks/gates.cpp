@@ -1,38 +1,37 @@
 // Holds a system call back for as long as a test wishes, like a slow disk.
 //
-// A call waits while the link $MOCK_GATES/CALL points to a part of its path. It first makes the link
-// CALL.reached beside it.
-#include <dlfcn.h>
-#include <unistd.h>
+// A call waits while the link $MOCK_GATES/CALL points to a part of its path, which may be a pattern of the
+// shell. It first makes the link CALL.reached beside it. The link CALL.passes says how many go through first.
+#include <fnmatch.h>
 
-#include <array>
 #include <cstdlib>
-#include <string>
+
+#include "interpose.hpp"
 
 namespace {
 
-template <class Function>
-Function* systems(const char* name) {
-  return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
+bool is_closed(const std::string& gate, const std::string& subject) {
+  const std::string part = target_of(gate);
+  return !part.empty() && fnmatch(("*" + part + "*").c_str(), subject.c_str(), FNM_EXTMATCH) == 0;
 }
 
-/// A gate is a link, so that it can be read without the calls that are replaced here.
-std::string target_of(const std::string& link) {
-  std::array<char, 4096> text{};
-  return readlink(link.c_str(), text.data(), text.size() - 1) > 0 ? text.data() : "";
+bool takes_a_pass(const std::string& gate) {
+  const int passes = std::atoi(target_of(gate + ".passes").c_str());
+  for (int nth = 0; nth < passes; ++nth) {
+    if (symlink("used", (gate + ".pass" + std::to_string(nth)).c_str()) == 0) return true;
+  }
+  return false;
 }
 
 void pass(const char* call, const std::string& subject) {
   const char* folder = std::getenv("MOCK_GATES");
   if (folder == nullptr) return;
   const std::string gate = std::string(folder) + "/" + call;
-  for (std::string part; !(part = target_of(gate)).empty() && subject.find(part) != std::string::npos;) {
+  while (is_closed(gate, subject) && !takes_a_pass(gate)) {
     [[maybe_unused]] const int made = symlink(subject.c_str(), (gate + ".reached").c_str());
     usleep(5000);
   }
 }
-
-std::string path_of(int descriptor) { return target_of("/proc/self/fd/" + std::to_string(descriptor)); }
 
 }  // namespace
 
