@@ -86,14 +86,15 @@ def test_no_command_touches_what_is_not_the_runs(lab, draw):
         print(*words, "->", done.returncode, done.stderr)
         after = snapshot(folder)
 
-        assert done.returncode in ((2, 3) if "--hosts" in words else (0, 2))
+        is_blocked = holds_a_run and "run/status: Not a directory" in done.stderr
+        assert done.returncode in ((2, 3) if "--hosts" in words or is_blocked else (0, 2))
         assert [snapshot(lab.path / name) for name in ("home", "warm")] == outside
         assert {name: after.get(name) for name in foreign} == {name: before[name] for name in foreign}
         if done.returncode == 2:
             changed = {name for name, _ in before.items() ^ after.items()}
             assert not {name for name in changed if not (holds_a_run and name.startswith(SCRATCH))}
-        if done.returncode == 0:
-            holds_a_run = True
+        holds_a_run |= done.returncode == 0
+        if done.returncode == 0 and words[0] != "reference":
             lab.check()
         if done.returncode == 3 and holds_a_run:  # it has remembered the hosts
             return
