@@ -10,7 +10,7 @@ from lab import ENDLESS, MODEL, PATIENCE_S, PROGRAM, ROOT, Lab, send, until
 
 COMMANDS = {
     "srun": 'while [ "$1" != spikemux ]; do shift; done; echo $$ > step; exec "$@"',
-    "squeue": 'case "$*" in *"--all --array --states=all --jobs=7 "*) ;; *) exit 1 ;; esac; '
+    "squeue": '[ "$*" = "--noheader --all --array --states=all --jobs=7 --format=%A %i %T %r" ] && '
     '! rm fault 2>/dev/null && [ -z "$SQUEUE_PARTITION" ] && sed "s/$/ $(cat state)/" queue',
     "scontrol": 'echo "$@" >> requeued',
 }

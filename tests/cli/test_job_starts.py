@@ -99,7 +99,7 @@ def test_a_rank_that_is_paused_while_it_checks_the_model_is_named(lab, monkeypat
 def test_a_rank_that_never_finishes_loading_ends_the_job(lab, monkeypatch, stuck):
     gates, prelude = gate_for_one_rank(lab, monkeypatch)
     with gates.closed("read", "edges"):
-        job, _ = mpirun_with(lab, stuck, prelude, *RUN, "--progress-timeout", 5)
+        job, _ = mpirun_with(lab, stuck, prelude, *RUN, "--progress-timeout", 3)
         assert job.end() == 3
     for verb in ("waiting", "waited .*"):
         assert re.search(f"{verb} for rank.*{stuck}.* to load the model", job.log)

@@ -18,9 +18,11 @@ def test_a_wrong_run_is_refused_whichever_disk_is_lost(lab, kept):
     for _ in range(2):
         runs = [cluster.resume(each, "--duration", 500) for each in cluster.all]
         assert runs[kept].end() == 2 and "results may be wrong" in runs[kept].log
-        # The other refuses too if it had the time to fetch the model, and else waits.
-        send([runs[1 - kept].pid], signal.SIGTERM)
-        assert runs[1 - kept].end() in (2, 3)
+        # The other refuses too if it had the time to fetch the model, and else waits. It says why.
+        other = runs[1 - kept]
+        other.when_logged("results may be wrong")
+        send([other.pid], signal.SIGTERM)
+        assert other.end() == (3 if "stopped on request" in other.log else 2)
         for file in lab.path.glob("*/run.json"):  # Either way, it has not passed the run.
             assert "0.5" not in json.loads(file.read_text()).get("simulated_by", [])
 

@@ -183,6 +183,8 @@ TEST(InputGrid, RoundsArraysAsSingleWeights) {
     model.edition = edition;
     expect_arrays_rounded_as_single_weights(InputGrid(model));
   }
+  for (const double weight : {0.1, 1.1e-9, -1.1e-20})
+    EXPECT_EQ(InputGrid(model).effective_plastic(weight), static_cast<float>(weight));
 }
 
 }  // namespace
