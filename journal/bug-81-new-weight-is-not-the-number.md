@@ -7,11 +7,16 @@
 **Cause.** It became a gain, and no double times 11 is 15.
 
 **Fix.** A gain may be a ratio, by which a weight is divided and then multiplied. Python takes a factor or ratio that
-gives all new weights to the last bit. If none does, as after two scalings of many different weights, the simulated ones
-can be one bit off, while the script reads its own numbers. Writing the weight as 1 and the number as the gain would
+gives all new weights to the last bit. Writing the weight as 1 and the number as the gain would
 have needed no C++, but misleads whoever changes a written model.
 
 **Test.** `tests/data/pynest/changing_weights.py`, beside what NEST prints for it. `tests/cli/test_rescale.py` tests the
 key.
 
-What remains is shown by `test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them`, which is expected to fail.
+**Weights that no ratio gives.** In 0.5.0, many different weights that were scaled twice, or divided, were still
+simulated a bit off. A list of factors would not do, since `w / w.sum() * total` shows neither of its two. So a gain or
+rescale may list the `exact` results that its ratio misses. Python lists only those that a synapse would deliver
+otherwise: any onto `iaf_psc_delta`, and elsewhere those that round to another float32. Equal weights that are to differ
+by a bit are refused. Each listed weight adds about 40 bytes to the model file, which every start reads. A chain of
+branches keeps past lists only if it has sampled fixed weights. `tests/python/test_nest_scaling.py`,
+`test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them` and `tests/cli/test_branch_keys.py` show it.

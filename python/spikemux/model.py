@@ -3,9 +3,10 @@
 import itertools
 import os
 import tomllib
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, BinaryIO, Self
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -42,17 +43,26 @@ class EdgeArrays:
 
     columns: list[NDArray[Any]]
 
-    def save_beside(self, model_file: Path, number: int) -> Path:
-        """Never over other edges, since any model file may name those."""
-        names = (f"{model_file.stem}_edges_{n}.csv" for n in itertools.count(number))
-        return write_new(model_file.parent, names, self.write)
+    def write(self, out: BinaryIO) -> None:
+        out.write(b"source,target,weight,delay\n")
+        for first in range(0, len(self.columns[0]), ROWS_PER_WRITE):
+            values = [_printable(column[first : first + ROWS_PER_WRITE]) for column in self.columns]
+            out.write("".join(map("%s,%s,%s,%s\n".__mod__, zip(*values, strict=True))).encode())
 
-    def write(self, file: Path) -> None:
-        with file.open("w", encoding="utf-8") as out:
-            out.write("source,target,weight,delay\n")
-            for first in range(0, len(self.columns[0]), ROWS_PER_WRITE):
-                values = [_printable(column[first : first + ROWS_PER_WRITE]) for column in self.columns]
-                out.write("".join(map("%s,%s,%s,%s\n".__mod__, zip(*values, strict=True))))
+
+def save_edges(lists: Iterable[EdgeArrays], model_file: Path, number: int) -> tuple[Path, list[Table]]:
+    """Into one file, with each list's `part`. Never over other edges, since any model file may name those."""
+    parts = []
+
+    def write(file: Path) -> None:
+        with file.open("wb") as out:
+            for edges in lists:
+                offset = out.tell()
+                edges.write(out)
+                parts.append({"offset": offset, "bytes": out.tell() - offset})
+
+    names = (f"{model_file.stem}_edges_{n}.csv" for n in itertools.count(number))
+    return write_new(model_file.parent, names, write), parts
 
 
 def _printable(column: NDArray[Any]) -> list[Any]:
@@ -121,11 +131,12 @@ class Model:
         document = dict(self.document)
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
+        folder = path.parent.resolve()
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
-                projection["file"] = edges.save_beside(path, number).name
+                projection["file"] = save_edges([edges], path, number)[0].name
             else:
-                projection["file"] = os.path.relpath(edges, path.parent.resolve())
+                projection["file"] = os.path.relpath(edges, folder)
         replace_text(path, format_document(document))
         return path
 

@@ -272,9 +272,6 @@ def test_the_state_of_thousands_of_creates_is_set_again():
     assert neurons[-1].V_m == pytest.approx(-70 + 10 * np.exp(-0.1))
 
 
-@pytest.mark.xfail(
-    reason="bug 188: a branch cannot have a longer tau_plus", strict=True, raises=spikemux.InputError
-)
 def test_tau_plus_may_become_longer():
     neuron = nest.Create("iaf_psc_exp", params={"I_e": 500.0})
     nest.Connect(neuron, neuron, syn_spec="stdp_pl_synapse_hom")
@@ -284,7 +281,6 @@ def test_tau_plus_may_become_longer():
     assert nest.GetConnections().weight > 1
 
 
-@pytest.mark.xfail(reason="bug 81: one gain cannot round twice", strict=True, raises=AssertionError)
 def test_weights_that_are_scaled_twice_arrive_as_the_script_reads_them():
     weights = np.linspace(0.11, 9.7, 50)
     source = nest.Create("parrot_neuron")

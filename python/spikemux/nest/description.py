@@ -1,5 +1,6 @@
 """Describes what a script has asked for so far as a model."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
@@ -27,6 +28,8 @@ class Description:
         self.meters = Meters(settings)
         self._stimuli = Stimuli(settings)
         self._connected: dict[Link, int] = {}  # The step at which each multimeter's link was made.
+        self._tau_plus: dict[str, float] = {}  # By synapse type, in the last model.
+        self._longest_tau_plus: float | None = None
         self._nodes = nodes
         self._connector = connector
         self._settings = settings
@@ -44,14 +47,24 @@ class Description:
             self._stimuli.update(feeds, first_step)
             self.meters.update(probes, passed_step)
         model = Model(settings.file_ms(last_step), step_ms=settings.file_ms(1), seed=settings.model_seed())
+        types = self.wiring.synapse_types()
+        self._note_tau_plus(types)
+        model.document["simulation"]["longest_tau_plus"] = self._longest_tau_plus
         model.document |= {
-            "synapse_type": self.wiring.synapse_types(),
+            "synapse_type": types,
             "population": self._populations(),
             "projection": self.wiring.projections(),
             "stimulus": self._stimuli.tables(),
             "recorder": self.meters.tables(),
         }
         return model
+
+    def _note_tau_plus(self, types: list[Table]) -> None:
+        """A longer one costs a repetition of all so far. So from the first on, any is provided for."""
+        now = {each["name"]: (each["params"] or {}).get("tau_plus", 0) for each in types}
+        if self._settings.step > 0 and any(now[name] > tau for name, tau in self._tau_plus.items()):
+            self._longest_tau_plus = math.inf
+        self._tau_plus = now
 
     def _links(self, source_role: str, target_role: str) -> Iterator[Link]:
         return (link for link in self._connector.links if link.roles == (source_role, target_role))

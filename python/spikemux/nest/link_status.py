@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from .errors import NESTError, unsupported
 from .kernel import Kernel
 from .links import Link, Scaling
+from .neurons import Neurons
 from .parameters import Parameter
 from .ratio import Ratio, ratio_between
 
@@ -87,6 +88,16 @@ def _weights(kernel: Kernel, link: Link) -> NDArray[Any]:
     return scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
 
 
+def _precision(kernel: Kernel, link: Link) -> type | None:
+    """In which its weights are delivered. None if the program scales them before it has rounded its draws."""
+    if isinstance(link.value("weight"), Parameter):
+        return np.float32 if _has_learned(kernel, link) else None
+    models = {
+        each.model.original for each, _ in kernel.nodes.group(link.targets) if isinstance(each, Neurons)
+    }
+    return np.float64 if "iaf_psc_delta" in models else np.float32
+
+
 def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
     """A branch can only scale a projection's weights."""
     refusal = unsupported(
@@ -102,7 +113,10 @@ def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
     else:
         old, new = _unscaled_weights(kernel, link), np.array(_weights(kernel, link))
         new[slice(None) if rows is None else rows] = value
-    if (ratio := ratio_between(old, new)) is None:
+    ratio = ratio_between(old, new)
+    if ratio and (precision := _precision(kernel, link)):
+        ratio = ratio.exact_for(old, new, precision)
+    if ratio is None:
         raise refusal
     link.scaling = Scaling(ratio, kernel.passed_step, None if np.array_equal(ratio.times(old), new) else new)
     if not _has_learned(kernel, link):

@@ -30,7 +30,7 @@ class Scaling:
 
     ratio: Ratio
     step: int  # They hold for the spikes after it. Learned weights are multiplied as they were then.
-    weights: NDArray[Any] | None  # As the script gave them, if the ratio misses a last bit.
+    weights: NDArray[Any] | None  # As the script gave them, if the ratio misses digits that do not count.
 
 
 @dataclass(eq=False)

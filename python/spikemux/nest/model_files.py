@@ -9,35 +9,42 @@ from pathlib import Path
 from typing import Any
 
 from ..errors import InputError, UnsupportedError
-from ..model import EdgeArrays, Model, Table
+from ..model import EdgeArrays, Model, Table, save_edges
 from ..toml_text import COMMENT
 
 SYNAPSES = ("synapse_type", "projection")
 NETWORK = ("population", *SYNAPSES)
 DEVICES = ("stimulus", "recorder")
+MOST_EDGE_FILES = 32  # Each run copies and syncs every one, so more lists share a file.
 
 
 class ModelFiles:
     """Writes each list of edges once, however many models have it."""
 
     def __init__(self) -> None:
-        self._edge_files: dict[int, tuple[EdgeArrays, Path]] = {}
+        self._saved: dict[int, tuple[EdgeArrays, Table]] = {}  # With the keys that name it.
+        self._files = 0
 
     def save(self, model: Model, file: Path) -> Path:
         file.parent.mkdir(parents=True, exist_ok=True)
+        projections = model.document["projection"]
+        lists = (each.get("file") for each in projections)
+        new = [edges for edges in lists if edges is not None and id(edges) not in self._saved]
+        for together in [new] if len(new) > MOST_EDGE_FILES else [[edges] for edges in new]:
+            self._save_edges(together, file)
         saved = Model()
-        projections = [self._with_edge_file(projection, file) for projection in model.document["projection"]]
-        saved.document = model.document | {"projection": projections}
+        saved.document = model.document | {"projection": list(map(self._with_edge_file, projections))}
         return saved.save(file)
 
-    def _with_edge_file(self, projection: Table, beside: Path) -> Table:
-        edges = projection.get("file")
-        if edges is None:
-            return projection
-        if id(edges) not in self._edge_files:
-            file = edges.save_beside(beside, len(self._edge_files)).resolve()
-            self._edge_files[id(edges)] = (edges, file)
-        return projection | {"file": self._edge_files[id(edges)][1]}
+    def _save_edges(self, lists: list[EdgeArrays], beside: Path) -> None:
+        file, parts = save_edges(lists, beside, self._files)
+        self._files += 1
+        file = file.resolve()
+        for edges, part in zip(lists, parts, strict=True):
+            self._saved[id(edges)] = (edges, {"file": file, "part": part if len(lists) > 1 else None})
+
+    def _with_edge_file(self, projection: Table) -> Table:
+        return projection | self._saved[id(projection["file"])][1] if "file" in projection else projection
 
 
 def content(sections: Iterable[Table]) -> str:

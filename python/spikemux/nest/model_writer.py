@@ -8,7 +8,7 @@ from ..model import Model
 from ..runs import plan
 from .model_files import NETWORK, ModelFiles, refusals_at_script_lines
 from .settings import Settings
-from .stages import Stage, carried_back, differ
+from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_other_spikes
 
 NEURONS_PER_PROCESS = 15_000  # For the check alone: some limits hold for each process.
 
@@ -35,6 +35,8 @@ class ModelWriter:
                 old = replace(old, restarts=[])
             _extend(stages, replace(old, document=carried_back(stage.document, old.document)), settled)
         _extend(stages, stage, len(stages) - 1)
+        if keeps_other_spikes(stage.document, stages[0].document):
+            stages, settled = [keeping_spikes_like(stage.document, each) for each in stages], 0
         for number in range(settled, len(stages)):
             self._write(stages[number], self._file(number).absolute())
         self._stages = stages

@@ -1,7 +1,7 @@
 """The factor by which a branch changes weights."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -10,18 +10,45 @@ from numpy.typing import NDArray
 from ..model import Table
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Ratio:
     """It turns `old` into exactly `new`, which no single number need do."""
 
     new: float = 1.0
     old: float = 1.0
+    # Ascending magnitudes whose last digits it would miss, and what they become.
+    exact: tuple[NDArray[Any], NDArray[Any]] | None = None
 
     def times(self, weights: NDArray[Any]) -> NDArray[Any]:
-        return weights / self.old * self.new
+        scaled = weights / self.old * self.new
+        if self.exact is None:
+            return scaled
+        olds, news = self.exact
+        at = np.minimum(olds.searchsorted(np.abs(weights)), len(olds) - 1)
+        return np.where(olds[at] == np.abs(weights), np.copysign(news[at], weights), scaled)
+
+    def exact_for(self, old: NDArray[Any], new: NDArray[Any], precision: type) -> "Ratio | None":
+        """With the weights that it misses in this precision. None if equal ones are to differ."""
+
+        def misses(ratio: Ratio) -> NDArray[np.bool_]:
+            with np.errstate(over="ignore"):  # The program refuses such a weight.
+                return np.asarray(ratio.times(old).astype(precision) != new.astype(precision))
+
+        missed = misses(self)
+        if not missed.any():
+            return self
+        olds, firsts = np.unique(np.abs(old[missed]), return_index=True)
+        mended = replace(self, exact=(olds, np.abs(new[missed][firsts])))
+        return None if misses(mended).any() else mended
 
     def table(self) -> Table:
-        return {"from": self.old, "to": self.new}
+        exact = self.exact and {"from": self.exact[0], "to": self.exact[1]}
+        return {"from": self.old, "to": self.new, "exact": exact}
+
+    def as_gain(self) -> Table | float | None:
+        if self.old != 1 or self.exact:
+            return self.table()
+        return None if self.new == 1 else self.new
 
 
 def ratio_between(old: NDArray[Any], new: NDArray[Any]) -> Ratio | None:

@@ -22,10 +22,11 @@ from .lookahead import Lookahead
 from .model_files import DEVICES, NETWORK, ModelFiles, refusals_at_script_lines
 from .neurons import Neurons
 from .options import Options
+from .past_stages import PastStages
 from .record import Record
 from .scratch import Scratch
 from .settings import Settings
-from .stages import Stage, carried_back, differ, reaches_back
+from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_other_spikes, learns, reaches_back
 from .state_samples import StateSamples, recorder_name
 from .windows import MOST_STEPS
 
@@ -49,6 +50,7 @@ class Runner:
         self._lookahead = Lookahead()
         # The latest ones. The first is kept only as an origin, or begins at 0.
         self._stages: list[StageRun] = []
+        self._past = PastStages()  # Those before them, if the network learns.
         self._state_samples: StateSamples | None = None  # Once the script has read the state.
         self._sampling: Run | None = None
         self._saves = not options.avoids_checkpoints
@@ -72,6 +74,8 @@ class Runner:
         self._lookahead.note_call(changes)
         if changes and last:
             self._require_checkpoints()
+        if last and keeps_other_spikes(stage.document, last):
+            self._repeat_all(stage.document)
         if (
             changes
             and last
@@ -85,6 +89,8 @@ class Runner:
         else:
             self._go_on(stage)
         while len(self._stages) > 2 and self._stages[1].last_step < passed_step:
+            if learns(stage.document) and self._scratch:
+                self._past.add(self._stages[0], self._scratch.path)
             self._discard(self._stages.pop(0).run)
 
     def run_until(self, step: int) -> Run:
@@ -102,8 +108,7 @@ class Runner:
         document = self._stages[position].document | {"recorder": [each | times for each in recorders]}
         stage = Stage(document, self._stages[position].restarts, step)
         old, self._sampling = self._sampling, self._simulated(stage, self._origin_of(position)).run
-        if old is not None:
-            self._discard(old)
+        self._discard(old)
 
     def samples(self, recorder: str) -> NDArray[Any]:
         assert self._sampling is not None
@@ -147,6 +152,7 @@ class Runner:
         self._replace(
             first,
             [replace(old, document=carried_back(document, old.document)) for old in self._stages[first:]],
+            self._origin_of(first),
         )
 
     def _align(self) -> None:
@@ -200,17 +206,28 @@ class Runner:
             self._stages[position : position + 1] = [first, replace(whole, restarts=[])]
         return position + 1
 
-    def _replace(self, first: int, stages: Sequence[Stage]) -> None:
+    def _replace(self, first: int, stages: Sequence[Stage], origin: Run | None) -> None:
         """All from this position on, or none of them."""
         old, new = self._stages[first:], list[StageRun]()
         for stage in stages:
-            new.append(self._simulated(stage, new[-1].run if new else self._origin_of(first)))
+            new.append(self._simulated(stage, new[-1].run if new else origin))
         self._stages[first:] = new
         for each in old:
             self._discard(each.run)
 
     def _repeat_last(self) -> None:
-        self._replace(len(self._stages) - 1, self._stages[-1:])
+        last = len(self._stages) - 1
+        self._replace(last, self._stages[last:], self._origin_of(last))
+
+    def _repeat_all(self, document: Table) -> None:
+        """From step 0, so that the runs keep the spikes that this model needs."""
+        self._require_checkpoints()
+        origin = None
+        for stage in self._past.before(self._stages[0]):
+            earlier, origin = origin, self._simulated(keeping_spikes_like(document, stage), origin).run
+            self._discard(earlier)
+        self._replace(0, [keeping_spikes_like(document, each) for each in self._stages], origin)
+        self._discard(origin)
 
     def _position_of(self, step: int) -> int:
         return next(i for i, stage in enumerate(self._stages) if stage.last_step >= step)
@@ -265,6 +282,6 @@ class Runner:
             )
         return options | self._options.hosts.run_options()
 
-    def _discard(self, run: Run) -> None:
-        if self._scratch:
+    def _discard(self, run: Run | None) -> None:
+        if self._scratch and run is not None:
             self._scratch.discard(run.folder)

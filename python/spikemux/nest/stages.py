@@ -24,10 +24,24 @@ def differ(first: Table, second: Table, kinds: tuple[str, ...]) -> bool:
     return content(sections_of(first, kinds)) != content(sections_of(second, kinds))
 
 
+def learns(document: Table) -> bool:
+    return any(each["model"].startswith("stdp") for each in document["synapse_type"])
+
+
+def keeps_other_spikes(first: Table, second: Table) -> bool:
+    return bool(first["simulation"]["longest_tau_plus"] != second["simulation"]["longest_tau_plus"])
+
+
+def keeping_spikes_like(new: Table, old: Stage) -> Stage:
+    """It has the same result, but keeps the spikes that a longer tau_plus needs."""
+    simulation = old.document["simulation"] | {"longest_tau_plus": new["simulation"]["longest_tau_plus"]}
+    return Stage(old.document | {"simulation": simulation}, old.restarts, old.last_step)
+
+
 def carried_back(new: Table, old: Table) -> Table:
     """The document for those last steps."""
     document = old | {kind: new[kind] for kind in (*SYNAPSES, "recorder")}
-    if any(each["model"].startswith("stdp") for each in new["synapse_type"]):
+    if learns(new):
         document["population"] = list(map(_with_tau_minus, old["population"], new["population"]))
     return document
 

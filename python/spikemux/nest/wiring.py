@@ -15,7 +15,6 @@ from .catalog import NestModel
 from .errors import unsupported
 from .links import Link
 from .nodes import Nodes
-from .ratio import Ratio
 from .settings import Settings
 
 Kind = tuple[NestModel, tuple[tuple[str, float], ...]]  # A NEST model, and its connections' own parameters.
@@ -77,8 +76,8 @@ class Wiring:
         return [keys | self._scaling_keys(link) for link, keys in self._projections]
 
     def _scaling_keys(self, link: Link) -> Table:
-        gain, scaling = link.gain, link.scaling
-        keys: Table = {"gain": None if gain == Ratio() else gain.new if gain.old == 1 else gain.table()}
+        keys: Table = {"gain": link.gain.as_gain()}
+        scaling = link.scaling
         if link.learns and scaling and scaling.step > 0:
             keys["rescale"] = {"at": self._settings.file_ms(scaling.step), **scaling.ratio.table()}
         return keys

@@ -82,12 +82,13 @@ class BranchLimits {
       return {"that initial value would pair with spikes that the origin may have forgotten"};
     if (change.key != "params.tau_plus") return {};
     const auto horizon_in = [&](const Model& model) {
-      return stdp_horizon(std::get<StdpSynapse>(model.synapse_types[*change.now].model), model.step_ms);
+      return kept_horizon(model, std::get<StdpSynapse>(model.synapse_types[*change.now].model));
     };
     if (horizon_in(branch_) <= horizon_in(origin_) || step_ <= horizon_in(origin_)) return {};
     return {fmt::format(
         "a longer tau_plus needs spikes that the origin has forgotten, since it keeps them for only {:.10g} "
-        "ms after a source's last one; warm up with the longest tau_plus, and shorten it in the branches",
+        "ms after a source's last one; warm up with the longest tau_plus, or give it as "
+        "simulation.longest_tau_plus",
         horizon_in(origin_) * origin_.step_ms)};
   }
 

@@ -61,7 +61,8 @@ Digest digest_of(std::span<const Edge> edges, Digest seed) {
 /// Returns the rows' digest.
 Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
-  EdgeTable table(projection.file.path, model.is_new ? std::nullopt : std::optional(model.edition));
+  EdgeTable table(projection.file.path, model.is_new ? std::nullopt : std::optional(model.edition),
+                  projection.file.part);
   RowNameCheck row_names(table, static_cast<double>(model.neurons()));
   ColumnCheck columns(model, model.synapse_types[projection.type], table);
   std::vector<Edge> batch;

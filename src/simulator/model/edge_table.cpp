@@ -138,8 +138,9 @@ bool may_group_thousands(std::string_view number) {
 
 }  // namespace
 
-EdgeTable::EdgeTable(const std::filesystem::path& file, std::optional<Release> edition)
-    : lines_(file), is_strict_(!edition || edition >= Release::v0_5), is_new_(!edition) {
+EdgeTable::EdgeTable(const std::filesystem::path& file, std::optional<Release> edition,
+                     std::optional<ByteRange> part)
+    : lines_(file, part), is_strict_(!edition || edition >= Release::v0_5), is_new_(!edition) {
   HeaderDiagnosis diagnosis;
   while (const auto line = lines_.next()) {
     if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");

@@ -15,7 +15,8 @@ class EdgeTable {
 
   /// Reads up to the header. A stored run's file must give the rows that its release found, even if wrongly.
   /// Without an edition, the file is that of a new model.
-  EdgeTable(const std::filesystem::path& file, std::optional<Release> edition);
+  EdgeTable(const std::filesystem::path& file, std::optional<Release> edition,
+            std::optional<ByteRange> part = {});
   bool is_strict() const { return is_strict_; }
 
   /// False at the end of the file. A value may be infinite or NaN.

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "simulator/model/byte_range.hpp"
+
 namespace spikemux::sim {
 
 /// A line ends with LF, CRLF or CR.
@@ -14,7 +16,8 @@ class LineReader {
  public:
   static constexpr std::size_t longest_line = 1 << 18;
 
-  explicit LineReader(const std::filesystem::path& file);
+  /// A `part` must consist of whole lines, which are counted from its start.
+  explicit LineReader(const std::filesystem::path& file, std::optional<ByteRange> part = {});
 
   /// Without its ending, and valid until the next call.
   std::optional<std::string_view> next() {
@@ -41,6 +44,7 @@ class LineReader {
 
   std::string name_;
   std::ifstream stream_;
+  std::uint64_t unread_;  // at most
   std::vector<char> buffer_;
   std::string_view rest_;
   std::uint64_t line_number_ = 0;

@@ -33,6 +33,17 @@ toml::table saved_values(toml::table values, Step step) {
   return values;
 }
 
+/// Only samples of fixed weights need a past gain's last digits, which would pile up in a chain of branches.
+toml::array as_past_gains(toml::array gains, const Inheritance& inheritance) {
+  const auto has_samplers = [](const Recording& each) { return !each.samplers.empty(); };
+  if (std::ranges::any_of(load_past_recordings(inheritance.copy, inheritance.first_step), has_samplers))
+    return gains;
+  for (toml::node& gain : gains) {
+    if (toml::table* ratio = gain.as_table()) ratio->erase("exact");
+  }
+  return gains;
+}
+
 toml::table list_saved_values(const Inheritance& inheritance) {
   toml::table origin = load_document(inheritance.model, {});
   toml::table values;
@@ -57,8 +68,8 @@ toml::table list_saved_values(const Inheritance& inheritance) {
     toml::table earlier = saved_values(load_document(*inheritance.saved_with, {}), inheritance.first_step);
     past_gains = *earlier["past_gains"].as_array();
     if (!are_equal(earlier.get("gains"), values.get("gains")))
-      past_gains.push_back(
-          toml::table{{"until", inheritance.first_step}, {"gains", *earlier["gains"].as_array()}});
+      past_gains.push_back(toml::table{{"until", inheritance.first_step},
+                                       {"gains", as_past_gains(*earlier["gains"].as_array(), inheritance)}});
     values.insert("earlier_step", inheritance.first_step);
     values.insert("earlier", std::move(earlier));
   }
@@ -152,6 +163,7 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   model.last_step = step;
   model.is_branch = true;  // for all that is known here
   model.interval_steps = branch.interval_steps;
+  model.longest_tau_plus = branch.longest_tau_plus;
   read_synapse_types(document, draft);
   read_populations(document, draft);
   std::map<Step, std::vector<Gain>> gains_until;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -14,6 +15,7 @@
 #include <variant>
 #include <vector>
 
+#include "simulator/model/byte_range.hpp"
 #include "simulator/model/neuron_range.hpp"
 #include "simulator/model/recorder.hpp"
 #include "simulator/model/release.hpp"
@@ -52,6 +54,7 @@ enum class Rule { fixed_indegree, fixed_total_number, pairwise_bernoulli, one_to
 /// What one pass over an edge file found. Its rows are not kept: see edge_file.hpp.
 struct EdgeFile {
   std::filesystem::path path;
+  std::optional<ByteRange> part;  ///< If the file holds several tables.
   std::uint64_t rows = 0;
   Digest digest = 0;  ///< Of the rows' values in their order, however the file spells them.
   Step min_delay = 0;
@@ -77,12 +80,23 @@ struct GivenWeights {
 struct Gain {
   Gain(double to = 1, double from = 1) : to(to), from(from) {}  // NOLINT(google-explicit-constructor)
 
-  double times(double weight) const { return weight / from * to; }
+  double times(double weight) const {
+    const auto listed = std::ranges::lower_bound(exact, std::abs(weight), {}, &Exact::from);
+    return listed != exact.end() && listed->from == std::abs(weight) ? std::copysign(listed->to, weight)
+                                                                     : weight / from * to;
+  }
   double factor() const { return to / from; }
   bool operator==(const Gain&) const = default;
 
+  struct Exact {
+    double from;
+    double to;
+    bool operator==(const Exact&) const = default;
+  };
+
   double to;
   double from;
+  std::vector<Exact> exact;  ///< Ascending magnitudes, whose last digits the ratio would miss.
 };
 
 /// A branch that begins after `step` multiplies the learned weights by this, whatever becomes of the gain.
@@ -139,6 +153,7 @@ struct Model {
   double step_ms = 0.1;
   Step last_step = 0;
   Step interval_steps = 1;
+  double longest_tau_plus = 0;                 ///< Of any branch to come: see kept_horizon().
   std::vector<SynapseTypeSpec> synapse_types;  ///< Type 0 is the built-in static_synapse.
   std::vector<Population> populations;
   std::vector<Projection> projections;
@@ -156,6 +171,12 @@ struct Model {
                : std::uint64_t{populations.back().neurons.first} + populations.back().neurons.size;
   }
 };
+
+/// The steps after a source's last spike for which its targets keep their own.
+inline Step kept_horizon(const Model& model, StdpSynapse rule) {
+  rule.tau_plus = std::max(rule.tau_plus, model.longest_tau_plus);
+  return stdp_horizon(rule, model.step_ms);
+}
 
 /// The position of the last of some consecutive populations that begins at or before `neuron`.
 inline std::size_t find_population(std::span<const Population> populations, SourceId neuron) {

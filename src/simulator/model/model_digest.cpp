@@ -61,6 +61,7 @@ class Digester {
   void add(const Gain& gain) {
     add(gain.to);
     if (gain.from != 1) (*this)(std::string_view("from"), gain.from);
+    for (const Gain::Exact& each : gain.exact) (*this)(std::string_view("exact"), each.from, each.to);
   }
   void add(const SynapseTypeSpec& type) {
     constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.
@@ -115,6 +116,7 @@ Digest model_digest(const Model& model) {
   Digester add;
   add(model.seed, model.step_ms, model.synapse_types, model.populations, model.projections, model.stimuli);
   if (!model.recorders.empty()) add(model.recorders);
+  if (model.longest_tau_plus > 0) add(std::string_view("longest_tau_plus"), model.longest_tau_plus);
   return add.result();
 }
 

@@ -26,10 +26,14 @@ double read_step(const Field& field) {
 void read_simulation(const Table& document, Model& model) {
   if (!document.find("simulation")) document.refuse("a model needs [simulation], with its duration_ms");
   const Table table = document.get("simulation").table();
-  table.allow_only({"seed", "step_ms", "duration_ms"});
+  table.allow_only({"seed", "step_ms", "duration_ms", "longest_tau_plus"});
   if (const auto seed = table.find("seed")) model.seed = seed->whole_number(0, INT64_MAX);
   if (const auto step = table.find("step_ms")) model.step_ms = read_step(*step);
   model.last_step = read_time(table.get("duration_ms"), model.step_ms);
+  if (const auto longest = table.find("longest_tau_plus")) {
+    model.longest_tau_plus = longest->number_or(infinity);
+    if (model.longest_tau_plus < 0) longest->must_be("at least 0");
+  }
 }
 
 Model read_model(const toml::table& root, const Path& file, std::optional<Release> edition,

@@ -22,7 +22,8 @@ constexpr Named<Rule> rules[] = {{"fixed_indegree", Rule::fixed_indegree},
 constexpr Named<Rule> rule_keys[] = {{"indegree", Rule::fixed_indegree},
                                      {"N", Rule::fixed_total_number},
                                      {"p", Rule::pairwise_bernoulli},
-                                     {"file", Rule::from_file}};
+                                     {"file", Rule::from_file},
+                                     {"part", Rule::from_file}};
 constexpr std::string_view keys_of_drawn_rules[] = {"source", "target", "weight", "delay", "draws"};
 
 constexpr std::uint64_t max_indegree = (std::uint64_t{1} << 31) - 1;
@@ -139,6 +140,12 @@ std::filesystem::path find_edge_file(const Field& file, const std::filesystem::p
   return path;
 }
 
+ByteRange read_part(const Table& table) {
+  constexpr std::uint64_t most_bytes = std::uint64_t{1} << 60;
+  table.allow_only({"offset", "bytes"});
+  return {table.get("offset").whole_number(0, most_bytes), table.get("bytes").whole_number(1, most_bytes)};
+}
+
 Projection read_projection(const Table& table, const ModelDraft& draft) {
   Projection projection;
   projection.origin = table.origin();
@@ -154,6 +161,7 @@ Projection read_projection(const Table& table, const ModelDraft& draft) {
   }
   if (projection.rule == Rule::from_file) {
     projection.file.path = find_edge_file(table.get("file"), draft.folder);
+    if (const auto part = table.find("part")) projection.file.part = read_part(part->table());
   } else {
     read_drawn(table, draft, projection);
   }
@@ -176,7 +184,9 @@ void take_survey(const Projection& equal, Projection& projection) {
   projection.sources = equal.sources;
   projection.targets = equal.targets;
   projection.given = equal.given;
-  projection.file.path = std::exchange(projection.file, equal.file).path;
+  const EdgeFile own = std::exchange(projection.file, equal.file);
+  projection.file.path = own.path;
+  projection.file.part = own.part;
 }
 
 }  // namespace

@@ -44,8 +44,11 @@ Digest digest_of_origins_gains(const std::filesystem::path& copy) {
   if (!exists(copy / saved_with_name)) return 0;
   const toml::table document = load_document(copy / saved_with_name, {});
   std::vector<double> gains;
-  for (const Field& gain : Table(document, "the model").get("gains").elements())
-    gains.push_back(read_gain(gain).factor());
+  for (const Field& field : Table(document, "the model").get("gains").elements()) {
+    const Gain gain = read_gain(field);
+    gains.push_back(gain.factor());
+    for (const Gain::Exact& each : gain.exact) gains.insert(gains.end(), {each.from, each.to});
+  }
   return checksum(std::as_bytes(std::span(gains)));
 }
 

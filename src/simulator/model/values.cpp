@@ -67,9 +67,27 @@ double read_factor(const Field& field) {
   return field.number();
 }
 
+std::vector<Gain::Exact> read_exact(const Table& table, const Gain& ratio) {
+  constexpr double tolerance = 1e-9;
+  table.allow_only({"from", "to"});
+  const std::vector<Field> from = table.get("from").elements();
+  const std::vector<Field> to = table.get("to").elements();
+  if (from.size() != to.size()) table.refuse("from and to must have as many numbers");
+  std::vector<Gain::Exact> exact;
+  for (std::size_t i = 0; i < from.size(); ++i) {
+    if (from[i].number() <= (exact.empty() ? 0 : exact.back().from)) from[i].must_be("above 0, and ascend");
+    const double nearly = ratio.times(from[i].number());
+    if (std::abs(to[i].number() - nearly) > tolerance * nearly)
+      to[i].must_be(fmt::format("the scaled weight {}, but for its last digits", nearly));
+    exact.push_back({from[i].number(), to[i].number()});
+  }
+  return exact;
+}
+
 Gain read_ratio(const Table& table) {
-  const Gain ratio(read_factor(table.get("to")), table.get("from").number());
+  Gain ratio(read_factor(table.get("to")), table.get("from").number());
   if (ratio.from <= 0) table.get("from").must_be("above 0");
+  if (const auto exact = table.find("exact")) ratio.exact = read_exact(exact->table(), ratio);
   return ratio;
 }
 
@@ -132,13 +150,13 @@ Distribution read_delay(const Field& field, double step_ms) {
 
 Gain read_gain(const Field& field) {
   if (!field.node().is_table()) return read_factor(field);
-  field.table().allow_only({"from", "to"});
+  field.table().allow_only({"from", "to", "exact"});
   return read_ratio(field.table());
 }
 
 Rescaling read_rescaling(const Field& field, double step_ms) {
   const Table table = field.table();
-  table.allow_only({"at", "from", "to"});
+  table.allow_only({"at", "from", "to", "exact"});
   return {read_time(table.get("at"), step_ms), read_ratio(table)};
 }
 

@@ -86,6 +86,7 @@ std::string wiring_difference(const Model& origin, const Model& branch) {
   differences.turn_to(branch.file.string());
   differences.compare("the seed", origin.seed, branch.seed);
   differences.compare("step_ms", origin.step_ms, branch.step_ms);
+  differences.compare("longest_tau_plus", origin.longest_tau_plus, branch.longest_tau_plus);
   differences.compare("a number of populations of", origin.populations.size(), branch.populations.size());
   differences.compare("a number of synapse types of", origin.synapse_types.size() - 1,
                       branch.synapse_types.size() - 1);

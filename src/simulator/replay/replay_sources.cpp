@@ -37,7 +37,7 @@ std::vector<Interval> ReplaySources::pass(const SpikeTrains& spikes, Workers& wo
         if (i % sources_a_batch == 0 || i + 1 == end) batch.advance_all();
       }
       parts[worker].add(std::span(traces).subspan(first, end - first),
-                        stdp_horizon(std::get<StdpSynapse>(spec.model), model_.step_ms));
+                        kept_horizon(model_, std::get<StdpSynapse>(spec.model)));
     }
   });
   for (const NeededSteps& part : parts) needed.add(part);

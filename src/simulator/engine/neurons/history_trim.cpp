@@ -15,7 +15,7 @@ void trim_history(Network& network, Workers& workers, Step undelivered, SpikeHis
       const std::span<const SourceTrace> traces = store.traces();
       const std::size_t first = traces.size() * worker / parts.size();
       const std::size_t end = traces.size() * (worker + 1) / parts.size();
-      part.add(traces.subspan(first, end - first), stdp_horizon(*rule, network.model().step_ms));
+      part.add(traces.subspan(first, end - first), kept_horizon(network.model(), *rule));
     }
     parts[worker] = std::move(part);
   });

@@ -1,0 +1,66 @@
+"""Weights that a script scales between Simulates, and scripts with very many lists of connections."""
+
+import numpy as np
+import pytest
+import spikemux
+import spikemux.nest as nest
+from spikemux.nest import kernel
+from spikemux.nest.options import Options
+
+LEARNING = "stdp_pl_synapse_hom"
+STILL = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": 1e9}
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    kernel.start(Options())
+
+
+def firing_at(times):
+    source = nest.Create("parrot_neuron")
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": times}), source)
+    return source
+
+
+@pytest.mark.parametrize("model", ["static_synapse", LEARNING])
+def test_each_trial_delivers_the_very_weights_that_were_set_however_they_were_computed(model):
+    weights = np.linspace(0.11, 9.7, 60) * np.resize([1, 1, 1 if model == LEARNING else -1], 60)
+    nest.SetDefaults(LEARNING, {"lambda": 0.0})
+    source, targets = firing_at([7.0, 17.0, 27.0, 37.0]), nest.Create("iaf_psc_delta", 60, STILL)
+    nest.Connect(source, targets, syn_spec={"synapse_model": model, "weight": weights[:, None]})
+    synapses = nest.GetConnections(source)
+    nest.Simulate(9)
+    for scaled in (lambda w: w / 3, lambda w: w / w.sum() * 77, lambda w: w + 0.1 * w):
+        nest.Simulate(3)
+        for _ in range(2):
+            weights = scaled(weights)
+            synapses.weight = weights.tolist()
+        targets.V_m = 0.0
+        nest.Simulate(7)
+        assert list(targets.V_m) == synapses.weight == weights.tolist()
+
+
+def test_equal_weights_cannot_come_to_differ_by_a_bit():
+    source = firing_at([1.0])
+    nest.Connect(source, nest.Create("iaf_psc_delta", 3), syn_spec={"weight": [[1.1], [1.1], [2.0]]})
+    nest.Simulate(5)
+    with pytest.raises(spikemux.errors.UnsupportedError, match="change by one factor"):
+        nest.GetConnections(source).weight = [2.2, np.nextafter(2.2, 3), 4.0]
+
+
+def test_many_lists_share_one_file_and_each_can_still_be_scaled(tmp_path):
+    kernel.start(Options(out=tmp_path))
+    source, targets = firing_at([7.0]), nest.Create("iaf_psc_delta", 200, STILL)
+    weights = np.arange(1.0, 201.0)
+    for first in range(0, 200, 2):
+        nest.Connect(
+            source, targets[first : first + 2], syn_spec={"weight": weights[first : first + 2, None]}
+        )
+    nest.Simulate(3)
+    weights[40:42] *= 0.3
+    nest.GetConnections(source, targets[40:42]).weight = weights[40:42]
+    nest.Simulate(6)
+    assert list(targets.V_m) == weights.tolist()
+    assert [len(list(run.glob("model/*.csv"))) for run in tmp_path.iterdir()] == [1] * len(
+        list(tmp_path.iterdir())
+    )
