@@ -49,7 +49,8 @@ std::vector<Bytes> valid_inputs() {
     ByteWriter writer(inputs.emplace_back());
     routing::SourceSet(bitmap, run.sources).write(writer);
   }
-  inputs.push_back(encode(group::Status{9, 8, Duration(5), 150, 120, Channel::main, true, {0, 401, 7, 90}}));
+  inputs.push_back(
+      encode(group::Status{9, 8, Duration(5), 150, 120, Channel::main, true, true, {0, 401, 7, 90}}));
   inputs.push_back(encode(group::Verdict{group::Verdict::Cause::timed_out, 2, 0, {1, 3}, "no answer"}));
   return inputs;
 }

@@ -1,6 +1,7 @@
 #include "exchange/group/watch.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "exchange/group/pump.hpp"
@@ -52,13 +53,23 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
                                             const std::vector<Rank>& unresponsive) {
   clock_ += std::min(elapsed, stalled_after);
   // Signs are old after this process's own pause, through nobody else's fault.
-  if (alarmed_since_ && elapsed > spreads_within) alarmed_since_ = clock_;
+  if (alarmed_since_ && elapsed > spreads_within) {
+    alarmed_since_ = clock_;
+    is_alarm_interrupted_ = true;
+  }
+  is_alarm_interrupted_ &= alarmed_since_ && !has_alarm_lasted();
+  last_tick_ = scheduler_.now();
   blocked_channels_ = blocked_channels(tasks);
   find_stall(tasks);
   choose_needed(tasks, unresponsive);
   test_datagrams();
   if (needed_.empty()) return std::nullopt;
 
+  for (const Rank rank : needed_) {
+    Peer& peer = peers_[rank];
+    if (elapsed < stalled_after) peer.unanswered_awake += elapsed;
+    if (!peer.unanswered_since) peer.unanswered_awake = {};
+  }
   measure_slack();
   renew_signs();
   judge_links();
@@ -124,6 +135,10 @@ void Watch::measure_slack() {
 
 Duration Watch::with_slack(Duration usual) const { return usual + 4 * slack_; }
 
+bool Watch::has_alarm_lasted() const {
+  return alarmed_since_ && clock_ - *alarmed_since_ >= with_slack(missing_after);
+}
+
 Duration Watch::unanswered_for(Rank rank) { return clock_ - peers_[rank].unanswered_since.value_or(clock_); }
 
 void Watch::judge_links() {
@@ -155,11 +170,15 @@ void Watch::read_signs() {
     alarmed_since_.reset();
   } else if (!alarmed_since_) {
     alarmed_since_ = clock_;
-  } else if (const bool has_lasted = clock_ - *alarmed_since_ >= limit; has_lasted || !named.empty()) {
+  } else if (has_alarm_lasted() || is_alarm_interrupted_ || !named.empty()) {
     std::vector<Rank> missing = signs_.older_than(limit);
-    // This process's own pause begins the alarm anew. That names nobody new, but those named before stay so.
-    if (!has_lasted)
-      std::erase_if(missing, [&](Rank rank) { return !std::ranges::binary_search(named, rank); });
+    // This process's own pause begins the alarm anew. Those named before stay so, and a peer is named that
+    // has not answered in all the time that this process was awake. Others' signs may yet come.
+    const auto is_certain = [&](Rank rank) {
+      return std::ranges::binary_search(named, rank) ||
+             (is_alarm_interrupted_ && needed_.contains(rank) && peers_[rank].unanswered_awake >= limit);
+    };
+    if (!has_alarm_lasted()) std::erase_if(missing, std::not_fn(is_certain));
     for (const Rank rank : needed_) {
       if (std::ranges::binary_search(missing, rank)) peers_[rank].missed = clock_;
     }
@@ -256,6 +275,7 @@ void Watch::send_status(Rank to, bool wants_reply) {
                       .saved_step = saved_step_,
                       .awaits = awaits ? std::optional(stall_->channel) : std::nullopt,
                       .wants_reply = wants_reply,
+                      .are_signs_complete = has_alarm_lasted() && now - last_tick_ < stalled_after,
                       .signs = {signs_.all().begin(), signs_.all().end()}};
   roster_.post(to, Kind::status, encode(status));
 }
@@ -286,6 +306,8 @@ void Watch::on_status(Rank from, const Status& status, bool of_this_epoch, std::
     renew_signs();
     // The echo may be left from an earlier stall, so the signs are no newer than what the peer last heard.
     signs_.merge(status.signs, std::max(peer.round_trip, echo_age - 2 * Pump::tick));
+    if (is_alarm_interrupted_ && alarmed_since_ && status.are_signs_complete && echo_age < stalled_after)
+      alarmed_since_ = clock_ - with_slack(missing_after);  // the peer has watched in its place
     if (!alarmed_since_) read_signs();
   }
   if (status.wants_reply) send_status(from, false);

@@ -88,7 +88,8 @@ class Watch {
     Duration probed = long_ago;
     Duration missed = long_ago;  // when it last counted as missing
     std::optional<Duration> unanswered_since;
-    bool has_probed = false;  // since the last tick
+    Duration unanswered_awake{};  // of that, in ticks that came in time
+    bool has_probed = false;      // since the last tick
   };
 
   static constexpr Duration long_ago = -std::chrono::hours(1);
@@ -106,6 +107,7 @@ class Watch {
   void probe();
   void send_status(Rank to, bool wants_reply);
   std::optional<Expiry> check_limits();
+  bool has_alarm_lasted() const;
   Duration unanswered_for(Rank rank);
   /// How long signs may take to get round.
   Duration with_slack(Duration usual) const;
@@ -138,6 +140,8 @@ class Watch {
   RankState links_ = RankState::quiet;                   // what this process has to say of them
   std::array<Duration, channel_count> awaited_until_{};  // by a peer
   std::optional<Duration> alarmed_since_;
+  bool is_alarm_interrupted_ = false;  // by this process's own pause, and it has not lasted since
+  TimePoint last_tick_;
   std::vector<Rank> silent_;
   Duration somebody_silent_at_{};  // last
   bool is_somebody_slow_ = false;

@@ -41,6 +41,7 @@ Bytes encode(const Status& status) {
   writer.put(status.saved_step);
   writer.varint(status.awaits ? index_of(*status.awaits) : channel_count);
   writer.varint(status.wants_reply);
+  writer.varint(status.are_signs_complete);
   writer.array(status.signs);
   return bytes;
 }
@@ -56,6 +57,7 @@ Status decode_status(ByteView bytes, Rank size) {
   if (const auto channel = reader.varint(); channel < channel_count)
     status.awaits = static_cast<Channel>(channel);
   status.wants_reply = reader.varint() != 0;
+  status.are_signs_complete = reader.varint() != 0;
   status.signs = reader.array<LifeSign>();
   if (status.signs.size() != size) throw FormatError("a status is for another number of ranks");
   return status;

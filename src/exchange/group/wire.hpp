@@ -92,7 +92,8 @@ struct Status {
   Step saved_step = 0;
   std::optional<Channel> awaits;  ///< If the sender's stall is a wait for the receiver.
   bool wants_reply = false;
-  std::vector<LifeSign> signs;  ///< By rank.
+  bool are_signs_complete = false;  ///< The sender has been awake in an alarm until all had got round.
+  std::vector<LifeSign> signs;      ///< By rank.
 };
 
 /// How the run ended.

@@ -100,6 +100,7 @@ void Agreement::turn() {
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
   const bool is_tick = scheduler_.now() >= next_tick_;
+  if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
   const std::optional<Machine> led_by = leader();
@@ -114,7 +115,8 @@ void Agreement::turn() {
 }
 
 void Agreement::report(const RankHealth& ranks) {
-  is_held_up_ = ranks.are_held_up || !ranks.are_working;
+  is_held_up_ = ranks.are_held_up || !ranks.are_working || ranks.are_starved;
+  is_starved_ = ranks.are_starved;
   own_.has_working_ranks = ranks.are_working || !own_.evict_after;
   intervals_ = ranks.intervals;
   if (woke_at_interval_ && intervals_ > *woke_at_interval_ + intervals_from_buffers)
@@ -141,6 +143,21 @@ void Agreement::request_stop(Stop stop) {
   if (stop <= own_.stop) return;
   own_.stop = stop;
   tell_all_present();
+}
+
+// Each machine is believed of itself, and a lower leader of all, so no word can keep itself alive by going
+// round.
+MachineSet Agreement::starved() const {
+  const Machine led_by = leader().value_or(self_);
+  const auto says = [&](Machine speaker, Machine machine) {
+    return is_heard(speaker) && contains(states_.at(speaker).starved, machine);
+  };
+  MachineSet machines;
+  for (Machine machine = 0; machine < machine_count_; ++machine) {
+    if (machine == self_ ? is_starved_ : says(machine, machine) || (led_by < self_ && says(led_by, machine)))
+      machines.push_back(machine);
+  }
+  return machines;
 }
 
 Duration Agreement::longest_evict_after() const {

@@ -66,6 +66,7 @@ class Agreement final : private Receiver {
     bool are_working = true;
     std::uint64_t intervals = 0;  ///< Counts those that they simulate.
     Epoch epoch = 0;              ///< In which they have joined.
+    bool are_starved = false;     ///< One is silent, but only waits for a core.
   };
 
   /// `transport` has a rank for each machine.
@@ -92,6 +93,8 @@ class Agreement final : private Receiver {
   Dismissal dismissal() const { return dismissal_; }
   /// Whether it has stood still, and its ranks have not worked with the others since.
   bool has_slept() const { return woke_at_interval_.has_value(); }
+  /// The machines whose ranks wait for a core, as far as it knows. It asks while a stop is held up.
+  MachineSet starved() const;
   /// The longest --evict-after that this member or its leader goes by.
   Duration longest_evict_after() const;
 
@@ -149,6 +152,7 @@ class Agreement final : private Receiver {
   TimePoint next_tick_;
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   bool is_held_up_ = false;
+  bool is_starved_ = false;
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
   std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again

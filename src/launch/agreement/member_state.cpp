@@ -37,6 +37,7 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   put_machines(writer, unready, machine_count);
   writer.varint(revision);
   writer.put(evict_after.value_or(Duration()));
+  put_machines(writer, starved, machine_count);
   return message;
 }
 
@@ -59,6 +60,7 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   state.revision = reader.varint();
   if (const auto evict_after = reader.get<Duration>(); evict_after > Duration())
     state.evict_after = evict_after;
+  state.starved = get_machines(reader, machine_count);
   return state;
 } catch (const FormatError&) {
   return {};

@@ -47,6 +47,8 @@ struct MemberState {
   std::optional<Duration> evict_after = {};  ///< Without it, the member leaves nobody out.
   bool names_evict_after = false;            ///< Its own command does, so no folder's value counts.
   bool missing_are_reading = false;          ///< All of `missing` answer, in that phase.
+  /// The machines that the member knows to have a rank that waits for a core.
+  MachineSet starved = {};
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

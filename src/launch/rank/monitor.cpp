@@ -28,14 +28,15 @@ Step saved_step_in(const Path& folder) {
 }  // namespace
 
 Monitor::Monitor(Communicator& communicator, Path folder, StatusFile& status, RankNotes& notes,
-                 Binding& binding, Progress progress, EndNow end_now)
+                 Binding& binding, Progress progress, EndNow end_now, MissingRanks::IsStarved is_starved)
     : communicator_(communicator),
       folder_(std::move(folder)),
       status_(status),
       notes_(notes),
       binding_(binding),
       progress_(progress),
-      end_now_(std::move(end_now)) {
+      end_now_(std::move(end_now)),
+      missing_ranks_(std::move(is_starved)) {
   take_signal(0s);
   thread_ = std::jthread([this](const std::stop_token& end) {
     while (!end.stop_requested()) watch();
@@ -136,13 +137,14 @@ Step Monitor::step_while_held_up(const Liveness& liveness) {
 
 void Monitor::give_up_if_stuck(const Liveness& liveness) {
   const TimePoint now = Clock::now();
-  if (liveness.waiting_for.empty() || liveness.are_only_slow) all_answered_at_ = now;
   if (!signalled_at_) return;
+  const Duration absence = missing_ranks_.longest_absence(
+      liveness.are_only_slow ? std::span<const Rank>() : liveness.waiting_for, now);
   const Duration asked = now - *signalled_at_;
   Outcome outcome;
   if (!started_ && asked > patience_while_building) {
     outcome = outcome_of(Interrupted("while building"));
-  } else if (notes_.stop == Stop::urgent && now - all_answered_at_ > missing_for_good &&
+  } else if (notes_.stop == Stop::urgent && absence > missing_for_good &&
              std::min(asked, liveness.waited) > patience_with_missing_ranks) {
     outcome = outcome_of(GaveUpSaving(name_ranks(status_.status().waiting_for, communicator_.machines())));
   } else {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "launch/rank/histogram.hpp"
+#include "launch/rank/missing_ranks.hpp"
 #include "launch/rank/rank_notes.hpp"
 #include "launch/status/outcome.hpp"
 #include "launch/status/progress.hpp"
@@ -21,7 +22,7 @@ class Monitor final : public RunObserver {
 
   /// Nobody else may use `status` until finish().
   Monitor(Communicator& communicator, Path folder, StatusFile& status, RankNotes& notes, Binding& binding,
-          Progress progress, EndNow end_now);
+          Progress progress, EndNow end_now, MissingRanks::IsStarved is_starved);
   ~Monitor() override;
 
   /// While one lives, the main thread makes no call to the communicator, so the monitor looks out for it.
@@ -73,7 +74,7 @@ class Monitor final : public RunObserver {
   EndNow end_now_;
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;
-  TimePoint all_answered_at_ = std::chrono::steady_clock::now();
+  MissingRanks missing_ranks_;
   Epoch advanced_in_ = 0;
   bool has_told_of_datagrams_ = false;
 

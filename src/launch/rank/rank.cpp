@@ -44,7 +44,7 @@ class RankRun {
                        job.settings.traced_intervals > 0 ? &trace_ : nullptr}),
         monitor_(communicator_, job.folder, context.status, context.notes, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
-                 context.end_now) {}
+                 context.end_now, context.is_starved) {}
 
   Outcome run() {
     Outcome outcome = build_and_simulate();

@@ -15,6 +15,7 @@ struct RankContext {
   Rank core_share = 0;  ///< Which of the ranks that `cores` provides for this is.
   bool shows_progress = false;
   Monitor::EndNow end_now;
+  MissingRanks::IsStarved is_starved;
 };
 
 /// An error ends the run on all processes, and becomes the outcome.

@@ -7,11 +7,13 @@
 #include <csignal>
 
 #include "launch/agreement/member_state.hpp"
+#include "launch/system/signals.hpp"
 
 namespace spikemux::launch {
 
 struct alignas(64) RankNotes {
   std::atomic<TimePoint> last_sign{};  ///< Ten a second.
+  std::atomic<int> pid{0};
   std::atomic<std::uint64_t> intervals{0};
   std::atomic<Step> done_step{0};
   std::atomic<Step> saved_step{0};
@@ -20,6 +22,10 @@ struct alignas(64) RankNotes {
   std::atomic<bool> is_held_up{false};
   std::atomic<bool> has_reported{false};  ///< The folder's report is of this generation.
   std::atomic<Stop> stop{Stop::none};     ///< Either side raises it.
+
+  bool is_starved() const {
+    return launch::is_starved(pid, std::chrono::steady_clock::now() - last_sign.load());
+  }
 
   void ask_to_stop(Stop how) {
     for (Stop known = stop; known < how && !stop.compare_exchange_weak(known, how);) continue;

@@ -31,7 +31,9 @@ class RankWatch {
     const bool all_work = now - std::max(oldest_sign, counts_from_) < longest_gap_between_signs;
     missed_since_ = all_work ? TimePoint::max() : std::min(missed_since_, now);
     const Epoch epoch = epoch_in(notes_);
-    return {epoch != 0, any_in(notes_, &RankNotes::is_held_up), all_work, notes_.front().intervals, epoch};
+    const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
+    return {epoch != 0, any_in(notes_, &RankNotes::is_held_up), all_work, notes_.front().intervals, epoch,
+            any_starved};
   }
 
  private:
@@ -76,11 +78,14 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
     if (is_unnoted && ranks.have_joined && !state.history.has_joined()) on_joining();
     for (RankNotes& one : notes) one.noted = ranks.epoch;
     if (any_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
-    if (ranks.are_held_up || !ranks.are_working) agreement.request_stop(stop_in(notes));
+    if (ranks.are_held_up || !ranks.are_working || ranks.are_starved) agreement.request_stop(stop_in(notes));
     // A machine that has left may already have begun the next command, which must not take this one's terms.
     const bool is_leaving = agreement.own().phase == Phase::ending && !ranks.are_held_up;
     if (!is_leaving) agreement.turn();
     if (agreement.dismissal() != Dismissal::none) return agreement.dismissal();
+    const MachineSet starved = agreement.starved();
+    for (std::size_t position = 0; position < starved_machines.size(); ++position)
+      starved_machines[position] = contains(starved, state.history.latest().machines[position]);
     if (const Stop theirs = agreement.own().stop; theirs > stop_in(notes)) {
       notes.front().ask_to_stop(theirs);
       kill(launcher_pid, theirs == Stop::urgent ? SIGTERM : SIGUSR1);

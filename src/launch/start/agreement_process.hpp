@@ -15,8 +15,9 @@ namespace spikemux::launch {
 struct AgreementProcess {
   const Job& job;
   const HostOptions& host_options;
-  MemberState state;           ///< With terms, and in the ranks' generation.
-  std::span<RankNotes> notes;  ///< Of the launcher's ranks.
+  MemberState state;                              ///< With terms, and in the ranks' generation.
+  std::span<RankNotes> notes;                     ///< Of the launcher's ranks.
+  std::span<std::atomic<bool>> starved_machines;  ///< For those, by position in the generation.
   pid_t launcher_pid = 0;
   std::function<bool()> is_displaced;
   /// Called when it has been noted that the ranks have joined all others.

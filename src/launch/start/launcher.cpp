@@ -182,6 +182,7 @@ class Launcher {
                                              host_options_,
                                              state,
                                              starter.notes(),
+                                             starter.starved_machines(),
                                              getpid(),
                                              [this] { return is_displaced_.load(); },
                                              [&] { tell("going on"); }};

@@ -34,7 +34,15 @@ Outcome RankStarter::be_rank(Rank position, const Monitor::EndNow& end_now) {
       {.index = rank, .launcher = launcher_.status().launcher, .generation = launcher_.status().generation},
       first_numbers_[position]);
   const auto transport = connect(rank);
-  return run_rank(job_, {*transport, status, notes_[position], cores_, position, position == 0, end_now});
+  return run_rank(job_, {*transport, status, notes_[position], cores_, position, position == 0, end_now,
+                         std::bind_front(&RankStarter::is_starved, this)});
+}
+
+bool RankStarter::is_starved(Rank rank) const {
+  const Machine machine = machines().of(rank);
+  if (machine != machine_) return starved_machines_[machine];
+  const std::span<const Rank> here = machines().ranks_on(machine_);
+  return notes_[std::ranges::find(here, rank) - here.begin()].is_starved();
 }
 
 std::unique_ptr<Transport> RankStarter::connect(Rank rank) {

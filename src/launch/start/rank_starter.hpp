@@ -18,11 +18,14 @@ class RankStarter {
   const Machines& machines() const { return options_.machines; }
   /// By position.
   std::span<RankNotes> notes() const { return notes_; }
+  /// By machine: whether its launcher says that its ranks wait for a core.
+  std::span<std::atomic<bool>> starved_machines() const { return starved_machines_; }
   /// In a forked child. `position` is the rank's on this machine.
   Outcome be_rank(Rank position, const Monitor::EndNow& end_now);
 
  private:
   std::unique_ptr<Transport> connect(Rank rank);
+  bool is_starved(Rank rank) const;
 
   const Job& job_;
   Machine machine_;
@@ -31,6 +34,7 @@ class RankStarter {
   SharedArray<RankNotes> notes_{first_numbers_.size()};
   Cores cores_;
   TcpOptions options_;
+  SharedArray<std::atomic<bool>> starved_machines_{machines().count()};
   std::vector<ListeningSocket>
       listeners_;  // open here, so that a rank's port is still its own when it is restarted
 };

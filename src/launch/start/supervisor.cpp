@@ -109,6 +109,7 @@ class Supervisor {
       }
     });
     positions_[pid] = position;
+    children_.notes[position].pid = pid;
   }
 
   void start_agreement_process() {

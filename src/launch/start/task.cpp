@@ -213,9 +213,17 @@ class StartedRank {
     const Cores cores(core_sharers(), job.settings.engine.threads, job.settings.workers);
     transport_ = connect(Rendezvous::running, agreement_digest(job.manifest), cores.plentiful());
     RankNotes notes;
-    return run_rank(job, {*transport_, session_->status(), notes, cores, 0, task_.rank == 0, end_now()});
+    return run_rank(job, {*transport_, session_->status(), notes, cores, 0, task_.rank == 0, end_now(),
+                          std::bind_front(&StartedRank::is_starved, this)});
   } catch (const std::exception& error) {
     return outcome_of(error);
+  }
+
+  /// With no launcher to ask, only the ranks of its own machine can tell.
+  bool is_starved(Rank rank) const {
+    if (transport_->machines().of(rank) != transport_->machines().of(task_.rank)) return false;
+    const std::optional<ProcessStatus> status = read_rank_status(request_.folder, rank);
+    return status && status->alive && launch::is_starved(status->pid, calendar_time() - status->written);
   }
 
   Monitor::EndNow end_now() {

@@ -160,6 +160,10 @@ std::vector<ProcessStatus> read_process_statuses(const Path& folder) {
   return statuses;
 }
 
+std::optional<ProcessStatus> read_rank_status(const Path& folder, Rank rank) {
+  return read_status_file(folder, path_of(folder, Role::rank, rank));
+}
+
 Digest this_boot() { return checksum(text_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""))); }
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }

@@ -65,6 +65,8 @@ class StatusFile {
 };
 
 std::vector<ProcessStatus> read_process_statuses(const Path& folder);
+/// Of a rank whose number no eviction has changed.
+std::optional<ProcessStatus> read_rank_status(const Path& folder, Rank rank);
 
 Digest this_boot();
 Duration calendar_time();

@@ -24,6 +24,13 @@ sigset_t stop_signals() {
   return set;
 }
 
+/// The letter that `ps` shows for a process or thread, or 0 if it is gone.
+char state_of(const Path& entry) {
+  const std::string stat = read_file(entry / "stat").value_or("");
+  const std::size_t name_end = stat.rfind(") ");
+  return name_end == std::string::npos ? '\0' : stat[name_end + 2];
+}
+
 }  // namespace
 
 void hold_signals() {
@@ -50,9 +57,16 @@ bool is_stop_pending() {
 }
 
 bool is_stopped(int pid) {
-  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
-  const std::size_t name_end = stat.rfind(") ");
-  return name_end != std::string::npos && (stat[name_end + 2] == 'T' || stat[name_end + 2] == 't');
+  const char state = state_of(fmt::format("/proc/{}", pid));
+  return state == 'T' || state == 't';
+}
+
+bool is_starved(int pid, Duration silence) {
+  if (silence < std::chrono::milliseconds(500)) return false;
+  std::error_code error;
+  std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error);
+  while (thread != end(thread) && state_of(thread->path()) != 'R') thread.increment(error);
+  return thread != end(thread);
 }
 
 SignalQueue::SignalQueue(ChildExits child_exits) {

@@ -22,6 +22,10 @@ bool is_stop_pending();
 /// By a signal or a debugger.
 bool is_stopped(int pid);
 
+/// Whether a process that should give ten signs a second, and has given none for `silence`, only waits for a
+/// core. One that is paused, frozen, blocked or dead does not.
+bool is_starved(int pid, Duration silence);
+
 class SignalQueue {
  public:
   enum class ChildExits { ignored, reported };

@@ -124,6 +124,18 @@ Phase LargeRun::pause(const Ranks& ranks, std::optional<Duration> lasts, const R
   return phase;
 }
 
+Phase LargeRun::pause_beside_starved(Rank paused, Rank observer) {
+  current_[paused]->pauses = 1;
+  for (const Duration at : {700ms, 1450ms}) {
+    timeline_.after(at, [this, observer] { current_[observer]->pauses = 1; });
+    timeline_.after(at + 450ms, [this, observer] { timeline_.unpause(*current_[observer]); });
+  }
+  const Phase phase = measure_for(4s, [&] { return agree_on({observer}, {paused}); });
+  timeline_.after(0s, [this, paused] { timeline_.unpause(*current_[paused]); });
+  save();
+  return phase;
+}
+
 Phase LargeRun::cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts) {
   std::vector<Route> routes;
   for (Machine other = 0; other < machines_.count(); ++other) {

@@ -44,6 +44,8 @@ class LargeRun {
   /// Until all others name these ranks and one done step, or else for as long as it `lasts`. The pause then
   /// ends. Those of the ranks that are paused `first` have been so for 3 s when it begins.
   Phase pause(const Ranks& ranks, std::optional<Duration> lasts = {}, const Ranks& first = {});
+  /// Until `observer`, which twice stands still for 0.45 s, names the paused rank and no other.
+  Phase pause_beside_starved(Rank paused, Rank observer);
   /// Until each side names the other, or else for as long as it `lasts`. The cut then heals.
   Phase cut_off(const std::vector<Machine>& side, std::optional<Duration> lasts = {});
   /// How many ranks outside `side` one of them has named while a cut healed.

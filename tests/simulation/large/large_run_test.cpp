@@ -117,6 +117,17 @@ TEST(LargeRuns, NameExactlyThePausedRanks) {
   }
 }
 
+TEST(LargeRuns, NameThePausedRankSoonAfterTheirOwnPauses) {
+  for (const Machine machines : {2, 40}) {
+    const LargeRun whole(make_machines(machines, machines), {}, [&](LargeRun& run) {
+      run.start();
+      const Phase phase = run.pause_beside_starved(machines - 1, 0);
+      EXPECT_TRUE(phase.has_settled);
+      EXPECT_LE(to_seconds(phase.took), 2.3) << "it has been awake for 1 s at 1.9 s";
+    });
+  }
+}
+
 TEST(LargeRuns, KeepHearingOfTheRanksBehindPausedLeaders) {
   for (const Rank each : {14, 24}) {
     const LargeRun whole(make_machines(5 * each, 5), {}, [&](LargeRun& run) {
