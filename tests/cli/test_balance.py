@@ -1,10 +1,14 @@
 """--shares auto: a run moves neurons away from a slow machine, and its record does not change."""
 
+import json
+import re
 import signal
+from pathlib import Path
 
 import pytest
 from cluster import Cluster
-from lab import ENDLESS, MODEL, SANITIZED, Lab, send
+from gates import needs_gates
+from lab import ENDLESS, MOCKS, MODEL, SANITIZED, Lab, send
 
 UNEVEN = MODEL.with_name("uneven.toml")
 
@@ -32,3 +36,30 @@ def test_a_slow_machine_gets_less_and_a_restarted_rank_takes_over_its_share(
     duration = lab.soon()
     assert [run.end() for run in [cluster.resume(machine, *duration) for machine in cluster.all]] == [0, 0]
     lab.check(model=model)
+
+
+@needs_gates
+def test_a_replacement_with_less_memory_makes_no_other_rank_grow(lab, monkeypatch):
+    model = lab.path / UNEVEN.name
+    text = UNEVEN.read_text().replace("indegree = 5", "indegree = 3000")
+    model.write_text(text.replace("rate = 3000", "rate = 300"))
+    plan = json.loads(lab.call("plan", model, "--processes", 2, "--threads", 1, "--json").stdout)
+    cluster = Cluster(lab, 2)
+    options = (*ENDLESS, "--threads", 1, "--checkpoint-every", 150)
+    fast = cluster.run(0, *options, model=model)
+    # The two hosts share a machine, of which a rank may take 85%. So an equal share just fits.
+    monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libmemory.so"))
+    monkeypatch.setenv("MOCK_MEMORY", str(int(2 * plan["memory_bytes"]["peak_rss"] / 0.85)))
+    with monkeypatch.context() as environment:
+        environment.setenv("SPIKEMUX_VECTORS", "off")
+        slow = cluster.run(1, *options, model=model)
+    fast.when_logged("moving neurons")
+    (rank,) = slow.when_saved_again()["pids"]
+
+    def peak():
+        return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{rank}/status").read_text())[1])
+
+    before = peak()
+    fast.crash()
+    cluster.resume(0).when_saved_again()
+    assert slow.log.count("moving neurons") >= 2 and peak() < 1.15 * before

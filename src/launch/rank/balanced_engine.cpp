@@ -98,6 +98,7 @@ void BalancedEngine::agree_on_shares() {
   // A machine that took another's place may have less memory.
   const bool fits = agreed_.number > 0 && agreed_.shares.at(communicator_.rank()) <= job_.largest_share;
   if (all_reduce(communicator_, Channel::main, {fits ? 1U : 0U}, Reduction::min)[0] == 0) {
+    drop_engine();  // the calibration takes as much memory as the wiring
     agreed_ = calibrate();
     return agree_on_shares();  // so that no rounding can differ between machines
   }
@@ -145,13 +146,17 @@ std::vector<Machine> BalancedEngine::pick_hubs(std::span<const Capacity> ranks, 
   return choose_hubs(costs);
 }
 
+void BalancedEngine::drop_engine() {
+  if (!engine_) return;
+  if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
+    monitor_.on_notice("moving neurons to balance the load");
+  add_times_and_counts(earlier_, engine_->stats());
+  engine_.reset();
+}
+
 void BalancedEngine::build(Shares shares) {
   const TimePoint began = Clock::now();
-  if (engine_) {
-    if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-      monitor_.on_notice("moving neurons to balance the load");
-    add_times_and_counts(earlier_, engine_->stats());
-  }
+  drop_engine();
   options_.shares = std::move(shares);
   options_.hubs = agreed_.hubs;
   steps_ = 0;

@@ -56,6 +56,7 @@ class BalancedEngine final : public Simulation {
   void agree_on_shares();
   NumberedShares calibrate();
   std::vector<Machine> pick_hubs(std::span<const Capacity> ranks, Duration interval);
+  void drop_engine();
   void build(Shares shares);
   void compare_times(Step step);
   Duration computed() const;
