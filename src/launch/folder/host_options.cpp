@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -32,19 +35,27 @@ std::vector<Path> machine_files(const Path& folder) {
   return files;
 }
 
-bool holds_another_machine(const Path& folder, const HostOptions& own) {
-  const auto is_of_another = [&](const Path& file) {
+/// Whether the folder is shared with other machines, or has gathered the folders of all of them. A leaver's
+/// folder from before this machine last joined the others is only left over.
+bool serves_other_machines(const Path& folder, const HostOptions& own) {
+  const auto index_in = [&](const Path& file) {
     const auto host_options = read_host_options(file);
-    return host_options && host_options->hosts == own.hosts && host_options->index != own.index;
+    return host_options && host_options->hosts == own.hosts ? host_options->index : own.index;
   };
-  const auto holds_one = [&](const Path& each) {
+  if (std::ranges::any_of(machine_files(folder),
+                          [&](const Path& file) { return index_in(file) != own.index; }))
+    return true;
+  const auto disk = make_system_disk();
+  std::set gathered{own.index};
+  for (const Path& subfolder : subfolders_of_run(folder)) {
     try {
-      return std::ranges::any_of(machine_files(each), is_of_another);
+      const std::vector<Path> files = machine_files(subfolder);
+      if (files.empty() || newest_epoch(*disk, subfolder) < newest_epoch(*disk, folder)) continue;
+      for (const Path& file : files) gathered.insert(index_in(file));
     } catch (const DiskError&) {  // someone else's, such as lost+found
-      return false;
     }
-  };
-  return holds_one(folder) || std::ranges::any_of(subfolders_of_run(folder), holds_one);
+  }
+  return std::ssize(gathered) > std::ranges::count(own.hosts, ',');
 }
 
 }  // namespace
@@ -60,7 +71,7 @@ HostOptions recall_host_options(const Path& folder, HostOptions given) {
   if (!earlier) return given;
   const bool same_hosts = given.hosts.empty() || given.hosts == earlier->hosts;
   if (!given.index && same_hosts) {
-    if (!holds_another_machine(folder, *earlier)) {
+    if (!serves_other_machines(folder, *earlier)) {
       given.index = earlier->index;
     } else if (given.hosts.empty()) {
       return {};
