@@ -7,6 +7,8 @@
 namespace spikemux::launch {
 namespace {
 
+using namespace std::chrono_literals;
+
 /// For so many ticks after its last message, a machine counts as present.
 constexpr std::uint32_t ticks_present = 4;
 /// A machine that answers every call has sent a message within so many ticks.
@@ -83,7 +85,9 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       own_(std::move(own)),
       callbacks_(std::move(callbacks)),
       silences_(machine_count_),
-      next_tick_(scheduler.now()) {}
+      next_tick_(scheduler.now()) {
+  own_.timeout = callbacks_.timeout;
+}
 
 void Agreement::wait(Duration limit) {
   transport_.wait(std::clamp(next_tick_ - scheduler_.now(), Duration(), limit), false);
@@ -307,7 +311,7 @@ void Agreement::lead() {
   take_newest_evict_after(present);
   if (!is_majority(present, settled)) ticks_in_majority_ = 0;
   if (settled != nullptr && can_run(*settled, present)) return;
-  if (!std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return;
+  if (!is_time_to_evict(present)) return;
   // A machine that fell silent just after the missing ones still counts as present, and must not make a
   // majority.
   const auto answers = [&](const auto& entry) {
@@ -334,6 +338,10 @@ void Agreement::lead() {
     if (history.votes) next.voters.push_back(machine);
     if (history.votes && history.is_in_doubt) next.doubted.push_back(machine);
   }
+  for (const Machine machine : (settled != nullptr ? settled->history.latest() : proposal.ran).machines) {
+    if (!present.contains(machine) && !is_silent(machine)) next.machines.push_back(machine);
+  }
+  std::ranges::sort(next.machines);
   const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
   if (!is_unchanged) proposal.entered.push_back(next);
 
@@ -479,6 +487,18 @@ bool Agreement::is_silent(Machine machine) const {
   if (!own_.evict_after || calls <= ticks_present || (calls - 2) * tick < *own_.evict_after) return false;
   // What a minority misses says nothing: it may be the one that is cut off.
   return ticks_in_majority_ * tick >= std::min(*own_.evict_after, links_return_within);
+}
+
+bool Agreement::is_time_to_evict(const std::map<Machine, const MemberState*>& present) const {
+  if (std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return true;
+  Duration timeout = Duration::max();
+  for (const auto& [machine, state] : present) timeout = std::min(timeout, state->timeout);
+  return std::ranges::any_of(own_.missing, [&](Machine machine) {
+    if (!is_silent(machine)) return false;
+    // Ranks raise a shorter timeout above --evict-after, and it begins before the calls do.
+    return silences_[machine].unanswered_calls * tick >=
+           std::max(timeout - 4s, own_.evict_after.value() + 1s);
+  });
 }
 
 std::optional<Machine> Agreement::leader() const {

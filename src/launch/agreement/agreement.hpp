@@ -7,6 +7,9 @@
 // their current generation cannot run. Every message shows its sender's generation, and a receiver that may
 // enter it does. Two leaders do no harm; see generation.hpp.
 //
+// If the ranks would give up before the last of several missing machines has had its time, that one is kept
+// in the generation, whose new ranks wait for it anew.
+//
 // A member that is still reading its command is neither present nor silent, so all wait for it.
 //
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
@@ -137,6 +140,7 @@ class Agreement final : private Receiver {
   bool is_ready(Machine machine) const;
   bool is_only_witness(const MemberState& newcomer) const;
   bool is_silent(Machine machine) const;
+  bool is_time_to_evict(const std::map<Machine, const MemberState*>& present) const;
   std::optional<Machine> leader() const;
   bool can_run(const MemberState& settled, const std::map<Machine, const MemberState*>& present) const;
 

@@ -38,6 +38,7 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   writer.varint(revision);
   writer.put(evict_after.value_or(Duration()));
   put_machines(writer, starved, machine_count);
+  writer.put(timeout);
   return message;
 }
 
@@ -61,6 +62,7 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   if (const auto evict_after = reader.get<Duration>(); evict_after > Duration())
     state.evict_after = evict_after;
   state.starved = get_machines(reader, machine_count);
+  state.timeout = reader.get<Duration>();
   return state;
 } catch (const FormatError&) {
   return {};

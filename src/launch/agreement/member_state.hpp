@@ -49,6 +49,7 @@ struct MemberState {
   bool missing_are_reading = false;          ///< All of `missing` answer, in that phase.
   /// The machines that the member knows to have a rank that waits for a core.
   MachineSet starved = {};
+  Duration timeout = Duration::max();  ///< After which its ranks give up a wait.
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

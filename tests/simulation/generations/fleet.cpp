@@ -71,7 +71,8 @@ void Fleet::launch(Machine machine, Process& process) {
       take_step(machine, process);
     });
     state.evict_after = evict_after_;
-    Agreement agreement(transport, *scheduler, state, {store, draft});
+    Agreement agreement(transport, *scheduler, state,
+                        {.store = store, .draft = draft, .timeout = evict_after_ + 5s});
     const MemberState& own = agreement.own();
     const auto is_evicted = [&] { return agreement.dismissal() != Dismissal::none; };
     while (!is_evicted() && (!own.terms || own.history.latest() == process.works_in)) {
