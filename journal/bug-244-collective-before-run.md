@@ -1,4 +1,4 @@
-# Bug 244: after a host's collective between `join()` and `run()`, one restarted process ends all (open)
+# Bug 244: after a host's collective between `join()` and `run()`, one restarted process ended all with a false error
 
 **Found by** a model that tested the fixes of bugs 6 and 7. Release 0.4.0 had it too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The new process's own collective pairs with the one with which the others begin their recovery, and collectives do not say of which kind they are.
 
-**Fix.** Not tried. The join would have to say who is inside `run()`, so that the host's collective can end with a `Fault`.
+**Fix.** The last collective of a join says whether any process has come from `run()`. A process whose own `join()` has met such a one may still call
+`run()`, and all recover. If it first waits for the others, it ends all at once with the `Fault` that says to start them anew. They cannot recover,
+since the others have left that collective long ago, and nobody has kept their values. It costs one byte in a message.
 
-**Test.** `Replacement.ThatMakesACollectiveFirstFindsTheOthersInRun`, which is expected to fail.
+**Test.** `Replacement.ThatWaitsForTheOthersBeforeRunEndsAllWithAFault`.

@@ -62,6 +62,7 @@ Call::Call(Communicator& communicator, Disk& disk, const RunOptions& options)
       disk_(disk),
       options_(options),
       is_first_(!std::exchange(communicator.impl().has_run, true)) {
+  communicator.impl().is_awaited_in_run = false;
   if (communicator.liveness().epoch == 0) return;
   try {
     meet(communicator, Stage::before_join, is_first_, terms_of(options));
@@ -88,7 +89,7 @@ Epoch Call::join_with_folder() {
   // A later epoch on the disk shows a successor only if the last join has seen that disk.
   Communicator::Impl& own = communicator_.impl();
   if (own.joins > 0 && own.joined_folder != folder.native()) stored.newest = 0;
-  const Epoch epoch = group::join(communicator_, epochs.named, stored);
+  const Epoch epoch = group::join(communicator_, epochs.named, stored, group::Joiner::run);
   own.joined_folder = folder.native();
   return epoch;
 }

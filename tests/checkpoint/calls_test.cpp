@@ -135,8 +135,10 @@ TEST_F(Calls, AProgramThatExtendsItsRunCanBeStartedAnew) {
 
 class Replacement : public Calls {
  protected:
-  /// Rank 1 is restarted in the last of `calls`.
-  std::vector<std::string> replace_in(const std::vector<Call>& calls, bool reduces_first = false) {
+  using Prelude = std::function<void(Communicator&)>;
+
+  /// Rank 1 is restarted in the last of `calls`. `prelude` comes between the host's join and the first.
+  std::vector<std::string> replace_in(const std::vector<Call>& calls, const Prelude& prelude = {}) {
     struct Killer : RunObserver {
       void on_interval(Interval interval) override {
         if (is_armed && interval.last == 15) throw EpochEnded("killed");
@@ -153,7 +155,7 @@ class Replacement : public Calls {
       Communicator communicator(*transport, *scheduler, {.progress_timeout = 30s});
       errors[rank] = error_of([&] {
         communicator.join();
-        if (reduces_first) all_reduce(communicator, Channel::main, {rank}, Reduction::sum);
+        if (prelude) prelude(communicator);
         Killer killer;
         for (const Call& each : calls) {
           killer.is_armed = dies && &each == &calls.back();
@@ -173,10 +175,28 @@ class Replacement : public Calls {
 
 TEST_F(Replacement, ThatJoinsFirstFindsTheOthersInRun) { EXPECT_THAT(replace_in({{}}), Each("")); }
 
-// Expected to fail: bug 244.
-TEST_F(Replacement, ThatMakesACollectiveFirstFindsTheOthersInRun) {
-  const std::vector<std::string> errors = replace_in({{}}, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, Each("")), "errors");
+TEST_F(Replacement, ThatWaitsForTheOthersBeforeRunEndsAllWithAFault) {
+  const std::vector<Prelude> preludes = {
+      [](Communicator& group) { group.barrier(Channel::main); },
+      [](Communicator& group) { group.barrier(Channel::record); },
+      [](Communicator& group) { all_reduce(group, Channel::main, {group.rank()}, Reduction::sum); },
+      [](Communicator& group) { group.all_to_all(Channel::main, {}); },
+      [](Communicator& group) {
+        group.send(Channel::checkpoint, 1 - group.rank(), {});
+        group.receive(Channel::checkpoint, 1 - group.rank());
+      }};
+  for (std::size_t i = 0; i < preludes.size(); ++i) {
+    SCOPED_TRACE(i);
+    const Call asked{std::to_string(i)};
+    EXPECT_THAT(replace_in({asked}, preludes[i]),
+                Each(testing::AllOf(testing::StartsWith("3: "), HasSubstr("start them all anew"))));
+    const auto program = [&](Communicator& communicator) {
+      communicator.join();
+      preludes[i](communicator);
+      expect_right(communicator, asked);
+    };
+    EXPECT_THAT(start(2, program), Each(""));
+  }
 }
 
 TEST_F(Replacement, InALaterCallEndsAllWithAFault) {

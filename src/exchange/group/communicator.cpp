@@ -8,8 +8,27 @@
 namespace spikemux {
 namespace {
 
+constexpr int fault_status = 3;  // as from exit_status_of()
+
 void check_peer(Rank peer, Rank size) {
   if (peer >= size) throw UsageError(fmt::format("there is no rank {} among {} processes", peer, size));
+}
+
+/// Collective. A barrier that tells whether any process has come from run().
+bool is_any_in_run(Communicator& communicator, group::Joiner joiner) {
+  const auto either = [](Bytes& total, ByteView part) { total.resize(std::max(total.size(), part.size())); };
+  return !communicator.all_reduce(Channel::main, Bytes(joiner == group::Joiner::run ? 1 : 0), either).empty();
+}
+
+/// The others would not answer, or with what belongs to a collective of their recovery.
+void require_others_in_step(Communicator& communicator) {
+  if (!communicator.impl().is_awaited_in_run) return;
+  communicator.impl().member.check();
+  const std::string cause =
+      "since a process was replaced, some are in run() and others wait for them outside it; start them all "
+      "anew";
+  communicator.abort(fault_status, cause);
+  throw Fault(cause);
 }
 
 }  // namespace
@@ -32,15 +51,17 @@ void Communicator::allow_departures() { impl_->member.allow_departures(); }
 void Communicator::abort(int code, const std::string& reason) { impl_->member.abort(code, reason); }
 
 Epoch Communicator::join(Epoch newest_on_disk, Epoch newest_begun, ByteView attendance) {
-  return group::join(*this, newest_on_disk, group::read_attendance(newest_begun, machines(), attendance));
+  return group::join(*this, newest_on_disk, group::read_attendance(newest_begun, machines(), attendance),
+                     group::Joiner::host);
 }
 
-Epoch group::join(Communicator& communicator, Epoch floor, const RollCall& stored) {
+Epoch group::join(Communicator& communicator, Epoch floor, const RollCall& stored, Joiner joiner) {
   Communicator::Impl& own = communicator.impl();
   Member& member = own.member;
   for (;;) {
     try {
       const Epoch epoch = member.enter(floor);
+      own.is_awaited_in_run = false;
       const RollCall roll = call_roll(communicator, member.remembered(), stored);
       member.consent(roll);
       // Epochs are later than all launchers' numbers. So a launcher can take its number from any epoch, and
@@ -50,8 +71,9 @@ Epoch group::join(Communicator& communicator, Epoch floor, const RollCall& store
         floor = std::ranges::max(roll.launchers);
         continue;
       }
-      communicator.barrier(Channel::main);  // all have consented
+      const bool meets_run = is_any_in_run(communicator, joiner);  // and all have consented
       member.confirm_joined(roll.launchers);
+      own.is_awaited_in_run = meets_run && joiner == Joiner::host;
       own.attendance = seal_attendance(epoch, member.machines(), roll.launchers);
       own.joined_folder.clear();
       own.open_exchange = own.connects = 0;
@@ -79,6 +101,7 @@ void Communicator::send(Channel channel, Rank to, ByteView message) {
 
 Bytes Communicator::receive(Channel channel, Rank from) {
   check_peer(from, size());
+  require_others_in_step(*this);
   const group::Transfer sender{from, {}};
   Bytes message;
   impl_->member.receive(group::message_stream(channel), {&sender, 1}, {&message, 1});
@@ -86,6 +109,7 @@ Bytes Communicator::receive(Channel channel, Rank from) {
 }
 
 Bytes Communicator::all_reduce(Channel channel, Bytes value, const Combine& combine) {
+  require_others_in_step(*this);
   const group::StreamId stream = group::collective_stream(channel);
   if (size() == 1) impl_->member.check();
   std::vector<Bytes> parts;
@@ -125,6 +149,7 @@ std::vector<Bytes> Communicator::all_gather(Channel channel, Bytes value) {
 }
 
 std::vector<Parcel> Communicator::all_to_all(Channel channel, std::vector<Parcel> parcels) {
+  require_others_in_step(*this);
   std::vector<group::Addressed> travelling;
   std::vector<bool> addressed(size());
   const std::vector<Parcel> outgoing = std::move(parcels);

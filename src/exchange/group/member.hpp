@@ -117,8 +117,10 @@ class Member final : Pump::Client, Roster::Listener {
   bool has_left_ = false;
 };
 
+enum class Joiner { host, run };
+
 /// Communicator::join, with what the disk shows.
-Epoch join(Communicator& communicator, Epoch floor, const RollCall& stored);
+Epoch join(Communicator& communicator, Epoch floor, const RollCall& stored, Joiner joiner);
 
 }  // namespace spikemux::group
 
@@ -133,6 +135,7 @@ class Communicator::Impl {
   std::uint64_t joins = 0;
   std::string joined_folder;  // that the last join has seen, if it was run()'s
   bool has_run = false;
+  bool is_awaited_in_run = false;  // since the host's own join has met that of the others' run()
   SaveGuard save_guard;
   std::uint32_t connects = 0;                    // of all exchanges since the last join, which numbers them
   std::atomic<std::uint32_t> open_exchange = 0;  // the number of the one that is under way, or 0
