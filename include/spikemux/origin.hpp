@@ -14,6 +14,9 @@ struct Origin {
   Step step = 0;
   Digest model = 0;    ///< As that run's files have it.
   Digest changes = 0;  ///< Of whatever else sets the branch apart, beside its model.
+  /// Where that run has finished without a checkpoint, if it has. Then no branch begins, unless you clear
+  /// this to say that you do mean the earlier `step`.
+  Step unsaved_end = 0;
   friend bool operator==(const Origin&, const Origin&) = default;
 };
 

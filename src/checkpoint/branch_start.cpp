@@ -1,6 +1,12 @@
 #include "checkpoint/branch_start.hpp"
 
-#include "checkpoint/context.hpp"
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/commit.hpp"
+#include "checkpoint/mark.hpp"
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 #include "spikemux/record.hpp"
 
@@ -10,8 +16,11 @@ namespace {
 /// A branch keeps its first checkpoint, and only that one's digest is of its own step. 0 if there is none.
 Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest model) {
   const Step asked = origin.step;
+  // The mark may be lost, but a run writes no file of a later step before it has saved its first.
+  const Step last = last_step_with_a_file(disk, folder, list_record(disk, folder));
+  const Step saved = std::max(last_saved_step(disk, folder), std::max<Step>(last, 1) - 1);
   for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(folder)))) {
-    if (id.step > asked || id.step > last_saved_step(disk, folder)) continue;
+    if (id.step > asked || id.step > saved) continue;
     origin.step = id.step;
     const Path parts = checkpoints_in(folder) / id.name();
     for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
@@ -32,11 +41,43 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
                                       Digest model) {
   if (!options.origin) return std::nullopt;
   Origin origin = *options.origin;
-  const Step own =
-      is_first_on_machine(communicator) ? stored_first_step(disk, options.folder, origin, model) : 0;
-  if (const std::uint64_t step = all_reduce(communicator, Channel::main, {own}, Reduction::max)[0]; step > 0)
-    origin.step = static_cast<Step>(step);
+  const bool lists = is_first_on_machine(communicator);
+  const std::vector<std::uint64_t> highest =
+      all_reduce(communicator, Channel::main,
+                 {lists ? stored_first_step(disk, options.folder, origin, model) : 0,
+                  lists ? last_saved_step(disk, options.folder) : 0, origin.unsaved_end},
+                 Reduction::max);
+  const std::uint64_t first_step = highest[0];
+  const bool has_begun = first_step > 0 || highest[1] > 0;
+  if (const std::uint64_t unsaved_end = highest[2]; unsaved_end > 0 && !has_begun) {
+    throw InputError(
+        fmt::format("the run in {} has finished at step {} without a checkpoint, so a branch would begin at "
+                    "step {}; run it "
+                    "again with checkpoints",
+                    origin.folder.string(), unsaved_end, origin.step));
+  }
+  if (first_step > 0) origin.step = static_cast<Step>(first_step);
   return origin;
+}
+
+void remove_unsaved_start(const Context& context, const RunOptions& options, Digest model) {
+  if (!options.origin || !context.leads()) return;
+  Disk& disk = context.disk;
+  const std::optional<Mark> mark = newest_mark(disk, context.folder);
+  if (!mark || mark->reached() > 0) return;
+  const std::optional<Digest> stored = digest_of_files(disk, context.folder);
+  if (!stored || stored == context.model) return;
+
+  // No file names the step that its digest holds, but a start leaves none of a later one.
+  Origin origin = *options.origin;
+  origin.step = last_step_with_a_file(disk, context.folder, list_record(disk, context.folder));
+  while (origin.step < options.origin->step && stored_digest(model, origin) != stored) ++origin.step;
+  if (stored_digest(model, origin) != stored) return;
+
+  remove_earlier_checkpoints(context, [](const CheckpointId&) { return true; });
+  for (const SegmentId& id : parse_all<SegmentId>(disk.list(record_in(context.folder)))) {
+    if (id.epoch < context.epoch) discard(disk, record_in(context.folder) / id.name());
+  }
 }
 
 }  // namespace spikemux::checkpoint

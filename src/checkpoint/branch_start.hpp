@@ -1,13 +1,18 @@
 // Finds the step at which a stored branch left its origin, which may have gone on since.
 #pragma once
 
+#include "checkpoint/context.hpp"
 #include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
 
 /// Collective. The options' origin, with an earlier step if the folder holds a branch of `model` from that
-/// one.
+/// one. Throws InputError if a branch would begin before the origin's unsaved end.
 std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options,
                                       Digest model);
+
+/// A start that died before its first save has left copies of the origin's files. If they are of this branch
+/// but for its first step, the leader removes them.
+void remove_unsaved_start(const Context& context, const RunOptions& options, Digest model);
 
 }  // namespace spikemux::checkpoint

@@ -56,16 +56,6 @@ std::vector<MarkFile> read_marks(Disk& disk, const Path& run_folder, const std::
   return files;
 }
 
-/// The last step of any segment or checkpoint.
-Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
-  Step last = 0;
-  for (const SegmentId& id : parse_all<SegmentId>(names)) last = std::max(last, id.range.last);
-  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(run_folder)))) {
-    last = std::max(last, id.step);
-  }
-  return last;
-}
-
 bool is_credible(Disk& disk, const Path& run_folder, const std::vector<std::string>& names,
                  const MarkFile& file) {
   return file.is_intact || file.mark.reached() <= last_step_with_a_file(disk, run_folder, names);
@@ -105,6 +95,15 @@ std::vector<std::string> list_record(Disk& disk, const Path& run_folder) {
     agreeing = names == before ? agreeing + 1 : 1;
   }
   return names;
+}
+
+Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  Step last = 0;
+  for (const SegmentId& id : parse_all<SegmentId>(names)) last = std::max(last, id.range.last);
+  for (const auto& id : parse_all<CheckpointId>(disk.list(checkpoints_in(run_folder)))) {
+    last = std::max(last, id.step);
+  }
+  return last;
 }
 
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder) {

@@ -27,6 +27,9 @@ struct MarkContent {
 /// not.
 std::vector<std::string> list_record(Disk& disk, const Path& run_folder);
 
+/// The last step of any checkpoint, or segment among `names`.
+Step last_step_with_a_file(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
+
 /// The mark that counts, if there is any.
 std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder);
 /// The same for a caller that has listed the record's folder, and needs a mark that fits those `names`.

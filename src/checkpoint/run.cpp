@@ -90,6 +90,7 @@ class Runner {
 
   StartingPoint recover_or_refuse(const Context& context) try {
     NoticesUnlessOvertaken notices(context, observer_);
+    remove_unsaved_start(context, options_, model_);
     return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {
     const bool is_refused = exit_status_of(error) == exit_status_of(InputError(""));  // here, or by a peer
@@ -99,10 +100,10 @@ class Runner {
 
   Context join() {
     const Epoch epoch = call_.join();
-    const Digest model = simulation_.connect();
+    model_ = simulation_.connect();
     const Placement placement = simulation_.placement().value_or(options_.placement);
-    const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, options_, model);
-    call_.compare(model, placement, origin ? origin->step : 0);
+    const std::optional<Origin> origin = origin_as_begun(communicator_, disk_, options_, model_);
+    call_.compare(model_, placement, origin ? origin->step : 0);
     if (origin && origin->step > options_.last_step) {
       throw InputError(
           fmt::format("a branch from step {} cannot end at step {}", origin->step, options_.last_step));
@@ -112,7 +113,7 @@ class Runner {
                     options_.folder,
                     placement,
                     epoch,
-                    stored_digest(model, origin),
+                    stored_digest(model_, origin),
                     communicator_.machines(),
                     origin,
                     options_.subfolders,
@@ -156,6 +157,7 @@ class Runner {
   RunObserver& observer_;
   TimePoint called_;
   Call call_;
+  Digest model_ = 0;  // from this epoch's connect()
   RecoveryOptions recovery_;
   RunSoFar so_far_;
   int damages_ = 0;

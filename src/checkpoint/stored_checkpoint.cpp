@@ -9,6 +9,7 @@
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/spike_log.hpp"
+#include "checkpoint/summary.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux {
@@ -212,7 +213,10 @@ Origin origin_in(Disk& disk, const Path& folder) {
     const Path parts = checkpoints_in(folder) / id.name();
     for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
       try {
-        return {folder, saved, PartReader(disk, parts / name.name()).header().model};
+        return {.folder = folder,
+                .step = saved,
+                .model = PartReader(disk, parts / name.name()).header().model,
+                .unsaved_end = unsaved_end_in(disk, folder)};
       } catch (const Damage&) {  // another part will do
       }
     }

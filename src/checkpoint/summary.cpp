@@ -1,6 +1,7 @@
 #include "checkpoint/summary.hpp"
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/mark.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -45,6 +46,15 @@ std::optional<Counts> find_summary(const Context& context, const SearchPath& fol
   }
   const Bytes found = any_of_all(context.communicator, std::move(own));
   return found.empty() ? std::nullopt : std::optional(Counts::from_bytes(found));
+}
+
+Step unsaved_end_in(Disk& disk, const Path& run_folder) {
+  const std::vector<std::string> names = list_record(disk, run_folder);
+  const Mark mark = newest_mark(disk, run_folder, names).value_or(Mark());
+  for (const SummaryId& id : parse_all<SummaryId>(names)) {
+    if (id.epoch == mark.epoch) return id.step;
+  }
+  return 0;
 }
 
 }  // namespace spikemux::checkpoint

@@ -1,5 +1,5 @@
 // Runs that begin with another run's state and record.
-#include <gtest/gtest-spi.h>
+#include <set>
 
 #include "checkpoint/toy_run.hpp"
 
@@ -19,6 +19,21 @@ class Branch : public ToyRun {
     };
     folder_of = [](Machine machine) { return 10 + machine; };
     model.kicked_from = origin.step + 1;
+  }
+
+  /// Between two starts of the branch.
+  void extend_origin(Step last_step, When when = When::periodic) {
+    const auto branch = std::tuple(folder_of, origin_on, model, policy);
+    folder_of = [](Machine) { return 0; };
+    origin_on = [](Machine) { return std::nullopt; };
+    model = {};
+    policy.when = when;
+    finish(2, 1, last_step);
+    std::tie(folder_of, origin_on, model, policy) = branch;
+  }
+
+  void ask_origin_in_each_start() {
+    origin_on = [this](Machine) { return origin_in(disk, origins_folder(0)); };
   }
 
   Path origins_folder(Machine machine) const { return scratch.path() / std::to_string(machine); }
@@ -59,14 +74,8 @@ TEST_F(Branch, TakesItsRecordFromAnOriginThatHasGoneOn) {
   const Origin origin = origin_in(disk, folder());
   branch_off();
   finish(3, 1, 100);
-  const auto branch = std::tuple(folder_of, origin_on, model);
-  folder_of = [](Machine) { return 0; };
-  origin_on = [](Machine) { return std::nullopt; };
-  model = {};
   policy.period = 1;
-  finish(2, 1, 200);  // which merges its segments across the branch's first step
-
-  std::tie(folder_of, origin_on, model) = branch;
+  extend_origin(200);  // which merges its segments across the branch's first step
   for (const char* series : {".spikes", ".copy"}) std::ranges::for_each(files_in(folder(), series), spoil);
   EXPECT_EQ(finish(2, 1, 120).result.first_step, origin.step);
 }
@@ -75,14 +84,8 @@ TEST_F(Branch, KeepsItsFirstStepIfTheHostAsksAnOriginThatHasGoneOn) {
   finish(2, 1, 40);
   branch_off();
   finish(4, 3, 100);
-  const auto branch = std::pair(folder_of, model);
-  folder_of = [](Machine) { return 0; };
-  origin_on = [](Machine) { return std::nullopt; };
-  model = {};
-  finish(2, 1, 200);  // beyond the branch's end
-
-  std::tie(folder_of, model) = branch;
-  origin_on = [this](Machine) { return origin_in(disk, origins_folder(0)); };
+  extend_origin(200);  // beyond the branch's end
+  ask_origin_in_each_start();
   std::filesystem::remove_all(folder(0));
   EXPECT_EQ(finish(4, 3, 150).result.first_step, 100U);
   ++model.kicked_from;
@@ -104,25 +107,89 @@ TEST_F(Branch, GoesOnIfOnlySomeProcessesHaveSeenTheOriginGoOn) {
   EXPECT_THAT(run_all(4, 3, 150)[0].error, HasSubstr("different origins"));
 }
 
-// Expected to fail: bug 234.
-TEST_F(Branch, ThatWasKilledBeforeItsFirstCheckpointBeginsAnewIfTheOriginHasGoneOn) {
+TEST_F(Branch, ThatDiedAtAnyPointOfItsStartGoesOnOnceTheOriginHasGoneOn) {
   finish(2, 1, 40);
   branch_off();
-  finish(2, 1, 40);
-  std::filesystem::remove_all(folder() / "checkpoints");
-  for (const auto& file : std::filesystem::directory_iterator(folder() / "record")) {
-    if (file.path().extension() != ".spikes") std::filesystem::remove(file);
+  ask_origin_in_each_start();
+  std::vector<Machine> layouts;  // of the branches that died
+  const auto use_folders_of = [&](std::size_t branch) {
+    folder_of = [branch](Machine machine) { return 10 + 2 * branch + machine; };
+  };
+  for (const Machine machines : {1, 2}) {
+    for (int last = 0, status = 1; status != 0; ++last) {
+      use_folders_of(layouts.size());
+      layouts.push_back(machines);
+      std::atomic<int> renames = 0;
+      before_disk = [&](std::string_view operation, const Path&) {
+        if (operation == "rename" && ++renames > last) throw Error("killed");
+      };
+      status = run_all(2, machines, 40)[0].status;
+      ASSERT_LE(status, 1);
+    }
   }
-  const auto branch = std::pair(folder_of, model);
-  folder_of = [](Machine) { return 0; };
-  origin_on = [](Machine) { return std::nullopt; };
-  model = {};
-  finish(2, 1, 80);
+  before_disk = [](std::string_view, const Path&) {};
+  extend_origin(100);
 
-  std::tie(folder_of, model) = branch;
-  origin_on = [this](Machine) { return origin_in(disk, origins_folder(0)); };
-  const std::string error = run_all(2, 1, 150)[0].error;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error, ""), "another model");
+  std::set<Step> first_steps;
+  for (std::size_t branch = 0; branch < layouts.size(); ++branch) {
+    SCOPED_TRACE(branch);
+    use_folders_of(branch);
+    const bool has_begun = last_saved_step(disk, folder(0)) + last_saved_step(disk, folder(1)) > 0;
+    const Step first_step = has_begun ? 40 : 100;
+    first_steps.insert(first_step);
+    const Outcome outcome = run_all(2, layouts[branch], 110)[0];
+    ASSERT_EQ(outcome.error, "");
+    EXPECT_EQ(outcome.result.first_step, first_step);
+    const Expected expected = simulate_plainly({.kicked_from = first_step + 1}, 110);
+    EXPECT_TRUE(read_record(folder(layouts[branch] - 1)) == expected.record);
+  }
+  EXPECT_THAT(first_steps, SizeIs(2));
+}
+
+TEST_F(Branch, ThatHasLostItsRecordAndItsMarkKeepsItsFirstStep) {
+  finish(2, 1, 40);
+  branch_off();
+  finish(2, 1, 80);
+  extend_origin(100);
+  ask_origin_in_each_start();
+  std::filesystem::remove_all(folder() / "record");
+  finish(2, 1, 110);
+}
+
+TEST_F(Branch, LeavesTheUnsavedStartOfAnotherAlone) {
+  finish(2, 1, 40);
+  branch_off();
+  before_disk = [](std::string_view operation, const Path& path) {
+    if (operation == "create" && path.string().find(".state") != std::string::npos) throw Error("killed");
+  };
+  run_all(2, 1, 60);
+  before_disk = [](std::string_view, const Path&) {};
+  const std::vector<Path> segments = files_in(folder(), ".spikes");
+  extend_origin(100);
+  ask_origin_in_each_start();
+  ++model.kicked_from;
+  EXPECT_THAT(run_all(2, 1, 110)[0].error, HasSubstr("another model"));
+  EXPECT_EQ(files_in(folder(), ".spikes"), segments);
+}
+
+TEST_F(Branch, DoesNotBeginBeforeTheEndOfAnOriginThatFinishedWithoutACheckpoint) {
+  finish(2, 1, 40);
+  branch_off();
+  ask_origin_in_each_start();
+  finish(2, 1, 60);
+  extend_origin(100, When::never);
+  EXPECT_EQ(finish(2, 1, 80).result.first_step, 60U);  // It had begun.
+
+  folder_of = [](Machine) { return 20; };
+  for (const Outcome& outcome : run_all(2, 1, 120)) {
+    EXPECT_EQ(outcome.status, 2);
+    EXPECT_THAT(outcome.error, HasSubstr("finished at step 100 without a checkpoint"));
+  }
+  EXPECT_FALSE(std::filesystem::exists(folder()));
+
+  extend_origin(100);
+  model.kicked_from = 101;
+  EXPECT_EQ(finish(2, 1, 120).result.first_step, 100U);
 }
 
 TEST_F(Branch, NeverRecomputesFromTheStart) {
