@@ -256,7 +256,7 @@ class Host final : public Simulation {
 
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
     workers_.run([&](Worker worker) {
-      const std::vector<Spike> fired = simulate(worker, interval, ballot);
+      const std::vector<Spike> fired = simulate(worker, interval, ballot, Then::next_interval);
 #pragma omp critical
       record.insert(record.end(), fired.begin(), fired.end());
     });
@@ -280,7 +280,7 @@ class Host final : public Simulation {
   }
 
   /// One worker's part of an interval. Returns its spikes.
-  std::vector<Spike> simulate(Worker worker, Interval interval, Ballot ballot, Then then = Then::anything) {
+  std::vector<Spike> simulate(Worker worker, Interval interval, Ballot ballot, Then then) {
     std::vector<Spike> fired = partitions_[worker]->update(interval);
     exchange_.contribute(worker, interval, fired, ballot);
     dispatcher_.deliver(worker, receiver(worker, interval), then);

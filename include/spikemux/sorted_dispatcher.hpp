@@ -32,16 +32,15 @@ class SortedDispatcher {
   /// Gets rows whose slots are places in this worker's array of the type. See for_each_prefetched().
   using Receive = std::function<void(SynapseType, std::span<const RowSpike>)>;
 
-  /// What a loop of your own does after this interval. run() knows that by itself.
+  /// What you do after this interval. The saves and the end of run() do not count: nothing waits for those.
   enum class Then {
-    anything,      ///< Such as saving, or reading synapses. So nothing waits.
+    anything,      ///< Such as saving, or reading or sampling synapses. So nothing waits.
     next_interval  ///< And nothing before it that depends on this one's deliveries.
   };
 
   /// As Exchange::deliver. Each synapse gets its spikes in step order, on the worker that indexed it.
   Duration deliver(Worker worker, const Receive& receive, Then then = Then::anything);
-  /// Delivers all that is waiting for its deadline: after Then::next_interval if you change your mind, and
-  /// under run() before you read or change synapses. There, nothing waits at a checkpoint or at the end.
+  /// Delivers all that is waiting for its deadline, if you change your mind after Then::next_interval.
   void deliver_waiting(Worker worker, const Receive& receive);
   /// Forgets all that is waiting, for a host that goes back to an earlier state. So does a join(),
   /// for run() and for such a host. Otherwise it is a UsageError if rows wait and the next interval does not

@@ -209,7 +209,7 @@ Duration SortedDispatcher::deliver(Worker worker, const Receive& receive, Then t
   Visitor visitor(*this, worker, receive);
   const Duration time = exchange_.deliver(worker, visitor);
   if (state.waiting.empty()) return time;
-  if (guard.has_rule() ? guard.saves_after(exchange_.end_exchange(worker)) : then == Then::anything)
+  if (then == Then::anything || (guard.has_rule() && guard.saves_after(exchange_.end_exchange(worker))))
     deliver_waiting(worker, receive);
   return time;
 }

@@ -1,8 +1,9 @@
 // A host that leaves a call out gets the right record or a UsageError.
 #include <gmock/gmock.h>
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "checkpoint/scratch.hpp"
+#include "checkpoint/toy.hpp"
 #include "spikemux/input_sums.hpp"
 #include "spikemux/run.hpp"
 #include "spikemux/sorted_dispatcher.hpp"
@@ -23,7 +24,7 @@ struct Plan {
   Step stop_after = max_step;
   Step end_epoch_after = max_step;
   CheckpointPolicy checkpoints = {CheckpointPolicy::When::periodic, 30};
-  SortedDispatcher::Then then = SortedDispatcher::Then::anything;
+  SortedDispatcher::Then then = SortedDispatcher::Then::next_interval;
 };
 
 /// All to all, and each spike depends on all earlier input. It never calls deliver_waiting or drop_waiting.
@@ -77,6 +78,9 @@ class Host final : public Simulation, public RunObserver {
     if (plan_.omission != Omission::deliver) deliver();
     return tally;
   }
+  void take_samples(std::vector<Sample>& samples) override {
+    samples.push_back({.step = exchange_.interval().last, .value = static_cast<double>(deliveries_)});
+  }
   void close() override { exchange_.close(); }
 
   void on_interval(Interval interval) override {
@@ -109,6 +113,7 @@ class Host final : public Simulation, public RunObserver {
         0,
         [&](SynapseType, std::span<const RowSpike> rows) {
           for (const RowSpike& row : rows) {
+            deliveries_ += row.count;
             for (Slot slot = row.first; slot < row.first + row.count; ++slot)
               input_.add({static_cast<std::uint32_t>(slot % neurons), row.step + delay_of(slot), 1});
           }
@@ -123,6 +128,7 @@ class Host final : public Simulation, public RunObserver {
   SortedDispatcher dispatcher_;
   std::array<Digest, neurons> states_{};
   Step step_ = 0;
+  std::uint64_t deliveries_ = 0;  // stands for the synapses' state, in a run that loads nothing
   InputSums input_{neurons, 15, {.small = 1, .large = 1}};
 };
 
@@ -164,6 +170,46 @@ TEST(ForgetfulHost, GoesBackWhileDeliveriesAreWaiting) {
   }
 }
 
+TEST(ForgetfulHost, SamplesItsSynapsesRightlyUnlessItHasLetDeliveriesWait) {
+  const auto samples_of = [](const Plan& plan) {
+    const Scratch folder;
+    run_host(folder, plan);
+    return read_samples(folder.path());
+  };
+  const std::vector<Sample> right = samples_of({.by_deadline = false});
+  EXPECT_TRUE(samples_of({.then = SortedDispatcher::Then::anything}) == right);
+  EXPECT_FALSE(samples_of({.then = SortedDispatcher::Then::next_interval}) == right);
+}
+
+// Expected to fail: bug 253.
+TEST(ForgetfulHost, LosesNoSamplesToAWrapperThatAsksForNoMore) {
+  struct Wrapper final : Simulation {
+    Digest connect() override { return toy.connect(); }
+    void reset() override { toy.reset(); }
+    void load(Step step, ItemReader& items) override { toy.load(step, items); }
+    void save(ItemWriter& items) override { toy.save(items); }
+    Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override {
+      return toy.advance(interval, ballot, record);
+    }
+    void take_samples(std::vector<Sample>& samples) override { toy.take_samples(samples); }
+    void close() override { toy.close(); }
+
+    ToyModel model{.sources = 3, .crowded_step = 5};
+    Placement placement = Placement::round_robin(model.sources, 1);
+    Toy toy{model, placement, nullptr};
+  } host;
+  const Scratch folder;
+  const std::unique_ptr<Scheduler> scheduler = make_system_scheduler();
+  run_ranks(make_machines(1), [&](Transport& transport) {
+    Communicator communicator(transport, *scheduler, {});
+    RunObserver silent;
+    run(host, communicator, *make_system_disk(), {folder.path(), host.placement, 5, 10}, silent);
+  });
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(read_samples(folder.path()).size(), simulate_plainly(host.model, 10).samples.size()),
+      "samples");
+}
+
 TEST(ForgetfulHost, IsToldIfARunOfAnotherSimulationDropsWhatWaitsInItsOwnLoop) {
   const Scratch folder;
   run_host(folder, {});
@@ -171,7 +217,7 @@ TEST(ForgetfulHost, IsToldIfARunOfAnotherSimulationDropsWhatWaitsInItsOwnLoop) {
   run_ranks(make_machines(1), [&](Transport& transport) {
     Communicator communicator(transport, *scheduler, {});
     communicator.join();
-    Host own(communicator, {.then = SortedDispatcher::Then::next_interval}), other(communicator, {});
+    Host own(communicator, {}), other(communicator, {});
     std::vector<Spike> record;
     own.connect();
     own.reset();
