@@ -75,8 +75,11 @@ void remove_unsaved_start(const Context& context, const RunOptions& options, Dig
   if (stored_digest(model, origin) != stored) return;
 
   remove_earlier_checkpoints(context, [](const CheckpointId&) { return true; });
-  for (const SegmentId& id : parse_all<SegmentId>(disk.list(record_in(context.folder)))) {
-    if (id.epoch < context.epoch) discard(disk, record_in(context.folder) / id.name());
+  const Path record = record_in(context.folder);
+  for (const Series series : {Series::copy, Series::original}) {  // The digest above is read from the latter.
+    for (const SegmentId& id : parse_all<SegmentId>(disk.list(record), series)) {
+      if (id.epoch < context.epoch) discard(disk, record / id.name(series));
+    }
   }
 }
 
