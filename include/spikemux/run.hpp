@@ -153,11 +153,18 @@ struct RunResult {
   std::uint64_t part_bytes = 0;  ///< Of this process's file of the final checkpoint, if it wrote one.
 };
 
+/// The folder's run is beyond RunOptions::last_step. All processes get this from the same call, and the
+/// communicator stays usable, so a program that was started anew can go on to its next call.
+struct StepPassed : InputError {
+  StepPassed(const std::string& message, Step its_step) : InputError(message), reached(its_step) {}
+  Step reached;  ///< The lowest last step that a call may have.
+};
+
 /// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole
 /// record is then synced on machine 0. The caller may have joined before. It may use the communicator
 /// further, also for another run(), and must leave() it. It is a UsageError if the processes' options, but
-/// for their paths, or the digests from connect() differ. On an error it aborts the run for all, with
-/// exit_status_of(error) as the code, and rethrows.
+/// for their paths, or the digests from connect() differ. On any error but StepPassed it aborts the run for
+/// all, with exit_status_of(error) as the code, and rethrows.
 RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
               RunObserver& observer);
 

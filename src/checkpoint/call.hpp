@@ -15,7 +15,7 @@ class Call {
   Epoch join();
   /// Collective. Throws unless all have these.
   void compare(Digest model, const Placement& placement, Step origin_step) const;
-  /// Collective, once this process knows that the call has succeeded. Afterwards all know it, so the host may
+  /// Collective, once this process knows how the call ends for all. Afterwards all know it, so the host may
   /// end the epoch.
   void end() const;
 

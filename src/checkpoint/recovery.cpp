@@ -13,6 +13,7 @@
 #include "checkpoint/commit.hpp"
 #include "checkpoint/form_choice.hpp"
 #include "checkpoint/mark.hpp"
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/replaying.hpp"
 #include "checkpoint/rewrite.hpp"
 
@@ -204,8 +205,13 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   const Mark stored = stored_mark(context);
   const Mark mark = agree_on_mark(context, stored);
   if (options.last_step < mark.reached()) {
-    throw InputError(fmt::format("the run is saved up to step {}, and cannot end at step {}", mark.reached(),
-                                 options.last_step));
+    // The host may go on as if this step were done, so it must be this run's.
+    if (context.leads() &&
+        digest_of_files(context.disk, context.folder).value_or(context.model) != context.model)
+      refuse_other_model(context.folder);
+    throw StepPassed(fmt::format("the run is saved up to step {}, and cannot end at step {}", mark.reached(),
+                                 options.last_step),
+                     mark.reached());
   }
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);

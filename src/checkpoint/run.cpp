@@ -49,11 +49,18 @@ class Runner {
   RunResult run() {
     for (;;) {
       std::optional<Damage> damage;
+      std::exception_ptr passed;  // No collective may wait inside a handler.
       try {
         return run_epoch();
       } catch (const EpochEnded&) {
       } catch (const Damage& found) {
         damage = found;
+      } catch (const StepPassed&) {
+        passed = std::current_exception();
+      }
+      if (passed) {
+        call_.end();
+        std::rethrow_exception(passed);
       }
       if (damage) distrust(*damage);
       recovery_.recoveries = so_far_.result.recoveries + 1;
@@ -172,6 +179,8 @@ RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, co
   try {
     check_options(options, communicator);
     return Runner(simulation, communicator, disk, options, observer).run();
+  } catch (const StepPassed&) {
+    throw;
   } catch (...) {
     error = std::current_exception();
   }

@@ -1,6 +1,5 @@
 // Hosts that do more with their communicator than one call of run(), and processes that deviate.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -54,9 +53,10 @@ class Calls : public testing::Test {
   }
 
   /// One start of a host's program. Gives each rank's status and error.
-  std::vector<std::string> start(Rank processes, const std::function<void(Communicator&)>& program) {
+  std::vector<std::string> start(Rank processes, const std::function<void(Communicator&)>& program,
+                                 Machine machines = 1) {
     std::vector<std::string> errors(processes);
-    run_ranks(make_machines(processes), [&](Transport& transport) {
+    run_ranks(make_machines(processes, machines), [&](Transport& transport) {
       Communicator communicator(transport, *scheduler, {.progress_timeout = 30s});
       errors[transport.rank()] = error_of([&] {
         program(communicator);
@@ -123,14 +123,37 @@ TEST_F(Calls, AHostThatJoinsFirstResumes) {
   }
 }
 
-// Expected to fail: bug 224.
 TEST_F(Calls, AProgramThatExtendsItsRunCanBeStartedAnew) {
-  const auto program = [&](Communicator& communicator) {
-    for (const Step last_step : {40, 80}) call(communicator, {"run", last_step}, silent);
+  const auto extend = [&](Communicator& communicator, Step reached, Step end) {
+    for (Step last_step = 20; last_step <= end; last_step += 20) {
+      const Call asked{std::to_string(communicator.machines().of(communicator.rank())), last_step};
+      try {
+        EXPECT_EQ(expect_right(communicator, asked), std::max(reached, last_step - 20));
+        EXPECT_GE(last_step, reached);
+      } catch (const StepPassed& passed) {
+        EXPECT_EQ(passed.reached, reached);
+        EXPECT_LT(last_step, reached);
+        if (last_step % 40 == 0) communicator.join();
+      }
+    }
   };
-  ASSERT_THAT(start(2, program), Each(""));
-  const std::vector<std::string> errors = start(2, program);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(errors, Each("")), "cannot end at step 40");
+  ASSERT_THAT(start(
+                  4, [&](Communicator& each) { extend(each, 0, 100); }, 2),
+              Each(""));
+  std::filesystem::remove_all(scratch.path() / "1");
+  EXPECT_THAT(start(
+                  4, [&](Communicator& each) { extend(each, 100, 160); }, 2),
+              Each(""));
+  EXPECT_TRUE(read_record(scratch.path() / "1") == simulate_plainly({}, 160).record);
+}
+
+TEST_F(Calls, ForAStepThatAnotherModelHasPassedAreRefusedAsSuch) {
+  ASSERT_THAT(start(3, [&](Communicator& each) { call(each, {}, silent); }), Each(""));
+  EXPECT_THAT(start(3,
+                    [&](Communicator& each) {
+                      call(each, {"run", 20, {.seed = 2}}, silent);
+                    }),
+              Each(testing::AllOf(testing::StartsWith("2: "), HasSubstr("another model"))));
 }
 
 class Replacement : public Calls {
