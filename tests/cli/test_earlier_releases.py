@@ -45,7 +45,7 @@ def test_a_right_run_goes_on_to_the_references_record(lab, release, name):
     lab.call("resume", "run", "--duration", 150)
     lab.check(model=run / "model/model.toml")
     lab.call("compare", "run", "branch")
-    assert json.loads((run / "run.json").read_text())["format"] == 3  # which release 0.4.0 refuses
+    assert json.loads((run / "run.json").read_text())["format"] == 4  # which earlier releases refuse
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])

@@ -20,3 +20,11 @@ def test_an_unknown_title_of_two_words_shifts_no_column_beside_row_names(lab):
     (lab.path / "edges.txt").write_text('row source target weight delay "path length"\n1 3 4 5 2 7\n')
     lab.call("run", "model.toml", "--out", "run")
     assert lab.call("weights", "run", "--synapse-type", "static_synapse").stdout.endswith("\n3,4,5,2\n")
+
+
+def test_an_empty_last_column_shifts_none_beside_the_row_names_of_r(lab):
+    (lab.path / "model.toml").write_text(MODEL)
+    (lab.path / "edges.txt").write_text('"source","target","weight","delay","note"\n"1",3,4,5,2,""\n')
+    lab.call("run", "model.toml", "--out", "run")
+    lab.call("resume", "run", "--duration", 2)
+    assert lab.call("weights", "run", "--synapse-type", "static_synapse").stdout.endswith("\n3,4,5,2\n")

@@ -82,7 +82,7 @@ def change_run_id(folder):
 DAMAGES = {
     "duration": lambda folder: edit(folder / "run.json", '"duration": "200"', '"duration": "600"'),
     "revision": lambda folder: edit(folder / "run.json", '"revision": 0', '"revision": 8'),
-    "format": lambda folder: edit(folder / "run.json", '"format": 3', '"format": 4'),
+    "format": lambda folder: edit(folder / "run.json", '"format": 4', '"format": 5'),
     "run id": change_run_id,
     "mark": rename_mark,
     "report": lambda folder: edit(folder / "report.json", '"last_step": 2000', '"last_step": 6000'),

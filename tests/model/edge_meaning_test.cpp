@@ -16,7 +16,7 @@ class EdgeMeaningTest : public testing::Test {
  protected:
   /// The rows, or why they are refused. Neurons 1 to 10 take currents, 11 to 15 are parrots, 16 takes
   /// conductances and 17 jumps.
-  std::string read(const std::string& content, std::optional<Release> edition = {}) {
+  std::string read(const std::string& content, Release edition = Release::current) {
     write_file(folder_.path() / "e.csv", content);
     std::string rows;
     const std::string refusal = refusal_of([&] {
@@ -73,6 +73,26 @@ TEST_F(EdgeMeaningTest, TitlesThatMayMakeUpForRowNamesAreRefused) {
                        "'synaptic weight' may be two titles", "2>3 5 20;1>3 5 20;");
   expect_newly_refused("source target weight delay\n1 2 1 1\nsource id target weight delay\n1 3 4 5 2",
                        "e.csv:3: 'id target' may be", "1>2 1 10;1>4 5 20;");
+}
+
+TEST_F(EdgeMeaningTest, AnEmptyColumnHidesNoRowNames) {
+  const std::string quoted = R"("source","target","weight","delay","note")"
+                             "\n",
+                    shifted = "1>3 4 50;";
+  for (const std::string empty : {"", R"("")"}) {
+    EXPECT_EQ(read(quoted + R"("1",3,4,5,2,)" + empty + "\n" + R"("2",7,8,6,1.5,"a")"), "3>4 5 20;7>8 6 15;");
+    EXPECT_EQ(read(quoted + R"("1",3,4,5,2,)" + empty, Release::v0_5), shifted);
+  }
+  expect_newly_refused("source,target,weight,delay,note\n1,3,4,5,2,", "'note' may have values, or be empty",
+                       shifted);
+  expect_newly_refused(R"("source" "target" "note" "weight" "delay")"
+                       "\n"
+                       R"("1" 3 4  5 2)",
+                       "'note' may have", "1>3 5 20;");
+  EXPECT_EQ(read("source,target,weight,delay,note\n1,3,4,5,2,\n1,4,4,5,2,"), shifted + "1>4 4 50;");
+  EXPECT_EQ(read("source,target,weight,delay,note\n1,3,4,5,2,\n2,4,4,5,2"), shifted + "2>4 4 50;");
+  EXPECT_EQ(read("label,source,target,weight,delay,note\n\"a,b\",1,3,4,5,c,"), shifted);
+  EXPECT_EQ(read(header + "\"1\",3,4,5,"), shifted);
 }
 
 TEST_F(EdgeMeaningTest, FurtherTitlesAreColumnsIfTheRowsOrQuotesShowIt) {

@@ -14,9 +14,9 @@ using sim::Release;
 namespace {
 
 void add_work(Manifest& manifest, Release release, Step step) {
-  if (release == Release::current) return;
+  if (release >= Release::v0_5) return;
   if (manifest.simulated_by.insert(release).second || step > manifest.earlier_step)
-    manifest.simulated_by.erase(Release::current);
+    std::erase_if(manifest.simulated_by, [](Release each) { return each >= Release::v0_5; });
   manifest.earlier_step = std::max(manifest.earlier_step, step);
 }
 
@@ -24,7 +24,7 @@ void add_work(Manifest& manifest, Release release, Step step) {
 
 Release writer_of(std::uint32_t format) {
   if (format <= 2) return Release::up_to_0_3;
-  return format == 3 ? Release::v0_4 : Release::current;
+  return format == 3 ? Release::v0_4 : Release::v0_5;
 }
 
 void infer_releases(Manifest& manifest) {
@@ -41,12 +41,12 @@ void infer_releases(Manifest& manifest) {
 }
 
 void add_earlier_work(Manifest& manifest, const Manifest& other) {
-  if (manifest.begun_by == Release::current) return;  // A branch's origin was judged when it began.
+  if (manifest.begun_by >= Release::v0_5) return;  // A branch's origin was judged when it began.
   for (const Release release : other.simulated_by) add_work(manifest, release, other.earlier_step);
 }
 
 Manifest with_earlier_work(const Path& folder, Manifest manifest) {
-  if (manifest.begun_by == Release::current) return manifest;
+  if (manifest.begun_by >= Release::v0_5) return manifest;
   for (const MachinesFolder& leaver : leavers_in(folder, manifest))
     add_earlier_work(manifest, leaver.manifest);
   for (const auto& [format, step] :

@@ -8,15 +8,17 @@
 
 namespace spikemux::sim {
 
-NLOHMANN_JSON_SERIALIZE_ENUM(Release,
-                             {{Release::up_to_0_3, "0.3"}, {Release::v0_4, "0.4"}, {Release::v0_5, "0.5"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(Release, {{Release::up_to_0_3, "0.3"},
+                                       {Release::v0_4, "0.4"},
+                                       {Release::v0_5, "0.5"},
+                                       {Release::v0_5_1, "0.5.1"}})
 
 }  // namespace spikemux::sim
 
 namespace spikemux::launch {
 namespace {
 
-constexpr int format_version = 3;
+constexpr int format_version = 4;
 
 Digest from_hex(const Json& text) { return std::stoull(text.get<std::string>(), nullptr, 16); }
 

@@ -29,8 +29,8 @@ struct Manifest {
   bool reference = false;
   std::optional<Origin> origin = {};             ///< Of a branch. Its folder may differ between machines.
   sim::Release edition = sim::Release::current;  ///< The one that began the run, or the run's first origin.
-  /// Those that have simulated steps of the run or its origins, or were about to. The current one is among
-  /// them only once it has judged the others' work, up to `earlier_step`.
+  /// Those that have simulated steps of the run or its origins, or were about to. One from 0.5.0 on is among
+  /// them only once it has judged the earlier ones' work, up to `earlier_step`.
   std::set<sim::Release> simulated_by = {sim::Release::current};
   Step earlier_step = 0;  ///< The last that an earlier release is known to have simulated in this run.
   std::optional<Digest> restarts = {};  ///< Of a branch: sim::Restarts::digest(). Empty before format 3.

@@ -156,10 +156,9 @@ std::string flaw_of_arithmetic(const Model& model, const InputGrid& grid, double
 }  // namespace
 
 std::string past_flaw(const Model& model, const std::set<Release>& releases, Step saved) {
-  // The earlier steps were judged before this release first went on.
-  const auto is_suspect = [&](Release each) {
-    return releases.contains(each) && !releases.contains(Release::current);
-  };
+  // The earlier steps were judged before a later release first went on.
+  const bool is_judged = releases.lower_bound(Release::v0_5) != releases.end();
+  const auto is_suspect = [&](Release each) { return releases.contains(each) && !is_judged; };
   if (is_suspect(Release::up_to_0_3) && has_conductances(model) && in_microseconds(model.step_ms) > 100) {
     return "release 0.3.0 computed iaf_cond_exp inexactly at steps above 0.1 ms";
   }
@@ -172,7 +171,7 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
                          type->name);
     }
   }
-  if (!releases.contains(Release::current) && has_conductances(model) && may_have_refined(model, saved))
+  if (!is_judged && has_conductances(model) && may_have_refined(model, saved))
     return "releases up to 0.4.0 computed iaf_cond_exp inexactly near its threshold and under strong input";
   // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
   if (model.edition >= Release::v0_5) return {};
@@ -183,8 +182,7 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
       return "releases up to 0.4.0 " + flaw;
     finest = std::min(finest, grid.quantum());
   }
-  if (!releases.contains(Release::current) && has_coarse_grid(model) && can_simulate_again(model, saved) &&
-      overflows(model, saved))
+  if (!is_judged && has_coarse_grid(model) && can_simulate_again(model, saved) && overflows(model, saved))
     return "releases up to 0.4.0 dropped digits of a plastic weight that had fallen far";
   return {};
 }

@@ -11,20 +11,22 @@
 namespace spikemux::launch {
 namespace {
 
-/// Whether the model of a `run` has an edge file that has come to be refused.
-bool only_earlier_releases_read(const Request& request) {
-  const auto is_read_by = [&](std::optional<sim::Release> edition) {
-    sim::ModelOverrides overrides = request.overrides;
+/// The latest by whose rules the model of a `run` can be read, or the current one if there is none.
+sim::Release latest_reader(const Request& request) {
+  sim::ModelOverrides overrides = request.overrides;
+  for (const sim::Release edition : {sim::Release::current, sim::Release::v0_5, sim::Release::v0_4}) {
     overrides.edition = edition;
     try {
       sim::load_model(request.model_file.value(), overrides);
-      return true;
-    } catch (const InputError&) {
-      return false;
+      return edition;
+    } catch (const InputError&) {  // An edge file may have come to be refused.
     }
-  };
-  return !request.origin && !is_read_by({}) &&
-         (is_read_by(sim::Release::v0_5) || is_read_by(sim::Release::v0_4));
+  }
+  return sim::Release::current;
+}
+
+bool only_earlier_releases_read(const Request& request) {
+  return !request.origin && latest_reader(request) != sim::Release::current;
 }
 
 }  // namespace
@@ -93,7 +95,7 @@ void Session::check_resumption() {
     duration = check_request(*manifest);
   } else if (!request_.origin) {  // The check waits for the other machines' copy of the model.
     Request request = request_;
-    request.overrides.edition = manifest ? manifest->edition : sim::Release::v0_4;  // the more lenient
+    request.overrides.edition = manifest ? manifest->edition : latest_reader(request);
     load_requested_model(request, {});
     duration = request.options.at("duration");
   }

@@ -61,8 +61,7 @@ Digest digest_of(std::span<const Edge> edges, Digest seed) {
 /// Returns the rows' digest.
 Digest stream_edges(const Model& model, const Projection& projection,
                     const std::function<void(std::span<const Edge>)>& take) {
-  EdgeTable table(projection.file.path, model.is_new ? std::nullopt : std::optional(model.edition),
-                  projection.file.part);
+  EdgeTable table(projection.file.path, model.edition, projection.file.part);
   RowNameCheck row_names(table, static_cast<double>(model.neurons()));
   ColumnCheck columns(model, model.synapse_types[projection.type], table);
   std::vector<Edge> batch;
@@ -72,7 +71,7 @@ Digest stream_edges(const Model& model, const Projection& projection,
     while (batch.size() < rows_per_batch && (more = table.next(row))) {
       batch.push_back(edge_of(row, model, projection, table));
       columns.check_row(batch.back().target);
-      if (model.is_new) row_names.note_row(row);
+      if (model.edition >= Release::v0_5_1) row_names.note_row(row);
     }
     if (batch.empty()) break;
     digest = digest_of(batch, digest);

@@ -11,9 +11,10 @@ namespace spikemux::sim {
 void RowNameCheck::read_header() {
   header_line_ = table_.header_line();
   names_.clear();
-  const auto [entry, is_new] = doubts_.try_emplace(table_.titles(), Doubt{header_line_, {}});
+  const auto [entry, is_new] =
+      doubts_.try_emplace(table_.titles(), Doubt{header_line_, {}, table_.has_bare_words()});
   doubt_ = &entry->second;
-  if (!is_new || !table_.has_bare_words()) return;
+  if (!is_new) return;
   const std::vector<EdgeTable::Column>& columns = table_.columns();
   bool shifts_a_column = false;
   for (std::size_t joint = 0; joint + 1 < columns.size(); ++joint) {
@@ -25,6 +26,7 @@ void RowNameCheck::read_header() {
 
 /// Whether the row is a connection too if the titles up to `joint` belong to the next field.
 bool RowNameCheck::fits(std::size_t joint, const EdgeTable::Row& row) const {
+  if (!doubt_->is_of_words && !table_.may_hide_empty_field(joint + 1)) return false;
   for (std::size_t position = 0; position <= joint; ++position) {
     const EdgeTable::Column column = table_.columns()[position];
     if (column == EdgeTable::other) continue;
@@ -51,10 +53,17 @@ void RowNameCheck::finish() const {
   for (const auto& [titles, doubt] : doubts_) {
     if (doubt.joints.empty()) continue;
     const std::size_t joint = doubt.joints.back();
+    const std::string cause =
+        doubt.is_of_words
+            ? fmt::format("{} may be two titles, or one", in_quotes(titles[joint] + ' ' + titles[joint + 1]))
+            : fmt::format("{} may have values, or be empty", in_quotes(titles[joint + 1]));
     table_.refuse_at(
-        doubt.line, fmt::format("{} may be two titles, or one above rows that begin with a name or number of "
-                                "their own; put each title in quotes, or separate the fields by commas",
-                                in_quotes(titles[joint] + ' ' + titles[joint + 1])));
+        doubt.line,
+        fmt::format("{} above rows that begin with a name or number of their own; give those a "
+                    "title, or else {}",
+                    cause,
+                    doubt.is_of_words ? "put each title in quotes"
+                                      : "write only a value for each title, with commas between"));
   }
 }
 

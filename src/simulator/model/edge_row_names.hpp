@@ -1,5 +1,6 @@
-// In a header that is split at spaces, a title of two words makes up for row names that have no title, and
-// the columns before it shift. Only the rows can show that this is not so.
+// A title of two words in a header that is split at spaces, or an empty field that is not counted, makes up
+// for row names that have no title, and the columns before it shift. Only the rows can show that this is not
+// so.
 #pragma once
 
 #include <map>
@@ -21,7 +22,8 @@ class RowNameCheck {
  private:
   struct Doubt {
     std::uint64_t line = 0;
-    std::vector<std::size_t> joints;  ///< The titles that may be the first word of two.
+    std::vector<std::size_t> joints;  ///< The last title that would shift, for each other reading.
+    bool is_of_words = false;
   };
 
   void read_header();

@@ -138,9 +138,8 @@ bool may_group_thousands(std::string_view number) {
 
 }  // namespace
 
-EdgeTable::EdgeTable(const std::filesystem::path& file, std::optional<Release> edition,
-                     std::optional<ByteRange> part)
-    : lines_(file, part), is_strict_(!edition || edition >= Release::v0_5), is_new_(!edition) {
+EdgeTable::EdgeTable(const std::filesystem::path& file, Release edition, std::optional<ByteRange> part)
+    : lines_(file, part), is_strict_(edition >= Release::v0_5), is_since_0_5_1_(edition >= Release::v0_5_1) {
   HeaderDiagnosis diagnosis;
   while (const auto line = lines_.next()) {
     if (line->find('\0') != none) refuse("this is not text in UTF-8; save the file as CSV in UTF-8");
@@ -163,7 +162,7 @@ double EdgeTable::number_at(std::size_t position, const Row& row) const {
 /// A spreadsheet pads some lines with separators.
 std::size_t EdgeTable::width(const std::vector<std::string>& titles) const {
   const auto last = std::find_if_not(titles.rbegin(), titles.rend(), [](auto& each) { return each.empty(); });
-  return is_new_ ? titles.rend() - last : titles.size();
+  return is_since_0_5_1_ ? titles.rend() - last : titles.size();
 }
 
 std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) const {
@@ -172,13 +171,13 @@ std::optional<EdgeTable::Header> EdgeTable::header_in(std::string_view line) con
     if (!missing_from(columns).empty()) continue;
     if (!repeated_in(columns).empty()) break;
     std::vector<std::string> titles = titles_in(line, separator, is_strict_);
-    for (std::size_t index = 0; is_new_ && index < titles.size(); ++index) {
+    for (std::size_t index = 0; is_since_0_5_1_ && index < titles.size(); ++index) {
       if (columns[index] != other && has_unit_symbol(titles[index]))
         refuse(fmt::format("the unit in {} cannot be read; spell it in plain letters",
                            in_quotes(titles[index])));
     }
     return Header{separator,        std::move(columns),   std::move(titles),
-                  is_comment(line), lines_.line_number(), separator == ' ' && line.find('"') == none};
+                  is_comment(line), lines_.line_number(), line.find('"') != none};
   }
   return std::nullopt;
 }
@@ -200,7 +199,7 @@ void EdgeTable::read_comment(std::string_view line) {
   if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
   for (const char separator : separators) {
-    if (!header && is_strict_ && (is_new_ || separator == header_.separator))
+    if (!header && is_strict_ && (is_since_0_5_1_ || separator == header_.separator))
       refuse_if_a_header(line, separator);
   }
   if (!header) return;
@@ -259,14 +258,15 @@ void EdgeTable::follow_commented_header(Header header) {
         header.line,
         "this names the columns in another order than the header; if it is a new header, remove its #");
   }
-  if (!is_strict_ || (!is_new_ && header.separator != header_.separator)) return;
+  if (!is_strict_ || (!is_since_0_5_1_ && header.separator != header_.separator)) return;
   header.separator = header_.separator;
-  header.has_bare_words = header_.has_bare_words;
+  header.has_quotes = header_.has_quotes;
   header_ = std::move(header);  // for its units
 }
 
 bool EdgeTable::next(Row& row) {
   while (const auto line = lines_.next()) {
+    is_padded_ = begins_like_r_ = false;
     if (!read_plain_row(*line, row) && !read_any_row(*line, row)) continue;
     if (is_strict_ && spare_header_) follow_commented_header(*std::exchange(spare_header_, std::nullopt));
     has_rows_ = true;
@@ -318,13 +318,19 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
   const bool may_be_header = record_.empty() && line.find_first_of("yY") != none;
   if (may_be_header && adopt_header(line)) return false;
 
-  while (fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
+  begins_like_r_ =
+      record_.empty() && line.starts_with('"') && fields_.size() > 1 && fields_[1].data()[-1] != '"';
+  // R quotes its titles too, and pads no row.
+  const bool keeps_last =
+      is_since_0_5_1_ && has_row_name() && header_.has_quotes && header_.columns.back() == other;
+  is_padded_ = !keeps_last && fields_.size() > header_.columns.size() && fields_.back().empty();
+  while (is_padded_ && fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
   if (fields_.size() != header_.columns.size()) {
     if (spare_header_ && !has_rows_ && record_.empty()) {
       header_ = *std::exchange(spare_header_, std::nullopt);
       return read_any_row(line, row);
     }
-    fit_row_to_header(line);
+    fit_row_to_header();
   }
   for (std::size_t index = 0; index < header_.columns.size(); ++index) {
     if (header_.columns[index] != other)
@@ -334,15 +340,24 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
   return true;
 }
 
-/// For a row with another number of fields. R writes a quoted name before each row, and no title above those.
-void EdgeTable::fit_row_to_header(std::string_view line) {
+/// R writes a quoted name before each row, and no title above those.
+bool EdgeTable::has_row_name() const {
+  return begins_like_r_ && !has_rows_ && fields_.size() == header_.columns.size() + 1;
+}
+
+bool EdgeTable::may_hide_empty_field(std::size_t position) const {
+  if (header_.columns[position] != other) return false;
+  if (header_.separator == ' ') return begins_like_r_ && header_.columns.front() != other;
+  return is_padded_ && position + 1 == header_.columns.size();
+}
+
+/// For a row with another number of fields.
+void EdgeTable::fit_row_to_header() {
   const bool one_more = fields_.size() == header_.columns.size() + 1;
-  const bool has_name =
-      one_more && !has_rows_ && record_.empty() && line.starts_with('"') && fields_[1].data()[-1] != '"';
-  if (has_name) {
+  if (has_row_name()) {
     header_.columns.insert(header_.columns.begin(), other);
     header_.titles.emplace(header_.titles.begin());
-    header_.has_bare_words = false;
+    header_.has_quotes = true;
     return;
   }
   const bool may_be_commas = header_.separator == ',' && fields_.size() > header_.columns.size();

@@ -14,9 +14,7 @@ class EdgeTable {
   using Row = std::array<double, other>;  ///< By Column.
 
   /// Reads up to the header. A stored run's file must give the rows that its release found, even if wrongly.
-  /// Without an edition, the file is that of a new model.
-  EdgeTable(const std::filesystem::path& file, std::optional<Release> edition,
-            std::optional<ByteRange> part = {});
+  EdgeTable(const std::filesystem::path& file, Release edition, std::optional<ByteRange> part = {});
   bool is_strict() const { return is_strict_; }
 
   /// False at the end of the file. A value may be infinite or NaN.
@@ -25,7 +23,9 @@ class EdgeTable {
   const std::vector<std::string>& titles() const { return header_.titles; }
   const std::vector<Column>& columns() const { return header_.columns; }
   /// Whether only spaces say where a title ends.
-  bool has_bare_words() const { return header_.has_bare_words; }
+  bool has_bare_words() const { return header_.separator == ' ' && !header_.has_quotes; }
+  /// Whether the latest row may have an empty field in that column which was not counted, beside a row name.
+  bool may_hide_empty_field(std::size_t position) const;
   const std::string& title_of(Column column) const;
   std::uint64_t header_line() const { return header_.line; }
   /// The latest row's text in a column that is `other`, by its position among the titles.
@@ -46,7 +46,7 @@ class EdgeTable {
     std::vector<std::string> titles;
     bool is_comment = false;
     std::uint64_t line = 0;
-    bool has_bare_words = false;
+    bool has_quotes = false;
   };
 
   std::optional<Header> header_in(std::string_view line) const;
@@ -58,7 +58,8 @@ class EdgeTable {
   void follow_commented_header(Header header);
   bool read_plain_row(std::string_view line, Row& row);
   bool read_any_row(std::string_view line, Row& row);
-  void fit_row_to_header(std::string_view line);
+  bool has_row_name() const;
+  void fit_row_to_header();
   void split_record(std::string_view line);
   double read_number(std::string_view text, Column column);
   void note_comma(std::string_view number);
@@ -66,12 +67,14 @@ class EdgeTable {
 
   LineReader lines_;
   bool is_strict_;
-  bool is_new_;
+  bool is_since_0_5_1_;
   Header header_;
   /// From a later comment. It serves if the first row shows that a sentence has passed for the header.
   std::optional<Header> spare_header_;
   bool has_rows_ = false;
-  std::string record_;  ///< A row that spans lines.
+  bool is_padded_ = false;      ///< The latest row had empty fields beyond the header's.
+  bool begins_like_r_ = false;  ///< Its first field is in quotes, and its second is not.
+  std::string record_;          ///< A row that spans lines.
   std::vector<std::string_view> fields_;
 
   // "1,234" and "1.234" mean different numbers in different countries, so a file must show which it means.

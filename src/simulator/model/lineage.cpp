@@ -157,7 +157,6 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
   Model& model = draft.model;
   model.file = copy / saved_with_name;
   model.edition = branch.edition;
-  model.is_new = false;
   model.seed = branch.seed;
   model.step_ms = branch.step_ms;
   model.last_step = step;

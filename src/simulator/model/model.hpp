@@ -148,7 +148,6 @@ struct OriginModel;
 struct Model {
   std::filesystem::path file;          ///< That it was read from.
   Release edition = Release::current;  ///< The one by whose rules and defaults it was read.
-  bool is_new = true;                  ///< Not a stored run's, so its edge files may be refused as ambiguous.
   std::uint64_t seed = 0;
   double step_ms = 0.1;
   Step last_step = 0;

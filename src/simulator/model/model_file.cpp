@@ -36,14 +36,13 @@ void read_simulation(const Table& document, Model& model) {
   }
 }
 
-Model read_model(const toml::table& root, const Path& file, std::optional<Release> edition,
+Model read_model(const toml::table& root, const Path& file, Release edition,
                  std::span<const Projection> surveyed = {}) {
   const Table document(root, "the model");
   document.allow_only({"simulation", "synapse_type", "population", "projection", "stimulus", "recorder"});
   ModelDraft draft;
   draft.folder = file.parent_path();
-  draft.model.edition = edition.value_or(Release::current);
-  draft.model.is_new = !edition;
+  draft.model.edition = edition;
   read_simulation(document, draft.model);
   read_synapse_types(document, draft);
   read_populations(document, draft);

@@ -34,8 +34,8 @@ struct ModelOverrides {
   std::vector<std::string> assignments = {};    ///< KEY=VALUE, such as population.E.params.I_e=10.
   std::optional<Inheritance> inheritance = {};  ///< For a branch. The other overrides go on top.
   std::vector<std::string> restart_keys = {};   ///< For a branch: initial values that set the state again.
-  /// A stored run, and a branch from it, is read as by the release that began it. Empty for a new model.
-  std::optional<Release> edition = {};
+  /// A stored run, and a branch from it, is read as by the release that began it.
+  Release edition = Release::current;
 };
 
 /// `surveyed` may be the projections of an equal model, such as the original of a copy. The edge files are
