@@ -142,7 +142,8 @@ def test_a_lost_step_no_longer_shows_as_saved(lab):
     run = lab.start_endless(2)
     run.when_saved_again()
     run.crash()
-    flip_a_bit(first_segment(lab))
+    for segment in (lab.path / "run/record").glob("steps0000000001-*.spikes*"):  # and its copy
+        flip_a_bit(segment)
     again = lab.start("resume", "run", "--checkpoint-every", "never")
     again.when_logged("is lost")
     until(lambda: lab.status()["state"] == "running", "the recomputing")

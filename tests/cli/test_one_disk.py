@@ -39,7 +39,7 @@ def flip_a_bit(file):
 
 
 def resume_as_told(lab):
-    """Damage to the model or the options looks like an edit, so that is refused with a command that undoes it."""
+    """Damage to the model or the options looks like an edit, and is refused with a command to undo it."""
     before = snapshot(lab.path / "run", leave_out=("status", "lock"))
     done = lab.call("resume", "run", "--duration", 55, expect=None)
     if done.returncode == 0:
