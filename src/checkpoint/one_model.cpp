@@ -40,8 +40,11 @@ class OneDigest {
 
 }  // namespace
 
-void require_one_record(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
-  OneDigest().add_segments(disk, record_in(run_folder), names);
+std::optional<Digest> require_one_record(Disk& disk, const Path& run_folder,
+                                         const std::vector<std::string>& names) {
+  OneDigest files;
+  files.add_segments(disk, record_in(run_folder), names);
+  return files.digest();
 }
 
 std::optional<Digest> digest_of_files(Disk& disk, const Path& run_folder) {

@@ -6,8 +6,9 @@
 
 namespace spikemux::checkpoint {
 
-/// Throws InputError unless all intact segments among the record's `names` have one digest.
-void require_one_record(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
+/// Throws InputError unless all intact segments among the record's `names` have one digest, and gives that.
+std::optional<Digest> require_one_record(Disk& disk, const Path& run_folder,
+                                         const std::vector<std::string>& names);
 
 /// The digest of the folder's own segments and checkpoints, if any is intact. Throws InputError if they
 /// differ.

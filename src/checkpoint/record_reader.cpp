@@ -16,16 +16,19 @@ using namespace checkpoint;
 class RecordReader::Impl {
  public:
   Impl(Disk& disk, const Path& folder)
-      : disk_(disk), folder_(record_in(folder)), names_(list_record(disk, folder)) {
-    require_one_record(disk, folder, names_);
+      : disk_(disk),
+        folder_(record_in(folder)),
+        names_(list_record(disk, folder)),
+        model_(require_one_record(disk, folder, names_)) {
     despite_compaction([&] {
       const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
       const bool has_checkpoints = !parse_all<CheckpointId>(disk.list(checkpoints_in(folder))).empty();
       const std::optional<Mark> mark = newest_mark(disk, folder, names_);
       if (!mark && segments.empty() && !has_checkpoints) return;
       if (!mark) throw Damage(folder_, "the file that says how far it is saved is missing");
-      last_step_ = covered_through(segments, {0, mark->reached()});
-      if (last_step_ < mark->held) throw_gap(last_step_);
+      const Step covered = covered_through(segments, {0, mark->reached()});
+      if (covered < mark->held) throw_gap(covered);
+      last_step_ = covered;
     });
   }
 
@@ -84,18 +87,32 @@ class RecordReader::Impl {
         return read();
       } catch (const Damage&) {
         std::vector<std::string> names = list_record(disk_, folder_.parent_path());
+        if (last_step_ > 0) drop_other_written_record(names);
         if (names == names_ || attempt == max_attempts) throw;
         names_ = std::move(names);
       }
     }
   }
 
-  SegmentReader open_piece(ReadPosition& position) const {
+  /// A RecordWriter's segments have no digest to tell another record by, but it never replaces one.
+  void drop_other_written_record(std::vector<std::string>& names) const {
+    std::erase_if(names, [&](const std::string& name) {
+      const std::optional<SegmentId> id = SegmentId::parse(name);
+      return id && id->epoch == 0 && std::ranges::count(names_, name) == 0;
+    });
+  }
+
+  SegmentReader open_piece(ReadPosition& position) {
     const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
     const std::vector<SegmentPiece> pieces = cover(segments, {position.given, last_step_});
     if (pieces.empty()) throw_gap(position.given);
     position.piece_end = pieces.front().range.last;
-    return {disk_, folder_, segments[pieces.front().segment]};
+    SegmentReader segment(disk_, folder_, segments[pieces.front().segment]);
+    if (!model_) model_ = segment.model();
+    if (segment.model() != model_)
+      throw FormatError(
+          fmt::format("{} has become another run's record while it was read", folder_.string()));
+    return segment;
   }
 
   [[noreturn]] void throw_gap(Step after) const {
@@ -105,6 +122,7 @@ class RecordReader::Impl {
   Disk& disk_;
   Path folder_;
   std::vector<std::string> names_;
+  std::optional<Digest> model_;
   Step last_step_ = 0;
   std::array<ReadPosition, 2> positions_;
   Sample last_sample_;

@@ -26,6 +26,29 @@ TEST_F(Readers, RefuseAFolderThatMixesTwoModels) {
   EXPECT_THROW(read_record(folder()), InputError);
 }
 
+TEST_F(Readers, NeverGoOnInTheNextRunOfTheirFoldersName) {
+  finish(2, 1, 60);
+  RecordReader reader(disk, folder());
+  ASSERT_FALSE(reader.next().empty());
+  fs::remove_all(folder());
+  ++model.seed;
+  finish(2, 1, 60);
+  EXPECT_THROW(read_rest(reader), FormatError);
+}
+
+TEST_F(Readers, NeverGoOnInTheNextWrittenRecordOfTheirFoldersName) {
+  const auto write = [&](Step last_step) {
+    RecordWriter writer(disk, folder());
+    writer.add(std::array{Spike{.step = last_step / 2}});
+    writer.finish(last_step);
+  };
+  write(10);
+  RecordReader reader(disk, folder());
+  fs::remove_all(folder());
+  write(12);
+  EXPECT_THROW(read_rest(reader), FormatError);
+}
+
 TEST_F(Readers, KeepACheckpointOfManyPartsThatTheRunRemoves) {
   const checkpoint::CheckpointId saved{.step = 5, .parts = 300, .epoch = 1};
   const Placement placement = Placement::round_robin(saved.parts, saved.parts);

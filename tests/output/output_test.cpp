@@ -66,6 +66,13 @@ TEST_F(OutputTest, TextFormatsAreAsDocumented) {
               testing::MatchesRegex("# NEST version: [^\n]*\n# Recording[^\n]*\nsender\ttime_ms\n" + times));
 }
 
+TEST_F(OutputTest, ASecondPassNeverReadsTheNextRunOfTheFoldersName) {
+  Selection selection(make_run("run", few_spikes), {});
+  rename(path("run"), path("old"));
+  make_run("run", dense_spikes(25));
+  EXPECT_THROW(selection.rewind(), Error);
+}
+
 TEST_F(OutputTest, FiltersIncludeBothEnds) {
   const Path run = make_run("run", few_spikes);
   EXPECT_EQ(exported(run, SpikeFormat::text, {.population = "E"}), "1 3\n10 99\n");

@@ -1,6 +1,8 @@
 #include "simulator/output/selection.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -52,10 +54,11 @@ TimeScale::TimeScale(double step_ms) : step_us_(static_cast<std::uint64_t>(in_mi
 
 Selection::Selection(const RunFolder& run, const SpikeFilter& filter)
     : run_(run),
+      opened_folder_(::open(run.path.c_str(), O_PATH | O_CLOEXEC)),
       model_(model_of_run(run.path)),
       populations_(choose(model_, filter.population)),
       disk_(make_system_disk()),
-      reader_(std::make_unique<RecordReader>(*disk_, folder())),
+      reader_(new_reader()),
       last_step_(reader_->last_step()),
       steps_(steps_between(filter, model_.step_ms, last_step_)) {
   reader_->skip_to(steps_.first);
@@ -87,8 +90,18 @@ bool Selection::had_fewer(const Recording& recording) const {
          !std::ranges::equal(recorded_in(recording), populations_, {}, {}, &Population::recorded);
 }
 
-std::unique_ptr<RecordReader> Selection::open_record() const {
+std::unique_ptr<RecordReader> Selection::new_reader() const {
   auto reader = std::make_unique<RecordReader>(*disk_, folder());
+  struct stat first {};
+  struct stat now {};
+  if (fstat(opened_folder_.get(), &first) != 0 || stat(folder().c_str(), &now) != 0 ||
+      first.st_ino != now.st_ino || first.st_dev != now.st_dev)
+    throw Error(folder().string() + " was moved or replaced while it was read");
+  return reader;
+}
+
+std::unique_ptr<RecordReader> Selection::open_record() const {
+  auto reader = new_reader();
   if (reader->last_step() < steps_.last)
     throw Error("the record of " + folder().string() + " has shrunk while it was read");
   reader->skip_to(steps_.first);

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "base/descriptor.hpp"
 #include "simulator/model/model.hpp"
 #include "simulator/output/output.hpp"
 #include "spikemux/record.hpp"
@@ -66,8 +67,10 @@ class Selection {
 
  private:
   std::size_t recorded_population_of(SourceId neuron) const;
+  std::unique_ptr<RecordReader> new_reader() const;
 
   RunFolder run_;
+  Descriptor opened_folder_;  ///< Its name may come to mean another run.
   Model model_;
   mutable std::vector<Recording> recordings_;  ///< Empty until asked for.
   std::span<const Population> populations_;
