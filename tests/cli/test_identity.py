@@ -179,6 +179,20 @@ def test_the_first_host_counts_in_a_shared_folder_whoever_starts_first(lab, mist
     lab.check()
 
 
+def test_a_machine_with_a_younger_runs_folder_is_the_one_that_leaves(lab):
+    cluster = Cluster(lab, 2)
+    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
+    own, cluster.folders = cluster.folders, ["other0", "other1"]
+    assert ends([cluster.run(each, "--seed", 1) for each in cluster.all]) == [0, 0]
+    cluster.folders[0] = own[0]
+    first, mistaken = (cluster.resume(each, "--duration", 210) for each in cluster.all)
+    until(lambda: first.process.poll() is not None or mistaken.process.poll() is not None, "a refusal")
+    assert first.process.poll() is None and mistaken.end() == 2
+    cluster.folders = own
+    assert ends([first, cluster.resume(1, "--duration", 210)]) == [0, 0]
+    lab.check()
+
+
 def test_a_damaged_machine_checks_its_command_once_it_has_the_run(lab):
     cluster = Cluster(lab, 2)
     assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]

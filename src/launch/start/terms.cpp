@@ -16,12 +16,14 @@ std::optional<Manifest> get_manifest(ByteReader& reader) {
 }
 
 /// A run that has begun comes before one that has not, and then the later revision. Two commands give
-/// the same one if the first never ran; the other has then left a later epoch.
+/// the same one if the first never ran; the other has then left a later epoch. Of different runs, the earlier
+/// machine's counts.
 bool supersedes(const FolderState& one, const FolderState& other) {
   const auto precedence = [](const FolderState& state) {
     return std::tuple(state.manifest->run != 0, state.manifest->revision, state.doubt.empty(),
                       state.newest_epoch);
   };
+  if (other.manifest->run != 0 && one.manifest->run != other.manifest->run) return false;
   if (one.manifest->run == 0 && !other_identity(*other.manifest, *one.manifest).empty()) return false;
   return precedence(one) > precedence(other);
 }
