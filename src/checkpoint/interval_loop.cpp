@@ -144,12 +144,16 @@ bool IntervalLoop::is_spill_due() const {
 
 void IntervalLoop::checkpoint() {
   SaveJob job = cut_record();
+  const Step earlier_base = forms_ ? forms_->base().value_or(CheckpointId()).step : 0;
   add_state(job);
+  const bool has_two_bases = earlier_base > 0 && job.base && job.base->step != earlier_base;
   const bool is_anchor = log_ && form_ == Form::whole;  // which the final checkpoint may need
   job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
   saver_.submit(std::move(job));
-  if (form_ == Form::brief_and_base) write_base();
+  if (form_ != Form::brief_and_base) return;
+  if (has_two_bases) saver_.await_commit(step_);  // which removes the earlier one
+  write_base();
 }
 
 void IntervalLoop::write_base() {

@@ -6,6 +6,7 @@
 
 #include "checkpoint/anchor_copy.hpp"
 #include "checkpoint/collect.hpp"
+#include "checkpoint/collectives.hpp"
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
 #include "checkpoint/summary.hpp"
@@ -68,7 +69,8 @@ Saver::Saver(const Context& context, const StartingPoint& start)
       packed_counts_(start.counts),
       packed_step_(start.step),
       retention_(context, start.checkpoint, start.reserve),
-      collected_step_(start.step) {
+      collected_step_(start.step),
+      settled_step_(start.saved) {
   for (auto& signal : signals_) signal = context.communicator.scheduler().make_signal();
 }
 
@@ -114,7 +116,7 @@ bool Saver::is_ending() {
 }
 
 void Saver::await_commit(Step step) {
-  await(simulation, [&] { return std::max(saved_step(), given_up_step_) >= step; });
+  await(simulation, [&] { return settled_step_ >= step; });
 }
 
 Counts Saver::finish() {
@@ -233,7 +235,7 @@ void Saver::commit(Commit commit) {
     if (job.yields_to_end) copying.is_obsolete = [this] { return is_ending(); };
     stored =
         store_part(context_, std::move(job.part), tail.range, joined(tail.blocks()), commit.counts, copying);
-    if (!stored) return update([&] { given_up_step_ = job.step; });
+    if (!stored) return settle(job.step);
     const auto file = context_.disk.open(context_.folder_of(*stored) / PartName{context_.rank()}.name());
     part_bytes_ = file ? file->size() : 0;
     // Only now is the whole checkpoint before this one known to be an anchor.
@@ -263,7 +265,14 @@ void Saver::commit(Commit commit) {
     if (job.ends_run) final_counts_ = counts;
   });
   if (stored) retention_.keep({*stored, is_brief, anchor, job.base});
-  if (job.ends_run) remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
+  if (job.ends_run) return remove_unfinished_files(context_);  // of a replaced process that woke up meanwhile
+  settle(job.step);
+}
+
+/// The next save needs the room that all processes on a disk have freed.
+void Saver::settle(Step step) {
+  context_.communicator.barrier(checkpoint_channel);
+  update([&] { settled_step_ = step; });
 }
 
 void Saver::store_bases() {

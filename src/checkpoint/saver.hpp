@@ -47,7 +47,8 @@ class Saver {
   Step saved_step() const { return saved_step_.load(std::memory_order_acquire); }
   /// After finish(): the size of this process's file of the last checkpoint.
   std::uint64_t part_bytes() const { return part_bytes_; }
-  /// Until the checkpoint of that step is saved, or given up.
+  /// Until the checkpoint of that step is saved or given up, and all processes have removed what that
+  /// outdates.
   void await_commit(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts.
   Counts finish();
@@ -93,6 +94,7 @@ class Saver {
   void collect_backlog();
   void commit_jobs();
   void commit(Commit commit);
+  void settle(Step step);
   bool is_ending();
   void store_bases();
 
@@ -116,8 +118,8 @@ class Saver {
   std::deque<PackedSteps> backlog_;  // packed, and not yet with the keepers
   std::size_t backlog_bytes_ = 0;    // with the samples of `jobs_`
   Step collected_step_;
+  Step settled_step_;
   bool is_ending_ = false;
-  Step given_up_step_ = 0;
   std::optional<Counts> final_counts_;
   bool stopping_ = false;
   std::exception_ptr error_;

@@ -88,6 +88,21 @@ TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
   EXPECT_THAT(kept_steps(), ElementsAre(40, 50));
 }
 
+TEST_F(Retention, NoSaveBeginsBeforeAllHaveRemovedWhatTheLastOneOutdates) {
+  model.replays = true;
+  policy = {When::periodic, 5, Replayable::replayed, 5};
+  disk.before_removal = [&](const Path& path) {
+    if (path.filename() == "part1.state") scheduler.sleep(std::chrono::milliseconds(20));
+  };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create" || path.filename() != "part0.state.tmp") return;
+    const Path parent = path.parent_path().parent_path();
+    const auto begun = checkpoint::parse_all<checkpoint::CheckpointId>(disk.list(parent));
+    EXPECT_LE(begun.size(), parent.filename() == "bases" ? 2U : 3U) << path;
+  };
+  for (const Step last_step : {40, 80}) finish(2, 1, last_step);
+}
+
 TEST_F(Retention, AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint) {
   leave_with_an_interrupted_save();
   EXPECT_EQ(finish(2, 1, 80).result.first_step, 40U);

@@ -16,6 +16,8 @@ class WatchedDisk final : public Disk {
   /// Such a file or folder, and all in it, can no longer be reached.
   std::function<bool(const Path&)> is_broken = [](const Path&) { return false; };
 
+  std::function<void(const Path&)> before_removal = [](const Path&) {};
+
   /// May change what a listing gives.
   std::function<void(std::vector<std::string>&)> after_list = [](std::vector<std::string>&) {};
 
@@ -38,7 +40,10 @@ class WatchedDisk final : public Disk {
   }
   std::vector<std::string> list_folders(const Path& folder) override { return disk_->list_folders(folder); }
   bool is_folder(const Path& path) override { return disk_->is_folder(path); }
-  void remove(const Path& path) override { disk_->remove(reach(path)); }
+  void remove(const Path& path) override {
+    before_removal(path);
+    disk_->remove(reach(path));
+  }
 
  private:
   /// Syncs are left out: these tests cut no power, and should not depend on the speed of the disk.
