@@ -69,7 +69,6 @@ def saved_step(lab, cluster):
     return max(lab.status(folder)["last_saved_step"] for folder in cluster.folders)
 
 
-@pytest.mark.xfail(reason="bug 258: a save can begin before the oldest checkpoint is removed")
 @seeds(6)
 def test_room_for_three_checkpoints_is_enough_after_kills_in_saves(lab, gates, disk, draw):
     cluster, options, files = draw_cluster(lab, draw)

@@ -4,7 +4,6 @@ import shutil
 import signal
 from dataclasses import dataclass
 
-import pytest
 from cluster import Cluster, signal_all
 from lab import ENDLESS, MODEL, until
 from seeds import seeds
@@ -139,7 +138,6 @@ def test_files_that_are_laid_over_a_run_are_not_believed(lab, draw):
     try_every_command(lab, own, other, may_refuse=True)
 
 
-@pytest.mark.xfail(reason="bug 259: the younger of two runs counts, on whichever machine")
 @seeds(4)
 def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw):
     own, other = draw_runs(lab, draw)
