@@ -2,7 +2,6 @@
 
 import json
 import re
-import tempfile
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, fields
@@ -14,6 +13,7 @@ from numpy.typing import NDArray
 
 from .binary import read_table
 from .errors import InputError, SpikemuxError, error_for
+from .interrupts import temporary_folder
 from .model import Model
 from .program import PathLike, as_options, attempt, call, pass_on_notes, stream, supervise
 from .spikes import Spikes, read_spikes
@@ -252,8 +252,8 @@ def _model_file(model: Model | PathLike) -> Iterator[Path]:
     if not isinstance(model, Model):
         yield Path(model).absolute()
         return
-    with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
-        file = model.save(Path(folder) / "model.toml")
+    with temporary_folder() as folder:
+        file = model.save(folder / "model.toml")
         try:
             yield file
         except InputError as error:

@@ -68,7 +68,6 @@ def test_without_eviction_a_failed_script_is_named(tmp_path):
         assert "script on host 1" in hosts.errors[0]
 
 
-@pytest.mark.xfail(reason="bug 236: a new run evicts no host that has not joined it")
 def test_a_majority_goes_on_without_a_host_that_dies_between_the_meeting_and_the_run(tmp_path):
     fault = (
         "if HOST == 2:\n    sys.addaudithook(lambda event, _: event == 'subprocess.Popen' and os._exit(9))\n"

@@ -71,13 +71,13 @@ class Hosts(contextlib.ExitStack):
     def runs_left(self, index):
         return sorted(self.folders[index].glob("spikemux-*/run-*"))
 
-    def kill_in_the_long_run(self, index):
+    def kill_in_the_long_run(self, index, beyond_step=1000):
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
             for folder in self.runs_left(index):
                 with contextlib.suppress(spikemux.SpikemuxError):
                     status = spikemux.Run(folder).status()
-                    if status.last_saved_step > 1000 and status.pids:
+                    if status.last_saved_step > beyond_step and status.pids:
                         script = self.processes[index].pid
                         launchers = Path(f"/proc/{script}/task/{script}/children").read_text().split()
                         for pid in [*map(int, launchers), *status.pids, script]:

@@ -53,9 +53,8 @@ def set_attributes(kernel: Kernel, values: Mapping[str, Any]) -> None:
     settings = kernel.settings
     if values.keys() & {"min_delay", "max_delay"} and kernel.connector.links:
         raise NESTError("min_delay and max_delay cannot be set once there are connections")
-    for key, value in values.items():
-        if isinstance(value, Parameter):
-            raise unsupported(f"a Parameter as the kernel attribute {key}")
-        settings.set(key, value, has_nodes=kernel.nodes.size > 0)
+    for key in (key for key, value in values.items() if isinstance(value, Parameter)):
+        raise unsupported(f"a Parameter as the kernel attribute {key}")
+    settings.set(values, has_nodes=kernel.nodes.size > 0)
     if "resolution" in values:
         kernel.catalog.move_to_grid(settings)

@@ -20,20 +20,18 @@ class DelayRange:
         self._connector = connector
         self._listing = listing
         self._settings = settings
-        self._former: list[int] = []  # The extremes of delays that have been replaced.
+        self.former: list[int] = []  # The extremes of delays that have been replaced.
 
     def keep(self, link: Link) -> None:
         """Before its delays change."""
-        self._former = [
-            pick([*self._former, self._reached(link, end)]) for end, pick in enumerate((min, max))
-        ]
+        self.former = [pick([*self.former, self._reached(link, end)]) for end, pick in enumerate((min, max))]
 
     def extreme(self, end: int) -> int:
         """In steps. Drawn delays are looked at only if their bound lies beyond all that are known."""
         if (limit := self._settings.delay_limits()[end]) is not None:
             return limit
         sign = 1 if end == SHORTEST else -1
-        found = [sign * steps for steps in self._former]
+        found = [sign * steps for steps in self.former]
         bounds = {link: sign * self._bound(link, end) for link in self._connector.links}
         for link in sorted(
             bounds, key=lambda link: (bounds[link], isinstance(link.values["delay"], Parameter))

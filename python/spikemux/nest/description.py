@@ -7,12 +7,12 @@ from typing import Any
 
 import numpy as np
 
+from ..interrupts import uninterrupted
 from ..model import Model, Table
 from ..nest_rules.sections import chosen_neurons, multimeter_keys, rounds_of
 from ..toml_text import COMMENT
 from .connect import Connector
 from .devices import Devices, stimulus_of
-from .interrupts import uninterrupted
 from .links import Link
 from .meters import Meters, Probe
 from .neurons import Neurons

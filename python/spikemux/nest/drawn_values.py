@@ -1,12 +1,12 @@
 """Asks the program for the values that it draws for neurons."""
 
 import math
-import tempfile
 from dataclasses import replace
 from typing import Any
 
 from numpy.typing import NDArray
 
+from ..interrupts import temporary_folder
 from ..model import Model
 from ..runs import reference
 from .parameters import Parameter
@@ -23,5 +23,5 @@ def drawn_values(parameter: Parameter, size: int, settings: Settings) -> NDArray
     params = {"V_m": law.table(), "E_L": 0, "V_th": math.inf, "tau_m": 1e100}
     model.add_population("drawn", size, "iaf_psc_delta", params=params)
     model.add_recorder("values", "multimeter", "drawn", record_from=["V_m"], interval=step_ms)
-    with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
-        return reference(model, f"{folder}/run").traces("values")["V_m"].copy()
+    with temporary_folder() as folder:
+        return reference(model, folder / "run").traces("values")["V_m"].copy()

@@ -23,6 +23,7 @@ from .round import FAILED, RELINK_S, Caller, Desk, Round
 
 DEFAULT_TIMEOUT_S = 300.0
 END = ["end"]
+AGAIN = ["again"]
 
 
 class Service(Protocol):
@@ -47,6 +48,7 @@ class Hosts:
         self._provided: set[str] = set()  # Since the last meeting.
         self._denied: set[str] = set()  # What the script was not given, since this host was not the first.
         self._has_failed = False
+        self._failed: set[int] = set()  # The others whose scripts have failed, as the first host knows.
 
     @property
     def are_several(self) -> bool:
@@ -60,6 +62,15 @@ class Hosts:
     def may_hold_lost_results(self) -> bool:
         """Whether the first host has gone, and its results may be nowhere but in this host's runs."""
         return self._has_failed or (self.is_first and bool(self._denied))
+
+    @property
+    def members(self) -> list[int]:
+        return list(self._members)
+
+    def have_lost_neighbours(self, earlier: list[int]) -> bool:
+        """Then a checkpoint that those hosts have saved on their own disks has lost both copies of a part."""
+        lost = [index not in self._members for index in earlier]
+        return any(each and lost[at - 1] for at, each in enumerate(lost))
 
     def rank(self) -> int:
         self.note_reading("rank")
@@ -102,7 +113,7 @@ class Hosts:
         except (OSError, ValueError) as error:
             raise InputError(f"the options for several hosts cannot be used: {error}") from None
         own = Round(self._rounds, self._members, secret, self._timeout_s)
-        self._side = Desk(own) if self.is_first else Caller(own, self._index)
+        self._side = Desk(own, self._failed) if self.is_first else Caller(own, self._index)
 
     def ask(self, kind: str, name: str, service: Service) -> NDArray[Any]:
         if self.are_several and os.getpid() != self._process:
@@ -134,6 +145,23 @@ class Hosts:
         with self._carrying_out(order):
             yield
 
+    def regroup(self, has_simulated: Callable[[], bool]) -> bool:
+        """Within a meeting, after a new run has stopped. Whether some are evicted, and the rest may retry.
+
+        The program evicts no host that has never joined the run, so the scripts must.
+        """
+        if self._evict_after_s is None or len(self._members) < 3 or has_simulated():
+            return False
+        before = len(self._members)
+        self.start()
+        if isinstance(self._side, Caller):
+            order = self._request(self._side, ["meet", AGAIN])[0]
+        else:
+            requests = self._gather(lambda _: False)
+            order = self._order("go", _agreed(AGAIN, requests), requests)
+        self._follow(order)
+        return order[1] == AGAIN and len(self._members) < before
+
     def leave(self, has_failed: bool) -> None:
         """At the script's end. If it has failed, the others may still end well."""
         self._has_failed |= has_failed and self.is_first and self._index > 0
@@ -142,7 +170,7 @@ class Hosts:
             waiting = list(self._members)[1:] if has_failed else []
             side.close(["go", END, list(self._members)], waiting, RELINK_S)
         elif side is not None:
-            side.close(FAILED if has_failed else None)
+            side.close(FAILED if has_failed and not self._has_failed else None)
 
     def check_events(self) -> None:
         """On the first host. Whatever its script has made of none, as one of the others, is wrong."""
@@ -165,8 +193,7 @@ class Hosts:
             requests = self._gather(lambda request: request[0] == "ask")
             question = next((each for each in requests.values() if each[0] == "ask"), None)
             if question is None or self._side is None:
-                agree = all(each[1] == occasion for each in requests.values())
-                return self._order("go", occasion if agree else None, requests)
+                return self._order("go", _agreed(occasion, requests), requests)
             if question[1] not in self._provided:
                 return self._order("provide", question[1], self._gather(lambda _: False))
             self._side.answer(question, service.answer(question[1], question[2]))
@@ -175,8 +202,12 @@ class Hosts:
         if not isinstance(self._side, Desk):
             return {}
         # The scripts may start as far apart as a run's commands.
-        silence_s = self._evict_after_s if self._rounds > 0 and self._evict_after_s else self._timeout_s
+        silence_s = self._silence_s if self._rounds > 0 else self._timeout_s
         return self._side.gather(silence_s, is_urgent, self._is_majority)
+
+    @property
+    def _silence_s(self) -> float:
+        return self._evict_after_s or self._timeout_s
 
     def _is_majority(self, others: Collection[int]) -> bool:
         return 2 * (1 + len(others)) > len(self._members)
@@ -194,7 +225,9 @@ class Hosts:
         order = [verb, subject, left]
         side, self._side = self._side, None
         if isinstance(side, Desk):
-            side.close(order, left[1:], RELINK_S if subject in (END, None) else self._timeout_s)
+            patience_s = RELINK_S if subject in (END, None) else self._timeout_s
+            side.close(order, left[1:], patience_s, self._is_majority, self._silence_s)
+            self._failed = side.failed
         return order
 
     def _request(self, caller: Caller, request: Message) -> tuple[Message, Rows]:
@@ -215,12 +248,19 @@ class Hosts:
 
     @contextmanager
     def _carrying_out(self, order: Message) -> Iterator[None]:
+        self._follow(order)
+        yield
+        self.start()
+
+    def _follow(self, order: Message) -> None:
         self._rounds += 1
         if self._index not in order[2]:
             raise RunStopped(f"host {self._index} came too late, and was evicted")
         self._keep_only(order[2])
-        yield
-        self.start()
 
     def _keep_only(self, indices: list[int]) -> None:
         self._members = {index: self._members[index] for index in indices}
+
+
+def _agreed(occasion: Message, requests: dict[int, Message]) -> Message | None:
+    return occasion if all(each[1] == occasion for each in requests.values()) else None

@@ -7,13 +7,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ..interrupts import uninterrupted
 from .catalog import Catalog
 from .connect import Connector
 from .delays import SHORTEST, DelayRange
 from .description import Description
 from .errors import NESTError, ResultsNeeded, say, unsupported
 from .hosts import END
-from .interrupts import uninterrupted
 from .links import Link
 from .listing import Listing
 from .model_writer import ModelWriter
@@ -21,7 +21,7 @@ from .neurons import Neurons
 from .nodes import Nodes
 from .options import Options
 from .readings import Readings
-from .recorders import Harvest, Recorders
+from .recorders import Harvest, Recorders, files_of
 from .recording import Events
 from .runner import Runner
 from .settings import Settings
@@ -52,17 +52,17 @@ class Kernel:
             self._runner, self._hosts, self.nodes, self._description, self.listing, lambda: self.passed_step
         )
         self._owed: list[Harvest] = []  # A host that is not the first keeps them, in case it becomes that.
-        self._has_files = False  # Whether those of the last Prepare have been begun.
 
     def prepare(self) -> None:
         if self.is_prepared:
             raise NESTError("Prepare was called twice without Cleanup")
+        self._catch_up()
         for recording in self.recorders.of_node.values():
-            recording.prepare()
-            if not self._hosts.is_first:
-                recording.note_free_files()
-        self._has_files = False
-        self._begin_files()
+            recording.prepare(self._hosts.is_first)
+        if self.writer is None and self._hosts.is_first:
+            for files in files_of(self.recorders.outlets()):
+                files.check()
+                files.begin()
         self.is_prepared = True
 
     def run(self, duration_ms: float) -> None:
@@ -96,6 +96,8 @@ class Kernel:
         if self.settings.step > 0:
             with self._hosts.meeting(END, self._readings):
                 pass
+        if not self._hosts.may_hold_lost_results:
+            self._catch_up()
         self.keep_lost_results()
         self._runner.close()
 
@@ -116,9 +118,7 @@ class Kernel:
         self.require_results()
         if self._owed:
             self._hosts.note_reading("events")
-            fetched = self._fetch([])
-            with uninterrupted():
-                self._hand_out(fetched)
+            self._catch_up()
 
     def require_results(self) -> None:
         if self.writer is not None and self.settings.step > 0:
@@ -150,17 +150,17 @@ class Kernel:
                 Stage(model.document, restarts, last_step), self.passed_step
             )
 
-    def _begin_files(self) -> None:
-        if self.writer is None and self._hosts.is_first and not self._has_files:
-            for recording in self.recorders.of_node.values():
-                recording.begin_files()
-            self._has_files = True
+    def _catch_up(self) -> None:
+        """On a host that has taken the first's place since its last Run."""
+        if self._owed:
+            fetched = self._fetch([])
+            with uninterrupted():
+                self._hand_out(fetched)
 
     def _fetch(self, more: list[Harvest]) -> list[tuple[Harvest, dict[int, Events]]]:
         if not (self._hosts.is_first and (record := self._runner.record())):
             return []
         self._hosts.check_events()
-        self._begin_files()
         sections = self._description.meters.sections
         return [(each, self.recorders.fetch(each, record, sections)) for each in self._owed + more]
 

@@ -1,11 +1,14 @@
 """Gets and sets the values of a link's connections."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ..interrupts import uninterrupted
 from .errors import NESTError, unsupported
 from .kernel import Kernel
 from .links import Link, Scaling
@@ -35,6 +38,22 @@ def get_values(kernel: Kernel, link: Link, rows: NDArray[Any], key: str) -> NDAr
     return np.asarray(
         kernel.settings.delay_ms(kernel.settings.delay_steps(values)) if key == "delay" else values
     )
+
+
+@contextmanager
+def all_or_nothing(kernel: Kernel, links: list[Link]) -> Iterator[None]:
+    """If the block raises, the links are as before. `set_values` changes no value in place."""
+    before, former_delays = [replace(link) for link in links], kernel.delays.former
+    try:
+        yield
+    except BaseException:
+        with uninterrupted():
+            kernel.delays.former = former_delays
+            for link, old in zip(links, before, strict=True):
+                if link.values is not old.values:
+                    kernel.listing.forget(link)
+                vars(link).update(vars(old))
+        raise
 
 
 def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> None:

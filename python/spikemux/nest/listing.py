@@ -1,14 +1,13 @@
 """Lists the connections of a link, as the program draws them and as they have learned."""
 
 import json
-import tempfile
 from dataclasses import dataclass, replace
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ..interrupts import temporary_folder
 from ..model import Model
 from ..program import call
 from ..runs import run
@@ -50,8 +49,8 @@ class Listing:
     def census(self, link: Link) -> Census:
         """Of a rule. The program keeps none of its connections, so there may be any number."""
         if link not in self._counted:
-            with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
-                file = self._model_of(link).save(Path(folder) / "model.toml")
+            with temporary_folder() as folder:
+                file = self._model_of(link).save(folder / "model.toml")
                 self._counted[link] = Census(**json.loads(call("census", file)))
         return self._counted[link]
 
@@ -102,8 +101,8 @@ class Listing:
         assert link.rule is not None
         if expected_count(link.rule, len(link.sources), len(link.targets)) > MOST_LISTED:
             raise unsupported(f"listing the more than {MOST_LISTED:,} connections of {link.line}")
-        with tempfile.TemporaryDirectory(prefix="spikemux-") as folder:
-            rows = run(self._model_of(link), f"{folder}/run", progress=False).weights("static_synapse")
+        with temporary_folder() as folder:
+            rows = run(self._model_of(link), folder / "run", progress=False).weights("static_synapse")
         sources, targets = (self._nodes.nest_ids(rows[key]).astype(np.int32) for key in ("source", "target"))
         values = {
             key: rows[key] if isinstance(value, Parameter) else value for key, value in link.values.items()

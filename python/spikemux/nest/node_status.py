@@ -5,11 +5,11 @@ from typing import Any
 
 import numpy as np
 
+from ..interrupts import uninterrupted
 from ..model import Table
 from .catalog import NestModel, by_position, is_sequence
 from .devices import Devices, recordables
 from .errors import NESTError, script_line, unsupported
-from .interrupts import uninterrupted
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids

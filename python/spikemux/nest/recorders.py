@@ -15,11 +15,12 @@ from numpy.typing import NDArray
 
 from ..nest_rules.sections import window
 from .devices import Devices
+from .event_files import EventFiles
 from .links import Link
 from .meters import MeterSection
 from .nodes import Ids, Nodes
 from .record import Record
-from .recording import Events, Recording
+from .recording import Events, Outlet, Recording
 from .settings import Settings
 from .windows import Window, window_of
 
@@ -33,6 +34,7 @@ class Harvest:
     slice_steps: int
     links: int  # The first so many.
     windows: dict[int, Window]  # By node.
+    outlets: dict[int, Outlet]
 
 
 class Recorders:
@@ -50,19 +52,27 @@ class Recorders:
         windows = {
             node: window_of(window(each.values), self._settings) for node, each in self.of_node.items()
         }
-        return Harvest(spikes, samples, slice_steps, len(self._links), windows)
+        return Harvest(spikes, samples, slice_steps, len(self._links), windows, self.outlets())
+
+    def outlets(self) -> dict[int, Outlet]:
+        return {node: each.outlet() for node, each in self.of_node.items()}
 
     def fetch(self, harvest: Harvest, record: Record, sections: list[MeterSection]) -> dict[int, Events]:
         """By node. It changes nothing, so it may be interrupted."""
+        for files in files_of(harvest.outlets):
+            files.check()
         return dict(self._spikes(harvest, record)) | dict(self._samples(harvest, record, sections))
 
     def hand_out(self, harvest: Harvest, events: dict[int, Events]) -> None:
         lines: list[str] = []
         keys = []
+        for files in files_of(harvest.outlets):
+            files.begin()
         for node, own in events.items():
-            recording = self.of_node[node]
-            if recording.add(own, harvest.spikes.stop):
-                lines += recording.lines(own)
+            recording, outlet = self.of_node[node], harvest.outlets[node]
+            recording.add(own, harvest.spikes.stop, outlet)
+            if outlet.values["record_to"] == "screen":
+                lines += recording.lines(own, outlet)
                 keys.append(self._screen_order(node, own, harvest.slice_steps))
         if lines:
             sys.stdout.writelines(lines[at] for at in np.lexsort(np.concatenate(keys, axis=1)))
@@ -100,7 +110,7 @@ class Recorders:
             counts = senders.searchsorted(neurons, "right") - firsts
             rows = np.repeat(firsts + counts - counts.cumsum(), counts) + np.arange(counts.sum())
             events = {"senders": senders[rows], "steps": steps[rows]}
-            if self.of_node[node].values["record_to"] == "screen":
+            if harvest.outlets[node].values["record_to"] == "screen":
                 events["links"] = np.repeat(links, counts)
             events = _within(harvest.windows[node], events)
             yield node, _in_slices(events, events["senders"], harvest.slice_steps)
@@ -120,6 +130,10 @@ class Recorders:
             order = np.argsort(neurons := connected[node][0])
             turns = order[neurons.searchsorted(events["senders"], sorter=order)]
             yield node, _in_slices(events, turns, harvest.slice_steps)
+
+
+def files_of(outlets: dict[int, Outlet]) -> list[EventFiles]:
+    return [each.files for each in outlets.values() if each.files]
 
 
 def _within(window: Window, events: Events) -> Events:

@@ -1,6 +1,7 @@
 """One recorder's events, in memory, in files or on the screen, in NEST's forms."""
 
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
@@ -9,13 +10,21 @@ from numpy.typing import NDArray
 
 from ..model import Table
 from .devices import Devices
-from .errors import NESTError
+from .event_files import EventFiles
 from .nodes import Nodes
 from .settings import Settings
 
 Events = dict[str, NDArray[Any]]  # senders, steps, and a multimeter's names.
 
 ROWS_PER_WRITE = 1 << 16
+
+
+@dataclass(frozen=True)
+class Outlet:
+    """Where one Run's events go, and in which form. A host that takes the first's place gets them later."""
+
+    values: Table
+    files: EventFiles | None
 
 
 class Recording:
@@ -28,10 +37,9 @@ class Recording:
         self._nodes = nodes
         self._settings = settings
         self._kept: list[Events] = []
-        self._files: list[str] = []  # Those that have been begun.
-        self._free_files: set[str] = set()  # Those that may be begun, whoever has written to them.
+        self._files: EventFiles | None = None  # Of the last Prepare.
         self._cleared_step = 0
-        self._prepared_step = 0
+        self._forgotten_step = 0  # The last at which the memory was cleared or left.
         self._id_digits = 0
         self._has_names = False  # NEST's events get a multimeter's names with the next Prepare.
         self.note_backend(max(node - 1, 1))
@@ -43,13 +51,13 @@ class Recording:
     def clear(self) -> None:
         self.count = 0
         self._kept = []
-        self._cleared_step = self._settings.step
+        self._cleared_step = self._forgotten_step = self._settings.step
 
     def note_backend(self, nodes: int) -> None:
         """A backend that is left forgets its events. A file's id is padded for the nodes of that time."""
         self._id_digits = (self._id_digits or len(str(nodes))) if self.values["record_to"] == "ascii" else 0
         if self.values["record_to"] != "memory":
-            self._kept, self._has_names = [], False
+            self._kept, self._has_names, self._forgotten_step = [], False, self._settings.step
 
     def events(self) -> Table:
         names = self.values.get("record_from", [])
@@ -60,7 +68,7 @@ class Recording:
             key: np.concatenate([none, *(part[key] for part in self._kept)]) for key, none in empty.items()
         }
         order = np.argsort(self._thread_of(events["senders"]), kind="stable")
-        columns = self._columns({key: values[order] for key, values in events.items()})
+        columns = self._columns({key: values[order] for key, values in events.items()}, self.values)
         return {key: columns[key] for key in sorted(columns) if self._has_names or key not in names}
 
     def filenames(self) -> list[str]:
@@ -73,79 +81,55 @@ class Recording:
             f"{stem}-{thread:0{len(str(threads))}}.{values['file_extension']}" for thread in range(threads)
         ]
 
-    def prepare(self) -> None:
-        self._prepared_step = self._settings.step
-        self._has_names = self.values["record_to"] == "memory"
+    def prepare(self, is_first_host: bool) -> None:
+        backend, may_overwrite = self.values["record_to"], self._settings.values["overwrite_files"]
+        self._has_names = backend == "memory"
+        self._files = None
+        if backend == "ascii":
+            self._files = EventFiles(self.filenames(), self._head(), may_overwrite, is_first_host)
 
-    def note_free_files(self) -> None:
-        """On a host that may take the first's place, and may share its folder.
-
-        Until this one has come to the Run, the first host's files hold no more than their head.
-        """
-        if self.values["record_to"] == "ascii":
-            self._free_files = {name for name in self.filenames() if holds_at_most(name, self._head())}
-
-    def begin_files(self) -> None:
-        """NEST begins its files anew with each Simulate or Prepare."""
-        if self.values["record_to"] != "ascii":
-            return
-        self._files = self.filenames()
-        for name in self._files:
-            may_overwrite = self._settings.values["overwrite_files"] or name in self._free_files
-            if Path(name).exists() and not may_overwrite:
-                raise NESTError(f"the file {name} exists, and nest.overwrite_files is False")
-            Path(name).write_text(self._head())
-        self._free_files = set()
+    def outlet(self) -> Outlet:
+        return Outlet(self.values, self._files)
 
     def _head(self) -> str:
         times = ["time_step", "time_offset"] if self.values["time_in_steps"] else ["time_ms"]
         titles = "\t".join(["sender", *times, *self.values.get("record_from", [])])
         return f"# NEST version: 3.10.0\n# RecordingBackendASCII version: 2\n{titles}\n"
 
-    def add(self, events: Events, last_step: int) -> bool:
-        """Those of the Run that ended with this step. Returns whether they are for the screen."""
-        backend = self.values["record_to"]
+    def add(self, events: Events, last_step: int, outlet: Outlet) -> None:
+        """Those of the Run that ended with this step."""
         if last_step > self._cleared_step:
             self.count += len(events["senders"])
-            self._kept += [events] if backend == "memory" else []
-        if backend == "ascii" and last_step > self._prepared_step:
+        if outlet.values["record_to"] == "memory" and last_step > self._forgotten_step:
+            self._kept.append(events)
+        if outlet.files:
             threads = self._thread_of(events["senders"])
-            for thread, name in enumerate(self._files):
-                with open(name, "a", encoding="ascii") as file:
-                    file.writelines(
-                        self.lines({key: values[threads == thread] for key, values in events.items()})
-                    )
-        return bool(backend == "screen" and last_step > self._prepared_step)
+            outlet.files.append(
+                self.lines({key: values[threads == thread] for key, values in events.items()}, outlet)
+                for thread in range(self._settings.values["local_num_threads"])
+            )
 
     def _thread_of(self, senders: NDArray[Any]) -> NDArray[Any]:
         return np.asarray(senders % self._settings.values["local_num_threads"])
 
-    def _columns(self, events: Events) -> Events:
+    def _columns(self, events: Events, values: Table) -> Events:
         steps = events["steps"]
         times = {"times": self._settings.nest_ms(steps)}
-        if self.values["time_in_steps"]:
+        if values["time_in_steps"]:
             times = {"times": steps, "offsets": np.zeros(len(steps))}
         return {
             "senders": events["senders"],
             **times,
-            **{key: events[key] for key in self.values.get("record_from", [])},
+            **{key: events[key] for key in values.get("record_from", [])},
         }
 
-    def lines(self, events: Events) -> Iterator[str]:
-        columns = self._columns(events).values()
-        real = f"%.{self.values['precision']}f"
+    def lines(self, events: Events, outlet: Outlet) -> Iterator[str]:
+        columns = self._columns(events, outlet.values).values()
+        real = f"%.{outlet.values['precision']}f"
         row = "\t".join("%d" if column.dtype.kind == "i" else real for column in columns) + "\n"
         for first in range(0, len(events["steps"]), ROWS_PER_WRITE):
             rows = zip(*(column[first : first + ROWS_PER_WRITE].tolist() for column in columns), strict=True)
             yield from map(row.__mod__, rows)
-
-
-def holds_at_most(name: str, text: str) -> bool:
-    try:
-        with open(name, "rb") as file:
-            return text.encode().startswith(file.read(len(text.encode()) + 1))
-    except OSError as error:
-        return isinstance(error, FileNotFoundError)
 
 
 def read_files(names: str | list[str]) -> NDArray[Any]:

@@ -39,13 +39,13 @@ class Round:
 class Desk:
     """The first host's side. Threads answer the others, whatever its script does meanwhile."""
 
-    def __init__(self, own: Round) -> None:
+    def __init__(self, own: Round, failed: Collection[int] = ()) -> None:
         self._round = own
         lock = threading.Lock()
         self._arrived = threading.Condition(lock)  # The script waits for it,
         self._changed = threading.Condition(lock)  # and the threads for this.
         self._returned = float("-inf")  # When a host last spoke again after a silence.
-        self.failed: set[int] = set()
+        self.failed = set(failed) & own.hosts.keys()  # Those whose scripts have said so.
         self._heard = dict.fromkeys(list(own.hosts)[1:], time.monotonic())
         self._requests: dict[int, Message] = {}
         self._answers: dict[str, Rows] = {}
@@ -69,17 +69,12 @@ class Desk:
     ) -> dict[int, Message]:
         """The requests, once one is urgent, or enough have come and the rest are silent, or time is up."""
 
-        def is_silent(index: int) -> bool:
-            return time.monotonic() - self._heard[index] > silence_s
-
         def has_urgent() -> bool:
             return any(map(is_urgent, self._requests.values()))
 
         def is_complete() -> bool:
             awaited = self._heard.keys() - self._requests.keys() - self.failed
-            # After an outage, the links do not all come back at once.
-            is_settled = time.monotonic() - self._returned > min(silence_s, RELINK_S)
-            are_gone = is_settled and all(map(is_silent, awaited))
+            are_gone = self._are_gone(awaited, silence_s)
             return has_urgent() or not awaited or (are_gone and suffice(self._requests))
 
         with self._arrived:
@@ -89,7 +84,11 @@ class Desk:
                 self._changed.notify_all()
                 self._wait_for(is_complete, self._round.timeout_s)
             elif not has_urgent():
-                return {index: each for index, each in self._requests.items() if not is_silent(index)}
+                return {
+                    index: each
+                    for index, each in self._requests.items()
+                    if not self._is_silent(index, silence_s)
+                }
             return dict(self._requests)
 
     def answer(self, question: Message, rows: Rows) -> None:
@@ -98,11 +97,20 @@ class Desk:
             self._requests = {index: each for index, each in self._requests.items() if each != question}
             self._changed.notify_all()
 
-    def close(self, order: Message, indices: list[int], patience_s: float) -> None:
-        """Gives the order to these hosts. Afterwards none can get it."""
+    def close(
+        self,
+        order: Message,
+        indices: list[int],
+        patience_s: float,
+        suffice: Callable[[Collection[int]], bool] = lambda _: False,
+        silence_s: float = 0,
+    ) -> None:
+        """Gives the order to these hosts, or to enough if the rest are silent. Afterwards none can get it."""
 
         def all_have_it() -> bool:
-            return all(index in self.failed or self._requests.get(index) == DONE for index in indices)
+            have = {index for index in indices if self._requests.get(index) == DONE}
+            awaited = set(indices) - have - self.failed
+            return not awaited or (self._are_gone(awaited, silence_s) and suffice(have))
 
         with self._changed:
             self._order = order
@@ -115,6 +123,14 @@ class Desk:
             )  # It frees the port, also if a forked child has the socket.
         self._listener.join()
         self._server.close()
+
+    def _is_silent(self, index: int, silence_s: float) -> bool:
+        return time.monotonic() - self._heard[index] > silence_s
+
+    def _are_gone(self, indices: Collection[int], silence_s: float) -> bool:
+        """After an outage, the links do not all come back at once."""
+        is_settled = time.monotonic() - self._returned > min(silence_s, RELINK_S)
+        return is_settled and all(self._is_silent(index, silence_s) for index in indices)
 
     def _wait_for(self, condition: Callable[[], bool], patience_s: float) -> bool:
         """The condition may also come true by time alone."""
@@ -195,11 +211,15 @@ class Caller:
             return self._order, None
 
     def close(self, last_word: Message | None = None) -> None:
+        """The first host's script may be a little later than this one, so a last word waits for it."""
         self._closed.set()
+        deadline = time.monotonic() + min(self._round.timeout_s, RELINK_S)
         with self._calling:
-            if last_word and self._order is None:
+            while last_word and self._order is None and time.monotonic() < deadline:
                 with suppress(OSError):
                     self._call(last_word)
+                    break
+                time.sleep(RETRY_S)
             self._hang_up()
 
     def _call(self, request: Message) -> tuple[Message, Rows]:

@@ -6,7 +6,7 @@ The same goes for one that a Ctrl-C has left beyond the script's clock.
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import count
@@ -15,7 +15,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from ..errors import RunStopped, SpikemuxError
+from ..errors import InputError, RunStopped, SpikemuxError
 from ..model import Model, Table
 from ..runs import Run, branch, resume, run
 from .lookahead import Lookahead
@@ -36,6 +36,7 @@ class StageRun(Stage):
     run: Run
     run_step: int | None  # Its end, if that is known. Only the latest stage's can differ from `last_step`.
     sampled: range  # The steps at which the run has recorded the state.
+    hosts: list[int]  # Those that have saved its end.
     ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
 
     def can_go_on(self, with_changes: bool) -> bool:
@@ -50,7 +51,7 @@ class Runner:
         self._lookahead = Lookahead()
         # The latest ones. The first is kept only as an origin, or begins at 0.
         self._stages: list[StageRun] = []
-        self._past = PastStages()  # Those before them, if the network learns.
+        self._past = PastStages()  # Those before them, if they may be needed again.
         self._state_samples: StateSamples | None = None  # Once the script has read the state.
         self._sampling: Run | None = None
         self._saves = not options.avoids_checkpoints
@@ -75,7 +76,8 @@ class Runner:
         if changes and last:
             self._require_checkpoints()
         if last and keeps_other_spikes(stage.document, last):
-            self._repeat_all(stage.document)
+            self._require_checkpoints()
+            self._repeat_first(len(self._stages), partial(keeping_spikes_like, stage.document))
         if (
             changes
             and last
@@ -85,11 +87,11 @@ class Runner:
         elif last and not self._stages[-1].can_go_on(changes):
             self._repeat_last()
         if changes:
-            self._stages.append(self._simulated(stage, self.run))
+            self._stages.append(self._simulated(stage, len(self._stages)))
         else:
             self._go_on(stage)
         while len(self._stages) > 2 and self._stages[1].last_step < passed_step:
-            if learns(stage.document) and self._scratch:
+            if self._scratch and (learns(stage.document) or self._options.hosts.are_several):
                 self._past.add(self._stages[0], self._scratch.path)
             self._discard(self._stages.pop(0).run)
 
@@ -107,7 +109,7 @@ class Runner:
         times = {"interval": in_ms(1), "start": in_ms(step - 1), "stop": in_ms(step)}
         document = self._stages[position].document | {"recorder": [each | times for each in recorders]}
         stage = Stage(document, self._stages[position].restarts, step)
-        old, self._sampling = self._sampling, self._simulated(stage, self._origin_of(position)).run
+        old, self._sampling = self._sampling, self._simulated(stage, position).run
         self._discard(old)
 
     def samples(self, recorder: str) -> NDArray[Any]:
@@ -152,7 +154,6 @@ class Runner:
         self._replace(
             first,
             [replace(old, document=carried_back(document, old.document)) for old in self._stages[first:]],
-            self._origin_of(first),
         )
 
     def _align(self) -> None:
@@ -165,17 +166,24 @@ class Runner:
 
     def _go_on(self, stage: Stage) -> None:
         """With the latest stage's model."""
+        self._origin_of(len(self._stages))
         last = self._stages[-1]
         assert last.run_step is not None
         if stage.last_step <= last.run_step:
             last.last_step = stage.last_step
         elif (ahead := self._simulated_ahead(stage)) or self._state_samples:  # A resume takes no recorders.
-            following = ahead or self._simulated(stage, last.run)
+            following = ahead or self._simulated(stage, len(self._stages))
             self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), following]
         else:
             self._stages[-1] = replace(last, run_step=None, ahead=None)
             self._timed(partial(resume, last.run, **self._run_options(stage)))
-            self._stages[-1] = replace(last, last_step=stage.last_step, run_step=stage.last_step, ahead=None)
+            self._stages[-1] = replace(
+                last,
+                last_step=stage.last_step,
+                run_step=stage.last_step,
+                hosts=self._options.hosts.members,
+                ahead=None,
+            )
 
     def _simulated_ahead(self, stage: Stage) -> StageRun | None:
         """As a branch, so that a repetition begins no earlier than this run did."""
@@ -187,7 +195,9 @@ class Runner:
         if beyond == 0 or self._shows_progress or not self._options.may_run_ahead:
             return None
         try:
-            further = self._simulated(replace(stage, last_step=stage.last_step + beyond), self.run, sampled)
+            further = self._simulated(
+                replace(stage, last_step=stage.last_step + beyond), len(self._stages), sampled
+            )
         except RunStopped:
             raise
         except SpikemuxError:  # The script may never reach the step that failed.
@@ -202,40 +212,54 @@ class Runner:
         position = self._position_of(step)
         whole = self._stages[position]
         if whole.last_step > step:
-            first = self._simulated(replace(whole, last_step=step), self._origin_of(position))
+            first = self._simulated(replace(whole, last_step=step), position)
             self._stages[position : position + 1] = [first, replace(whole, restarts=[])]
         return position + 1
 
-    def _replace(self, first: int, stages: Sequence[Stage], origin: Run | None) -> None:
+    def _replace(self, first: int, stages: Sequence[Stage]) -> None:
         """All from this position on, or none of them."""
-        old, new = self._stages[first:], list[StageRun]()
-        for stage in stages:
-            new.append(self._simulated(stage, new[-1].run if new else origin))
-        self._stages[first:] = new
+        self._put(first, self._chain(stages, self._origin_of(first)))
+
+    def _put(self, first: int, new: list[StageRun]) -> None:
+        places = slice(first, first + len(new))
+        old, self._stages[places] = self._stages[places], new
         for each in old:
             self._discard(each.run)
 
-    def _repeat_last(self) -> None:
-        last = len(self._stages) - 1
-        self._replace(last, self._stages[last:], self._origin_of(last))
+    def _chain(self, stages: Iterable[Stage], origin: Run | None) -> list[StageRun]:
+        runs: list[StageRun] = []
+        for stage in stages:
+            runs.append(self._branched(stage, runs[-1].run if runs else origin))
+        return runs
 
-    def _repeat_all(self, document: Table) -> None:
-        """From step 0, so that the runs keep the spikes that this model needs."""
-        self._require_checkpoints()
+    def _repeat_last(self) -> None:
+        self._replace(len(self._stages) - 1, self._stages[-1:])
+
+    def _repeat_first(self, count: int, change: Callable[[Stage], Stage] = lambda stage: stage) -> None:
+        """So many of the latest stages, and all before them from step 0."""
         origin = None
         for stage in self._past.before(self._stages[0]):
-            earlier, origin = origin, self._simulated(keeping_spikes_like(document, stage), origin).run
+            earlier, origin = origin, self._branched(change(stage), origin).run
             self._discard(earlier)
-        self._replace(0, [keeping_spikes_like(document, each) for each in self._stages], origin)
+        self._put(0, self._chain(map(change, self._stages[:count]), origin))
         self._discard(origin)
 
     def _position_of(self, step: int) -> int:
         return next(i for i, stage in enumerate(self._stages) if stage.last_step >= step)
 
     def _origin_of(self, position: int) -> Run | None:
-        return self._stages[position - 1].run if position > 0 else None
+        """Only a run that goes on saves anew after an eviction, so an earlier one may be lost by now."""
+        if position == 0:
+            return None
+        if self._options.hosts.have_lost_neighbours(self._stages[position - 1].hosts):
+            self._repeat_first(position)
+        return self._stages[position - 1].run
 
-    def _simulated(self, stage: Stage, origin: Run | None, sampled: range | None = None) -> StageRun:
+    def _simulated(self, stage: Stage, position: int, sampled: range | None = None) -> StageRun:
+        """After the stages before this position."""
+        return self._branched(stage, self._origin_of(position), sampled)
+
+    def _branched(self, stage: Stage, origin: Run | None, sampled: range | None = None) -> StageRun:
         """Once the state has been read, it is recorded in the `sampled` steps, or else in the last."""
         model = Model()
         model.document = stage.document | {"recorder": list(stage.document["recorder"])}
@@ -246,17 +270,20 @@ class Runner:
             self._scratch = Scratch()
         scratch = self._scratch
         file = self._files.save(model, scratch.path / "model.toml")
-        out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
-        options = self._run_options(stage)
-        with refusals_at_script_lines(file):
-            if origin is None:
-                simulate = partial(run, file, out, **options)
-            else:
-                options |= {"restart": stage.restarts or None, "allow_no_effect": True}
-                simulate = partial(branch, origin, out, model=file, **options)
-            done = self._timed(simulate)
+        while True:
+            out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
+            try:
+                with refusals_at_script_lines(file):
+                    done = self._timed(partial(_start, file, out, origin, stage, self._run_options(stage)))
+                break
+            except RunStopped:
+                if not self._options.hosts.regroup(partial(_has_simulated, out, origin)):
+                    raise
         scratch.claim(done.folder)
-        return StageRun(stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled)
+        hosts = self._options.hosts.members
+        return StageRun(
+            stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled, hosts
+        )
 
     def _timed(self, simulate: Callable[[], Run]) -> Run:
         began = time.monotonic()
@@ -285,3 +312,16 @@ class Runner:
     def _discard(self, run: Run | None) -> None:
         if self._scratch and run is not None:
             self._scratch.discard(run.folder)
+
+
+def _start(model: Path, out: Path, origin: Run | None, stage: Stage, options: Table) -> Run:
+    if origin is None:
+        return run(model, out, **options)
+    return branch(origin, out, model=model, restart=stage.restarts or None, allow_no_effect=True, **options)
+
+
+def _has_simulated(folder: Path, origin: Run | None) -> bool:
+    try:
+        return Run(folder).status().done_step > (origin.status().done_step if origin else 0)
+    except InputError:  # The folder holds no run.
+        return False

@@ -10,6 +10,7 @@ from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import ClassVar
 
+from ..interrupts import uninterrupted
 from ..sigterm import before_sigterm
 
 # Its input ends without a line if Python is ended by a signal. It goes into the background of a shell that
@@ -63,6 +64,7 @@ class Scratch:
         if folder.parent == self.path:
             self._claims[folder] = Claim()
 
+    @uninterrupted()
     def discard(self, folder: Path) -> None:
         """A run that a forked child knows stays for as long as that lives."""
         if not self.is_own or folder not in self._claims:
@@ -76,6 +78,7 @@ class Scratch:
             self._released.pop(unused).close()
             shutil.rmtree(unused, ignore_errors=True)
 
+    @uninterrupted()
     def close(self) -> None:
         """If a forked child may still read, the rest goes with a later kernel's, or with this process."""
         for folder in list(self._claims):
@@ -87,6 +90,7 @@ class Scratch:
                 each.remove()
         Scratch._still_read = [each for each in closed if each._released]
 
+    @uninterrupted()
     def remove(self) -> None:
         if self.is_own:
             shutil.rmtree(self.path, ignore_errors=True)

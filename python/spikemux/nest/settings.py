@@ -1,6 +1,7 @@
 """The kernel attributes that a script can set, and the clock."""
 
 import enum
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -75,11 +76,20 @@ class Settings:
         self.seeding = Seeding(_USED["rng_seed"])
         self._model_seed: int | None = None
 
-    def set(self, key: str, value: Any, has_nodes: bool) -> None:
+    def set(self, values: Mapping[str, Any], has_nodes: bool) -> None:
+        """All of them, or none."""
+        checked: Table = {}
+        for key, value in values.items():
+            checked |= self._checked(key, value, has_nodes)
+        self.values |= checked
+        if "rng_seed" in checked:
+            self.seeding = Seeding(checked["rng_seed"])
+
+    def _checked(self, key: str, value: Any, has_nodes: bool) -> Table:
         if key == "total_num_virtual_procs":
             key = "local_num_threads"
         if key == "biological_time" and value == self.step == 0:
-            return
+            return {}
         if key not in self.values or (key in _FIXED and value != _FIXED[key]):
             raise unsupported(f"setting the kernel attribute {key} to {value!r}")
         if (
@@ -97,9 +107,7 @@ class Settings:
             if value != int(value) or not 0 < value < 1 << 32:
                 raise NESTError(f"{key} must be a whole number from 1 to 2^32 - 1, not {value}")
             value = int(value)
-        if key == "rng_seed":
-            self.seeding = Seeding(value)
-        self.values[key] = value
+        return {key: value}
 
     @property
     def rng(self) -> np.random.Generator:

@@ -109,13 +109,16 @@ class SynapseCollection:
         """Takes a dict, keywords, or a dict for each connection."""
         if params and kwargs:
             raise TypeError("set takes params or keywords, not both")
-        values = params or kwargs
+        with link_status.all_or_nothing(self._kernel, [link for link, _ in self._parts]):
+            self._set(params or kwargs)
+
+    def _set(self, values: Any) -> None:
         if not isinstance(values, Mapping):
             if len(values) != len(self):
                 raise NESTError(f"there are {len(values)} dicts for {len(self)} connections")
             for key in dict.fromkeys(key for each in values for key in each):
                 chosen = [at for at, each in enumerate(values) if key in each]
-                self[chosen].set({key: [values[at][key] for at in chosen]})
+                self[chosen]._set({key: [values[at][key] for at in chosen]})
             return
         for key, given in values.items():
             value = by_position(given)

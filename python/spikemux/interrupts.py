@@ -1,11 +1,13 @@
 """Keeps a Ctrl-C out of the few lines that change a script's state together."""
 
 import signal
+import tempfile
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
-from ..sigterm import is_main_thread
+from .sigterm import is_main_thread
 
 
 @contextmanager
@@ -22,3 +24,14 @@ def uninterrupted() -> Iterator[None]:
         signal.signal(signal.SIGINT, handler)
         if came.is_set():
             signal.raise_signal(signal.SIGINT)
+
+
+@contextmanager
+def temporary_folder() -> Iterator[Path]:
+    """Python's own removal can turn a Ctrl-C into an OSError, and leave half of the folder."""
+    folder = tempfile.TemporaryDirectory(prefix="spikemux-")
+    try:
+        yield Path(folder.name)
+    finally:
+        with uninterrupted():
+            folder.cleanup()

@@ -1,0 +1,81 @@
+"""What a script still gets after hosts have failed or have been evicted."""
+
+import time
+
+import pytest
+from test_nest_host_faults import FIRST, OTHER, REST, START
+from test_nest_hosts import EVICTING, Hosts, alone
+
+QUICK = ("--evict-after", "3")
+TIMEOUT_S = 60
+
+
+def test_the_state_can_be_read_after_two_neighbours_were_evicted_in_turn(tmp_path):
+    text = f"""{START}
+for current in (510.0, 520.0, 530.0):
+    neuron.I_e = current
+    nest.Simulate(10)
+neuron.I_e = 600.0
+for victim in (1, 2):
+    if HOST == victim:
+        os._exit(9)
+    nest.Simulate(50)
+print(neuron.V_m)
+nest.Simulate(30)
+print(nest.Rank() == 0 and recorder.events["times"])
+"""
+    expected = alone(text, tmp_path)
+    other = (0, expected.split()[0] + "\nFalse\n")
+    with Hosts(tmp_path, text, 5, *QUICK) as hosts:
+        assert hosts.ends() == [(0, expected), (9, ""), (9, ""), other, other]
+
+
+def test_a_new_first_host_writes_each_simulates_events_where_they_were_to_go(tmp_path):
+    text = f"""{START}
+nest.overwrite_files = True
+files = nest.Create("spike_recorder", 2, {{"record_to": "ascii"}})
+nest.Connect(neuron, files)
+for label, precision in (("first", 1), ("second", 2), ("second", 3)):
+    files.set(label=label, precision=precision)
+    nest.Simulate(30)
+files[0].label = "last"
+files[1].record_to = "memory"
+nest.Simulate(20000)
+print(files.n_events, files[1].events["times"][:3])
+"""
+    (single := tmp_path / "single").mkdir()
+    expected = alone(text, single)
+    with Hosts(tmp_path, text, 3, *EVICTING) as hosts:
+        hosts.kill_in_the_long_run(0, beyond_step=2000)
+        assert hosts.ends()[1] == (0, expected)
+    written = [
+        {each.name: each.read_text() for each in own.glob("*.dat")} for own in (single, hosts.folders[1])
+    ]
+    assert len(written[0]) == 5
+    assert written[1] == written[0]
+
+
+@pytest.mark.parametrize("is_evicting", [False, True])
+def test_a_script_that_fails_before_a_reset_is_not_waited_for(is_evicting, tmp_path):
+    text = f"{START}if HOST == 2:\n    1 / 0\nnest.ResetKernel()\n{START}{REST}"
+    began = time.monotonic()
+    evicting = ("--evict-after", str(TIMEOUT_S - 5)) * is_evicting
+    with Hosts(tmp_path, text, 3, "--timeout", str(TIMEOUT_S), *evicting) as hosts:
+        assert hosts.ends() == [*([FIRST, OTHER] if is_evicting else [(3, "")] * 2), (1, "")]
+        assert is_evicting or "the script on host 2 has failed" in hosts.errors[0]
+    assert time.monotonic() - began < TIMEOUT_S - 5
+
+
+def test_a_script_that_fails_before_the_first_host_listens_is_not_waited_for(tmp_path):
+    (tmp_path / "late").mkdir()
+    (tmp_path / "late" / "sitecustomize.py").write_text(
+        "import os, time\n"
+        "while os.getcwd().endswith('host-0') and not os.path.exists('../failing'):\n"
+        "    time.sleep(0.5)\n"
+    )
+    text = f"import sys\nif sys.argv[1] == '1':\n    open('../failing', 'w').close()\n    1 / 0\n{START}"
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path / "late"), prepend=":")
+        with Hosts(tmp_path, text, 2, "--timeout", str(TIMEOUT_S)) as hosts:
+            assert hosts.ends() == [(3, ""), (1, "")]
+            assert "the script on host 1 has failed" in hosts.errors[0]

@@ -1,0 +1,86 @@
+"""A script that goes on after an exception."""
+
+import os
+import shutil
+import signal
+import sys
+import tempfile
+
+import pytest
+import spikemux
+import spikemux.nest as nest
+from spikemux.nest import kernel
+from spikemux.nest.options import Options
+from test_nest_interrupts import ctrl_c_raises  # noqa: F401
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    kernel.start(Options())
+
+
+@pytest.mark.parametrize(
+    ("warm_up_ms", "values"),
+    [
+        (0, {"weight": 20.0, "delay": 0.01}),
+        (0, {"weight": 20.0, "delay": [1.0, 2.0]}),
+        (0, {"delay": [0.5, 1.0, 0.01]}),
+        (0, [{"weight": 20.0}, {"delay": 3.0}, {"tau_plus": 1.0}]),
+        (5, {"weight": 0.0, "delay": 2.0}),
+        (5, {"weight": 20.0}),
+    ],
+)
+def test_a_refused_set_of_connections_changes_none_of_them(warm_up_ms, values):
+    source = nest.Create("iaf_psc_delta", params={"I_e": 500.0})
+    targets = nest.Create("iaf_psc_delta", 3, {"tau_m": 1e100})
+    nest.Connect(source, targets[0], syn_spec={"weight": 1.0})
+    nest.Connect(source, targets[1:], syn_spec={"weight": [[0.5], [0.25]]})
+    nest.Simulate(warm_up_ms)
+    synapses = nest.GetConnections()
+    with pytest.raises(spikemux.SpikemuxError):
+        synapses.set(values)
+    assert (synapses.weight, synapses.delay) == ([1.0, 0.5, 0.25], [1.0] * 3)
+    assert (nest.min_delay, nest.max_delay) == (1.0, 1.0)
+    nest.Simulate(20)
+    assert targets.V_m == (-69.0, -69.5, -69.75)
+
+
+def test_refused_kernel_attributes_change_none():
+    before = nest.resolution, nest.rng_seed
+    for values in ({"resolution": 0.3, "rng_seed": 0}, {"rng_seed": 5, "resolution": 0.00033}):
+        with pytest.raises(nest.NESTError):
+            nest.set(**values)
+        assert (nest.resolution, nest.rng_seed) == before
+
+
+def list_a_rule():
+    return nest.GetConnections().target
+
+
+def simulate_a_change():
+    nest.GetNodes().I_e = 1.0 + nest.biological_time
+    nest.Simulate(5)
+
+
+@pytest.mark.usefixtures("ctrl_c_raises")
+@pytest.mark.parametrize("action", [list_a_rule, simulate_a_change, nest.ResetKernel])
+def test_a_ctrl_c_while_a_folder_is_removed_stays_one(action, tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    neurons = nest.Create("iaf_psc_exp", 3)
+    nest.Connect(neurons, neurons)
+    for _ in range(3):
+        simulate_a_change()
+
+    def strike(frame, event, function):
+        if event == "c_return" and function is os.close and frame.f_code.co_filename == shutil.__file__:
+            sys.setprofile(None)
+            signal.raise_signal(signal.SIGINT)
+
+    sys.setprofile(strike)
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            action()
+    finally:
+        sys.setprofile(None)
+    nest.ResetKernel()
+    assert list(tmp_path.iterdir()) == []
