@@ -18,15 +18,17 @@ class Gates:
         monkeypatch.setenv("LD_PRELOAD", str(MOCKS / "libgates.so"))
 
     @contextlib.contextmanager
-    def closed(self, call, part, passes=0):
-        """`call` is sync, read or pread. Gives a function that waits until a call with `part` is held.
+    def closed(self, call, part, passes=0, error=None):
+        """`call` is sync, write, read or pread. Gives a function that waits until a call with `part` is held.
 
-        So many calls as `passes` go through first.
+        So many calls as `passes` go through first. With an `error`, the others fail and do not wait.
         """
         gate, reached = self.folder / call, self.folder / f"{call}.reached"
         for earlier in self.folder.glob(f"{call}.*"):
             earlier.unlink()
         (self.folder / f"{call}.passes").symlink_to(str(passes))
+        if error:
+            (self.folder / f"{call}.error").symlink_to(str(error))
         gate.symlink_to(part)
         try:
             yield lambda: until(reached.is_symlink, f"a {call} of {part}")

@@ -6,16 +6,13 @@ import subprocess
 import time
 
 from cluster import Cluster
+from commands import has_ended
 from gates import Gates
 from lab import MODEL, send, until
 from seeds import seeds
 
 LAST_STEP = 900
 LAST_FILES = "0000000900-"
-
-
-def has_ended(command):
-    return command.process.poll() is not None
 
 
 def start(lab, draw):

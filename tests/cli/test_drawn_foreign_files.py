@@ -24,7 +24,7 @@ OWN = re.compile(
     r"(run|report|trace|machine-0|generation-1)\.json|lock|lock-probe|status(/(rank|launcher)-0)?|rendezvous"
     r"|model(/model\.toml|/edges_0\.csv)?|model\.0\.tmp/.*"
 )
-SCRATCH = ("lock", "status")
+SCRATCH = ("lock", "status", "rendezvous")
 
 
 def plant_drawn(lab, draw):

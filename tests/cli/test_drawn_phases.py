@@ -4,6 +4,7 @@ import signal
 import time
 
 from cluster import Cluster
+from commands import hears_signals
 from gates import Gates
 from lab import ENDLESS, MODEL, send, until
 from seeds import seeds
@@ -80,13 +81,6 @@ def test_a_signal_ends_a_slow_start(lab, monkeypatch, draw):
         assert signalled.end() == 3
     assert ends(commands) == [3] * len(commands)
     cluster.finish("--timeout", 300, at_least=600)
-
-
-def hears_signals(command):
-    """The program blocks them, to read them in its own time."""
-    with open(f"/proc/{command.pid}/status") as lines:
-        mask = next(int(line.split()[1], 16) for line in lines if line.startswith("SigBlk"))
-    return mask >> (signal.SIGUSR1 - 1) & 1
 
 
 @seeds(2)

@@ -2,8 +2,10 @@
 //
 // A call waits while the link $MOCK_GATES/CALL points to a part of its path, which may be a pattern of the
 // shell. It first makes the link CALL.reached beside it. The link CALL.passes says how many go through first.
+// With a link CALL.error, a sync or write fails with that errno instead of waiting.
 #include <fnmatch.h>
 
+#include <cerrno>
 #include <cstdlib>
 
 #include "interpose.hpp"
@@ -23,26 +25,33 @@ bool takes_a_pass(const std::string& gate) {
   return false;
 }
 
-void pass(const char* call, const std::string& subject) {
+/// False if the call is to fail.
+bool pass(const char* call, const std::string& subject) {
   const char* folder = std::getenv("MOCK_GATES");
-  if (folder == nullptr) return;
+  if (folder == nullptr) return true;
   const std::string gate = std::string(folder) + "/" + call;
   while (is_closed(gate, subject) && !takes_a_pass(gate)) {
     [[maybe_unused]] const int made = symlink(subject.c_str(), (gate + ".reached").c_str());
+    if (const std::string error = target_of(gate + ".error"); !error.empty()) {
+      errno = std::stoi(error);
+      return false;
+    }
     usleep(5000);
   }
+  return true;
 }
 
 }  // namespace
 
-extern "C" int fsync(int fd) {
-  pass("sync", path_of(fd));
-  return systems<int(int)>("fsync")(fd);
-}
+extern "C" int fsync(int fd) { return pass("sync", path_of(fd)) ? systems<int(int)>("fsync")(fd) : -1; }
 
 extern "C" int fdatasync(int fildes) {
-  pass("sync", path_of(fildes));
-  return systems<int(int)>("fdatasync")(fildes);
+  return pass("sync", path_of(fildes)) ? systems<int(int)>("fdatasync")(fildes) : -1;
+}
+
+extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
+  static const auto real = systems<ssize_t(int, const void*, size_t, off_t)>("pwrite");
+  return pass("write", path_of(fd)) ? real(fd, buf, n, offset) : -1;
 }
 
 extern "C" ssize_t read(int fd, void* buf, size_t nbytes) {
