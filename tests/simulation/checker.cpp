@@ -120,9 +120,7 @@ void Checker::check_disk_use(const Volume& volume, bool had_sleepers) {
   std::set<Path> bases;
   for (const Path& file : volume.files_in(Path(run_folder) / "checkpoints")) {
     const Path folder = file.parent_path();
-    const auto id = checkpoint::CheckpointId::parse(folder.filename().string());
-    if (!id || id->step <= resume_floor())
-      (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
+    (folder.parent_path().filename() == "bases" ? bases : checkpoints).insert(folder);
   }
   const std::size_t anchors = model_.is_replayable ? 1 : 0;
   if (checkpoints.size() <= most + anchors && bases.size() <= most * anchors) return;

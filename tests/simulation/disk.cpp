@@ -23,6 +23,8 @@ class SimulatedFile final : public File {
     begin(hook_, DiskStep::read, "read", path_);
     const ByteView rest = ByteView(inode_->content).subspan(std::min(offset, size()));
     const std::size_t count = std::min(into.size(), rest.size());
+    if (inode_->bad_sector >= offset && inode_->bad_sector < offset + count)
+      throw BrokenFile(fmt::format("cannot read {}: a bad sector", path_.string()));
     std::copy_n(rest.begin(), count, into.begin());
     return count;
   }

@@ -109,6 +109,7 @@ void Volume::spoil(const Path& file, Chance& chance) {
   }
   inode.durable_content = inode.content;
   inode.is_broken = at % 4 == 0;
+  if (at % 4 == 1) inode.bad_sector = at;
 }
 
 void Volume::remove(const Path& path) {

@@ -33,6 +33,7 @@ struct Inode {
   Computer writer = 0;
   bool sync_has_failed = false;  ///< The kernel dropped the pages, so later syncs succeed and do nothing.
   bool is_broken = false;        ///< It cannot be opened.
+  std::optional<std::uint64_t> bad_sector = {};  ///< The offset of a byte that cannot be read.
 
   void change(Change what);
   void sync();
