@@ -68,7 +68,7 @@ class Agreement final : private Receiver {
     bool are_held_up = false;
     bool are_working = true;
     std::uint64_t intervals = 0;  ///< Counts those that they simulate.
-    Epoch epoch = 0;              ///< In which they have joined.
+    Epoch epoch = 0;              ///< The newest in which they have begun to simulate.
     bool are_starved = false;     ///< One is silent, but only waits for a core.
   };
 

@@ -44,7 +44,7 @@ struct History {
   /// Nothing shows that the disk is not an old one. Likewise until the machine's ranks have joined all
   /// others.
   bool is_in_doubt = false;
-  Epoch epoch = 0;  ///< The newest in which they have.
+  Epoch epoch = 0;  ///< The newest in which they have simulated.
 
   /// The history of a machine that knows of no run. Generation 0 has all machines.
   static History blank(Machine machine_count);

@@ -57,10 +57,9 @@ void Monitor::finish(const Outcome& outcome) {
 void Monitor::on_start(Step step) {
   // A crash must not cost the machine its vote once it has simulated.
   const Epoch epoch = communicator_.liveness().epoch;
-  for (const auto end = Clock::now() + patience_with_launcher; notes_.noted < epoch && Clock::now() < end;) {
-    notes_.joined = epoch;
+  notes_.joined = notes_.started = epoch;
+  for (const auto end = Clock::now() + patience_with_launcher; notes_.noted < epoch && Clock::now() < end;)
     std::this_thread::sleep_for(1ms);
-  }
   // Only ranks that have joined all others know that theirs is the newest generation.
   if (!started_ && !notes_.has_reported &&
       speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))

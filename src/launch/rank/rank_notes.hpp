@@ -17,7 +17,8 @@ struct alignas(64) RankNotes {
   std::atomic<std::uint64_t> intervals{0};
   std::atomic<Step> done_step{0};
   std::atomic<Step> saved_step{0};
-  std::atomic<Epoch> joined{0};         ///< The newest epoch in which it has joined all others.
+  std::atomic<Epoch> joined{0};   ///< The newest epoch in which it has joined all others.
+  std::atomic<Epoch> started{0};  ///< In which it has loaded its state too, so that nothing was refused.
   std::atomic<Epoch> noted{~Epoch{0}};  ///< That the launcher has put on its disk, if it is to.
   std::atomic<bool> is_held_up{false};
   std::atomic<bool> has_reported{false};  ///< The folder's report is of this generation.
@@ -41,10 +42,10 @@ inline Stop stop_in(std::span<const RankNotes> notes) {
   return stop;
 }
 
-/// 0 until they have joined all others.
-inline Epoch epoch_in(std::span<const RankNotes> notes) {
+/// The newest that any of `notes` has.
+inline Epoch epoch_in(std::span<const RankNotes> notes, std::atomic<Epoch> RankNotes::*which) {
   Epoch epoch = 0;
-  for (const RankNotes& one : notes) epoch = std::max(epoch, one.joined.load());
+  for (const RankNotes& one : notes) epoch = std::max(epoch, (one.*which).load());
   return epoch;
 }
 

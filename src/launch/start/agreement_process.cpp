@@ -30,9 +30,13 @@ class RankWatch {
     if (has_slept || oldest_sign > missed_since_) counts_from_ = now;
     const bool all_work = now - std::max(oldest_sign, counts_from_) < longest_gap_between_signs;
     missed_since_ = all_work ? TimePoint::max() : std::min(missed_since_, now);
-    const Epoch epoch = epoch_in(notes_);
+    const Epoch epoch = epoch_in(notes_, &RankNotes::started);
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
-    return {epoch != 0, any_in(notes_, &RankNotes::is_held_up), all_work, notes_.front().intervals, epoch,
+    return {epoch_in(notes_, &RankNotes::joined) != 0,
+            any_in(notes_, &RankNotes::is_held_up),
+            all_work,
+            notes_.front().intervals,
+            epoch,
             any_starved};
   }
 
@@ -70,12 +74,13 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
 
   SignalQueue signals;
   RankWatch rank_watch(notes);
+  bool has_joined = state.history.has_joined() || notes.front().noted != 0;
   while (agreement.own().history.latest() == state.history.latest()) {
-    const bool is_unnoted = notes.front().noted == 0;
+    const bool is_unnoted = notes.front().noted < std::max<Epoch>(epoch_in(notes, &RankNotes::joined), 1);
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
     const Agreement::RankHealth ranks = rank_watch.look();
     agreement.report(ranks);
-    if (is_unnoted && ranks.have_joined && !state.history.has_joined()) on_joining();
+    if (ranks.have_joined && !std::exchange(has_joined, true)) on_joining();
     for (RankNotes& one : notes) one.noted = ranks.epoch;
     if (any_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
     if (ranks.are_held_up || !ranks.are_working || ranks.are_starved) agreement.request_stop(stop_in(notes));
@@ -100,8 +105,8 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
 
 void AgreementProcess::close(bool in_order) const try {
   History history = stored_history();
-  if (history.latest() == state.history.latest() && epoch_in(notes) != 0)
-    history.note_joining(epoch_in(notes));
+  if (history.latest() == state.history.latest() && epoch_in(notes, &RankNotes::joined) != 0)
+    history.note_joining(epoch_in(notes, &RankNotes::started));
   if (in_order) history.commands_ended = state.terms.value().commands_ended + 1;
   store(history);
 } catch (const DiskError&) {  // which must not hide the ranks' outcome
