@@ -7,9 +7,16 @@
 **Cause.** The word that passes on a stop (bug 109) names its job, and no variable of that `mpirun` does.
 
 **Fix.** The word names the address at which `mpirun` listens, from the command line of the proxy above the rank. Nothing else relies on that name.
-Two limits remain: ranks that cannot see their proxy, as in a container, still stop alone; and if `mpirun` gets the same port again, a word that a
-killed rank never took can fail one start.
+If `mpirun` gets the same port again, a word that a killed rank never took can fail one start.
+
+Ranks that cannot see their proxy, as in a container, know no name of their job. Their word has the time instead, and stops every rank that had
+started by then.
+
+**What remains open.** Such a rank that starts only after the signal waits out `--timeout`, alone. Its arguments, variables and folder are those of
+the first rank of the next job, which must not be stopped. Only the proxy knows the difference, and asking it begins MPI's protocol, which a task can do
+only once: a later MPI program of the same script would fail. That was not tried.
 
 A rank of a plain `run` that starts after the others have left may be refused instead, as under `srun`: the folder holds a run by then.
 
-**Test.** `tests/cli/test_job_starts.py`: `a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich`.
+**Test.** `tests/cli/test_job_starts.py`: `a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich`, with the expected failure, and
+`a_signal_at_the_rendezvous_stops_ranks_that_know_no_name_of_their_job`.

@@ -1,10 +1,8 @@
 """The start and the end of a job: no wait is silent or endless, and a busy rank is not missing."""
 
-import contextlib
 import os
 import re
 import signal
-import subprocess
 import time
 from pathlib import Path
 
@@ -170,8 +168,33 @@ def test_a_signal_at_the_rendezvous_stops_all_ranks_of_that_command(lab, late, s
     lab.check()
 
 
+def start_below_proxy(lab, option, rank, port, timeout=60):
+    below_proxy = ("sh", "-c", 'shift; "$@"; exit', option, f"first:{port}")
+    told = {"PMI_RANK": str(rank), "PMI_SIZE": "3", "MPI_LOCALNRANKS": "3"}
+    words = (*RUN, "--resume", "--transport", "tcp", "--timeout", timeout)
+    return lab.start(*words, through=below_proxy, env=os.environ | told)
+
+
+@needs_gates
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_signal_at_the_rendezvous_stops_ranks_that_know_no_name_of_their_job(lab, monkeypatch, is_killed):
+    """A word that a killed rank never took must not stop the next job."""
+    runs = [start_below_proxy(lab, "hidden", rank, 0) for rank in (0, 2)]
+    until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2)
+    with Gates(lab, monkeypatch).closed("read", "edges") as reached:
+        slow = start_below_proxy(lab, "hidden", 1, 0)
+        reached()
+        send(slow.children() * is_killed, signal.SIGKILL)
+        send(lab.status()["pids"][:1], signal.SIGTERM)
+        assert all(run.end() == 3 and "stopped on request" in run.log for run in runs)
+        assert slow.end() == (137 if is_killed else 3)
+    runs = [start_below_proxy(lab, "hidden", rank, 0) for rank in range(3)]
+    assert [run.end() for run in runs] == [0, 0, 0]
+
+
 HIDDEN_PROXY = pytest.mark.xfail(
-    reason="bug 245: ranks that cannot see MPICH's proxy stop alone", strict=True
+    reason="bug 245: a rank that starts after the signal, and cannot see MPICH's proxy, misses it",
+    strict=True,
 )
 
 
@@ -180,10 +203,7 @@ HIDDEN_PROXY = pytest.mark.xfail(
 )
 def test_a_signal_at_the_rendezvous_stops_the_ranks_of_one_mpirun_of_mpich(lab, option, timeout):
     def start(rank, port):
-        below_proxy = ("sh", "-c", 'shift; "$@"; exit', option, f"first:{port}")
-        told = {"PMI_RANK": str(rank), "PMI_SIZE": "3", "MPI_LOCALNRANKS": "3"}
-        words = (*RUN, "--resume", "--transport", "tcp", "--timeout", timeout)
-        return lab.start(*words, through=below_proxy, env=os.environ | told)
+        return start_below_proxy(lab, option, rank, port, timeout)
 
     runs = [start(rank, 40001) for rank in (0, 2)]
     until(lambda: len((lab.status() or {"pids": []})["pids"]) == 2 or runs[0].process.poll())
@@ -258,15 +278,26 @@ def test_the_timeout_at_the_rendezvous_bounds_the_gaps_between_ranks(lab):
 
 
 @needs_gates
-@pytest.mark.xfail(reason="bug 104: over TCP, a rank that first checks the model counts as late")
-def test_a_tcp_rank_that_checks_the_model_for_longer_than_the_timeout_is_waited_for(lab, monkeypatch):
-    first = start_task(lab, 0, 2, *RUN, "--timeout", 1)
+@pytest.mark.parametrize("fate", ["goes on", "hangs", "is paused"])
+def test_a_tcp_rank_that_checks_the_model_is_waited_for_while_it_lives(lab, monkeypatch, fate):
+    limit = ("--progress-timeout", 3) * (fate == "hangs")
     with Gates(lab, monkeypatch).closed("read", "edges") as reached:
-        start_task(lab, 1, 2, *RUN)
+        slow = start_task(lab, 1, 2, *RUN)
         reached()
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            first.process.wait(10)
-    assert first.end() == 0
+        monkeypatch.delenv("LD_PRELOAD")
+        first = start_task(lab, 0, 2, *RUN, "--timeout", 4, *limit)
+        first.when_logged("waiting for rank 1 to load the model")
+        if fate == "is paused":
+            send([slow.pid], signal.SIGSTOP)
+            first.when_waiting_for([1])
+        if fate != "goes on":
+            assert first.end() == 3
+            assert re.search(f"waited .* for rank 1 to {'load' if limit else 'start'}", first.log)
+            return
+        time.sleep(4)
+        first.when(lambda status: status["state"] == "building", "the word that nobody is missing")
+    assert [first.end(), slow.end()] == [0, 0]
+    lab.check()
 
 
 @needs_gates

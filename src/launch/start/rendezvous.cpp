@@ -80,9 +80,13 @@ void write_table(const Path& folder, Rank ranks) {
 }
 
 /// Polls, since a network file system tells of no changes.
-std::string await_table(const Path& folder, const TaskEnvironment& task, Duration timeout, Deputy& deputy) {
-  LimitedWait wait(timeout, task.rank < 2);
+std::string await_table(const Path& folder, const TaskEnvironment& task, const Settings& timeouts,
+                        Deputy& deputy) {
+  LimitedWait wait(timeouts.timeout, task.rank < 2);
+  LimitedWait for_loading(timeouts.progress_timeout, task.rank < 2);
   std::filesystem::file_time_type last_arrival;
+  std::filesystem::file_time_type last_sign;
+  std::optional<TimePoint> sign_seen;
   for (Duration pause = 1ms;; pause = std::min<Duration>(2 * pause, 100ms)) {
     const std::vector<Rank> missing = missing_ranks(folder, task);
     StopWord(folder, task).heed();
@@ -96,10 +100,20 @@ std::string await_table(const Path& folder, const TaskEnvironment& task, Duratio
     std::error_code ignored;
     const auto arrival = std::filesystem::last_write_time(note_of(folder, 0).parent_path(), ignored);
     if (arrival != std::exchange(last_arrival, arrival)) wait.start_anew();
+    const auto sign = std::filesystem::last_write_time(rendezvous_folder(folder), ignored);
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (sign != std::exchange(last_sign, sign)) {
+      if (pause > 1ms) sign_seen = now;
+      wait.start_anew();
+    }
+    const bool is_loading = sign_seen && now - *sign_seen < 1s;
+    if (is_loading)
+      for_loading.go_on((missing.empty() ? "other ranks" : name_ranks(missing)) + " to load the model");
     wait.go_on(missing.empty() ? "rank 0 to find all ranks in " + folder.string()
                                : fmt::format("{} to start and to write into {}, which all ranks must share",
                                              name_ranks(missing), folder.string()));
-    if (wait.waited() > 250ms) deputy.show(State::waiting, missing);
+    const bool is_late = !is_loading && wait.waited() > 500ms;
+    deputy.show(is_late ? State::waiting : State::building, is_late ? missing : std::vector<Rank>());
     std::this_thread::sleep_for(pause);
   }
 }
@@ -125,18 +139,32 @@ void clear_rendezvous(const Path& folder) {
     checked(chmod(rendezvous.c_str(), S_IRWXU), "protect " + rendezvous.string());
 }
 
+// The folder's time is the sign, so nothing is left behind, and the others look at one thing for all ranks.
+void tell_of_loading(const Path& folder) {
+  if (access(note_of(folder, 0).parent_path().c_str(), F_OK) == 0)
+    utimensat(AT_FDCWD, rendezvous_folder(folder).c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+}
+
 // The word is the job's name, and then one byte for each rank, which it sets as it leaves. So the next
-// command of a script that the same tasks run is not stopped too.
+// command of a script that the same tasks run is not stopped too. A job without a name puts the time in its
+// place, and the word is for the ranks that had started by then.
 StopWord::StopWord(Path folder, const TaskEnvironment& task)
     : folder_(std::move(folder)),
       file_(rendezvous_folder(folder_) / "stop"),
       job_(task.job == 0 ? task.control_port : fmt::format("{:016x}", task.job)),
+      began_(task.began),
       rank_(task.rank),
       ranks_(task.size) {}
 
+std::string StopWord::heading(Duration now) const {
+  return job_.empty() ? fmt::format("at {:020}", now.count()) : job_;
+}
+
 bool StopWord::is_meant() const {
-  const std::string word = job_.empty() ? "" : read_file(file_).value_or("");
-  return word.size() == job_.size() + ranks_ && word.starts_with(job_) && word[job_.size() + rank_] == '-';
+  const std::string word = read_file(file_).value_or("");
+  const std::string own = heading(began_);
+  if (word.size() != own.size() + ranks_ || word[own.size() + rank_] != '-') return false;
+  return job_.empty() ? word.starts_with("at ") && word > own : word.starts_with(own);
 }
 
 void StopWord::heed() const {
@@ -145,26 +173,27 @@ void StopWord::heed() const {
 
 void StopWord::leave(bool stops_others) const try {
   if (!is_meant()) {
-    if (!stops_others || job_.empty() || ranks_ == 1) return;
+    if (!stops_others || ranks_ == 1) return;
     refuse_foreign_names(folder_);
     make_system_disk()->make_folder(folder_);
     open_or_create(folder_ / "lock");  // which shows the rendezvous to be a run's
     make_private_folder(file_.parent_path());
-    replace_file(file_, job_ + std::string(ranks_, '-'));
+    replace_file(file_, heading(calendar_time()) + std::string(ranks_, '-'));
   }
   const Descriptor file(open(file_.c_str(), O_WRONLY | O_NOFOLLOW | O_CLOEXEC));
-  checked(static_cast<int>(pwrite(file.get(), "+", 1, std::ssize(job_) + rank_)), "write " + file_.string());
+  checked(static_cast<int>(pwrite(file.get(), "+", 1, std::ssize(heading(began_)) + rank_)),
+          "write " + file_.string());
 } catch (const std::exception& error) {
   say(fmt::format("cannot tell the other ranks of the stop: {}", error.what()));
 }
 
 Rendezvous::Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address,
-                       Digest binding, Duration timeout, Deputy& deputy)
+                       Digest binding, const Settings& timeouts, Deputy& deputy)
     : rank_(task.rank) {
   for (ListeningSocket& listener : listeners_)
     listener = listen_on_free_port(task.one_machine ? ListenOn::loopback : ListenOn::network);
   leave_note(folder, task, address, binding, listeners_);
-  const std::string table = await_table(folder, task, timeout, deputy);
+  const std::string table = await_table(folder, task, timeouts, deputy);
   ByteReader reader(text_bytes(table));
   secret_ = reader.array<std::byte>();
   for (Rank rank = 0; rank < task.size; ++rank) {

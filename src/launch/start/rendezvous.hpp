@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "launch/folder/options.hpp"
 #include "launch/start/deputy.hpp"
 #include "launch/start/task_environment.hpp"
 #include "launch/system/listener.hpp"
@@ -12,6 +13,9 @@ namespace spikemux::launch {
 
 /// Before the first rank of a command enters.
 void clear_rendezvous(const Path& folder);
+
+/// For a rank that has yet to come, several times a second: those that wait do not take it for missing.
+void tell_of_loading(const Path& folder);
 
 /// How a rank that is asked to stop before all have met tells the others, also those that have yet to start.
 class StopWord {
@@ -24,11 +28,13 @@ class StopWord {
   void leave(bool stops_others) const;
 
  private:
+  std::string heading(Duration now) const;
   bool is_meant() const;
 
   Path folder_;
   Path file_;
-  std::string job_;
+  std::string job_;  // empty if it has no name
+  Duration began_;
   Rank rank_;
   Rank ranks_;
 };
@@ -39,7 +45,7 @@ class Rendezvous {
  public:
   /// Returns when all ranks have come. Each learns every rank's `binding`.
   Rendezvous(const Path& folder, const TaskEnvironment& task, const std::string& address, Digest binding,
-             Duration timeout, Deputy& deputy);
+             const Settings& timeouts, Deputy& deputy);
 
   const std::vector<Digest>& bindings() const { return bindings_; }
 

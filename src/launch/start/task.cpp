@@ -94,7 +94,8 @@ class StartedRank {
     if (mpi_) {
       muster_->wait_for_all(session_->deputy());
     } else {
-      rendezvous_.emplace(request_.folder, task_, address, own_binding(), session_->timeout(),
+      is_loading_ = false;
+      rendezvous_.emplace(request_.folder, task_, address, own_binding(), early_timeouts(request_),
                           session_->deputy());
       bindings_ = rendezvous_->bindings();
       session_->close_folder();
@@ -192,9 +193,10 @@ class StartedRank {
 
   void look_out() {
     if (muster_) muster_->turn();
-    // Once a second, since the folder may be on a server that all ranks share.
-    if (has_met_ || ++looks_ % 10 != 0) return;
+    // Not at every look, since the folder may be on a server that all ranks share.
+    if (has_met_ || ++looks_ % 3 != 0) return;
     forget_missing_names(request_.folder);
+    if (is_loading_) tell_of_loading(request_.folder);
     StopWord(request_.folder, task_).heed();
   }
 
@@ -255,6 +257,7 @@ class StartedRank {
   TaskEnvironment task_;
   std::vector<Digest> bindings_;  ///< By rank.
   std::atomic<bool> has_met_ = false;
+  std::atomic<bool> is_loading_ = true;
   unsigned looks_ = 0;
   std::optional<Mpi> mpi_;
   /// One for each stage, and the muster's.

@@ -10,6 +10,7 @@
 #include <sstream>
 
 #include "launch/start/machine_list.hpp"
+#include "launch/status/status_file.hpp"
 #include "launch/system/ancestors.hpp"
 
 namespace spikemux::launch {
@@ -114,6 +115,7 @@ TaskEnvironment read_task_environment(const EnvironmentLookUp& variable) {
   for (const char* name : {"OMP_NUM_THREADS", "SLURM_CPUS_PER_TASK"}) {
     if (number(name) > 0U) task.threads = number(name);
   }
+  task.began = calendar_time();
   task.host_name = this_host_name();
   return task;
 }
