@@ -39,7 +39,9 @@ struct TcpOptions {
   enum class CallsBack { nobody, other_lists, all } calls_back = CallsBack::nobody;
   /// Told when such a peer of the same `subject` answers that another process has this one's place.
   std::function<void()> on_displaced = {};
-  Digest subject = 0;  ///< What the process works on. Unlike `run`, it may be unknown to a newcomer.
+  Digest subject = 0;   ///< What the process works on. Unlike `run`, it may be unknown to a newcomer.
+  Digest instance = 0;  ///< Which piece of work on that subject. With 0, any peer's will do for on_displaced.
+  std::vector<Rank> outsiders = {};  ///< Ranks whose word never does.
 };
 
 /// Raises the soft limit on open files if the run could need more. Throws Fault if it cannot listen. Its

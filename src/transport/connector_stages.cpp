@@ -1,6 +1,7 @@
 // The stages that take one connection to a link.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "transport/connector.hpp"
@@ -83,7 +84,11 @@ bool Connector::on_hello(Attempt& attempt, TimePoint now) {
 bool Connector::on_proof(Attempt& attempt, TimePoint now) {
   const bool is_genuine = has_proved(attempt, HashPurpose::membership);
   if (is_genuine && !is_verified(attempt, now)) return call_back(attempt, now);
-  if (!is_genuine && attempt.dialled && has_proved(attempt, HashPurpose::displacement)) {
+  const Displacement word =
+      credentials_.read_displacement(ByteReader(attempt.input).get<Proof>(), attempt.hellos);
+  if (attempt.dialled && word != Displacement::none) {
+    if (std::ranges::count(options_.outsiders, *attempt.dialled) > 0) return false;
+    if (word == Displacement::in_other_work) return refuse(attempt, Mismatch::rank, now);
     if (options_.on_displaced) options_.on_displaced();
     return false;
   }
@@ -121,7 +126,7 @@ bool Connector::call_back(const Attempt& attempt, TimePoint now) {
   want(attempt.peer(), Duration::zero());
   if (now - identity.first_call < call_back_takes) return false;
   if (identity.found_at > identity.first_call && !owner_.needs_link(attempt.peer(), now))
-    say(attempt.socket, credentials_.prove(HashPurpose::displacement, attempt.hellos));
+    say(attempt.socket, credentials_.displace(attempt.hellos));
   return refuse(attempt, Mismatch::address, now);
 }
 

@@ -5,6 +5,10 @@
 namespace spikemux {
 namespace {
 
+/// Where they begin in a word of displacement.
+constexpr std::size_t subject_part = 8;
+constexpr std::size_t instance_part = 20;
+
 const unsigned char* chars(ByteView bytes) { return reinterpret_cast<const unsigned char*>(bytes.data()); }
 
 std::uint32_t digest_of(const std::vector<Endpoint>& endpoints) {
@@ -43,7 +47,8 @@ Credentials::Credentials(const TcpOptions& options)
            .generation = options.generation,
            .endpoints =
                options.calls_back != TcpOptions::CallsBack::nobody ? digest_of(options.endpoints) : 0},
-      subject_(options.subject) {
+      subject_(options.subject),
+      instance_(options.instance) {
   static_assert(sizeof key_ == crypto_auth_KEYBYTES && sizeof(Proof) == crypto_auth_BYTES);
   if (sodium_init() < 0) throw Fault("cannot start libsodium");
   own_.process = randombytes_random();
@@ -76,8 +81,28 @@ Proof Credentials::prove(HashPurpose purpose, const Hellos& hellos) const {
   writer.put(hellos.ours);
   writer.put(hellos.theirs);
   writer.put(hellos.side);
-  if (purpose == HashPurpose::displacement) writer.put(subject_);
   return hash(std::move(transcript), purpose);
+}
+
+// Its three parts rest on the secret, on the subject too, and on the instance as well.
+Proof Credentials::displace(const Hellos& hellos) const {
+  Proof word = prove(HashPurpose::displacement, hellos);
+  for (const auto& [from, digest] : {std::pair(subject_part, subject_), {instance_part, instance_}}) {
+    Bytes transcript;
+    ByteWriter(transcript).put(word);
+    ByteWriter(transcript).put(digest);
+    const Proof rest = hash(std::move(transcript), HashPurpose::displacement);
+    std::copy(rest.begin() + from, rest.end(), word.begin() + from);
+  }
+  return word;
+}
+
+Displacement Credentials::read_displacement(const Proof& word, const Hellos& hellos) const {
+  const Proof own = displace(hellos.as_seen_by_peer());
+  const auto agree_until = [&](std::size_t end) { return sodium_memcmp(word.data(), own.data(), end) == 0; };
+  if (!agree_until(subject_part)) return Displacement::none;
+  return agree_until(instance_ == 0 ? instance_part : word.size()) ? Displacement::in_own_work
+                                                                   : Displacement::in_other_work;
 }
 
 Proof Credentials::sign(Rank to, ByteView datagram) const {

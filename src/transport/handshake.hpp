@@ -37,6 +37,7 @@ using Proof = std::array<unsigned char, 32>;
 enum class Side : std::uint8_t { dialler, acceptor };
 /// What a hash of the hellos is for. One hash tells nothing about that for another purpose.
 enum class HashPurpose : std::uint8_t { membership, go_ahead, stream, datagram, displacement };
+enum class Displacement { none, in_other_work, in_own_work };
 enum class Mismatch { protocol, version, run, generation, rank, secret, address };
 
 /// A connection's hellos, as one end sees them.
@@ -67,6 +68,9 @@ class Credentials {
   std::optional<Mismatch> check(const LinkHello& theirs, std::optional<Rank> expected) const;
   Proof prove(HashPurpose purpose, const Hellos& hellos) const;
   bool verify(const Proof& proof, HashPurpose purpose, const Hellos& hellos) const;
+  /// Tells a caller that another process has its place, and lets it see whether both do the same work.
+  Proof displace(const Hellos& hellos) const;
+  Displacement read_displacement(const Proof& word, const Hellos& hellos) const;
   LinkKeys keys(HashPurpose purpose, const Hellos& hellos) const;
   /// Signs a datagram. No handshake precedes one, so the signature shows who made it, but not when.
   Proof sign(Rank to, ByteView datagram) const;
@@ -77,6 +81,7 @@ class Credentials {
 
   LinkHello own_;
   Digest subject_;
+  Digest instance_;
   std::array<unsigned char, 32> key_{};
 };
 

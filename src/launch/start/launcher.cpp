@@ -129,7 +129,8 @@ class Launcher {
     return group;
   }
 
-  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back) {
+  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back, MachineSet evicted = {}) {
+    const Manifest manifest = readable_manifest(folder_).value_or(Manifest());
     return make_tcp_transport({.rank = machine_,
                                .machines = list_.machines(list_.count()),
                                .endpoints = list_.launcher_endpoints(),
@@ -140,7 +141,9 @@ class Launcher {
                                .on_refusal = mention,
                                .calls_back = calls_back,
                                .on_displaced = [this] { is_displaced_ = true; },
-                               .subject = readable_manifest(folder_).value_or(Manifest()).model});
+                               .subject = manifest.model,
+                               .instance = manifest.run,
+                               .outsiders = std::move(evicted)});
   }
 
   Outcome run_generations() {
@@ -190,7 +193,7 @@ class Launcher {
       children.agreement_process = [&] {
         session_.status().close();
         // A newcomer displaces the ranks of its place in the list, so it must really be there.
-        return agreement_process.serve(*connect_launchers(CallsBack::all));
+        return agreement_process.serve(*connect_launchers(CallsBack::all, left_out_of(generation)));
       };
     }
     session_.status().publish(State::running);
@@ -227,11 +230,16 @@ class Launcher {
     return job;
   }
 
-  void tell_of(const char* what, const Generation& generation, std::span<const Rank> ranks) const {
+  MachineSet left_out_of(const Generation& generation) const {
     MachineSet left_out;
     for (Machine machine = 0; machine < list_.count(); ++machine) {
       if (!contains(generation.machines, machine)) left_out.push_back(machine);
     }
+    return left_out;
+  }
+
+  void tell_of(const char* what, const Generation& generation, std::span<const Rank> ranks) const {
+    const MachineSet left_out = left_out_of(generation);
     if (left_out.empty()) return;
     mention(
         fmt::format("{} without {}; this machine now has {}, and the record ends up on {}", what,

@@ -63,10 +63,22 @@ void drop_earlier_generations(Statuses& statuses) {
   std::erase_if(statuses, [&](const ProcessStatus& status) { return status.generation < newest; });
 }
 
+/// Nor does it count again once the later generation has ended. A command that is only starting does.
+void drop_evicted(Statuses& statuses) {
+  std::uint64_t newest = 0;
+  for (const ObservedStatus& status : statuses) {
+    if (status.role == Role::rank && status.epoch != 0) newest = std::max(newest, status.generation);
+  }
+  std::erase_if(statuses, [&](const ProcessStatus& status) {
+    return status.generation < newest && (status.role == Role::rank || status.state == State::running);
+  });
+}
+
 /// The processes of the commands that are going on, launchers first and ranks in order. A launcher vouches
 /// for its ranks, also for one that it is about to restart, and takes them along when it dies. Ranks without
 /// one vouch for each other.
 Statuses current_of(Statuses statuses) {
+  drop_evicted(statuses);
   std::set<std::uint64_t> commands;
   for (const ProcessStatus& status : statuses) {
     const bool vouches = status.role == Role::launcher || status.launcher == 0;

@@ -1,0 +1,63 @@
+"""What an evicted machine does afterwards is nothing to the run."""
+
+import shutil
+import signal
+import time
+
+import pytest
+from cluster import Cluster, signal_all
+from lab import ENDLESS, until
+
+EVICT = ("--evict-after", 2)
+
+
+def test_one_that_hangs_does_not_show_in_a_shared_folder_after_the_end(lab):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    runs = cluster.start_endless(3, *EVICT)
+    signal_all(runs[2], signal.SIGSTOP)
+    runs[0].when_logged("going on without")
+    runs[0].when_saved_again()
+    cluster.stop(runs[:2])
+    assert lab.status()["state"] == "stopped"
+    runs = [cluster.resume(machine, *lab.soon()) for machine in (0, 1)]
+    assert [run.end() for run in runs] == [0, 0]
+    lab.check()
+
+
+@pytest.mark.parametrize("is_copy", [False, True])
+def test_one_that_serves_another_run_at_its_old_address_displaces_nobody(lab, is_copy):
+    cluster = Cluster(lab, 3)
+    runs = cluster.start_endless(3, "--evict-after", 5)
+    runs[2].crash()
+    runs[0].when_logged("going on without")
+    runs[0].when_saved_again()
+
+    other = Cluster(lab, 3)
+    other.folders = ["other0", "other1", "other2"]
+    for ports in other.ports_seen_by.values():
+        ports[2] = cluster.ports[2]
+    if is_copy:
+        shutil.copytree(lab.path / "disk2", lab.path / "other2")
+    for each in other.all:
+        other.resume(each) if is_copy else other.run(each, *ENDLESS)
+    until(lambda: (lab.status("other2") or {}).get("state") == "running", "the other run")
+
+    signal_all(runs[1], signal.SIGSTOP)
+    runs[0].when_waiting_for([1])
+    time.sleep(4)
+    signal_all(runs[1], signal.SIGCONT)
+    runs[0].when_saved_again()
+    cluster.stop(runs[:2])
+
+
+def test_a_lost_one_that_serves_another_run_is_evicted_at_a_resume(lab):
+    cluster = Cluster(lab, 3)
+    assert [run.end() for run in [cluster.run(each) for each in cluster.all]] == [0, 0, 0]
+    other = Cluster(lab, 3)
+    other.folders = ["other0", "other1", "other2"]
+    for ports in other.ports_seen_by.values():
+        ports[2] = cluster.ports[2]
+    other.start_endless(3)
+    runs = [cluster.resume(each, "--duration", 300, "--evict-after", 5) for each in (0, 1)]
+    assert [run.end() for run in runs] == [0, 0]
+    lab.check()
