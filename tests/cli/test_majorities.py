@@ -212,3 +212,9 @@ def test_a_second_loss_during_the_wait_for_an_eviction_ends_no_run(lab):
     runs[0].when_saved_again()
     cluster.stop(runs[::2])
     cluster.finish("--timeout", 300)
+
+
+def test_a_short_progress_timeout_does_not_cut_the_wait_for_an_eviction(lab):
+    runs = Cluster(lab, 3).start_endless(3, "--evict-after", 8, "--progress-timeout", 6)
+    runs[2].crash()
+    runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")

@@ -38,12 +38,13 @@ class Members final : Scheduler {
   Agreement& operator[](Machine machine) { return ends_[machine]->agreement; }
 
   void run_for(Duration time) {
-    for (const TimePoint end = now_ + time; now_ < end; now_ += Agreement::tick / 5) {
+    for (const TimePoint end = now_ + time; now_ < end; now_ += turn_period) {
       for (const auto& each : ends_) each->agreement.turn();
     }
   }
 
   std::set<Machine> cut_off;
+  Duration turn_period = Agreement::tick / 5;
 
  private:
   struct End final : Transport {
@@ -143,6 +144,21 @@ TEST(Agreement, AMachineIsGivenAllItsTime) {
     members.run_for(3s);
     EXPECT_EQ(members[0].own().history.latest().machines.size(), 3);
   }
+}
+
+TEST(Agreement, LateTurnsDoNotAddUpInALongWait) {
+  Members members(3, 1200s);
+  members.turn_period = 63ms;
+  members.run_for(1s);
+  for (Machine machine = 0; machine < 3; ++machine) {
+    members[machine].set_phase(Phase::running);
+    members[machine].report({.have_joined = true, .are_held_up = true});
+  }
+  members.cut_off = {2};
+  members.run_for(1200s);
+  EXPECT_EQ(members[0].own().history.latest().machines.size(), 3);
+  members.run_for(2s);
+  EXPECT_EQ(members[0].own().history.latest().machines.size(), 2);
 }
 
 TEST(Agreement, AMemberWhoseLastWordWasLostIsAskedAgain) {

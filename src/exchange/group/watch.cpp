@@ -60,7 +60,10 @@ std::optional<Watch::Expiry> Watch::on_tick(Duration elapsed, const TaskStates& 
   is_alarm_interrupted_ &= alarmed_since_ && !has_alarm_lasted();
   last_tick_ = scheduler_.now();
   blocked_channels_ = blocked_channels(tasks);
+  const Duration waited_before = waited();
   find_stall(tasks);
+  if (waited() < waited_before) alarmed_in_stall_ = {};
+  if (stall_ && alarmed_since_) alarmed_in_stall_ += std::min(elapsed, stalled_after);
   choose_needed(tasks, unresponsive);
   test_datagrams();
   if (needed_.empty()) return std::nullopt;
@@ -337,7 +340,8 @@ std::optional<Watch::Expiry> Watch::check_limits() {
     if (unanswered_for(rank) >= limit)
       return Expiry{true, silent_.empty() ? std::vector{rank} : silent_, limit};
   }
-  if (!stall_ || waited() < progress_timeout_) return std::nullopt;
+  // The wait for a silent rank has its own limit, which may be the longer one.
+  if (!stall_ || waited() - std::min(alarmed_in_stall_, timeout_) < progress_timeout_) return std::nullopt;
   const std::vector<Rank> ranks = culprits();
   return Expiry{false, ranks.empty() ? awaited_ : ranks, progress_timeout_};
 }

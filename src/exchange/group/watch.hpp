@@ -128,6 +128,7 @@ class Watch {
   std::array<Duration, channel_count> unchanged_since_{};
   std::uint8_t blocked_channels_ = 0;
   std::optional<Stall> stall_;
+  Duration alarmed_in_stall_{};
   std::vector<Rank> awaited_;  // in the stall, ascending
 
   std::map<Rank, Peer> peers_;

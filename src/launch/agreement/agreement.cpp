@@ -381,7 +381,8 @@ bool Agreement::can_run(const MemberState& settled,
 }
 
 void Agreement::make_calls() {
-  next_tick_ = scheduler_.now() + tick;
+  // Ticks are the clock of a long wait, so a late one is made up for. A pause is not.
+  next_tick_ = std::max(next_tick_ + tick, scheduler_.now() + tick / 2);
   const std::optional<Machine> led_by = leader();
   const bool searches = is_active() && led_by.value_or(self_) == self_;
   searches ? count_up(ticks_in_majority_) : void(ticks_in_majority_ = 0);
@@ -497,7 +498,7 @@ bool Agreement::is_time_to_evict(const std::map<Machine, const MemberState*>& pr
     if (!is_silent(machine)) return false;
     // Ranks raise a shorter timeout above --evict-after, and it begins before the calls do.
     return silences_[machine].unanswered_calls * tick >=
-           std::max(timeout - 4s, own_.evict_after.value() + 1s);
+           std::max(timeout - 4s - timeout / 100, own_.evict_after.value() + 1s);
   });
 }
 

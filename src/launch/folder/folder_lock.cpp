@@ -136,7 +136,8 @@ void FolderLock::await_change_lock() {
                                                  : fmt::format("{} {}", patience_.member_word,
                                                                (sign - first_sign) / signs_of_a_member);
     silent.go_on(fmt::format("{}, which holds the lock of {} and gives no sign", holder, folder_.string()));
-    busy.go_on(fmt::format("{}, which is still setting up {}", holder, folder_.string()));
+    if (silent.waited() < 500ms)
+      busy.go_on(fmt::format("{}, which is still setting up {}", holder, folder_.string()));
     std::this_thread::sleep_for(pause);
   }
 }

@@ -139,7 +139,7 @@ Settings settings_from(const Options& options) {
   settings.timeout = value("timeout").seconds();
   if (!value("evict-after").is("never")) {
     settings.evict_after = value("evict-after").seconds();
-    settings.timeout = std::max(settings.timeout, *settings.evict_after + time_to_evict);
+    settings.timeout = std::max(settings.timeout, time_to_evict(*settings.evict_after));
   }
   settings.progress_timeout = value("progress-timeout").seconds();
   return settings;

@@ -23,8 +23,10 @@ struct OptionSpec {
 
 std::span<const OptionSpec> option_specs();
 
-/// Beyond --evict-after, for noticing the silence and agreeing. No shorter timeout may forestall that.
-inline constexpr Duration time_to_evict = std::chrono::seconds(5);
+/// With time for noticing the silence and agreeing. No shorter timeout may forestall that.
+inline Duration time_to_evict(Duration evict_after) {
+  return evict_after + std::max<Duration>(std::chrono::seconds(5), evict_after / 50);
+}
 
 struct Settings {
   Rank processes = 1;

@@ -46,6 +46,7 @@ void Muster::turn() {
   // Only rank 0 knows who is busy, so it counts for all that wait, even if they wait for it. While all are
   // busy, none waits.
   if (rank_ != 0 || busy.size() == peers_.size()) return for_busy_.start_anew();
+  if (!silent_.empty()) return;  // they have the timeout, which may be the longer one
   for_busy_.go_on(name_ranks(busy, transport_.machines()) + " to load the model");
 }
 

@@ -193,10 +193,11 @@ void Startup::while_busy(const std::function<void()>& work) {
 
 void Startup::start_together() {
   agreement_.set_phase(Phase::ready);
-  const TimePoint ready = scheduler_->now();
-  turn_until([&] {
+  Duration loading{};
+  turn_until([&, looked = scheduler_->now()]() mutable {
     if (agreement_.may_start()) return true;
-    limit_loading(scheduler_->now() - ready);
+    const TimePoint before = std::exchange(looked, scheduler_->now());
+    if (awaited_.empty()) limit_loading(loading += looked - before);  // a silent machine has the timeout
     return false;
   });
   agreement_.set_phase(Phase::running);
@@ -245,7 +246,7 @@ void Startup::show_waiting(const MachineSet& awaited) {
   if (awaited.size() < std::exchange(awaited_, awaited).size() || !waits) silence_ = {};
   status_.status().waiting_for = ranks_of_(awaited_);
   const Duration evict_after = agreement_.longest_evict_after();
-  if (silence_ > (evict_after > 0s ? std::max(timeout_, evict_after + time_to_evict) : timeout_)) {
+  if (silence_ > (evict_after > 0s ? std::max(timeout_, time_to_evict(evict_after)) : timeout_)) {
     throw Fault(fmt::format("no word from {} for {}, before the first interval{}", describe(awaited_),
                             time_text(silence_), evict_after > 0s ? doubt_about(state()) : ""));
   }
