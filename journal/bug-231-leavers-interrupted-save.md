@@ -8,10 +8,8 @@ theirs. It kept four checkpoints where two are promised. No saved step or result
 **Cause.** A recovery removes an interrupted save only from its own folders. The leavers' copy then passed for a lost checkpoint, which
 since [bug 10](bug-10-lost-checkpoints-anchor-removed.md) keeps all that it may build on, until the run has passed it.
 
-**Fix.** The clean-up leaves out the checkpoints that the mark shows were never saved.
+**Fix.** Only a later checkpoint in the run's own folders keeps what it may build on. If a saved one is lost, and only subfolders have
+anything left of it, a note stands for it as for one that is wholly gone. A first fix left out those that the mark showed were never saved, but the next
+recovery has a newer mark, and could not tell.
 
-**What remains.** The next recovery has a newer mark, and cannot tell. If the subfolders are still there then, and the run has not passed that
-step, the checkpoints from before the move that are left stay until it has. Those are at most the two kept ones and their anchor.
-
-**Test.** `Retention.AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint` in `tests/checkpoint/retention_test.cpp`. The test
-after it is expected to fail, and shows what remains.
+**Test.** `Retention.AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint` in `tests/checkpoint/retention_test.cpp`, and the one after it.

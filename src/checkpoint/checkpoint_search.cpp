@@ -23,25 +23,27 @@ CheckpointChoice choose_checkpoint(const Context& context, const SearchPath& fol
                                    RunObserver& observer) {
   CheckpointChoice choice;
   for (const CheckpointId& id : list_checkpoints(context, folders)) {
+    // An interrupted rewriting may lack copies that the checkpoint which it came from has.
+    if (choice.id && (choice.parts.is_safe || id.step < choice.step())) break;
     if (id.step < context.origin_step()) continue;
     PartSurvey parts = survey_parts(context, folders, id, options.distrusted, observer);
     if (!parts.missing.empty()) choice.incomplete.push_back({id, parts.missing});
-    if (id.step > options.last_step) continue;
+    if (id.step > options.last_step || (choice.id && !parts.is_safe)) continue;
     std::string loss;
     if (!parts.missing.empty()) {
       loss = describe_missing(id, parts.missing);
     } else if (parts.needs_record_through > record_end) {
       loss = fmt::format("no disk holds the intact record after step {}", record_end);
     } else if (!parts.anchor) {
-      return {id, std::move(parts), {}, choice.loss, choice.incomplete};
+      choice = {id, std::move(parts), {}, choice.loss, choice.incomplete};
     } else if (auto start = find_replay_start(context, folders, {*parts.anchor, id.step}, options.distrusted,
                                               observer)) {
-      return {id, std::move(parts), std::move(*start), choice.loss, choice.incomplete};
+      choice = {id, std::move(parts), std::move(*start), choice.loss, choice.incomplete};
     } else {
       loss =
           fmt::format("it builds on that of step {}, of which a part is missing or damaged", *parts.anchor);
     }
-    if (id.step == std::max(saved, context.origin_step())) choice.loss = loss;
+    if (!loss.empty() && id.step == std::max(saved, context.origin_step())) choice.loss = loss;
   }
   return choice;
 }

@@ -1,6 +1,7 @@
 #include "checkpoint/clean_up.hpp"
 
 #include <algorithm>
+#include <functional>
 
 #include "checkpoint/commit.hpp"
 #include "checkpoint/failure.hpp"
@@ -15,21 +16,22 @@ CleanUp::CleanUp(const Context& context, Simulation& simulation, const RecoveryO
       folders_(search_path(context, false)),
       may_be_brief_(simulation.replayer() != nullptr) {}
 
-std::vector<CheckpointId> CleanUp::make_room(const CheckpointChoice& choice, const Mark& mark) const {
-  std::vector<CheckpointId> interrupted;
-  if (choice.step() >= mark.saved) interrupted = remove_interrupted(choice, mark);
-  // A crash between a save and its clean-up leaves three checkpoints, and storing one anew would make four.
-  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return interrupted;
-  const std::vector<CheckpointId> all = list_without(interrupted);
-  const Reserve reserve{.later = later_than(choice.step(), all)};
-  if (const std::optional<SavedCheckpoint> older = best_before(choice.step(), all))
-    remove_before(context_, {.id = *choice.id, .anchor = choice.replay.anchor}, *older, reserve);
-  return interrupted;
+void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
+                        const Mark& mark) const {
+  if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
+  // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
+  // would make four.
+  if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
+  const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
+                        later_than(choice.step())};
+  const std::optional<SavedCheckpoint> older = best_before(choice.step());
+  if (context_.leads()) throw_if_overtaken(context_);
+  remove_before(context_, {.id = *choice.id, .anchor = choice.replay.anchor}, older, reserve);
 }
 
 void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {
   if (!may_be_brief_ || choice.step() >= mark.saved) return;
-  const std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
+  const std::vector<CheckpointId> all = list_own();
   if (!context_.leads() || std::ranges::count(all, mark.saved, &CheckpointId::step) > 0) return;
   const Path folder = checkpoints_in(context_.folder);
   const Path note = folder / LossNote{mark.saved, mark.epoch}.name();
@@ -40,41 +42,38 @@ void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const 
 }
 
 void CleanUp::remove_outdated(StartingPoint& start) const {
-  const std::vector<CheckpointId> all = list_without(start.interrupted);
-  start.reserve.later = later_than(start.saved, all);
+  start.reserve.later = later_than(start.saved);
   if (start.checkpoint)
-    remove_leftovers(context_, *start.checkpoint, best_before(start.saved, all), start.reserve);
+    remove_leftovers(context_, *start.checkpoint, best_before(start.saved), start.reserve);
   if (context_.leads() && context_.sites.count() > 1)
     SeriesArchive(context_, Series::copy).give_up(start.held);
 }
 
 /// Nothing is removed from a leaver's subfolder, where an interrupted save would pass for a lost checkpoint.
-std::vector<CheckpointId> CleanUp::list_without(const std::vector<CheckpointId>& interrupted) const {
-  std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
-  std::erase_if(all, [&](const CheckpointId& id) { return std::ranges::count(interrupted, id) > 0; });
-  return all;
+std::vector<CheckpointId> CleanUp::list_own() const {
+  SearchPath own = folders_;
+  std::erase_if(own, std::not_fn(&SearchedFolder::is_own));
+  return list_checkpoints(context_, own);
 }
 
 /// A save, or an earlier recovery's rewriting. Only the mark shows that it was never saved, and a loss takes
 /// the mark back.
-std::vector<CheckpointId> CleanUp::remove_interrupted(const CheckpointChoice& choice,
-                                                      const Mark& mark) const {
+void CleanUp::remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const {
   std::vector<CheckpointId> unsaved;
   for (const auto& [id, missing] : choice.incomplete) {
     if (id.epoch == mark.epoch ? id.step > mark.saved : id.epoch > mark.epoch && id.step == choice.step())
       unsaved.push_back(id);
   }
-  if (unsaved.empty() || !context_.leads()) return unsaved;
+  if (unsaved.empty() || !context_.leads()) return;
   throw_if_overtaken(context_);
   remove_earlier_checkpoints(context_,
                              [&](const CheckpointId& id) { return std::ranges::count(unsaved, id) > 0; });
   context_.disk.sync_folder(checkpoints_in(context_.folder));
-  return unsaved;
 }
 
-std::vector<OtherCheckpoint> CleanUp::later_than(Step step, const std::vector<CheckpointId>& all) const {
+std::vector<OtherCheckpoint> CleanUp::later_than(Step step) const {
   std::vector<OtherCheckpoint> later;
-  for (const CheckpointId& id : all) {
+  for (const CheckpointId& id : list_own()) {
     if (may_be_brief_ && id.step > step) later.push_back({id, anchor_steps_of(context_, folders_, id)});
   }
   if (!context_.leads()) return later;  // which alone removes what earlier epochs left
@@ -85,7 +84,8 @@ std::vector<OtherCheckpoint> CleanUp::later_than(Step step, const std::vector<Ch
 }
 
 /// The newest that is whole, or else the newest, whose files the user may yet bring back.
-std::optional<SavedCheckpoint> CleanUp::best_before(Step step, std::vector<CheckpointId> all) const {
+std::optional<SavedCheckpoint> CleanUp::best_before(Step step) const {
+  std::vector<CheckpointId> all = list_checkpoints(context_, folders_);
   std::erase_if(all,
                 [&](const CheckpointId& id) { return id.step >= step || id.step <= context_.origin_step(); });
   if (all.empty()) return std::nullopt;

@@ -11,19 +11,21 @@ class CleanUp {
   CleanUp(const Context& context, Simulation& simulation, const RecoveryOptions& options,
           RunObserver& observer);
 
-  /// Before the recovery writes anything. `mark` is the agreed one. Gives the interrupted saves.
-  std::vector<CheckpointId> make_room(const CheckpointChoice& choice, const Mark& mark) const;
-  /// Before the mark goes back from a checkpoint that has left no file, since nothing else would tell of it.
+  /// Before the recovery writes anything. `mark` is the agreed one. `first` is as in a Reserve.
+  void make_room(const CheckpointChoice& choice, const std::optional<CheckpointId>& first,
+                 const Mark& mark) const;
+  /// Before the mark goes back from a checkpoint that has left no file in the run's own folders, since
+  /// nothing else would tell of it.
   void note_loss(const CheckpointChoice& choice, const Mark& mark) const;
   /// Once `start` counts as saved. Keeps one checkpoint before it, and all after it, which it adds to its
   /// reserve. Once the record is on two disks, its copy on one goes.
   void remove_outdated(StartingPoint& start) const;
 
  private:
-  std::vector<CheckpointId> list_without(const std::vector<CheckpointId>& interrupted) const;
-  std::vector<CheckpointId> remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
-  std::vector<OtherCheckpoint> later_than(Step step, const std::vector<CheckpointId>& all) const;
-  std::optional<SavedCheckpoint> best_before(Step step, std::vector<CheckpointId> all) const;
+  std::vector<CheckpointId> list_own() const;
+  void remove_interrupted(const CheckpointChoice& choice, const Mark& mark) const;
+  std::vector<OtherCheckpoint> later_than(Step step) const;
+  std::optional<SavedCheckpoint> best_before(Step step) const;
   std::optional<CheckpointId> anchor_among(std::vector<CheckpointId> all, const CheckpointId& id) const;
 
   const Context& context_;

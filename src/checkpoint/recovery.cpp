@@ -129,15 +129,13 @@ void restore_checkpoint(const Context& context, Simulation& simulation, const Ch
 }
 
 /// A branch falls back to its first checkpoint, so that must outlast lost disks and subfolders too. It may
-/// stay in another layout.
-std::optional<CheckpointId> restore_first(const Context& context, const RecoveryOptions& options,
-                                          RunObserver& observer) {
-  const std::optional<ReplayStart> first =
-      find_anchor(context, search_path(context, false), context.origin_step(), options.distrusted, observer);
-  if (!first) return std::nullopt;
-  if (!first->id || first->parts.is_safe) return first->id;
-  context.communicator.barrier(Channel::main);  // every folder now has a mark
-  return rewrite_checkpoint(context, first->step(), first->parts);
+/// stay in another layout. This comes last, since it needs the room that the clean-up has made.
+void restore_first(const Context& context, const CleanUp& clean_up, const ReplayStart& first,
+                   StartingPoint& start) {
+  context.communicator.barrier(Channel::main);
+  start.reserve.first = rewrite_checkpoint(context, first.step(), first.parts);
+  context.communicator.barrier(Channel::main);
+  clean_up.remove_outdated(start);
 }
 
 void load(const Context& context, Simulation& simulation, const CheckpointChoice& choice,
@@ -153,8 +151,13 @@ void load(const Context& context, Simulation& simulation, const CheckpointChoice
   host.load_brief(id.step, items);
 }
 
-StartingPoint find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
-                         const Mark& mark, Step held, RunObserver& observer) {
+struct FoundStart {
+  StartingPoint start;
+  ReplayStart first;  ///< A branch's first checkpoint, if it is whole and the start is a later one.
+};
+
+FoundStart find_start(const Context& context, Simulation& simulation, const RecoveryOptions& options,
+                      const Mark& mark, Step held, RunObserver& observer) {
   const Step saved = mark.saved;
   const auto [record, summary, choice] = search_folders(context, options, saved, observer);
   if (choice.step() < saved && !summary && !options.may_recompute) {
@@ -176,13 +179,18 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
   StartingPoint start{.step = summary ? options.last_step : choice.step(), .saved = choice.step()};
   start.held = std::max(start.step, std::min(held, record.whole_through()));
   const CleanUp clean_up(context, simulation, options, observer);
-  start.interrupted = clean_up.make_room(choice, mark);
+  ReplayStart first;
+  if (choice.step() > context.origin_step()) {
+    first =
+        find_anchor(context, search_path(context, false), context.origin_step(), options.distrusted, observer)
+            .value_or(first);
+  }
+  clean_up.make_room(choice, first.id, mark);
   restore_record(context, record, start.held, choice.parts.supplied);
   clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
-  if (choice.id)
-    start.reserve.first = choice.step() == context.origin_step() ? start.checkpoint.value().id
-                                                                 : restore_first(context, options, observer);
+  start.reserve.first =
+      choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
   if (summary) {
     if (context.rank() == 0) start.counts = *summary;
   } else if (start.checkpoint) {
@@ -195,7 +203,7 @@ StartingPoint find_start(const Context& context, Simulation& simulation, const R
   } else if (!start.log) {
     start.log.emplace(context.placement, context.rank(), start.step);
   }
-  return start;
+  return {std::move(start), std::move(first)};
 }
 
 }  // namespace
@@ -215,7 +223,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   }
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
-  StartingPoint start =
+  auto [start, first] =
       find_start(context, simulation, options, std::max(mark, reported), mark.held, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   // This collective also shows that all have restored their files.
@@ -224,8 +232,10 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
       context,
       {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries});
   remove_probe(context);
-  CleanUp(context, simulation, options, observer).remove_outdated(start);
-  return start;
+  const CleanUp clean_up(context, simulation, options, observer);
+  clean_up.remove_outdated(start);
+  if (first.id && !first.parts.is_safe) restore_first(context, clean_up, first, start);
+  return std::move(start);
 }
 
 }  // namespace spikemux::checkpoint

@@ -24,8 +24,7 @@ struct StartingPoint {
   Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
   std::optional<SavedCheckpoint> checkpoint = {};
   Reserve reserve = {};
-  std::vector<CheckpointId> interrupted = {};  ///< Never saved. Leavers' subfolders may still have them.
-  Counts counts = {};                          ///< This process's share.
+  Counts counts = {};  ///< This process's share.
   std::uint64_t recoveries = 0;
   std::optional<SpikeLog> log = {};  ///< Up to `step`, if the epoch needs one.
   Step replayed_steps = 0;

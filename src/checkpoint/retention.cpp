@@ -48,10 +48,11 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
   remove_passed_notes(context, newest.id.step);
 }
 
-void remove_before(const Context& context, const SavedCheckpoint& newest, const SavedCheckpoint& older,
-                   const Reserve& reserve) {
+void remove_before(const Context& context, const SavedCheckpoint& newest,
+                   const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   remove_earlier_checkpoints(context, [&](const CheckpointId& id) {
-    return id.step < older.id.step && !is_needed(context, id, newest, older, reserve);
+    const bool lies_between = older && id.step >= older->id.step && id.step < newest.id.step;
+    return !lies_between && !is_needed(context, id, newest, older, reserve);
   });
 }
 

@@ -33,9 +33,9 @@ struct Reserve {
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
-/// Likewise, but only checkpoints before `older`, since `newest` is not yet safe.
-void remove_before(const Context& context, const SavedCheckpoint& newest, const SavedCheckpoint& older,
-                   const Reserve& reserve);
+/// Likewise, but only checkpoints before `older` and others of the step of `newest`, which is not yet safe.
+void remove_before(const Context& context, const SavedCheckpoint& newest,
+                   const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
 /// Keeps the two newest checkpoints, their anchors, and one base.
 class Retention {

@@ -1,6 +1,4 @@
 // What stays on the disks: enough for every saved step, and no more than the stated room.
-#include <gtest/gtest-spi.h>
-
 #include "checkpoint/names.hpp"
 #include "checkpoint/toy_run.hpp"
 
@@ -59,6 +57,24 @@ class Retention : public ToyRun {
     before_disk = [](std::string_view, const Path&) {};
   }
 
+  /// From now on, no disk may hold more checkpoints when a part is begun.
+  void allow_room_for(std::size_t most) {
+    before_disk = [this, most](std::string_view operation, const Path& path) {
+      if (operation != "create" || path.stem().extension() != ".state") return;
+      const std::vector<std::string> names = disk.list(path.parent_path().parent_path());
+      EXPECT_LE(checkpoint::parse_all<checkpoint::CheckpointId>(names).size(), most) << path;
+    };
+  }
+
+  /// Ends a recovery that has stored the checkpoint anew.
+  void crash_in_the_load(Rank processes, Machine machines, Step last_step) {
+    before_disk = [](std::string_view, const Path& path) {
+      if (path.filename().string().starts_with("saved")) throw Fault("killed");
+    };
+    EXPECT_THAT(run_all(processes, machines, last_step)[0].error, testing::HasSubstr("killed"));
+    before_disk = [](std::string_view, const Path&) {};
+  }
+
   /// Runs `body` once for each path in `folder()`, on a fresh copy of all machines' folders.
   void for_each_stored(const std::function<bool(const Path&)>& counts,
                        const std::function<void(const Path&)>& body) {
@@ -109,12 +125,11 @@ TEST_F(Retention, AnInterruptedSaveInALeaversFolderKeepsNoEarlierCheckpoint) {
   EXPECT_THAT(kept_steps(), ElementsAre(60, 80));
 }
 
-// Expected to fail, by bug 231: the second recovery's mark no longer shows that the save was interrupted.
 TEST_F(Retention, AnInterruptedSaveInALeaversFolderKeepsNoneAfterASecondRecovery) {
   leave_with_an_interrupted_save();
   finish(2, 1, 40);
   finish(2, 1, 80);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept_steps(), ElementsAre(60, 80)), "kept_steps()");
+  EXPECT_THAT(kept_steps(), ElementsAre(60, 80));
 }
 
 TEST_F(Retention, AnInterruptedMoveToAnotherLayoutGivesUpItsRoom) {
@@ -134,6 +149,43 @@ TEST_F(Retention, AnInterruptedCleanUpIsFinishedBeforeAMoveToAnotherLayout) {
            fs::copy_options::recursive | fs::copy_options::skip_existing);
   crash_in_the_save_of(60, 100);
   EXPECT_THAT(kept_steps(), ElementsAre(40, 60, 60));
+}
+
+TEST_F(Retention, AMoveThatWasKilledWhileLoadingMayBeTakenBackInTheStatedRoom) {
+  finish(2, 1, 40);
+  crash_in_the_load(1, 1, 60);
+  ASSERT_THAT(kept_steps(), ElementsAre(20, 40, 40));
+  allow_room_for(3);
+  EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
+}
+
+TEST_F(Retention, ARewritingThatLacksACopyDoesNotDisplaceItsSource) {
+  finish(4, 2, 40);
+  crash_in_the_load(2, 2, 60);
+  for (const Path& each : checkpoints(1)) {
+    if (each.filename().string().find("parts2") != std::string::npos) fs::remove(each / "copy0.state");
+  }
+  before_disk = [](std::string_view, const Path& path) {
+    if (path.stem().extension() == ".state") throw Fault("killed");
+  };
+  EXPECT_THAT(run_all(3, 2, 60)[0].error, testing::HasSubstr("killed"));
+  fs::remove_all(folder(0));
+  allow_room_for(3);
+  EXPECT_EQ(finish(3, 2, 60).result.first_step, 40U);
+}
+
+TEST_F(Retention, ABranchRecoversFromALostDiskInTheStatedRoom) {
+  finish(2, 2, 40);
+  const Origin origin = origin_in(disk, folder());
+  origin_on = [&](Machine machine) {
+    return Origin{scratch.path() / std::to_string(machine), origin.step, origin.model};
+  };
+  folder_of = [](Machine machine) { return 10 + machine; };
+  finish(2, 2, 100);
+  fs::remove_all(folder(1));
+  allow_room_for(4);
+  EXPECT_EQ(finish(2, 2, 140).result.first_step, 100U);
+  for (const Machine machine : {0, 1}) EXPECT_THAT(kept_steps(machine), ElementsAre(40, 120, 140));
 }
 
 TEST_F(Retention, ALostCheckpointKeepsItsAnchorWhileItsStepsAreRecomputed) {
