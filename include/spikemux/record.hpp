@@ -38,7 +38,9 @@ class RecordReader {
 /// Writes a whole record from one process, for a simulation that does not go through run().
 class RecordWriter {
  public:
-  RecordWriter(Disk& disk, const Path& folder);
+  /// By `model`, readers tell this record's files from another's that are copied over them. It is the label
+  /// too.
+  RecordWriter(Disk& disk, const Path& folder, Digest model = 0);
   ~RecordWriter();
 
   /// Sorted, and none before those added earlier. No sample may be of a step before an earlier call's spikes.

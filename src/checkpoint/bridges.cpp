@@ -41,7 +41,7 @@ std::vector<Bridge> bridges_of(const Context& context) {
     const Machine site = sites.of(context.communicator.machines().ranks_on(machine).front());
     const std::span<const Rank> ranks = sites.ranks_on(site);
     bridges.push_back(
-        {{ranks.begin(), ranks.end()}, {sites.name(site), sites.name((site + 1) % sites.count())}});
+        {{ranks.begin(), ranks.end()}, {sites.name(site), sites.name(context.next_site(site))}});
   }
   return bridges;
 }

@@ -146,9 +146,9 @@ void remove_earlier_checkpoints(const Context& context,
 void remove_unfinished_files(const Context& context) {
   if (!context.leads()) return;
   Disk& disk = context.disk;
-  const Path checkpoints = checkpoints_in(context.folder);
-  for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, checkpoints)) {
-    discard(disk, checkpoints / probe.name());
+  for (const Path& folder : probed_folders_in(context.folder)) {
+    for (const FolderProbe& probe : of_earlier_epochs<FolderProbe>(context, folder))
+      discard(disk, folder / probe.name());
   }
   for (const StateKind kind : {StateKind::checkpoint, StateKind::base}) {
     for (const auto& id : of_earlier_epochs<CheckpointId>(context, states_in(context.folder, kind))) {

@@ -42,6 +42,22 @@ Machines group_by_sightings(const Machines& machines, const std::vector<Sighting
   return {std::move(names), std::move(site_of_rank)};
 }
 
+/// Collective. Either folder may be a link. If machines shared only one, the other's files would have too few
+/// copies, or collide.
+void require_both_shared_or_neither(const Context& context, bool differs, Machine sharer) {
+  if (differs) throw_if_overtaken(context);
+  const Machines& machines = context.communicator.machines();
+  std::vector<Sighting> odd;
+  if (differs) odd.push_back({machines.of(context.rank()), sharer});
+  odd = concatenate_all(context.communicator, odd);
+  if (odd.empty()) return;
+  remove_probe(context);
+  const Sighting first = std::ranges::min(odd, {}, &Sighting::by);
+  throw InputError(
+      fmt::format("{} and {} share only one of checkpoints/ and record/; let them share both or neither",
+                  machines.name(first.of), machines.name(first.by)));
+}
+
 /// Collective. Only a machine's first process lists its files, so no recovery would find the others'.
 void require_one_folder_a_machine(const Context& context, bool sees_probe) {
   if (!sees_probe) throw_if_overtaken(context);
@@ -73,12 +89,13 @@ Machines find_sites(const Context& context) {
   Communicator& communicator = context.communicator;
   Disk& disk = context.disk;
   const Path folder = checkpoints_in(context.folder);
+  const Path record = record_in(context.folder);
   const Machines& machines = communicator.machines();
   const FolderProbe probe{context.epoch, machines.of(context.rank())};
   const bool probes = is_first_on_machine(communicator);
   if (probes) {
     disk.make_folder(folder);
-    make_durable_folder(disk, record_in(context.folder));
+    make_durable_folder(disk, record);
   }
   if (communicator.size() == 1) return machines;
 
@@ -88,39 +105,52 @@ Machines find_sites(const Context& context) {
       file->write(0, communicator.attendance());
       file->sync();
     }
+    disk.create(record / probe.name());
   }
   communicator.barrier(Channel::main);
-  require_one_folder_a_machine(context, probes || disk.open(folder / probe.name()));
+  require_one_folder_a_machine(
+      context, probes || (disk.open(folder / probe.name()) && disk.open(record / probe.name())));
   if (machines.count() == 1) return machines;
 
+  const Machine first = probes ? first_machine_seen(disk, folder, probe) : probe.machine;
+  const Machine first_in_record = probes ? first_machine_seen(disk, record, probe) : probe.machine;
+  require_both_shared_or_neither(context, first != first_in_record, std::min(first, first_in_record));
   std::vector<Sighting> sightings;
-  if (probes) {
-    const Machine first = first_machine_seen(disk, folder, probe);
-    if (first != probe.machine) sightings.push_back({probe.machine, first});
-  }
+  if (first != probe.machine) sightings.push_back({probe.machine, first});
   sightings = concatenate_all(communicator, sightings);
   return group_by_sightings(machines, sightings);
 }
 
 void remove_probe(const Context& context) {
   const FolderProbe probe{context.epoch, context.communicator.machines().of(context.rank())};
-  if (is_first_on_machine(context.communicator))
-    context.disk.remove(checkpoints_in(context.folder) / probe.name());
+  if (!is_first_on_machine(context.communicator)) return;
+  for (const Path& folder : probed_folders_in(context.folder)) context.disk.remove(folder / probe.name());
+}
+
+Machine Context::next_site(Machine from) const {
+  const Machines& machines = communicator.machines();
+  for (Machine machine = machines.of(leader_of(from));;) {
+    machine = (machine + 1) % machines.count();
+    if (const Machine next = sites.of(machines.ranks_on(machine).front()); next != from) return next;
+  }
 }
 
 std::optional<Rank> Context::copy_holder() const {
   if (sites.count() == 1) return {};
-  const std::span<const Rank> next = sites.ranks_on((site() + 1) % sites.count());
+  const std::span<const Rank> next = sites.ranks_on(next_site(site()));
   return next[position_in(sites.ranks_on(site()), rank()) % next.size()];
 }
 
 std::vector<Rank> Context::copied_ranks() const {
   if (sites.count() == 1) return {};
   const std::span<const Rank> here = sites.ranks_on(site());
-  const std::span<const Rank> previous = sites.ranks_on((site() + sites.count() - 1) % sites.count());
   std::vector<Rank> ranks;
-  for (std::size_t i = position_in(here, rank()); i < previous.size(); i += here.size()) {
-    ranks.push_back(previous[i]);
+  for (Machine other = 0; other < sites.count(); ++other) {
+    if (next_site(other) != site()) continue;
+    const std::span<const Rank> previous = sites.ranks_on(other);
+    for (std::size_t i = position_in(here, rank()); i < previous.size(); i += here.size()) {
+      ranks.push_back(previous[i]);
+    }
   }
   return ranks;
 }

@@ -40,6 +40,9 @@ struct Context {
     return std::span(both_series).first(sites.count() == 1 ? 2 : 1);
   }
 
+  /// Of several sites, that of a neighbour in the list of machines. So machines that are no neighbours may
+  /// leave.
+  Machine next_site(Machine from) const;
   /// The process on the next site that stores a copy of this one's part, if there are several sites.
   std::optional<Rank> copy_holder() const;
   /// The processes whose copy_holder() this one is.
@@ -56,7 +59,8 @@ struct Context {
 };
 
 /// Collective. A site is a group of machines that share the run's folder. Also makes that folder, and leaves
-/// a probe in it. Throws InputError if the processes of a machine do not share it.
+/// a probe in it. Throws InputError if the processes of a machine do not share it, or machines only a part of
+/// it.
 Machines find_sites(const Context& context);
 
 void remove_probe(const Context& context);

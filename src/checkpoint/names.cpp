@@ -152,6 +152,7 @@ StoredEpochs newest_epochs_in(Disk& disk, const Path& run_folder, const Subfolde
     raise_to_newest<CheckpointId>(epochs.begun, checkpoints);
     const std::vector<std::string> record = disk.list(record_in(folder));
     for (const Series series : both_series) raise_to_newest<SegmentId>(epochs.begun, record, series);
+    raise_to_newest<FolderProbe>(epochs.named, record);
     raise_to_newest<Mark>(epochs.begun, record);
   }
   epochs.named = std::max(epochs.named, epochs.begun);

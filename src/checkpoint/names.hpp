@@ -16,6 +16,9 @@ namespace spikemux::checkpoint {
 
 inline Path checkpoints_in(const Path& run_folder) { return run_folder / "checkpoints"; }
 inline Path record_in(const Path& run_folder) { return run_folder / "record"; }
+inline std::array<Path, 2> probed_folders_in(const Path& run_folder) {
+  return {checkpoints_in(run_folder), record_in(run_folder)};
+}
 
 /// Bases have the names and files of checkpoints, in a folder of their own.
 enum class StateKind { checkpoint, base };

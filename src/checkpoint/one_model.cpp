@@ -38,12 +38,25 @@ class OneDigest {
   Path first_;
 };
 
+/// A RecordWriter's segments may have no digest, but those of one record never overlap.
+void refuse_overlaps(const Path& folder, std::vector<SegmentId> segments) {
+  std::erase_if(segments, [](const SegmentId& id) { return id.epoch != 0; });
+  std::ranges::sort(segments);
+  const auto first = std::ranges::adjacent_find(segments, [](const SegmentId& one, const SegmentId& next) {
+    return next.range.after < one.range.last;
+  });
+  if (first == segments.end()) return;
+  throw InputError(fmt::format("{} and {} are of different records, as when one is copied over another",
+                               (folder / first[0].name()).string(), first[1].name()));
+}
+
 }  // namespace
 
 std::optional<Digest> require_one_record(Disk& disk, const Path& run_folder,
                                          const std::vector<std::string>& names) {
   OneDigest files;
   files.add_segments(disk, record_in(run_folder), names);
+  if (files.digest() == 0) refuse_overlaps(record_in(run_folder), parse_all<SegmentId>(names));
   return files.digest();
 }
 

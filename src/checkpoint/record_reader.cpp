@@ -94,7 +94,7 @@ class RecordReader::Impl {
     }
   }
 
-  /// A RecordWriter's segments have no digest to tell another record by, but it never replaces one.
+  /// A RecordWriter's segments may have no digest to tell another record by, but it never replaces one.
   void drop_other_written_record(std::vector<std::string>& names) const {
     std::erase_if(names, [&](const std::string& name) {
       const std::optional<SegmentId> id = SegmentId::parse(name);

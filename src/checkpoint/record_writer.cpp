@@ -12,7 +12,7 @@ using namespace checkpoint;
 
 class RecordWriter::Impl {
  public:
-  Impl(Disk& disk, const Path& folder) : disk_(disk), folder_(folder) {
+  Impl(Disk& disk, const Path& folder, Digest model) : disk_(disk), folder_(folder), model_(model) {
     make_durable_folder(disk, record_in(folder));
     if (!disk.list(record_in(folder)).empty()) {
       throw InputError(fmt::format("{} already holds a record", folder.string()));
@@ -32,7 +32,7 @@ class RecordWriter::Impl {
   void finish(Step last_step) {
     if (last_step < newest_step()) throw UsageError("a record cannot end before its last entry");
     if (last_step > written_) write_through(last_step);
-    put_mark(disk_, folder_, {.held = last_step, .ended = true});
+    put_mark(disk_, folder_, {.held = last_step, .ended = true}, {.label = model_});
   }
 
  private:
@@ -59,7 +59,7 @@ class RecordWriter::Impl {
   }
 
   void write_through(Step step) {
-    SegmentWriter segment(disk_, record_in(folder_), {{written_, step}, 0}, 0);
+    SegmentWriter segment(disk_, record_in(folder_), {{written_, step}, 0}, model_);
     spikes_.encoder.flush();
     samples_.encoder.flush();
     segment.append(blocks_);
@@ -72,13 +72,15 @@ class RecordWriter::Impl {
 
   Disk& disk_;
   Path folder_;
+  Digest model_;
   Encoding<Spike> spikes_;
   Encoding<Sample> samples_;
   Bytes blocks_;
   Step written_ = 0;
 };
 
-RecordWriter::RecordWriter(Disk& disk, const Path& folder) : impl_(std::make_unique<Impl>(disk, folder)) {}
+RecordWriter::RecordWriter(Disk& disk, const Path& folder, Digest model)
+    : impl_(std::make_unique<Impl>(disk, folder, model)) {}
 RecordWriter::~RecordWriter() = default;
 void RecordWriter::add(std::span<const Spike> spikes, std::span<const Sample> samples) {
   impl_->add(spikes, samples);

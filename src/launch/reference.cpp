@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/guarded_disk.hpp"
+#include "launch/folder/label.hpp"
 #include "launch/launch.hpp"
 #include "launch/start/machine_list.hpp"
 #include "launch/start/session.hpp"
@@ -40,7 +41,7 @@ class ReferenceWatch {
 
 Report reference_report(const Job& job, StatusFile& status) {
   const auto disk = make_guarded_disk(job.check_folder);
-  RecordWriter record(*disk, job.folder);
+  RecordWriter record(*disk, job.folder, label_of(job.manifest));
   ReferenceWatch watch(job.model, status);
   RunResult result;
   const bool audit = job.settings.engine.audit;

@@ -49,6 +49,13 @@ TEST_F(Readers, NeverGoOnInTheNextWrittenRecordOfTheirFoldersName) {
   EXPECT_THROW(read_rest(reader), FormatError);
 }
 
+TEST_F(Readers, RefuseTwoWrittenRecordsWithoutADigest) {
+  RecordWriter(disk, folder(0)).finish(10);
+  RecordWriter(disk, folder(1)).finish(8);
+  fs::copy(folder(1), folder(0), fs::copy_options::recursive);
+  EXPECT_THROW(read_record(folder()), InputError);
+}
+
 TEST_F(Readers, KeepACheckpointOfManyPartsThatTheRunRemoves) {
   const checkpoint::CheckpointId saved{.step = 5, .parts = 300, .epoch = 1};
   const Placement placement = Placement::round_robin(saved.parts, saved.parts);

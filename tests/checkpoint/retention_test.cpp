@@ -306,6 +306,13 @@ TEST_F(Retention, AnyBrokenFileOrCheckpointOnOneOfSeveralDisksIsMended) {
   });
 }
 
+TEST_F(Retention, MachinesThatAreNoNeighboursMayLeaveIfOthersShareADisk) {
+  folder_of = [](Machine machine) { return machine == 2 ? 0 : machine; };
+  finish(8, 4, 40);
+  for (const Machine machine : {1, 3}) fs::remove_all(folder(machine));
+  EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
+}
+
 TEST_F(Retention, ASummaryThatCannotBeOpenedComesFromTheOtherKeeper) {
   policy.when = When::never;
   finish(2, 2, 50);

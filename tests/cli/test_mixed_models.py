@@ -24,3 +24,10 @@ def test_every_reader_refuses_them(lab, replaces):
     ):
         done = lab.call(*words, expect=2)
         assert "one run is copied over another" in done.stderr and not done.stdout
+
+
+def test_a_reference_that_is_copied_over_another_is_not_read(lab):
+    lab.call("reference", PLASTIC, "--out", "backup", "--duration", 60)
+    lab.call("reference", PLASTIC, "--out", "second", "--duration", 40, "--seed", 2)
+    shutil.copytree(lab.path / "second", lab.path / "backup", dirs_exist_ok=True)
+    assert "is copied over another" in lab.call("spikes", "backup", expect=2).stderr

@@ -73,6 +73,17 @@ void refuse_links(const Path& folder) {
   }
 }
 
+/// Its disk may have been wiped, or only not be mounted, which only the user knows.
+void refuse_dangling_links(const Path& folder) {
+  for (const Path& link : {folder / "checkpoints", folder / "record"}) {
+    std::error_code ignored;
+    if (type_of(link) != file_type::symlink || status(link, ignored).type() != file_type::not_found) continue;
+    throw InputError(fmt::format(
+        "{} is a link to {}, which is missing; mount its disk, or if that was lost, make the folder anew",
+        link.string(), read_symlink(link, ignored).string()));
+  }
+}
+
 }  // namespace
 
 bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix) {
@@ -100,6 +111,8 @@ bool belongs_to_model_copy(std::string_view name) {
          name == sim::recorded_before_name || is_numbered(name, "edges_", ".csv");
 }
 
+bool is_probe(std::string_view name) { return name.starts_with("machine") && name.ends_with(".probe"); }
+
 bool has_stored_files(const Path& folder) {
   const auto is_stored = [](const std::string& name) {
     return (name.starts_with("step") || name.starts_with("saved")) &&
@@ -112,6 +125,7 @@ bool has_stored_files(const Path& folder) {
 
 void refuse_foreign_names(const Path& folder) try {
   refuse_links(folder);
+  refuse_dangling_links(folder);
   // The names first: another member may be filling the folder, and then its signs are there by now.
   const std::vector<std::string> names = make_system_disk()->list(folder);
   if (has_held_a_run(folder)) return;

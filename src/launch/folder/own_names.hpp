@@ -16,6 +16,9 @@ std::string_view final_name(std::string_view name);
 /// Whether a run may have written a file or folder of this name into its copy of the model.
 bool belongs_to_model_copy(std::string_view name);
 
+/// For a name in checkpoints/ or record/.
+bool is_probe(std::string_view name);
+
 /// Whether the folder itself has a checkpoint, segment or mark. Their names tell, however damaged they are.
 bool has_stored_files(const Path& folder);
 

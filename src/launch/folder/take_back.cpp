@@ -24,8 +24,10 @@ void remove_unbegun_run(const Path& folder) {
   remove_manifest(folder);
   remove_model_copy(folder);
   // A rank that hears of the refusal early, or is slow to end, leaves its machine's probe.
-  for (const std::string& name : disk->list(folder / "checkpoints")) {
-    if (name.starts_with("machine") && name.ends_with(".probe")) disk->remove(folder / "checkpoints" / name);
+  for (const Path& probed : {folder / "checkpoints", folder / "record"}) {
+    for (const std::string& name : disk->list(probed)) {
+      if (is_probe(name)) disk->remove(probed / name);
+    }
   }
   bool is_clear = true;
   for (const std::string& name : disk->list(folder)) {

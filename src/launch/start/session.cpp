@@ -18,6 +18,12 @@ bool is_there(const Path& path) {
   return std::filesystem::exists(path, ignored);
 }
 
+/// An empty folder, or a link to one, is the user's choice of a place for the run's files.
+bool is_used(const Path& path) {
+  std::error_code ignored;
+  return is_there(path) && !(is_directory(path, ignored) && is_empty(path, ignored));
+}
+
 bool holds_unbegun_run(const Path& folder) {
   return readable_manifest(folder).value_or(Manifest{.run = 1}).run == 0;
 }
@@ -68,8 +74,8 @@ void Session::refuse_if_taken(bool alone) const {
   if (readable_manifest(folder).value_or(Manifest()).reference)
     throw InputError(folder.string() + " already holds a reference; choose another --out");
   // Another member may just have filled the folder. It cannot have started the run without this one.
-  if ((has_manifest(folder) && (alone || !holds_unbegun_run(folder))) || is_there(folder / "checkpoints") ||
-      is_there(folder / "record")) {
+  if ((has_manifest(folder) && (alone || !holds_unbegun_run(folder))) || is_used(folder / "checkpoints") ||
+      is_used(folder / "record")) {
     throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
                                  folder.string(), group_.resume_command));
   }
@@ -162,7 +168,7 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     };
     if (!found_nothing_) {
       if (values(steps) == values(found_steps_)) earlier_.put_back();
-    } else if (lock_->alone() && disk->list(folder / "record").empty()) {
+    } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
       status_->supersede_others();
       status_->remove();
       clear_rendezvous(folder);
