@@ -6,20 +6,20 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from .errors import SpikemuxError
+from .forks import no_fork
 
 
 class _Keeper:
     """The signal's handling is the whole process's, so there is one keeper, which counts its users."""
 
     def __init__(self) -> None:
-        self._lock = threading.RLock()  # A reader that was dropped may be closed at any time.
         self._users = 0
         self._was_ignored = False
 
     @contextmanager
     def __call__(self) -> Iterator[None]:
         """With SIGCHLD ignored the kernel drops the status, and subprocess takes every end for a success."""
-        with self._lock:
+        with no_fork:
             if signal.getsignal(signal.SIGCHLD) == signal.SIG_IGN:
                 if not _is_main_thread():
                     raise SpikemuxError("SIGCHLD is ignored, so only the main thread can call spikemux")
@@ -29,7 +29,7 @@ class _Keeper:
         try:
             yield
         finally:
-            with self._lock:
+            with no_fork:
                 self._users -= 1
                 if self._users == 0 and self._was_ignored and _is_main_thread():
                     signal.signal(signal.SIGCHLD, signal.SIG_IGN)

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from .forks import handling
 from .sigterm import is_main_thread
 
 
@@ -17,11 +18,10 @@ def uninterrupted() -> Iterator[None]:
         yield
         return
     came = threading.Event()
-    handler = signal.signal(signal.SIGINT, lambda *_: came.set())
     try:
-        yield
+        with handling(signal.SIGINT, lambda *_: came.set()):
+            yield
     finally:
-        signal.signal(signal.SIGINT, handler)
         if came.is_set():
             signal.raise_signal(signal.SIGINT)
 

@@ -21,6 +21,7 @@ import numpy as np
 from .cores import on_all_cores
 from .errors import SpikemuxError, error_for
 from .exit_statuses import keeping_exit_statuses
+from .forks import no_fork
 from .sigterm import is_main_thread, sigterm_passed_on_to
 
 PathLike = str | os.PathLike[str]
@@ -76,13 +77,27 @@ def _command(arguments: Sequence[PathLike]) -> Iterator[tuple[list[PathLike], IO
         yield [program_path(), "--arguments-on-stdin"], file
 
 
-@keeping_exit_statuses()
+@contextmanager
+def _started(arguments: Sequence[PathLike], **keys: Any) -> Iterator[subprocess.Popen[Any]]:
+    """For a command that saves nothing, so that an exception in the block may kill it."""
+    with keeping_exit_statuses(), _command(arguments) as (command, stdin):
+        with no_fork:
+            process = subprocess.Popen(command, stdin=stdin, stdout=subprocess.PIPE, **keys)
+        with process:
+            try:
+                yield process
+            except BaseException:
+                process.kill()
+                raise
+
+
 def attempt(*arguments: PathLike) -> subprocess.CompletedProcess[str]:
-    with _command(arguments) as (command, stdin):
-        environment = os.environ | _about_this_process()
-        return subprocess.run(
-            command, stdin=stdin, capture_output=True, encoding="utf-8", errors="replace", env=environment
-        )
+    environment = os.environ | _about_this_process()  # Not for a stream, which may outlive its thread.
+    with _started(
+        arguments, stderr=subprocess.PIPE, encoding="utf-8", errors="replace", env=environment
+    ) as process:
+        output, messages = process.communicate()
+    return subprocess.CompletedProcess(process.args, process.returncode, output, messages)
 
 
 def call(*arguments: PathLike) -> str:
@@ -102,11 +117,8 @@ def known_models() -> dict[str, dict[str, Any]]:
 @contextmanager
 def stream(*arguments: PathLike) -> Iterator[IO[bytes]]:
     """The command's output, to be read to its end. If the command fails, so does the `with` block."""
-    command = [program_path(), *arguments]
-    with keeping_exit_statuses(), tempfile.TemporaryFile("w+", errors="replace") as messages:
-        with subprocess.Popen(
-            command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=messages
-        ) as process:
+    with tempfile.TemporaryFile("w+", errors="replace") as messages:
+        with _started(arguments, stderr=messages) as process:
             assert process.stdout is not None
             yield process.stdout
         messages.seek(0)
@@ -133,7 +145,7 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
 
     # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice. But Python
     # tells only its main thread of one, so another thread's program must hear it by itself.
-    with on_all_cores(), _command(arguments) as (command, stdin):
+    with on_all_cores(), _command(arguments) as (command, stdin), no_fork:
         process = subprocess.Popen(
             command,
             stdin=stdin,

@@ -9,6 +9,8 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+from .forks import handling
+
 before_sigterm: set[Callable[[], None]] = set()
 
 
@@ -28,11 +30,10 @@ def sigterm_passed_on_to(process: subprocess.Popen[str]) -> Iterator[None]:
         came.set()
         process.terminate()
 
-    signal.signal(signal.SIGTERM, pass_on)
     try:
-        yield
+        with handling(signal.SIGTERM, pass_on):
+            yield
     finally:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
         if came.is_set():
             for clean_up in list(before_sigterm):
                 clean_up()

@@ -23,6 +23,7 @@ CHANGES = [
     "noise.origin = nest.biological_time + pick(0.0, 2.0)",
     "meter.set(start=pick(0.0, 1000.0))",
     "nest.SetDefaults('learning', {'lambda': pick(0.0, 0.2)})",
+    "nest.SetDefaults('learning', {'tau_plus': pick(0.1, 5.0, 60.0)})",
     "learning.weight = np.multiply(learning.weight, pick(0.3, 2.0))",
     "fixed.weight = pick(0.0, -15.0, -70.0)",
 ]

@@ -10,6 +10,7 @@ from multiprocessing.util import Finalize
 from pathlib import Path
 from typing import ClassVar
 
+from ..forks import no_fork
 from ..interrupts import uninterrupted
 from ..sigterm import before_sigterm
 
@@ -48,7 +49,8 @@ class Scratch:
         self._claims: dict[Path, Claim] = {}  # On runs, from which a forked child may read.
         self._released: dict[Path, Claim] = {}
         command = ["/bin/sh", "-c", JANITOR, str(self.path)]
-        shell = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
+        with no_fork:
+            shell = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
         shell.wait()
         assert shell.stdin is not None
         self._janitor = shell.stdin

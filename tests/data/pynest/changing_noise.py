@@ -37,6 +37,9 @@ nest.ResetKernel()
 both = nest.Create("noise_generator", 2, {"std": 100.0, "dt": 100.0})
 neurons = nest.Create("iaf_psc_delta", 3, {"tau_m": 0.5, "V_th": 1e6})
 nest.Connect(both, neurons)
+nest.CopyModel(
+    "step_current_generator", "steps", {"amplitude_times": [5.0, 240.0], "amplitude_values": [3e3, 1e3]}
+)
 nest.Simulate(130)
 before = neurons.V_m
 both[1].std = 300.0
@@ -47,9 +50,6 @@ nest.Simulate(70)
 print(np.isclose(neurons.V_m, before, rtol=0, atol=1e-9).any())
 
 # Defaults' times that are past when a generator is created do not count.
-nest.CopyModel(
-    "step_current_generator", "steps", {"amplitude_times": [5.0, 240.0], "amplitude_values": [3e3, 1e3]}
-)
 both.stop = 230.0
 nest.Connect(nest.Create("steps"), neurons[0])
 for duration in (9, 20):

@@ -73,6 +73,16 @@ def frozen_noise(model, values, seeds):
         yield np.round(neurons.V_m, 9).tolist()
 
 
+def steady_drive(later_seed):
+    start(1)
+    neurons = nest.Create("iaf_psc_delta", 20001)
+    current = nest.Create("dc_generator", params={"amplitude": 100.0})
+    nest.Connect(current, neurons, syn_spec={"weight": normal(1, 0.2)})
+    nest.rng_seed = later_seed
+    nest.Simulate(2)
+    return neurons[:3].V_m
+
+
 def large_drive(later_seed, is_read):
     start(1)
     neurons = nest.Create("iaf_psc_delta", 10001)
@@ -111,5 +121,6 @@ count("wiring and noise, by an earlier seed", [later_wiring_and_noise(seed) for 
 count("twins", list(twins()))
 count("spikes", list(frozen_noise("poisson_generator", {"rate": 2000.0}, (5, 5, 5, 6, 5))))
 count("currents", list(frozen_noise("noise_generator", {"std": 500.0}, (5, 5, 6, 5))))
+count("a steady generator's weights, by a later seed", [steady_drive(11), steady_drive(12)])
 count("a generator's weights, by a later seed", [large_drive(11, False), large_drive(12, True)])
 count("values, by whether they are read", [read_or_not(False), read_or_not(True)])
