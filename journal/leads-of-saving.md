@@ -15,3 +15,14 @@ A model's reading of 0.4.0 left these leads.
 | Two disks that decay between two readings lose saved steps | Not tried. Those are two faults, and more reading would only narrow the time. |
 
 On one disk, a damaged segment took the run back behind both checkpoints: [bug 251](bug-251-damaged-segment-loses-both-checkpoints.md).
+
+A model's reading of 0.5.0 left these.
+
+| Lead | Outcome |
+| --- | --- |
+| Flawed parameters two branches back | It repeated: [bug 288](bug-288-flaw-two-branches-back.md). |
+| `cp -a` of a run with linked folders | It repeated: [bug 289](bug-289-copy-shares-linked-folders.md). |
+| `checkpoints/` is a link to a wiped disk | It repeated: [bug 286](bug-286-link-to-a-wiped-disk.md). |
+| `branch` blames a missing checkpoint for a lost mark | It repeated: [bug 290](bug-290-lost-mark-named-wrongly.md). |
+| A host cannot list its `record/` | Tried with a link that leads to itself. That host exits with 3 and names the folder and the reason, as for any disk that cannot be written. The other waits for it until `--timeout`. Once the name is removed, both go on from the last saved step. Left as it is. |
+| A sync hangs for good | Tried with rank 0's sync of its part held. Nothing shows as saved. Two processes exit with 3 after `--progress-timeout`, and name that rank. A single process has no peer to time out, and waits for its disk. |

@@ -55,3 +55,18 @@ def test_a_link_to_a_wiped_disk_says_how_to_go_on(lab, name):
     assert refused.end() == 2 and "wiped, which is missing" in refused.log
     (lab.path / "wiped").mkdir()
     cluster.finish()
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_a_copy_never_writes_into_its_originals_files(lab, name):
+    link(lab, "run", name, "large")
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    before = snapshot(lab.path / "large")
+    shutil.copytree(lab.path / "run", lab.path / "shallow", symlinks=True)
+    assert "cp -aL" in lab.call("resume", "shallow", "--duration", 210, expect=2).stderr
+    shutil.copytree(lab.path / "run", lab.path / "deep")
+    lab.call("resume", "deep", "--duration", 210)
+    assert snapshot(lab.path / "large") == before
+    (lab.path / "run").rename(lab.path / "moved")
+    lab.call("resume", "moved", "--duration", 210)
+    lab.check("moved")

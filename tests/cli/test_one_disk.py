@@ -99,3 +99,12 @@ def test_a_resume_renews_a_damaged_spare(lab, name):
     assert "put it back with: " in lab.call("branch", "run", "--out", "branch", expect=2).stderr
     resume_as_told(lab)
     lab.check()
+
+
+def test_a_lost_mark_is_not_taken_for_a_run_without_checkpoints(lab):
+    static_run(lab)
+    next(lab.path.glob("run/record/saved*")).unlink()
+    branch = ("branch", "run", "--out", "branch", "--duration", 55)
+    assert "that step 500 is saved is lost" in lab.call(*branch, expect=2).stderr
+    lab.call("resume", "run")
+    lab.call(*branch)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/identity.hpp"
+#include "launch/folder/model_copy.hpp"
 #include "launch/folder/past_flaws.hpp"
 #include "simulator/model/lineage.hpp"
 #include "spikemux/record.hpp"
@@ -18,6 +19,23 @@ void add_work(Manifest& manifest, Release release, Step step) {
   if (manifest.simulated_by.insert(release).second || step > manifest.earlier_step)
     std::erase_if(manifest.simulated_by, [](Release each) { return each >= Release::v0_5; });
   manifest.earlier_step = std::max(manifest.earlier_step, step);
+}
+
+/// A branch knows the parameters of one origin at most, and earlier releases judged none. So the origins'
+/// folders are asked, as far as they are still there. Only flaws of the arithmetic depend on what a branch
+/// can change.
+std::string flaw_of_origins(const Manifest& branch, const sim::Model& model) try {
+  const Origin origin = branch.origin.value_or(Origin());
+  if (origin.step == 0 || branch.edition >= Release::v0_5 || (model.origin && !model.origin->is_branch))
+    return {};
+  const std::optional<Manifest> manifest = read_manifest(origin.folder);
+  if (!manifest || origin_in(*make_system_disk(), origin.folder).model != origin.model) return {};
+  if (!find_damage(model_folder(origin.folder), manifest->files).empty()) return {};
+  const StoredModel stored(origin.folder, *manifest);
+  const std::string flaw = sim::past_flaw(stored.model(), {Release::current}, 0);
+  return flaw.empty() ? flaw_of_origins(*manifest, stored.model()) : flaw;
+} catch (const Error&) {
+  return {};
 }
 
 }  // namespace
@@ -56,7 +74,8 @@ Manifest with_earlier_work(const Path& folder, Manifest manifest) {
 }
 
 void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model) {
-  const std::string flaw = sim::past_flaw(model, manifest.simulated_by, manifest.earlier_step);
+  std::string flaw = sim::past_flaw(model, manifest.simulated_by, manifest.earlier_step);
+  if (flaw.empty()) flaw = flaw_of_origins(manifest, model);
   if (flaw.empty()) return;
   throw InputError(
       fmt::format("{} holds a run whose results may be wrong: {}. It can be read, but neither resumed nor "

@@ -110,6 +110,11 @@ sim::Model with_origin(sim::Model model, const Path& folder, const Manifest& man
 
 Path model_folder(const Path& folder) { return folder / "model"; }
 
+bool owns_model_folder(const Path& folder) {
+  std::error_code ignored;
+  return is_directory(symlink_status(model_folder(folder), ignored));
+}
+
 void remove_model_copy(const Path& folder) {
   const auto disk = make_system_disk();
   const Path copy = model_folder(folder);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/links.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
@@ -73,17 +74,6 @@ void refuse_links(const Path& folder) {
   }
 }
 
-/// Its disk may have been wiped, or only not be mounted, which only the user knows.
-void refuse_dangling_links(const Path& folder) {
-  for (const Path& link : {folder / "checkpoints", folder / "record"}) {
-    std::error_code ignored;
-    if (type_of(link) != file_type::symlink || status(link, ignored).type() != file_type::not_found) continue;
-    throw InputError(fmt::format(
-        "{} is a link to {}, which is missing; mount its disk, or if that was lost, make the folder anew",
-        link.string(), read_symlink(link, ignored).string()));
-  }
-}
-
 }  // namespace
 
 bool is_numbered(std::string_view name, std::string_view prefix, std::string_view suffix) {
@@ -102,7 +92,9 @@ std::string_view final_name(std::string_view name) {
 }
 
 bool belongs_to_model_copy(std::string_view name) {
-  if (final_name(name) == spare_manifest_file({}).filename()) return true;
+  for (const Path& own : {spare_manifest_file({}), home_file({})}) {
+    if (final_name(name) == own.filename()) return true;
+  }
   if (name.ends_with(spare_suffix)) name.remove_suffix(spare_suffix.size());
   constexpr std::string_view migrated = "migrated-";
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();
@@ -125,7 +117,7 @@ bool has_stored_files(const Path& folder) {
 
 void refuse_foreign_names(const Path& folder) try {
   refuse_links(folder);
-  refuse_dangling_links(folder);
+  check_linked_folders(folder);
   // The names first: another member may be filling the folder, and then its signs are there by now.
   const std::vector<std::string> names = make_system_disk()->list(folder);
   if (has_held_a_run(folder)) return;

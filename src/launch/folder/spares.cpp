@@ -9,12 +9,6 @@
 namespace spikemux::launch {
 namespace {
 
-/// What a link leads to may be another run's.
-bool has_place_for_spares(const Path& folder) {
-  std::error_code ignored;
-  return is_directory(symlink_status(model_folder(folder), ignored));
-}
-
 StoredFile spare_of(StoredFile file) {
   file.name += spare_suffix;
   return file;
@@ -35,13 +29,13 @@ Path spare_manifest_file(const Path& folder) {
 void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
   const Path spare = spare_manifest_file(folder);
   const std::string text = to_text(manifest);
-  if (has_place_for_spares(folder) && read_file(spare) != text) replace_file(spare, text);
+  if (owns_model_folder(folder) && read_file(spare) != text) replace_file(spare, text);
 } catch (const BrokenFile&) {  // No run could go on otherwise.
 }
 
 // A spare is checked before it is used, so it is written in place, and a crash leaves no draft behind.
 void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier) {
-  if (!has_place_for_spares(folder)) return;
+  if (!owns_model_folder(folder)) return;
   const auto disk = make_system_disk();
   const Path copy = model_folder(folder);
   for (const StoredFile& file : files) {

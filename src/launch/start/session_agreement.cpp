@@ -5,6 +5,7 @@
 #include "launch/folder/finish.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/folder/identity.hpp"
+#include "launch/folder/links.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
@@ -226,10 +227,12 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     if (read_file(manifest_file(job_.folder)) == found_manifest_) {
       earlier_.keep(manifest_file(job_.folder));
       earlier_.keep(spare_manifest_file(job_.folder));
+      earlier_.keep(home_file(job_.folder));
     }
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
     if (!reference_) write_spare_manifest(job_.folder, agreed);
+    note_home(job_.folder);
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
   });

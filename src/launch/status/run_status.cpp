@@ -183,9 +183,14 @@ RunStatus read_run_status(const Path& folder) {
 void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step) {
   if (manifest.reference)
     throw InputError(folder.string() + ": a reference keeps no state or learned weights");
-  const Step ended = read_ending(folder).value_or(Ending()).last_step;
+  const Ending ending = read_ending(folder).value_or(Ending());
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-  if (stored.saved >= ended && (stored.saved == last_step || stored.recorded < last_step)) return;
+  if (stored.saved < ending.last_saved_step) {
+    throw InputError(fmt::format(
+        "{}: the file in record/ that says that step {} is saved is lost, which resume makes up for",
+        folder.string(), ending.last_saved_step));
+  }
+  if (stored.saved >= ending.last_step && (stored.saved == last_step || stored.recorded < last_step)) return;
   throw InputError(fmt::format(
       "{}: the run ended without a checkpoint, which resume with --checkpoint-every auto makes up for",
       folder.string()));

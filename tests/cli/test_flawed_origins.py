@@ -1,0 +1,22 @@
+"""An earlier release's branch is as wrong as any of its origins, however far back."""
+
+import shutil
+
+import pytest
+from lab import ROOT
+
+BRANCHES = ROOT / "tests/data/release-0.4.0/small-releases-branches"
+FLAW = "dropped digits of the small releases"
+
+
+def test_a_flaw_two_branches_back_is_found_in_the_origins_folder(lab):
+    shutil.copytree(BRANCHES, lab.path, dirs_exist_ok=True)
+    assert FLAW in lab.call("resume", "last", "--duration", 60, expect=2).stderr
+    assert FLAW in lab.call("branch", "last", "--out", "next", "--duration", 60, expect=2).stderr
+    assert lab.call("spikes", "last").stdout
+
+
+@pytest.mark.xfail(reason="bug 288: no file has the parameters of two branches back", strict=True)
+def test_a_flaw_two_branches_back_is_found_without_the_origins_folder(lab):
+    shutil.copytree(BRANCHES / "last", lab.path / "last")
+    lab.call("resume", "last", "--duration", 60, expect=2)
