@@ -84,3 +84,11 @@ def test_a_ctrl_c_while_a_folder_is_removed_stays_one(action, tmp_path, monkeypa
         sys.setprofile(None)
     nest.ResetKernel()
     assert list(tmp_path.iterdir()) == []
+
+
+def test_values_that_nest_would_shift_past_a_left_out_autapse_are_refused():
+    neurons, rule = nest.Create("iaf_psc_exp", 4), {"rule": "one_to_one", "allow_autapses": False}
+    with pytest.raises(spikemux.errors.UnsupportedError, match="leaves out an autapse"):
+        nest.Connect(neurons[[0, 1]], neurons[[0, 2]], rule, {"weight": [1.0, 2.0]})
+    nest.Connect(neurons[[0, 2]], neurons[[1, 2]], rule, {"weight": [3.0, 4.0]})
+    assert nest.GetConnections().weight == 3.0

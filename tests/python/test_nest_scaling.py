@@ -1,11 +1,14 @@
 """Weights that a script scales between Simulates, and scripts with very many lists of connections."""
 
+import shlex
+
 import numpy as np
 import pytest
 import spikemux
 import spikemux.nest as nest
 from spikemux.nest import kernel
 from spikemux.nest.options import Options
+from spikemux.program import call
 
 LEARNING = "stdp_pl_synapse_hom"
 STILL = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "V_th": 1e9}
@@ -64,3 +67,25 @@ def test_many_lists_share_one_file_and_each_can_still_be_scaled(tmp_path):
     assert [len(list(run.glob("model/*.csv"))) for run in tmp_path.iterdir()] == [1] * len(
         list(tmp_path.iterdir())
     )
+
+
+def test_the_written_models_provide_for_a_longer_tau_plus(tmp_path, monkeypatch):
+    def script(options):
+        kernel.start(options)
+        nest.SetDefaults(LEARNING, {"tau_plus": 1.0})
+        source, target = firing_at([5.0, 1500.0]), nest.Create("iaf_psc_exp", params={"I_e": 400.0})
+        nest.Connect(source, target, syn_spec=LEARNING)
+        nest.Simulate(500)
+        target.I_e = 450.0
+        nest.Simulate(900)
+        nest.SetDefaults(LEARNING, {"tau_plus": 500.0})
+        nest.Simulate(200)
+        return nest.GetConnections(source)
+
+    learned = script(Options()).weight
+    monkeypatch.chdir(tmp_path)
+    script(Options(write_model=tmp_path / "model.toml"))
+    for line in kernel.current().writer.summary().splitlines()[1:]:
+        call(*(words := shlex.split(line))[1:], "--threads", "1")
+    assert spikemux.Run(words[-1]).weights(LEARNING)["weight"].tolist() == [learned]
+    assert learned > 2

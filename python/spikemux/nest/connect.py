@@ -6,6 +6,7 @@ from itertools import product
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from ..model import Table
 from ..nest_rules.sections import rounds_of
@@ -133,6 +134,8 @@ class Connector:
                 values[key] = value.ravel()
         listed = replace(link, sources=sources, targets=targets, values=values, rule=None)
         allowed = rule["allow_autapses"] or sources != targets
+        if rule["rule"] == "one_to_one" and not np.all(allowed):
+            _refuse_shifted_values(link.values, allowed)
         source_roles, target_roles = self._by_role(sources), self._by_role(targets)
         for roles in product(source_roles, target_roles):
             kept = source_roles[roles[0]] & target_roles[roles[1]] & allowed
@@ -182,6 +185,17 @@ class Connector:
             if len(pairs) < len(link.targets) or not self._metered.isdisjoint(pairs):
                 raise NESTError("a multimeter can be connected to a neuron only once")
             self._metered |= pairs
+
+
+def _refuse_shifted_values(values: Table, allowed: NDArray[np.bool_]) -> None:
+    """NEST uses no value for a pair that one_to_one leaves out, so later pairs get earlier ones."""
+    first = int(np.argmin(allowed))
+    for key, value in values.items():
+        if isinstance(value, np.ndarray) and allowed[first:].any() and np.ptp(value[first:]) > 0:
+            raise unsupported(
+                f"an array as {key} where one_to_one leaves out an autapse, after which NEST gives pairs "
+                "the values of others; leave that pair out of the nodes and the array"
+            )
 
 
 def _ascends(ids: Ids) -> bool:

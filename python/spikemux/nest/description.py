@@ -127,7 +127,8 @@ class Description:
             values = meters.values_of(node)
             if not values["record_from"]:
                 continue
-            head = {COMMENT: values["line"], "name": meters.model.name, **multimeter_keys(values)}
+            keys = multimeter_keys(values, self._settings.file_ms(1))
+            head = {COMMENT: values["line"], "name": meters.model.name, **keys}
             for population, _, ids in self._by_population(np.unique(np.concatenate(parts))):
                 neurons = chosen_neurons(ids, population.first_id, population.size)
                 yield (

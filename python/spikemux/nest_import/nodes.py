@@ -37,7 +37,7 @@ class Nodes:
 
 
 def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
-    nodes = Nodes()
+    nodes, step_ms = Nodes(), nest.resolution
     original_of = cache(lambda name: str(nest.GetDefaults(name)["type_id"]))
     for node in range(1, nest.network_size + 1):
         status = nest.NodeCollection([node]).get()
@@ -49,20 +49,21 @@ def read_nodes(nest: Any, refusals: Refusals) -> Nodes:
         for key in node_rules()[model].obstacles(status):
             refuse(f"{key} of {model}", node)
         try:
-            _add_node(nodes, node, model, status)
+            _add_node(nodes, node, model, status, step_ms)
         except UnsupportedError as error:
             refuse(str(error), node)
     return nodes
 
 
-def _add_node(nodes: Nodes, node: int, model: str, status: Table) -> None:
+def _add_node(nodes: Nodes, node: int, model: str, status: Table, step_ms: float) -> None:
     role = node_rules()[model].role
     if role == "neuron":
         nodes.neurons[node] = Neuron(status["model"], model, neuron_params(model, status))
     elif role == "generator":
         nodes.generators[node] = stimulus_keys(model, status)
     elif role == "multimeter":
-        nodes.multimeters[node] = {"name": status["label"] or f"{model} {node}", **multimeter_keys(status)}
+        name = status["label"] or f"{model} {node}"
+        nodes.multimeters[node] = {"name": name, **multimeter_keys(status, step_ms)}
     else:
         nodes.spike_recorders.append(node)
         if window(status) != {"start": 0}:  # A run's record has no window.

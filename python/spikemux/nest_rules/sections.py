@@ -30,12 +30,16 @@ def window(values: Mapping[str, Any]) -> Table:
     return {"start": round(start, 3)} | ({} if stop >= UNLIMITED else {"stop": round(stop, 3)})
 
 
-def multimeter_keys(values: Mapping[str, Any]) -> Table:
+def multimeter_keys(values: Mapping[str, Any], step_ms: float) -> Table:
+    """Only the default interval can be off the grid. NEST rounds it up, unless it is less than a step."""
+    interval_us, step_us = round(values["interval"] * 1000), round(step_ms * 1000)
+    if interval_us > step_us:
+        interval_us += -interval_us % step_us
     names = np.atleast_1d(values["record_from"]).tolist()
     return {
         "model": "multimeter",
         "record_from": names,
-        "interval": round(values["interval"], 3),
+        "interval": interval_us / 1000,
         **window(values),
     }
 

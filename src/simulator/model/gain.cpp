@@ -19,7 +19,7 @@ void apply_gain(const Model& model, Projection& projection) {
     note_given_weight(model, at, weight.mean, projection);
 }
 
-Projection with_gain(const Model& model, Projection projection, Gain gain) {
+Projection with_gain(const Model& model, Projection projection, const Gain& gain) {
   if (gain == projection.gain) return projection;
   projection.gain = gain;
   projection.given.clear();
@@ -37,7 +37,7 @@ bool rescales(const Weighting& before, const Weighting& now, Step step) {
 std::vector<Gain> learned_scalings(std::span<const Weighting> chain, Step step) {
   std::vector<Gain> factors;
   Gain held = chain.front().gain;
-  const auto follow = [&](Gain gain) {
+  const auto follow = [&](const Gain& gain) {
     if (gain != held) factors.emplace_back(gain.factor() / held.factor());
   };
   for (std::size_t at = 1; at < chain.size(); ++at) {

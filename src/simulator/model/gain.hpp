@@ -9,7 +9,7 @@ namespace spikemux::sim {
 void apply_gain(const Model& model, Projection& projection);
 
 /// One of the model's projections with another gain. An edge file is read again for that.
-Projection with_gain(const Model& model, Projection projection, Gain gain);
+Projection with_gain(const Model& model, Projection projection, const Gain& gain);
 
 /// What a model says of a projection's weights, and a branch may change.
 struct Weighting {

@@ -66,3 +66,11 @@ print(
 nest.GetDefaults("multimeter")["record_from"].append("V_m")
 nest.ResetKernel()
 print(len(nest.GetDefaults("multimeter", "record_from")))
+
+for resolution in (0.3, 0.7, 0.9):
+    nest.ResetKernel()
+    nest.resolution = resolution
+    neuron, meter = nest.Create("iaf_psc_exp"), nest.Create("voltmeter")
+    nest.Connect(meter, neuron)
+    nest.Simulate(resolution * 20)
+    print(meter.interval, meter.events["times"].round(3))
