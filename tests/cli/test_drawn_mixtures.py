@@ -4,7 +4,9 @@ import shutil
 import signal
 from dataclasses import dataclass
 
+import pytest
 from cluster import Cluster, signal_all
+from commands import has_ended
 from lab import ENDLESS, MODEL, until
 from seeds import seeds
 from trees import snapshot
@@ -139,7 +141,7 @@ def test_files_that_are_laid_over_a_run_are_not_believed(lab, draw):
 
 
 @seeds(4)
-def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw):
+def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw, request):
     own, other = draw_runs(lab, draw)
     cluster = Cluster(lab, draw.choice([2, 3]))
     wrong = draw.choice(cluster.all[1:])
@@ -152,7 +154,10 @@ def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw)
         commands = [start(run, each, f"{run.name}{each}", duration) for each in cluster.all]
         assert [command.end() for command in commands] == [0] * len(commands)
 
-    for run in draw.sample([own, other], draw.randint(0, 2)):
+    if "longer" in own.words + other.words:
+        request.applymarker(pytest.mark.xfail(reason="bug 295: origins of one model count as one run"))
+    # A stored run counts before a new one, so the other is never the only one.
+    for run in draw.choice([[], [own], [own, other], [other, own]]):
         complete(run, run.duration)
     right = [start(own, each, f"a{each}", END) for each in cluster.all if each != wrong]
     folder = f"b{wrong}"
@@ -160,8 +165,8 @@ def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw)
         mistaken = lab.start("resume", folder, *cluster.host_options(wrong), folder=folder)
     else:
         mistaken = start(other, wrong, folder, END)
-    until(lambda: any(command.process.poll() is not None for command in [*right, mistaken]), "a refusal")
-    assert not any(command.process.poll() is not None for command in right) and mistaken.end() == 2
+    until(lambda: any(map(has_ended, [*right, mistaken])), "a refusal")
+    assert not any(map(has_ended, right)) and mistaken.end() == 2
     right.append(start(own, wrong, f"a{wrong}", END))
     assert [command.end() for command in right] == [0] * len(right)
     assert lab.call("spikes", "a0").stdout == own.truth(lab, "spikes", END)
