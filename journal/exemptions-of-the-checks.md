@@ -13,17 +13,58 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | In the simulation, any status 3 passed once a run was ending | It must name the disk's error, or be a timeout after a fault that long, or name only ranks that have left, after a fault that can hide their end. The planted `silent-disk-error` fails 111 of 3,000 seeds, all by timeouts that the old rule excused. |
 | CI could not see a missing sync in the program | `tests/cli/test_syncs.py` logs its writes, renames and syncs, and finds what a power loss would take at each mark and at the end. It also leaves eight kinds of sync out of the log, and must then object. |
 | Waits were judged only for a lone fault | In the simulation, half of the pauses, deaths and cuts that are judged get a further pause or death, up to 1.5 s later. |
+| In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.3 s for a restart, and only if they overlap. The first timeout must come after 10 s of them and before they end; a slow peer has 20 s. A timeout of 9 s failed 27 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
+| The simulated disk never failed a read | A quarter of the files that are changed or cut short get a bad sector. |
+| Checkpoints beyond the saved step were not counted at the end | All are. |
+| `finished` passed after any exit status, at any step | Only at the last step. |
+| On a machine but the first, any failure of a reader or of `status` passed if its message had the word "machine" | Only a reader's status 2. |
+| Any `--weights-every`, also `checkpoint`, allowed a third checkpoint | Only one that makes checkpoints brief. |
 
 ## Kept
 
-| Exemption | Reason |
-| --- | --- |
-| A `status` that shows `running` is held only against saves of over 1 s before | A rank reads its state and then publishes it, and may lose its core between the two. The recovery's own line is judged without that second. |
-| On separate machines, saves of the last 50 ms are not counted | The beacons align the clocks no better. On one machine there is no margin. |
-| Under MPI, and on an evicted machine, "going on from step" is held against the saves before its command | MPI passes lines on late, but each of its recoveries is a command. An evicted rank may write its line after the others have saved more. |
-| A run's last step may be done before its checkpoint is begun | The closing round comes first. Promise 3 asks only that all have received it. |
-| The scenarios judge whom a wait names only for a lone fault, and only with `--long` | With real processes, a second fault's edges are not known exactly, and 2 s of wall time do not hold on a loaded machine (bug 147). The simulation has neither problem. |
-| In the simulation, any timeout passes after faults that together last as long as the timeout | A process that times out takes the others with it, whomever they wait for. |
-| The simulation allows a third checkpoint after a machine was replaced or evicted, and does not count them after a loss of files until the next save | A sleeper can write a folder after the clean-up, and a damaged checkpoint stays beside an older one that is whole. |
-| `test_syncs.py` runs on one machine, without faults | The order of syncs in recoveries and between disks is the library's, which the simulation runs on disks that lose power. |
-| Tests that need NEST are skipped without it | The scripts of `tests/data/pynest` have NEST's output stored beside them, and are compared with that. |
+A model that had not written these rules judged each reason, but for the first two, which it narrowed itself. Where a row gives seeds, the rule was left out for 20,000 seeds, and those failed.
+
+### In the simulation
+
+| Exemption | Reason | Judgement |
+| --- | --- | --- |
+| After a timeout that was due, others pass until 11 s after the silence | A process that was away finds the others gone, and waits once more. | Sound. Whom they name is not judged. |
+| A process may miss the others' end until 1 s after a fault, and then time out on them, and beside them on any rank that is still silent | Promised: "Only some machines learn that the run has finished". | Sound. |
+| A disk's error passes in every process of a job in which any saw one | All must stop. | Sound. The message must be the disk's. |
+| A third checkpoint, and an interrupted save that keeps its room, after a machine was replaced or evicted | A sleeper can write a folder after the clean-up. | Sound (4 and 2 seeds), but wider than its reason: it holds for the rest of the seed, and on local disks too. |
+| An interrupted save may keep its room after any loss of files | A run removes nothing newer until it has saved past it. | Sound (39 of 1,000 seeds), and it too holds for the rest of the seed. `test_drawn_disks.py` has a real quota. |
+| After a loss of files, checkpoints are counted only if a step was saved since the last start | The same; with `never`, the run ends without passing them. | Sound (5 seeds). |
+| Where learning can be replayed, an anchor and two bases pass under any policy | An earlier job of the seed may have had another. | Sound, and within the stated room. It does not check that the third is an anchor. |
+| The record at the end is not checked on a disk that was damaged since the last recovery, nor its length once a longer run has taken the folder over | Damage can come after the run's own last reading. | Sound (2 seeds). A blind spot for damage before it, which `test_drawn_endings.py` covers. |
+| A reader may fail on a disk that is damaged or loses power meanwhile | It must still give nothing wrong. | Sound. |
+| Files rot only once they are saved, and on one disk at a time | One that rots before it is copied is spoilt on both machines. | Not sound: that is one fault on one disk. It hid bug 297, and must go with it. |
+| A replaced machine that wakes may take a saved step back if two disks have lost files, and then must mostly say so | Bug 54, and two faults. | It excuses that bug, and must go with it. |
+| Whom a wait names is judged for one fault or two, from 2 s after the standstill until 2 s before the timeout, and not once a process has finished | With more, the right answer is not clear. | A blind spot. |
+| `generations/` empties one disk at a time, and has one command and one list | The promises cover one lost disk. | Sound. `test_drawn_commands.py` has several commands and lists. |
+
+### In the check of the promises
+
+| Exemption | Reason | Judgement |
+| --- | --- | --- |
+| A `status` that shows `running` is held only against saves of over 1 s before | A rank reads its state and then publishes it, and may lose its core between the two. | Sound. The recovery's own line is judged without that second. |
+| On separate machines, saves of the last 50 ms are not counted | The beacons align the clocks no better. | Sound. On one machine there is no margin. |
+| Under MPI, and on an evicted machine, "going on from step" is held against the saves before its command | MPI passes lines on late, but each of its recoveries is a command. An evicted rank may write its line after the others have saved more. | Sound. |
+| A report's `first_step` is held against the saves before the oldest command that ended with it | It tells where that command began. | Sound. |
+| A run's last step may be done before its checkpoint is begun | The closing round comes first. | Sound. Promise 3 asks only that all have received it. |
+| `done_stays_behind` judges only a lone fault, with checkpoints at fixed steps | Its witness is the last checkpoint that was begun. | Sound. The simulation judges every step. |
+| Whom a wait names, the 2 s and the timeout are judged only for a lone fault, and only with `--long` | A second fault's edges are not known exactly, and wall time does not hold on a loaded machine (bug 147). | A blind spot of CI, which the simulation covers for the library but not for the launcher. |
+| A cut link is not judged if both its ends go on | A routed run does not use every link. | Sound. A run that went on without its spikes would fail the record. |
+| Status 3 passes after a fault of 3 s less than the timeout | Silence counts from the last answer, and a restart takes time. | Wider than its reason, but idle: a scenario's faults are far shorter than the timeout, or longer. |
+| Status 3 passes in a command during which a stop was asked for | It was asked for. | Sound. `a_stop_saves_one_step` judges the outcome. |
+| Under MPI, any status but 0 passes after a kill, stop or timeout, and neither last words nor addresses are judged | They are that library's. | Sound. `test_tasks.py` asks for 3 after a stop. |
+| An evicted machine may show one more interval | It may have received one that the others have not. | Sound. |
+| A reader may fail before its machine has first run, and between damage to its disk and the next time that it runs | The folder holds no intact run then. | Sound. `reads_are_prefixes` still judges what it gives. |
+| A stranger may exit with 2 or 3 | It is refused, or waits in vain. | Sound. |
+| A run of an earlier release that needed a migration has no known `weights_digest` | That release computed none. | Sound. Its deliveries are compared. |
+
+### Elsewhere
+
+| Exemption | Reason | Judgement |
+| --- | --- | --- |
+| `test_syncs.py` runs on one machine, without faults | The order of syncs in recoveries and between disks is the library's, which the simulation runs on disks that lose power. | Sound for the library. The launcher's files on several machines are a blind spot, but for the votes in `generations/`. |
+| Tests that need NEST are skipped without it | The scripts of `tests/data/pynest` have NEST's output stored beside them, and are compared with that. | Sound for those scripts. The tests that call NEST itself do not run in CI. |
