@@ -93,7 +93,13 @@ Address Address::abstract(const std::string& name) {
 }
 
 std::vector<Address> parse_host(const std::string& host) {
-  return addresses_of(host == "localhost" ? "127.0.0.1" : host, AI_NUMERICHOST);
+  const auto is_named = [&](std::initializer_list<const char*> names) {
+    return std::ranges::any_of(names, [&](const char* name) { return strcasecmp(host.c_str(), name) == 0; });
+  };
+  const char* number = is_named({"localhost", "localhost."})                   ? "127.0.0.1"
+                       : is_named({"ip6-localhost", "ip6-loopback", "::1%lo"}) ? "::1"
+                                                                               : host.c_str();
+  return addresses_of(number, AI_NUMERICHOST);
 }
 
 std::vector<Address> look_up_host(const std::string& host) { return addresses_of(host, 0); }

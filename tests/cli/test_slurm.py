@@ -64,6 +64,15 @@ def test_a_command_in_an_interactive_shell_is_no_rank(lab: Lab, task: str, more:
     lab.check()
 
 
+def test_a_command_in_the_shell_of_busybox_is_no_rank(lab: Lab) -> None:
+    """Python stands in for it: `busybox sh` has an operand, and ignores the signal that suspends commands."""
+    command = f"{COMMAND} --timeout 5"
+    script = f"import os, signal; signal.signal(signal.SIGTSTP, signal.SIG_IGN); os.system({command!r})"
+    (lab.path / "sh").write_text(script)
+    shell = start_as_first_task(lab, "bash", "-c", f"exec -a /bin/busybox {sys.executable} sh")
+    assert shell.wait(PATIENCE_S) == 0 and lab.status()["state"] == "finished"
+
+
 PYTHON = {"PYTHONPATH": ROOT / "python", "SPIKEMUX_PROGRAM": PROGRAM}
 
 

@@ -50,8 +50,9 @@ TEST(Names, ALookUpLeavesSignalsToTheProgram) {
 }
 
 TEST(Names, LoopbackIsKnownInEverySpelling) {
-  for (const char* host : {"localhost", "127.0.0.1", "127.1", "2130706433", "0x7f.0.0.9", "::1",
-                           "0:0:0:0:0:0:0:1", "::ffff:127.0.0.1"})
+  for (const char* host :
+       {"localhost", "127.0.0.1", "127.1", "2130706433", "0x7f.0.0.9", "::1", "0:0:0:0:0:0:0:1",
+        "::ffff:127.0.0.1", "LOCALHOST", "localhost.", "ip6-localhost", "::1%lo"})
     EXPECT_TRUE((Endpoint{host}.is_loopback())) << host;
   for (const char* host : {"128.0.0.1", "0.0.0.0", "::", "::2", "::ffff:10.0.0.127", "127.example.test"})
     EXPECT_FALSE((Endpoint{host}.is_loopback())) << host;

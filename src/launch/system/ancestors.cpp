@@ -27,7 +27,8 @@ bool has_script_or_command(int shell) {
   std::ifstream words(fmt::format("/proc/{}/cmdline", shell));
   std::string word;
   const auto next = [&] { return static_cast<bool>(std::getline(words, word, '\0')); };
-  next();  // its name
+  next();  // its name, which in `busybox sh` has two words
+  if (std::filesystem::path(word).filename().native().starts_with("busybox")) next();
   while (next() && !word.empty()) {
     if (!word.starts_with('-') && !word.starts_with('+')) return true;
     const bool is_long = word.starts_with("--");
