@@ -99,3 +99,15 @@ def test_a_snapshot_from_before_a_recovery_vouches_for_no_sleeper(lab):
     first = cluster.resume(0)
     until(lambda: sleeper.process.poll() or "going on from" in first.log, "an outcome")
     assert sleeper.process.poll() == 3 and "cannot tell whether it was replaced" in sleeper.log
+
+
+def test_an_old_disk_takes_shares_for_the_present_number_of_processes(lab):
+    cluster = Cluster(lab, 2)
+    assert [run.end() for run in [cluster.run(machine, "--processes", 2) for machine in cluster.all]] == [
+        0,
+        0,
+    ]
+    take_snapshot(lab, "disk1")
+    cluster.finish("--processes", 3)
+    put_back(lab, "disk1")
+    cluster.finish("--shares", "1,2,1", "--timeout", 10)

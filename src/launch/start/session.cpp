@@ -181,7 +181,9 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
 }
 
 Settings Session::own_settings() const {
-  Settings settings = settings_from(changed(stored_ ? stored_->options : Options(), request_.options));
+  Options options = changed(stored_ ? stored_->options : Options(), request_.options);
+  options.erase("shares");  // they are for the agreed processes, and this folder may be old
+  Settings settings = settings_from(options);
   if (group_.role == Role::rank) settings.evict_after.reset();  // a stored one, from a run with --hosts
   return settings;
 }
