@@ -59,6 +59,7 @@ struct Liveness {
   /// The next machine answers no datagram. Telling the missing ranks then takes connections to many.
   bool datagrams_blocked = false;
   bool are_only_slow = false;  ///< All of `waiting_for` answer, and no link is cut.
+  Duration has_held_up{};  ///< For so long, others have waited for this process while it lacked no message.
 };
 
 class StandIns;

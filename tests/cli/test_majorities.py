@@ -218,3 +218,21 @@ def test_a_short_progress_timeout_does_not_cut_the_wait_for_an_eviction(lab):
     runs = Cluster(lab, 3).start_endless(3, "--evict-after", 8, "--progress-timeout", 6)
     runs[2].crash()
     runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")
+
+
+@needs_gates
+@pytest.mark.parametrize("hung", [0, 2])
+def test_a_machine_whose_disk_hangs_is_evicted_before_the_others_give_up(lab, monkeypatch, hung):
+    cluster = Cluster(lab, 3)
+    gates = Gates(lab, monkeypatch)
+    runs = cluster.start_endless(3, *EVICT, "--progress-timeout", 12)
+    runs.pop(hung)
+    with gates.closed("sync", f"/{cluster.folders[hung]}/") as reached:
+        reached()
+        time.sleep(5)
+        assert "without" not in runs[0].log
+        runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")
+        runs[0].when_saved_again()
+        cluster.stop(runs)
+    until(lambda: all(run.process.poll() is not None for run in lab.commands), "the evicted machine to leave")
+    cluster.finish()

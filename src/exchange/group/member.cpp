@@ -250,6 +250,7 @@ Liveness Member::liveness() const {
   Liveness liveness{roster_.joined(), watch_.done_step(), {}, {}, failure_ != nullptr, watch_.saved_step()};
   if (verdict_spreader_.verdict() && verdict_spreader_.verdict()->cause != Verdict::Cause::finished)
     liveness.failed = true;
+  liveness.has_held_up = watch_.has_held_up();
   liveness.datagrams_blocked = watch_.are_datagrams_blocked();
   if (const auto& stall = watch_.stall()) {
     const Wait& wait = waits_[index_of(stall->channel)];

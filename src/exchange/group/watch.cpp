@@ -164,6 +164,13 @@ void Watch::renew_signs() {
     if (clock_ < awaited_until_[i] && blocked_channels_ % (2U << i) == 0) state = RankState::slow;
   }
   signs_.renew(roster_.rank(), state, scheduler_.now());
+  if (state == RankState::slow && clock_ - std::exchange(last_slow_, clock_) > settles_within)
+    slow_since_ = clock_;
+}
+
+Duration Watch::has_held_up() const {
+  if (clock_ - last_slow_ > settles_within) return {};
+  return clock_ - std::max(slow_since_, unchanged_since_[index_of(Channel::main)]);
 }
 
 void Watch::read_signs() {

@@ -69,6 +69,8 @@ class Watch {
   /// Whether the stall outlasts its wait: a late message can end that while the silent ranks stay silent.
   bool stall_persists() const;
   Duration waited() const { return stall_ ? clock_ - stall_->since : Duration{}; }
+  /// For how long this process has been slow for others, without coming to a further wait.
+  Duration has_held_up() const;
   /// Whether more is wrong than a slow interval. Until then only the peers that it waits for are troubled.
   bool is_suspicious() const;
   std::vector<Rank> culprits() const;
@@ -140,6 +142,8 @@ class Watch {
   LifeSigns signs_;
   RankState links_ = RankState::quiet;                   // what this process has to say of them
   std::array<Duration, channel_count> awaited_until_{};  // by a peer
+  Duration slow_since_{};
+  Duration last_slow_ = long_ago;
   std::optional<Duration> alarmed_since_;
   bool is_alarm_interrupted_ = false;  // by this process's own pause, and it has not lasted since
   TimePoint last_tick_;

@@ -118,6 +118,7 @@ Liveness Monitor::refresh_status() {
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;
   notes_.saved_step = status.last_saved_step;
+  notes_.has_held_up = liveness.has_held_up;
   notes_.is_held_up = !status.waiting_for.empty();
   if (status.epoch != 0) notes_.joined = status.epoch;
   return liveness;

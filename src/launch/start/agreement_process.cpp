@@ -17,9 +17,17 @@ constexpr Duration longest_gap_between_signs = std::chrono::seconds(2);
 /// The ranks simulate nothing until their joining is noted.
 constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 
+/// A rank that answers may be only slow, so it hangs just in time to be evicted before the others give up.
+Duration hangs_after(const Settings& settings) {
+  if (!settings.evict_after) return Duration::max();
+  return std::max(settings.progress_timeout - time_to_evict(*settings.evict_after),
+                  longest_gap_between_signs);
+}
+
 class RankWatch {
  public:
-  explicit RankWatch(std::span<const RankNotes> notes) : notes_(notes) {}
+  RankWatch(std::span<const RankNotes> notes, Duration hangs_after)
+      : notes_(notes), hangs_after_(hangs_after) {}
 
   Agreement::RankHealth look() {
     const TimePoint now = std::chrono::steady_clock::now();
@@ -31,10 +39,12 @@ class RankWatch {
     const bool all_work = now - std::max(oldest_sign, counts_from_) < longest_gap_between_signs;
     missed_since_ = all_work ? TimePoint::max() : std::min(missed_since_, now);
     const Epoch epoch = epoch_in(notes_, &RankNotes::started);
+    const bool any_hangs = std::ranges::any_of(
+        notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after_; });
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
     return {epoch_in(notes_, &RankNotes::joined) != 0,
             any_in(notes_, &RankNotes::is_held_up),
-            all_work,
+            all_work && !any_hangs,
             notes_.front().intervals,
             epoch,
             any_starved};
@@ -42,6 +52,7 @@ class RankWatch {
 
  private:
   std::span<const RankNotes> notes_;
+  Duration hangs_after_;
   TimePoint looked_ = std::chrono::steady_clock::now();
   TimePoint counts_from_ = looked_;
   TimePoint missed_since_ = TimePoint::max();
@@ -73,7 +84,7 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                        .is_displaced = is_displaced});
 
   SignalQueue signals;
-  RankWatch rank_watch(notes);
+  RankWatch rank_watch(notes, hangs_after(job.settings));
   bool has_joined = state.history.has_joined() || notes.front().noted != 0;
   while (agreement.own().history.latest() == state.history.latest()) {
     const bool is_unnoted = notes.front().noted < std::max<Epoch>(epoch_in(notes, &RankNotes::joined), 1);
