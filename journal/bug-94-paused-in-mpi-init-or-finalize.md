@@ -11,5 +11,10 @@ least 10 s here, since MPI takes seconds with no rank missing. It cannot use `MP
 `--kill-on-bad-exit` for one that is paused. MPI does not tell which rank is missing, and `status` knows of a job only once MPI has started, since a
 rank enters the folder under a number that MPI hands out.
 
+**What remains open.** With local disks, ranks have no way to each other but MPI, and it tells nothing before all have come. So none can know which is
+missing. `status` could show the wait if a rank entered the folder first, under the number in its variables. That was weighed and not tried: MPI's start would
+then wait for the slowest reader of the model, and could not tell it from a paused one, which is bug 104 again. A status file without the folder's lock
+would mix with those of a job that runs there.
+
 **Test.** `tests/cli/test_job_starts.py`: `a_rank_that_never_starts_mpi_ends_the_job`, `a_signal_is_heard_while_mpi_starts` and
 `a_rank_that_never_leaves_mpi_ends_the_job`.

@@ -61,3 +61,19 @@ def test_a_lost_one_that_serves_another_run_is_evicted_at_a_resume(lab):
     runs = [cluster.resume(each, "--duration", 300, "--evict-after", 5) for each in (0, 1)]
     assert [run.end() for run in runs] == [0, 0]
     lab.check()
+
+
+@pytest.mark.parametrize("has_a_folder", [True, False])
+def test_one_that_froze_in_its_start_imposes_no_old_options(lab, has_a_folder):
+    cluster = Cluster(lab, 3)
+    assert [run.end() for run in [cluster.run(each, *EVICT) for each in cluster.all]] == [0, 0, 0]
+    if not has_a_folder:
+        shutil.rmtree(lab.path / "run")
+    sleeper = cluster.run(0, "--resume", "--duration", 400)
+    sleeper.when_logged("waiting for")
+    signal_all(sleeper, signal.SIGSTOP)
+    assert [run.end() for run in [cluster.resume(each, "--duration", 300) for each in (1, 2)]] == [0, 0]
+    signal_all(sleeper, signal.SIGCONT)
+    runs = [cluster.resume(each) for each in (1, 2)]
+    assert sleeper.end() == 3 and "later command" in sleeper.log
+    assert [run.end() for run in runs] == [0, 0] and lab.report("disk1")["last_step"] == 3000

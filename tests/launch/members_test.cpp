@@ -142,6 +142,8 @@ TEST(Agreement, AMachineIsGivenAllItsTime) {
     members.run_for(5s + phase);
     members.cut_off = {2};
     members.run_for(3s);
+    members.cut_off.clear();  // it has yet to be called
+    members.run_for(1s);
     EXPECT_EQ(members[0].own().history.latest().machines.size(), 3);
   }
 }

@@ -94,6 +94,7 @@ void Agreement::wait(Duration limit) {
 }
 
 void Agreement::turn() {
+  const Duration age = callbacks_.age ? callbacks_.age() : Duration();
   transport_.poll(*this);
   if (const Duration slept = callbacks_.time_slept ? callbacks_.time_slept() : Duration();
       slept > Duration()) {
@@ -103,6 +104,7 @@ void Agreement::turn() {
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
+  age_at_last_turn_ = age;
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
   if (is_tick) make_calls();
@@ -245,9 +247,18 @@ void Agreement::on_link(Rank peer) {
 
 Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
+  if (is_overtaken_by(state)) return Dismissal::outdated;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
   if (state.outdates(own_)) return Dismissal::outdated;
   return !state.terms && is_only_witness(state) ? Dismissal::only_witness : Dismissal::none;
+}
+
+/// Whether the run has simulated without this member since its command began, and others are now starting
+/// anew. A message may have lain here since the last turn.
+bool Agreement::is_overtaken_by(const MemberState& state) const {
+  if (own_.terms || state.terms || (own_.run != 0 && own_.run != state.run)) return false;
+  return state.history.epoch > own_.history.epoch && state.epoch_began &&
+         scheduler_.now() - *state.epoch_began < age_at_last_turn_;
 }
 
 /// A member that stops before it has started its ranks just leaves. Ranks that run need all others to save.
@@ -305,10 +316,11 @@ void Agreement::lead() {
     if (state->terms && (settled == nullptr || state->history.latest() > settled->history.latest()))
       settled = state;
   }
-  own_.missing_are_reading = !own_.missing.empty() && std::ranges::all_of(own_.missing, [&](Machine machine) {
-    return is_reading(machine);
-  });
   take_newest_evict_after(present);
+  // Where machines can be left out, one that reads may yet make the majority.
+  const std::size_t readers =
+      std::ranges::count_if(own_.missing, [&](Machine machine) { return is_reading(machine); });
+  own_.missing_are_reading = readers > 0 && (own_.evict_after || readers == own_.missing.size());
   if (!is_majority(present, settled)) ticks_in_majority_ = 0;
   if (settled != nullptr && can_run(*settled, present)) return;
   if (!is_time_to_evict(present)) return;

@@ -60,6 +60,8 @@ class Agreement final : private Receiver {
     std::function<Duration()> time_slept = {};
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
+    /// For how long the member's command has been going, with all its sleeps.
+    std::function<Duration()> age = {};
   };
 
   /// The condition of the ranks that a settled member has started.
@@ -121,6 +123,7 @@ class Agreement final : private Receiver {
   void note_reader(Machine from, Stop stop);
   void consider(Machine from, const MemberState& state);
   Dismissal judge(Machine from, const MemberState& state) const;
+  bool is_overtaken_by(const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
   void pass_on_outdating(const MemberState& later);
   void lead();
@@ -160,7 +163,8 @@ class Agreement final : private Receiver {
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
   std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again
-  Duration longest_sleep_{};                       // likewise
+  Duration age_at_last_turn_{};
+  Duration longest_sleep_{};  // likewise
   Dismissal dismissal_ = Dismissal::none;
 };
 

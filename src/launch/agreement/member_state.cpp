@@ -39,6 +39,7 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   writer.put(evict_after.value_or(Duration()));
   put_machines(writer, starved, machine_count);
   writer.put(timeout);
+  writer.put(epoch_began ? Duration(now - *epoch_began) : Duration());
   return message;
 }
 
@@ -63,6 +64,7 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
     state.evict_after = evict_after;
   state.starved = get_machines(reader, machine_count);
   state.timeout = reader.get<Duration>();
+  if (const auto age = reader.get<Duration>(); age > Duration()) state.epoch_began = now - age;
   return state;
 } catch (const FormatError&) {
   return {};

@@ -46,10 +46,12 @@ struct MemberState {
   bool begins_run = false;     ///< Its command is to make a new run.
   std::optional<Duration> evict_after = {};  ///< Without it, the member leaves nobody out.
   bool names_evict_after = false;            ///< Its own command does, so no folder's value counts.
-  bool missing_are_reading = false;          ///< All of `missing` answer, in that phase.
+  bool missing_are_reading = false;  ///< The wait is for those of `missing` that answer, in that phase.
   /// The machines that the member knows to have a rank that waits for a core.
   MachineSet starved = {};
   Duration timeout = Duration::max();  ///< After which its ranks give up a wait.
+  /// Of its history at the start, by this machine's clock. A message has the age.
+  std::optional<TimePoint> epoch_began = {};
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

@@ -13,6 +13,7 @@
 #include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/folder/own_names.hpp"
+#include "launch/status/status_file.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -56,6 +57,13 @@ Digest identity_of(const Path& file) {
 }
 
 Json json_in(const Path& file) { return Json::parse(read_file(file).value_or(""), nullptr, false); }
+
+/// By the calendar; 0 if the file does not say.
+Duration epoch_began(const Path& file) {
+  const Json json = json_in(file);
+  const bool says = json.contains("epoch_began") && json.at("epoch_began").is_number_integer();
+  return Duration(says ? json.at("epoch_began").get<Duration::rep>() : 0);
+}
 
 bool is_retired(const Path& file) {
   struct stat status {};
@@ -171,13 +179,22 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
   return history;
 }
 
+std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options) {
+  const Duration began = epoch_began(history_file(folder, host_options));
+  const Duration age = calendar_time() - began;
+  return began > Duration() && age > Duration() ? std::optional(age) : std::nullopt;
+}
+
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history) {
   if (host_options.hosts.empty()) return;
-  if (read_history(folder, host_options, run) == history) return;
+  const std::optional<History> stored = read_history(folder, host_options, run);
+  if (stored == history) return;
   Json entered = Json::array();
   for (const Generation& generation : history.entered) entered.push_back(json_of(generation));
   const Path file = history_file(folder, host_options);
+  const Duration began =
+      history.epoch > stored.value_or(History()).epoch ? calendar_time() : epoch_began(file);
   retire_links_to(file);
   const HistoryWitness witness = witness_of(host_options, run);
   std::vector<Digest> newest = witness.recall();
@@ -193,6 +210,7 @@ void write_history(const Path& folder, const HostOptions& host_options, std::uin
                          {"commands_ended", history.commands_ended},
                          {"in_doubt", history.is_in_doubt},
                          {"epoch", history.epoch},
+                         {"epoch_began", began.count()},
                          {"file", hex(newest.back())}});
   });
   witness.remember(std::span(newest).last(1));

@@ -14,6 +14,9 @@ std::optional<History> read_history(const Path& folder, const HostOptions& host_
 History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                       Machine machine_count);
 
+/// How long ago the machine's ranks began to simulate in the history's epoch, if its calendar can tell.
+std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options);
+
 /// Durable on return. Does nothing without --hosts.
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history);

@@ -83,13 +83,15 @@ MemberState Session::first_state() const {
                                  doubt_,
                                  cannot_begin_};
   const std::uint64_t run = stored_ ? stored_->run : 0;
+  const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options);
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
           .run = run,
           .folder_state = folder_state.encode(),
           .revision = stored_ ? stored_->revision : 0,
           .begins_run = wanted_ && found_no_run_,
           .evict_after = own_settings().evict_after,
-          .names_evict_after = request_.options.contains("evict-after")};
+          .names_evict_after = request_.options.contains("evict-after"),
+          .epoch_began = age ? std::optional(std::chrono::steady_clock::now() - *age) : std::nullopt};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {

@@ -52,6 +52,7 @@ Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, Duration
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
   callbacks.time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch_);
   callbacks.is_displaced = group_.is_displaced;
+  callbacks.age = [this] { return time_since_boot() - group_.began; };
   return callbacks;
 }
 

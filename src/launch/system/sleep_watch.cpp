@@ -9,13 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Unlike the steady clock, it counts a suspension.
-Duration time_since_boot() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 sigset_t continuation() {
   sigset_t set;
   sigemptyset(&set);
@@ -24,6 +17,12 @@ sigset_t continuation() {
 }
 
 }  // namespace
+
+Duration time_since_boot() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 SleepWatch::SleepWatch() : looked_(time_since_boot()) {
   const sigset_t set = continuation();

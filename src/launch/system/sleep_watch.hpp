@@ -5,6 +5,9 @@
 
 namespace spikemux::launch {
 
+/// Unlike the steady clock, it counts a suspension.
+Duration time_since_boot();
+
 class SleepWatch {
  public:
   /// Keeps SIGCONT pending in this thread, and in those started later.
