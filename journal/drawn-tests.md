@@ -50,6 +50,7 @@ Beyond those of CI, these seeds passed on 0.5.0 or on its successor as it stood 
 
 ## Choices
 
+- With the seeds of CI, the tests of `test_drawn_*.py` take about 350 s together on a loaded machine, which is about 32 s of a CI that runs eleven at a time.
 - A seed fixes what is drawn, and not the processes' timing. So each test asserts what must hold in every order, and holds
   a system call back (`mocks/gates.cpp`) where the order matters.
 - The quota counts files and not bytes, since a small checkpoint's size varies with the spikes in flight.

@@ -33,7 +33,7 @@ def test_machines_may_share_folders_in_any_groups(lab, draw):
 
 
 @needs_mpi
-@seeds(4)
+@seeds(8)
 def test_ranks_keep_what_is_saved_or_are_refused(lab, draw):
     """The ranks of one node must share a folder."""
     nodes = sorted(draw.choice("abc") for _ in range(draw.randint(2, 4)))
