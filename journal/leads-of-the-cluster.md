@@ -1,0 +1,24 @@
+# Leads of the cluster
+
+Suspicions that earlier tests had no time for, tried on the real programs before 0.5.1.
+
+| Lead | What was tried | Outcome |
+| --- | --- | --- |
+| One dead machine and one slow reader fail a start | Three and five hosts with `--evict-after 2 --timeout 8`. The last was dead, and the first or second read an edge file for 12 s, before or after it had met the others. | [Bug 292](bug-292-dead-machine-and-slow-reader.md) where the reader was needed for a majority. Otherwise a reader that has not met the others is evicted, as the manual says. If it is the dead one's neighbour, all then exit with 3. |
+| Wrappers under `srun --pty` | A script under `bash -i`, `bash -l -i -c`, `#!/bin/bash -i`, `busybox sh` and `busybox sh -i`, and a command typed into `busybox sh`, on a terminal with Slurm's variables. | The scripts were ranks, as they should be. The typed command was one too: [bug 291](bug-291-busybox-shell-is-a-rank.md). |
+| MPICH hangs in its end, or gives status 9 | A build with MPICH 4.0 and 2 to 4 ranks on a loaded machine, 23 times each: a finish, SIGUSR1, SIGTERM in the start, a paused rank, and a refusal. | Not seen. Each ended with its documented status, and none waited in MPI's end. |
+
+## Tests that nobody had seen fail
+
+Each fix was undone in a copy of the sources.
+
+| Bug | What was undone | The test |
+| ---: | --- | --- |
+| 95 | The blocking of signals | fails |
+| 105 | The asking again, all repeats, and the staying until rank 0 is ready, one at a time | fails each time |
+| 107, 212 | The time in a majority, and its count without terms | both fail |
+| 108 | The stop's way to the next generation, and to a restarted rank | both fail |
+| 110 | The newest folder's option, the leader's timeout, and the vote of 0.2.1 | all three fail |
+| 179 | The time for ranks after a launcher's waking | fails |
+| 179 | The one more tick | passed. It now lets the machine return at the last moment, and fails. |
+| 220 | The job's name from `squeue` | fails |
