@@ -32,6 +32,19 @@ std::optional<T> if_named(const T& value, std::string_view name, auto... kind) {
 
 std::string_view suffix_of(Series series) { return series == Series::copy ? ".spikes.copy" : ".spikes"; }
 
+/// One that cannot be listed is someone else's.
+bool looks_like_a_run(Disk& disk, const Path& folder) try {
+  bool has_any = false;
+  for (const Path& each : {checkpoints_in(folder), record_in(folder)}) {
+    if (!disk.is_folder(each)) continue;
+    disk.list(each);
+    has_any = true;
+  }
+  return has_any;
+} catch (const DiskError&) {
+  return false;
+}
+
 /// `found` begins with the root.
 void add_run_folders(Disk& disk, const Path& parent, int levels, const SubfolderFilter& counts,
                      std::vector<Path>& found) {
@@ -44,7 +57,7 @@ void add_run_folders(Disk& disk, const Path& parent, int levels, const Subfolder
     const Path folder = parent / name;
     if (folder == checkpoints_in(parent) || folder == record_in(parent)) continue;
     if (counts && !counts(found.front(), folder)) continue;
-    if (disk.is_folder(checkpoints_in(folder)) || disk.is_folder(record_in(folder))) found.push_back(folder);
+    if (looks_like_a_run(disk, folder)) found.push_back(folder);
     if (levels > 1) add_run_folders(disk, folder, levels - 1, counts, found);
   }
 }

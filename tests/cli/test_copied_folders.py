@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 from cluster import Cluster
-from lab import ENDLESS, MODEL, send
+from lab import ENDLESS, MODEL, send, until
 from trees import snapshot
 
 
@@ -93,3 +93,12 @@ def test_a_copy_by_hard_links_is_a_folder_of_its_own(lab, while_running):
     run.when_saved_again()
     run.stop()
     lab.finish()
+
+
+def test_a_waiting_host_whose_folder_was_moved_leaves_the_next_one_alone(lab):
+    Cluster(lab, 2).run(0).when(lambda status: status["state"] == "waiting", "the wait for the other")
+    (lab.path / "run").rename(lab.path / "moved")
+    (lab.path / "run").mkdir()
+    probe, seen = lab.path / "moved/lock-probe", set()
+    until(lambda: seen.add(probe.read_bytes()) or len(seen) > 2 or (lab.path / "run/lock-probe").exists())
+    assert not (lab.path / "run/lock-probe").exists()

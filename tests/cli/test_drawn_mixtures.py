@@ -4,7 +4,6 @@ import shutil
 import signal
 from dataclasses import dataclass
 
-import pytest
 from cluster import Cluster, signal_all
 from commands import has_ended
 from lab import ENDLESS, MODEL, until
@@ -141,7 +140,7 @@ def test_files_that_are_laid_over_a_run_are_not_believed(lab, draw):
 
 
 @seeds(4)
-def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw, request):
+def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw):
     own, other = draw_runs(lab, draw)
     cluster = Cluster(lab, draw.choice([2, 3]))
     wrong = draw.choice(cluster.all[1:])
@@ -154,8 +153,6 @@ def test_a_machine_with_the_other_runs_disk_or_command_is_turned_away(lab, draw,
         commands = [start(run, each, f"{run.name}{each}", duration) for each in cluster.all]
         assert [command.end() for command in commands] == [0] * len(commands)
 
-    if "longer" in own.words + other.words:
-        request.applymarker(pytest.mark.xfail(reason="bug 295: origins of one model count as one run"))
     # A stored run counts before a new one, so the other is never the only one.
     for run in draw.choice([[], [own], [own, other], [other, own]]):
         complete(run, run.duration)

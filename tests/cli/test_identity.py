@@ -148,6 +148,17 @@ def test_a_machine_with_another_branch_is_turned_away(lab, wrong, shared_folder)
     assert spikes(lab, "run") == spikes(lab, "right")
 
 
+def test_a_machine_with_a_longer_run_of_the_origins_model_is_turned_away(lab):
+    cluster = Cluster(lab, 2)
+    for name, duration in (("warm", 50), ("again", 50), ("longer", 60)):
+        lab.call("run", MODEL, "--out", name, "--duration", duration)
+    change = (*DRIVE, "--duration", 90)
+    first = branch(cluster, 0, "warm", *change)
+    assert branch(cluster, 1, "longer", *change).end() == 2
+    assert ends([branch(cluster, 1, "again", *change), first]) == [0, 0]
+    assert lab.report()["first_step"] == 500
+
+
 def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
     cluster = Cluster(lab, 3)
     lab.call("run", MODEL, "--out", "warm", "--duration", 50)

@@ -33,11 +33,12 @@ def test_a_machine_that_has_lost_its_run_json_rejoins_by_run_and_resume(lab):
 
 
 @pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can list anything")
-def test_a_subfolder_that_cannot_be_listed_is_passed_over(lab):
+@pytest.mark.parametrize("name", ["lost+found", "decoder/checkpoints", "decoder/record"])
+def test_a_subfolder_that_cannot_be_listed_is_passed_over(lab, name):
     folders = warm_up(Cluster(lab, 2))
     for folder in folders:
-        (lab.path / folder / "lost+found").mkdir(mode=0)
-        lab.callback((lab.path / folder / "lost+found").chmod, 0o700)
+        (lab.path / folder / name).mkdir(mode=0, parents=True)
+        lab.callback((lab.path / folder / name).chmod, 0o700)
     plain = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
     assert ends([lab.start("resume", folder, "--duration", 70, through=plain) for folder in folders]) == [
         0,

@@ -1,11 +1,13 @@
 """Runs of release 0.4.0 meet new and old disks, and the commands that began them."""
 
+import errno
 import json
 import shutil
 import signal
 
 import pytest
 from cluster import Cluster
+from gates import Gates, needs_gates
 from lab import send, until
 from test_earlier_releases import stored
 from test_identity import ends
@@ -67,6 +69,20 @@ def test_the_same_command_goes_on_with_a_new_disk(lab, name, kept):
     first = cluster.run(0, *words, model=model)
     assert cluster.run(1, *words, "--seed", 99, model=model).end() == 2
     assert ends([first, cluster.resume(1)]) == [0, 0]
+
+
+@needs_gates
+def test_a_new_disk_goes_on_after_a_failure_between_an_old_model_and_its_run_json(lab, monkeypatch):
+    cluster = Cluster(lab, 2)
+    stored(lab, "0.3.0", "saved")
+    words = ("--duration", 500, "--timeout", 20)
+    first = cluster.resume(0, *words)
+    with Gates(lab, monkeypatch).closed("sync", "disk1/run.json", error=errno.ENOSPC):
+        assert cluster.resume(1, *words).end() == 3
+    assert (lab.path / "disk1/model").exists() and not (lab.path / "disk1/run.json").exists()
+    first.process.kill()
+    first.end()
+    assert ends([cluster.resume(each, *words) for each in cluster.all]) == [0, 0]
 
 
 def test_a_stored_branch_keeps_the_default_of_the_noise_that_it_added(lab):

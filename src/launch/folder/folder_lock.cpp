@@ -51,7 +51,10 @@ Descriptor open_lock_file(const Path& folder) try {
     disk->make_folder(folder);
     disk->sync_folder(folder / "..");
   }
-  return open_or_create(lock_file(folder));
+  const bool is_new = Inode(lock_file(folder)).number == 0;
+  Descriptor file = open_or_create(lock_file(folder));
+  if (is_new) disk->sync_folder(folder);  // it shows whose the names are that follow
+  return file;
 } catch (const DiskError& error) {
   throw InputError(error.what());
 }

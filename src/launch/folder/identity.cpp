@@ -41,6 +41,11 @@ std::string other_identity(const Manifest& wanted, const Manifest& held) {
   if (!wanted.origin) return held.origin ? "a branch, whose record is not that of its model alone" : "";
   if (!held.origin) return "a run that is no branch";
   const auto differ = [](std::optional<Digest> a, std::optional<Digest> b) { return a && b && a != b; };
+  // At one step, two runs of a model have one state. At two, neither is an old disk of the other.
+  const bool are_two_runs =
+      wanted.origins_run != 0 && held.origins_run != 0 && wanted.origins_run != held.origins_run;
+  if (are_two_runs && wanted.origin->step != held.origin->step)
+    return "a branch of another origin, from another step";
   if (wanted.origin->model != held.origin->model || differ(wanted.origins_gains, held.origins_gains))
     return "a branch of another origin";
   if (differ(wanted.restarts, held.restarts))

@@ -18,7 +18,7 @@ class LockProbe {
   ~LockProbe();
 
  private:
-  Path path_;
+  Descriptor folder_;  ///< Its name may come to mean another.
   std::unique_ptr<Signal> end_ = make_system_scheduler()->make_signal();
   std::thread thread_;
 };

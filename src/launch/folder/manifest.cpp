@@ -48,6 +48,7 @@ std::string to_text(const Manifest& manifest) {
   }
   if (manifest.earlier_step > 0) json["earlier_step"] = manifest.earlier_step;
   if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
+  if (manifest.origins_run != 0) json["origins_run"] = hex(manifest.origins_run);
   if (manifest.restarts) json["restarts"] = hex(*manifest.restarts);
   return checked_text(json);
 }
@@ -70,6 +71,7 @@ Manifest manifest_from(std::string_view text) try {
                        from_hex(origin->value("changes", Json("0")))};
   }
   if (json.contains("origins_gains")) manifest.origins_gains = from_hex(json.at("origins_gains"));
+  manifest.origins_run = from_hex(json.value("origins_run", Json("0")));
   if (json.contains("restarts")) manifest.restarts = from_hex(json.at("restarts"));
   manifest.has_checksum = json.at("format") != 1;
   return manifest;

@@ -38,6 +38,7 @@ struct Manifest {
   std::optional<Digest> origins_gains = {};
   sim::Release begun_by = sim::Release::current;  ///< In a branch, it may be later than `edition`.
   bool has_checksum = true;                       ///< False in format 1.
+  std::uint64_t origins_run = 0;                  ///< Of a branch. 0 before format 4.
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 

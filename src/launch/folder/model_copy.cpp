@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "launch/folder/own_names.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/system/secret.hpp"
 #include "simulator/model/lineage.hpp"
 #include "simulator/model/migration.hpp"
@@ -120,8 +121,10 @@ void remove_model_copy(const Path& folder) {
   const Path copy = model_folder(folder);
   std::error_code ignored;
   std::vector<std::string> names = is_symlink(copy, ignored) ? std::vector<std::string>() : disk->list(copy);
-  // To the last, that file shows whose the folder is.
-  std::partition(names.begin(), names.end(), [](const std::string& name) { return name != sim::given_name; });
+  // To the last, these files show whose the folder is.
+  std::partition(names.begin(), names.end(), [](const std::string& name) {
+    return name != sim::given_name && name != spare_manifest_file({}).filename();
+  });
   for (const std::string& name : names) {
     if (belongs_to_model_copy(name)) remove_tree(copy / name);
   }
@@ -188,6 +191,8 @@ std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
 
 void ModelCopyDraft::install() {
   const auto disk = make_system_disk();
+  // A copy from before 0.4.0 has no file that shows whose it is until run.json is written.
+  if (!disk->open(path_ / sim::given_name)) disk->create(path_ / spare_manifest_file({}).filename());
   sync_files(path_);
   const Path copy = model_folder(folder_);
   remove_model_copy(folder_);

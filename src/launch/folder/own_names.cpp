@@ -43,7 +43,8 @@ bool has_held_a_run(const Path& folder) {
   const auto copy_has = [&](const char* name) {
     return type_of(folder / "model" / name) == file_type::regular;
   };
-  const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name);
+  const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name) ||
+                        copy_has(spare_manifest_file({}).filename().c_str());
   if (has_stored_files(folder)) return is_locked_folder(folder) || has_copy || has_manifest(folder);
   return is_locked_folder(folder) && has_copy;
 }

@@ -31,6 +31,7 @@ class BranchPoint {
   Digest restarts(const Request& request) const;
   /// Empty for a run of no steps, whose branch is a plain run.
   std::optional<Origin> origin() const { return origin_; }
+  std::uint64_t run() const { return manifest_.run; }
   std::set<sim::Release> simulated_by() const { return manifest_.simulated_by; }
 
  private:
