@@ -14,8 +14,11 @@ have needed no C++, but misleads whoever changes a written model.
 key.
 
 **Weights that no ratio gives.** In 0.5.0, many different weights that were scaled twice, or divided, were still
-simulated a bit off. A list of factors would not do, since `w / w.sum() * total` shows neither of its two. So a gain or
-rescale may list the `exact` results that its ratio misses. Python lists only those that a synapse would deliver
+simulated a bit off. A gain or rescale may now have `steps`, which round once for each of the script's products and
+quotients. That is not enough, since `w / w.sum() * total` shows neither of its two factors, so it may also list the
+`exact` results that its ratio misses. That list alone was tried first: scaling 200,000 weights again and again then took
+up to 23 s a trial, in place of 1.2 s. With `steps` it takes 1.0 to 1.9 s; other formulas still pay for the list. Python
+lists only those that a synapse would deliver
 otherwise: any onto `iaf_psc_delta`, and elsewhere those that round to another float32. Equal weights that are to differ
 by a bit are refused. Each listed weight adds about 40 bytes to the model file, which every start reads. A chain of
 branches keeps past lists only if it has sampled fixed weights. `tests/python/test_nest_scaling.py`,

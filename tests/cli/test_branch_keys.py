@@ -83,6 +83,7 @@ def test_exact_weights_stay_with_later_branches_only_if_they_were_sampled(lab, i
 @pytest.mark.parametrize(
     ("change", "cause"),
     [
+        ("projection.1.gain={from = 1, to = 3, steps = {from = [1, 2], to = [2, 4]}}", "but for its last digits"),
         (EXACT.replace("0.3", "0.31"), "but for its last digits"),
         (EXACT.replace("[0.1]", "[0.1, 0.7]"), "as many numbers"),
         (EXACT.replace("[0.1]", "[0.1, 0.1]").replace("[0.3]", "[0.3, 0.3]"), "ascend"),

@@ -89,3 +89,17 @@ def test_the_written_models_provide_for_a_longer_tau_plus(tmp_path, monkeypatch)
         call(*(words := shlex.split(line))[1:], "--threads", "1")
     assert spikemux.Run(words[-1]).weights(LEARNING)["weight"].tolist() == [learned]
     assert learned > 2
+
+
+def test_weights_that_are_only_multiplied_and_divided_are_not_listed_in_the_model(tmp_path):
+    kernel.start(Options(out=tmp_path))
+    weights = np.linspace(0.11, 9.7, 60)
+    source, targets = firing_at([7.0]), nest.Create("iaf_psc_delta", 60, STILL)
+    nest.Connect(source, targets, syn_spec={"weight": weights[:, None]})
+    for scaled in (lambda w: w * 0.3, lambda w: w / 7, lambda w: w * 1.9):
+        nest.Simulate(1)
+        weights = scaled(weights)
+        nest.GetConnections(source).weight = weights
+    nest.Simulate(6)
+    assert list(targets.V_m) == weights.tolist()
+    assert not any("exact" in model.read_text() for model in tmp_path.glob("*/model/model.toml"))

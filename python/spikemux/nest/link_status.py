@@ -100,9 +100,15 @@ def _unscaled_weights(kernel: Kernel, link: Link) -> NDArray[Any]:
     return kernel.listing.listed(link).column("weight")
 
 
+def _pending_scaling(kernel: Kernel, link: Link) -> Scaling | None:
+    """Unless the run's learned weights have it already."""
+    scaling = link.scaling
+    return None if scaling and link.learns and scaling.step < kernel.passed_step else scaling
+
+
 def _weights(kernel: Kernel, link: Link) -> NDArray[Any]:
-    weights, scaling = _unscaled_weights(kernel, link), link.scaling
-    if scaling is None or (link.learns and scaling.step < kernel.passed_step):  # Then the run has it.
+    weights, scaling = _unscaled_weights(kernel, link), _pending_scaling(kernel, link)
+    if scaling is None:
         return weights
     return scaling.ratio.times(weights) if scaling.weights is None else scaling.weights
 
@@ -134,7 +140,8 @@ def _scale(kernel: Kernel, link: Link, rows: Rows, value: Any) -> None:
         new[slice(None) if rows is None else rows] = value
     ratio = ratio_between(old, new)
     if ratio and (precision := _precision(kernel, link)):
-        ratio = ratio.exact_for(old, new, precision)
+        pending = _pending_scaling(kernel, link)
+        ratio = ratio.exact_for(old, new, precision, pending.ratio if pending else None)
     if ratio is None:
         raise refusal
     link.scaling = Scaling(ratio, kernel.passed_step, None if np.array_equal(ratio.times(old), new) else new)

@@ -16,19 +16,27 @@ class Ratio:
 
     new: float = 1.0
     old: float = 1.0
-    # Ascending magnitudes whose last digits it would miss, and what they become.
+    # For the last digits: ratios that act in its place, and ascending magnitudes with what they become.
+    steps: tuple["Ratio", ...] = ()
     exact: tuple[NDArray[Any], NDArray[Any]] | None = None
 
     def times(self, weights: NDArray[Any]) -> NDArray[Any]:
-        scaled = weights / self.old * self.new
+        scaled = weights
+        for step in self.steps or (self,):
+            scaled = scaled / step.old * step.new
         if self.exact is None:
             return scaled
         olds, news = self.exact
         at = np.minimum(olds.searchsorted(np.abs(weights)), len(olds) - 1)
         return np.where(olds[at] == np.abs(weights), np.copysign(news[at], weights), scaled)
 
-    def exact_for(self, old: NDArray[Any], new: NDArray[Any], precision: type) -> "Ratio | None":
-        """With the weights that it misses in this precision. None if equal ones are to differ."""
+    def exact_for(
+        self, old: NDArray[Any], new: NDArray[Any], precision: type, before: "Ratio | None"
+    ) -> "Ratio | None":
+        """One that misses no weight in this precision. None if equal ones are to differ.
+
+        A list of weights is slow to read, so it first tries one more step after the ratio that held `before`.
+        """
 
         def misses(ratio: Ratio) -> NDArray[np.bool_]:
             with np.errstate(over="ignore"):  # The program refuses such a weight.
@@ -37,16 +45,21 @@ class Ratio:
         missed = misses(self)
         if not missed.any():
             return self
+        if before and (step := ratio_between(before.times(old), new)):
+            chained = replace(self, steps=(*(before.steps or (Ratio(before.new, before.old),)), step))
+            if not misses(chained).any():
+                return chained
         olds, firsts = np.unique(np.abs(old[missed]), return_index=True)
-        mended = replace(self, exact=(olds, np.abs(new[missed][firsts])))
-        return None if misses(mended).any() else mended
+        listed = replace(self, exact=(olds, np.abs(new[missed][firsts])))
+        return None if misses(listed).any() else listed
 
     def table(self) -> Table:
+        steps = {"from": [each.old for each in self.steps], "to": [each.new for each in self.steps]}
         exact = self.exact and {"from": self.exact[0], "to": self.exact[1]}
-        return {"from": self.old, "to": self.new, "exact": exact}
+        return {"from": self.old, "to": self.new, "steps": steps if self.steps else None, "exact": exact}
 
     def as_gain(self) -> Table | float | None:
-        if self.old != 1 or self.exact:
+        if self.old != 1 or self.steps or self.exact:
             return self.table()
         return None if self.new == 1 else self.new
 
@@ -60,7 +73,10 @@ def ratio_between(old: NDArray[Any], new: NDArray[Any]) -> Ratio | None:
     factor = float(new[largest]) / float(old[largest])
     tried = [Ratio(math.nextafter(factor, towards)) for towards in (factor, 0, math.inf)]
     tried += [Ratio(abs(float(new[at])), float(sizes[at])) for at in (smallest, largest)]
-    tried = [each for each in tried if 0 <= each.new < math.inf]
+    if factor > 0:
+        divisor = float(old[largest]) / float(new[largest])
+        tried += [Ratio(1.0, math.nextafter(divisor, towards)) for towards in (divisor, 0, math.inf)]
+    tried = [each for each in tried if 0 <= each.new < math.inf and 0 < each.old < math.inf]
     exact = (each for each in tried if np.array_equal(each.times(old), new))
     close = (each for each in tried if np.allclose(each.times(old), new, rtol=1e-12, atol=0))
     return next(exact, None) or next(close, None)

@@ -39,7 +39,8 @@ toml::array as_past_gains(toml::array gains, const Inheritance& inheritance) {
   if (std::ranges::any_of(load_past_recordings(inheritance.copy, inheritance.first_step), has_samplers))
     return gains;
   for (toml::node& gain : gains) {
-    if (toml::table* ratio = gain.as_table()) ratio->erase("exact");
+    if (!gain.is_table()) continue;
+    for (const char* key : {"steps", "exact"}) gain.as_table()->erase(key);
   }
   return gains;
 }

@@ -81,22 +81,26 @@ struct Gain {
   Gain(double to = 1, double from = 1) : to(to), from(from) {}  // NOLINT(google-explicit-constructor)
 
   double times(double weight) const {
-    const auto listed = std::ranges::lower_bound(exact, std::abs(weight), {}, &Exact::from);
-    return listed != exact.end() && listed->from == std::abs(weight) ? std::copysign(listed->to, weight)
-                                                                     : weight / from * to;
+    const auto listed = std::ranges::lower_bound(exact, std::abs(weight), {}, &Pair::from);
+    if (listed != exact.end() && listed->from == std::abs(weight)) return std::copysign(listed->to, weight);
+    if (steps.empty()) return weight / from * to;
+    for (const Pair& step : steps) weight = weight / step.from * step.to;
+    return weight;
   }
   double factor() const { return to / from; }
   bool operator==(const Gain&) const = default;
 
-  struct Exact {
+  struct Pair {
     double from;
     double to;
-    bool operator==(const Exact&) const = default;
+    bool operator==(const Pair&) const = default;
   };
 
   double to;
   double from;
-  std::vector<Exact> exact;  ///< Ascending magnitudes, whose last digits the ratio would miss.
+  // These settle the last digits, which the ratio would miss.
+  std::vector<Pair> steps;  ///< Ratios that act one after another, in its place.
+  std::vector<Pair> exact;  ///< Ascending magnitudes, and what they become.
 };
 
 /// A branch that begins after `step` multiplies the learned weights by this, whatever becomes of the gain.

@@ -61,7 +61,8 @@ class Digester {
   void add(const Gain& gain) {
     add(gain.to);
     if (gain.from != 1) (*this)(std::string_view("from"), gain.from);
-    for (const Gain::Exact& each : gain.exact) (*this)(std::string_view("exact"), each.from, each.to);
+    for (const Gain::Pair& each : gain.steps) (*this)(std::string_view("step"), each.from, each.to);
+    for (const Gain::Pair& each : gain.exact) (*this)(std::string_view("exact"), each.from, each.to);
   }
   void add(const SynapseTypeSpec& type) {
     constexpr std::size_t released_parameters = 5;  // No model of release 0.2.1 has more.

@@ -47,7 +47,8 @@ Digest digest_of_origins_gains(const std::filesystem::path& copy) {
   for (const Field& field : Table(document, "the model").get("gains").elements()) {
     const Gain gain = read_gain(field);
     gains.push_back(gain.factor());
-    for (const Gain::Exact& each : gain.exact) gains.insert(gains.end(), {each.from, each.to});
+    for (const Gain::Pair& each : gain.steps) gains.insert(gains.end(), {each.from, each.to});
+    for (const Gain::Pair& each : gain.exact) gains.insert(gains.end(), {each.from, each.to});
   }
   return checksum(std::as_bytes(std::span(gains)));
 }

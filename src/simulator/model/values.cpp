@@ -67,27 +67,43 @@ double read_factor(const Field& field) {
   return field.number();
 }
 
-std::vector<Gain::Exact> read_exact(const Table& table, const Gain& ratio) {
-  constexpr double tolerance = 1e-9;
+std::vector<Gain::Pair> read_pairs(const Table& table) {
   table.allow_only({"from", "to"});
   const std::vector<Field> from = table.get("from").elements();
   const std::vector<Field> to = table.get("to").elements();
   if (from.size() != to.size()) table.refuse("from and to must have as many numbers");
-  std::vector<Gain::Exact> exact;
+  std::vector<Gain::Pair> pairs;
   for (std::size_t i = 0; i < from.size(); ++i) {
-    if (from[i].number() <= (exact.empty() ? 0 : exact.back().from)) from[i].must_be("above 0, and ascend");
-    const double nearly = ratio.times(from[i].number());
-    if (std::abs(to[i].number() - nearly) > tolerance * nearly)
-      to[i].must_be(fmt::format("the scaled weight {}, but for its last digits", nearly));
-    exact.push_back({from[i].number(), to[i].number()});
+    if (from[i].number() <= 0) from[i].must_be("above 0");
+    pairs.push_back({from[i].number(), read_factor(to[i])});
   }
-  return exact;
+  return pairs;
+}
+
+void read_last_digits(const Table& table, Gain& gain) {
+  const Gain ratio = gain;
+  const auto require_near = [&](const Field& field, double weight) {
+    constexpr double tolerance = 1e-9;
+    const double nearly = ratio.times(weight);
+    if (std::abs(gain.times(weight) - nearly) <= tolerance * nearly) return;
+    field.refuse(fmt::format("a weight of {} must become {}, but for its last digits", weight, nearly));
+  };
+  if (const auto steps = table.find("steps")) {
+    gain.steps = read_pairs(steps->table());
+    require_near(*steps, gain.from);
+  }
+  if (const auto exact = table.find("exact")) {
+    gain.exact = read_pairs(exact->table());
+    if (std::ranges::adjacent_find(gain.exact, std::greater_equal(), &Gain::Pair::from) != gain.exact.end())
+      exact->refuse("its from must ascend");
+    for (const Gain::Pair& each : gain.exact) require_near(*exact, each.from);
+  }
 }
 
 Gain read_ratio(const Table& table) {
   Gain ratio(read_factor(table.get("to")), table.get("from").number());
   if (ratio.from <= 0) table.get("from").must_be("above 0");
-  if (const auto exact = table.find("exact")) ratio.exact = read_exact(exact->table(), ratio);
+  read_last_digits(table, ratio);
   return ratio;
 }
 
@@ -150,13 +166,13 @@ Distribution read_delay(const Field& field, double step_ms) {
 
 Gain read_gain(const Field& field) {
   if (!field.node().is_table()) return read_factor(field);
-  field.table().allow_only({"from", "to", "exact"});
+  field.table().allow_only({"from", "to", "steps", "exact"});
   return read_ratio(field.table());
 }
 
 Rescaling read_rescaling(const Field& field, double step_ms) {
   const Table table = field.table();
-  table.allow_only({"at", "from", "to", "exact"});
+  table.allow_only({"at", "from", "to", "steps", "exact"});
   return {read_time(table.get("at"), step_ms), read_ratio(table)};
 }
 
