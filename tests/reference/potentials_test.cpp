@@ -71,11 +71,12 @@ TEST(Conductances, OfAnySizeKeepThePotentialBetweenTheReversals) {
 }
 
 /// The default iaf_cond_exp with this threshold, by classical Runge-Kutta in steps of 0.1 microseconds.
-double true_potential(double ms, double ex, double in, double threshold, double start = -70,
-                      double C_m = 250) {
+double true_potential(double ms, double ex, double in, double threshold, double start = -70, double C_m = 250,
+                      double current = 0) {
   const auto slope = [&](double t, double potential) {
     const double v = std::min(potential, threshold);
-    return (-16.6667 * (v + 70) - ex * std::exp(-t / 0.2) * v - in * std::exp(-t / 2) * (v + 85)) / C_m;
+    return (current - 16.6667 * (v + 70) - ex * std::exp(-t / 0.2) * v - in * std::exp(-t / 2) * (v + 85)) /
+           C_m;
   };
   constexpr double h = 1e-4;
   double v = start;
@@ -124,6 +125,30 @@ TEST(Conductances, FollowTheEquationAcrossTheThresholdAndUnderStrongInput) {
           << params << ", step " << step_ms;
     }
   }
+}
+
+TEST(Conductances, FollowTheEquationWhenTheErrorsOfManyStepsAddUp) {
+  constexpr int steps = 200;
+  std::string times = "0.1";
+  for (int step = 2; step < steps; ++step) times += fmt::format(", {}", step / 10.0);
+  const auto distance = [&](double weight, Release edition) {
+    const double current = -140 * weight;  // which holds the potential near rest
+    Model model = model_of(population("a", 1, "iaf_cond_exp", fmt::format("I_e = {}", current)) +
+                               generator("a", times, fmt::format("weight = {}", weight)),
+                           steps / 10.0);
+    model.edition = edition;
+    double v = -70, g = 0, largest = 0;
+    int step = 0;
+    for (const std::vector<Trace> traces = traces_of(model); const double given : traces[0].potentials) {
+      v = true_potential(0.1, g, 0, infinity, v, 250, current);
+      g = g * std::exp(-0.5) + (++step >= 2 ? weight : 0);
+      largest = std::max(largest, std::abs(given - v));
+    }
+    return largest;
+  };
+  for (double weight = 20; weight < 120; weight += 2.5)
+    EXPECT_LT(distance(weight, Release::current), 5e-5) << weight;
+  EXPECT_NEAR(distance(59.9, Release::v0_5), 8e-5, 1e-5);  // A stored run keeps its arithmetic.
 }
 
 TEST(Conductances, ThatTurnANeuronBackJustAboveItsThresholdGiveNestsSpike) {

@@ -47,9 +47,6 @@ struct ConductanceSpan {
   using V = hn::Vec<D>;
   using M = hn::Mask<D>;
 
-  /// In mV, for one step.
-  static constexpr double tolerance = 4e-6;
-
   struct Channel {
     V reversal;
     V early;  ///< The rate in the first stage ...
@@ -71,6 +68,16 @@ struct ConductanceSpan {
   V leak;  ///< Of a stage, like the bias.
   V bias;
   V threshold;
+  V roughness;      ///< From here on, two stages are checked.
+  V lasting_error;  ///< In mV, to which the errors of many steps may add up.
+
+  HWY_INLINE V total_rate() const { return leak + leak + ex.whole + in.whole; }
+
+  /// In mV, for one step. An error fades at the total rate.
+  HWY_INLINE V tolerance(D d) const {
+    const V most = hn::Set(d, 4e-6), fading = lasting_error * total_rate();
+    return hn::IfThenElse(hn::Lt(fading, most), fading, most);
+  }
 
   /// A stage, as if there were no threshold.
   HWY_INLINE V free_stage(D d, V v, V ex_rate, V in_rate) const {
@@ -85,7 +92,7 @@ struct ConductanceSpan {
   /// that.
   HWY_INLINE M is_rough(D d, double times = 1) const {
     const V fall = ex.whole * ex.steepness + in.whole * in.steepness;
-    return hn::Gt((leak + leak + ex.whole + in.whole) * fall, hn::Set(d, 1e-3 * times));
+    return hn::Gt(total_rate() * fall, roughness * hn::Set(d, times));
   }
 
   /// The potential at the end, in the `wanted` lanes.
@@ -93,7 +100,7 @@ struct ConductanceSpan {
   HWY_INLINE V advance(D d, V v, M wanted) const {
     const V estimate = follow(d, v, wanted);
     const M rough = hn::And(wanted, is_rough(d));
-    return !refines || hn::AllFalse(d, rough) ? estimate : refine(d, v, estimate, rough, 0);
+    return !refines || hn::AllFalse(d, rough) ? estimate : refine(d, v, estimate, rough, tolerance(d), 0);
   }
 
  private:
@@ -136,7 +143,7 @@ struct ConductanceSpan {
       in_rate = in_rate / (hn::Set(d, 1) + in_fall);
     }
     const V share = hn::Set(d, 2.0 / stages);
-    const ConductanceSpan brief{ex, in, share * leak, share * bias, threshold};
+    const ConductanceSpan brief{ex, in, share * leak, share * bias, threshold, roughness, lasting_error};
     for (int i = 0; i < stages; ++i) {
       v = brief.crossing_stage(d, v, ex_rate, in_rate);
       ex_rate = ex_rate * ex_fall;
@@ -157,23 +164,26 @@ struct ConductanceSpan {
   }
 
   /// Halves the span, again and again, until that no longer changes the `estimate` of its end.
-  HWY_NOINLINE V refine(D d, V v, V estimate, M wanted, int depth) const {
+  HWY_NOINLINE V refine(D d, V v, V estimate, M wanted, V allowed, int depth) const {
     constexpr int deepest = 8;
     const V half = hn::Set(d, 0.5);
     const std::array ex_halves = ex.halves(d), in_halves = in.halves(d);
-    const ConductanceSpan first{ex_halves[0], in_halves[0], half * leak, half * bias, threshold};
-    const ConductanceSpan second{ex_halves[1], in_halves[1], half * leak, half * bias, threshold};
+    const ConductanceSpan first{ex_halves[0], in_halves[0], half * leak,  half * bias,
+                                threshold,    roughness,    lasting_error};
+    const ConductanceSpan second{ex_halves[1], in_halves[1], half * leak,  half * bias,
+                                 threshold,    roughness,    lasting_error};
     V middle = first.follow(d, v, wanted);
     V end = second.follow(d, middle, wanted);
-    const auto differs = [&](V value) HWY_ATTR {
-      return hn::And(wanted, hn::Gt(hn::Abs(value - estimate), hn::Set(d, tolerance / (1 << depth))));
-    };
+    const auto differs = [&](V value)
+                             HWY_ATTR { return hn::And(wanted, hn::Gt(hn::Abs(value - estimate), allowed)); };
     // Two estimates that are far off may agree by chance.
     const M in_doubt = hn::Or(differs(end), hn::And(wanted, is_rough(d, 8)));
     if (depth < deepest && !hn::AllFalse(d, in_doubt)) {
-      middle = first.refine(d, v, middle, in_doubt, depth + 1);
+      middle = first.refine(d, v, middle, in_doubt, half * allowed, depth + 1);
       end = hn::IfThenElse(
-          in_doubt, second.refine(d, middle, second.follow(d, middle, in_doubt), in_doubt, depth + 1), end);
+          in_doubt,
+          second.refine(d, middle, second.follow(d, middle, in_doubt), in_doubt, half * allowed, depth + 1),
+          end);
     }
     return hn::IfThenElse(differs(end), end, estimate);
   }

@@ -61,6 +61,8 @@ struct IafCondExp : CommonParameters {
     in_early,
     in_late,
     substeps,
+    roughness,
+    lasting_error,
     coefficients
   };
 
@@ -95,6 +97,12 @@ struct IafCondExp : CommonParameters {
     return c;
   }
 
+  /// Up to 0.5.0, only the error of each single step was bounded.
+  static void set_accuracy(Release edition, GivenCoefficients& c) {
+    c[roughness] = edition >= Release::v0_5_1 ? 5e-4 : 1e-3;
+    c[lasting_error] = edition >= Release::v0_5_1 ? 3.5e-5 : std::numeric_limits<double>::infinity();
+  }
+
   /// A substep that begins with these conductances.
   template <class D, class C, class V = hn::Vec<D>>
   static HWY_INLINE ConductanceSpan<D> substep(D /*d*/, const C& c, V ex, V in, V bias) {
@@ -104,7 +112,9 @@ struct IafCondExp : CommonParameters {
              c[in_steepness]},
             c[leak_rate],
             bias,
-            c[coefficient::threshold]};
+            c[coefficient::threshold],
+            c[roughness],
+            c[lasting_error]};
   }
 
   /// From the potential and the two conductances to those after a step. It is a call with copies, so
@@ -146,8 +156,7 @@ struct IafCondExp : CommonParameters {
     V v = end + excess;
     if (HWY_UNLIKELY(refines && !hn::AllFalse(d, in_doubt))) {
       const V exact = call_substeps(d, c, x, input.bias, in_doubt)[0];
-      v = hn::IfThenElse(hn::And(in_doubt, hn::Gt(hn::Abs(exact - v), hn::Set(d, Span::tolerance))), exact,
-                         v);
+      v = hn::IfThenElse(hn::And(in_doubt, hn::Gt(hn::Abs(exact - v), step.tolerance(d))), exact, v);
     }
     x[g_ex] = c[ex_decay] * x[g_ex] + input.excitatory;
     x[g_in] = c[in_decay] * x[g_in] - input.inhibitory;
