@@ -6,6 +6,7 @@
 
 **Cause.** For each of the source's spikes, `look_behind_ties` walked back over all of the target's.
 
-**Fix.** Each lane remembers where its last tie began. No bit changes.
+**Fix.** Each lane remembers where its last tie began. No bit changes. `reference` had the same walk, as a model that tested 0.5.0
+found (284): 52 s for volleys of 400,000. It now searches in doubling strides.
 
 **Test.** `test_volleys_that_meet_in_a_learning_synapse_are_replayed_in_seconds`.

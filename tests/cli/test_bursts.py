@@ -73,5 +73,7 @@ def test_volleys_that_meet_in_a_learning_synapse_are_replayed_in_seconds(lab):
     (lab.path / "model.toml").write_text(text)
     lab.call("run", "model.toml", "--out", "run", "--weights-every", 1000)
     digest = lab.report()["weights_digest"]
+    lab.call("reference", "model.toml", "--out", "reference", preexec_fn=limit_processor_time)
+    assert lab.report("reference")["weights_digest"] == digest
     lab.call("resume", "run", "--duration", 20, preexec_fn=limit_processor_time)
     assert (lab.report()["saving"]["replayed_steps"], lab.report()["weights_digest"]) == (100, digest)

@@ -30,12 +30,17 @@ double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step,
   // The synapse sees the target's spikes `delay` late, so it compares them with its own less the delay.
   const std::int64_t previous = std::int64_t{trace.last_step} - delay;
   const std::int64_t now = std::int64_t{step} - delay;
+  // The spike is nearly always among the last few, but there may be any number in one step.
+  const auto first_after = [&](std::int64_t time) {
+    std::size_t reach = 1;
+    while (reach < past.size() && past[past.size() - reach].step > time) reach *= 2;
+    const auto from = past.end() - static_cast<std::ptrdiff_t>(std::min(reach, past.size()));
+    return std::ranges::upper_bound(from, past.end(), time, {}, &PastSpike::step);
+  };
 
   if (trace.first != 0) {
     const std::int64_t last = std::min(now, previous + stdp_horizon(rule, step_ms_));
-    auto spike = std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) {
-                   return s.step <= previous;
-                 }).base();
+    auto spike = first_after(previous);
     for (; spike != past.end() && spike->step <= last; ++spike) {
       const double exponent =
           static_cast<double>(spike->step - previous) * trace_exponent(step_ms_, rule.tau_plus);
@@ -43,8 +48,7 @@ double Stdp::learn(const StdpSynapse& rule, const SourceTrace& trace, Step step,
     }
   }
 
-  const auto before =
-      std::find_if(past.rbegin(), past.rend(), [&](const PastSpike& s) { return s.step < now; });
+  const std::reverse_iterator before(first_after(now - 1));
   const double target_trace =
       before == past.rend() ? 0
                             : equations::decayed(before->trace, static_cast<double>(now - before->step) *
