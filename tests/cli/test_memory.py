@@ -92,3 +92,27 @@ def test_a_resume_of_plastic_synapses_with_long_delays_takes_what_the_run_took(l
     lab.call("resume", "run", "--duration", 300)
     assert lab.report()["memory_bytes"]["peak_rss"] < 2 * taken["peak_rss"]
     lab.check(model="model.toml")
+
+
+@pytest.mark.parametrize("targets", [1, 5])
+def test_the_plan_is_of_the_process_that_has_a_small_readout(lab, targets):
+    readout = f"""
+        [[synapse_type]]
+        name = "learning"
+        model = "stdp_pl_synapse_hom"
+        [[population]]
+        name = "readout"
+        size = {targets}
+        model = "iaf_psc_exp"
+        [[projection]]
+        source = "E"
+        target = "readout"
+        rule = "fixed_indegree"
+        indegree = {4_000_000 // targets}
+        synapse_type = "learning"
+        """
+    write_model(lab, 5, 1000, 'model = "iaf_psc_exp"', more=readout)
+    plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
+    assert plan["synapses"] == lab.report()["synapses"]
+    assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.1)
+    assert taken["peak_rss"] < 1.2 * plan["memory_bytes"]["peak_rss"]

@@ -33,6 +33,8 @@ constexpr double sample_round_bytes = 15e6;
 /// A row of an edge file, while the file is being read and afterwards.
 constexpr double read_edge_bytes = 34;
 constexpr double kept_edge_bytes = 10;
+/// A neuron's learned weights are saved in one piece: as a list, as its item, and in the file's block.
+constexpr double saved_list_bytes = 3 * sizeof(double);
 /// A spike history holds a horizon after each source's last spike, and no plan can know when those are.
 constexpr double history_s = 2;
 
@@ -73,10 +75,52 @@ double entries_of_all_sources(const Model& model, Rank processes, const EngineOp
   return entries;
 }
 
-/// What one process's synapses add up to.
+/// The part of each projection that ends on the process with the most synapses. Few targets spread unevenly.
+std::vector<double> parts_on_fullest(const Model& model, const Placement& placement, double even_part) {
+  const auto is_small = [&](NeuronRange targets) { return targets.size < 20.0 * placement.processes(); };
+  std::map<std::pair<SourceId, std::uint32_t>, double> onto_small;
+  double others = 0;
+  for (const Projection& each : model.projections) {
+    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) +=
+        bounds_of(model, each).expected_connections;
+  }
+  std::vector<double> synapses(placement.processes());
+  for (Rank rank = 0; rank < synapses.size(); ++rank)
+    synapses[rank] = others * even_part * placement.count_on(rank) / placement.largest_count();
+  for (const auto& [targets, connections] : onto_small) {
+    for (std::uint32_t i = 0; i < targets.second; ++i)
+      synapses[placement.rank_of(targets.first + i)] += connections / targets.second;
+  }
+  const auto fullest = static_cast<Rank>(std::ranges::max_element(synapses) - synapses.begin());
+  std::vector<double> parts;
+  for (const Projection& each : model.projections) {
+    double part = is_small(each.targets) ? 0 : even_part;
+    for (std::uint32_t i = 0; is_small(each.targets) && i < each.targets.size; ++i)
+      part += placement.rank_of(each.targets.first + i) == fullest ? 1.0 / each.targets.size : 0;
+    parts.push_back(part);
+  }
+  return parts;
+}
+
+/// The most learning synapses that one neuron is expected to have.
+double largest_learning_indegree(const Model& model) {
+  std::map<std::uint64_t, double> changes;  // by target
+  for (const Projection& each : model.projections) {
+    if (!learns(model.synapse_types[each.type]) || each.targets.size == 0) continue;
+    const double indegree = bounds_of(model, each).expected_connections / each.targets.size;
+    changes[each.targets.first] += indegree;
+    changes[std::uint64_t{each.targets.first} + each.targets.size] -= indegree;
+  }
+  double indegree = 0, largest = 0;
+  for (const auto& [target, change] : changes) largest = std::max(largest, indegree += change);
+  return largest;
+}
+
+/// What the fullest process's synapses add up to.
 struct Census {
   std::vector<FanOut> fan_outs;
   std::vector<SynapseType> types;  // of each fan-out
+  double on_all_processes = 0;
   double synapses = 0;
   double learning = 0;
   double from_files = 0;
@@ -84,10 +128,13 @@ struct Census {
   double queued_items = 0;  // if a spike passes each synapse
   double item_steps = 0;    // their delays' sum
 
-  Census(const Model& model, double parts, const RowTypes& row_types, const InputGrid& grid) {
+  Census(const Model& model, std::span<const double> parts, const RowTypes& row_types,
+         const InputGrid& grid) {
     std::map<Group, double> groups;
-    for (const Projection& projection : model.projections) {
-      const double connections = bounds_of(model, projection).expected_connections / parts;
+    for (std::size_t index = 0; index < parts.size(); ++index) {
+      const Projection& projection = model.projections[index];
+      const double all = bounds_of(model, projection).expected_connections, connections = all * parts[index];
+      on_all_processes += all;
       if (connections == 0) continue;
       groups[{row_types.of(projection.type), projection.sources.first, projection.sources.size}] +=
           connections;
@@ -209,7 +256,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double firing_share = spikes_per_step * model.interval_steps;
   const RowTypes row_types(model, options, false, processes, workers);
   const InputGrid grid(model);
-  const Census census(model, parts, row_types, grid);
+  const Census census(model, parts_on_fullest(model, placement, 1 / parts), row_types, grid);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   const double burst_exchange_bytes =
@@ -230,7 +277,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const StoreBytes stores(model, grid, geometry, bounds, sizes);
   const double traces = SourceTraces::predict_count(model) / parts;
 
-  Plan result{.synapses = census.synapses * parts,
+  Plan result{.synapses = census.on_all_processes,
               .synapse_bytes = stores.used,
               .table_bytes = exchange.table_bytes,
               .buffer_bytes = exchange.buffer_bytes};
@@ -242,7 +289,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
 
   const double while_running = result.buffer_bytes + result.neuron_bytes +
                                SourceTraces::predict_bytes(traces) + sample_bytes(model, parts) +
-                               workers * weight_list_bytes(census.learning / workers);
+                               workers * weight_list_bytes(census.learning / workers) +
+                               largest_learning_indegree(model) * saved_list_bytes;
   const double built = census.from_files * kept_edge_bytes + stores.held + result.table_bytes;
   result.peak_rss =
       process_bytes + workers * worker_bytes + neurons * listed_neuron_bytes + record_bytes(model, rate_hz) +
