@@ -15,7 +15,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | Waits were judged only for a lone fault | In the simulation, half of the pauses, deaths and cuts that are judged get a further pause or death, up to 1.5 s later. |
 | In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.3 s for a restart, and only if they overlap. The first timeout must come after 10 s of them and before they end; a slow peer has 20 s. A timeout of 9 s failed 27 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
 | The simulated disk never failed a read | A quarter of the files that are changed or cut short get a bad sector. |
-| Checkpoints beyond the saved step were not counted at the end | All are. |
+| Checkpoints beyond the saved step were not counted at the end, and a replaced machine excused a third on local disks too | All are counted, and only a shared folder has that excuse. |
 | `finished` passed after any exit status, at any step | Only at the last step. |
 | On a machine but the first, any failure of a reader or of `status` passed if its message had the word "machine" | Only a reader's status 2. |
 | Any `--weights-every`, also `checkpoint`, allowed a third checkpoint | Only one that makes checkpoints brief. |
@@ -31,7 +31,7 @@ A model that had not written these rules judged each reason, but for the first t
 | After a timeout that was due, others pass until 11 s after the silence | A process that was away finds the others gone, and waits once more. | Sound. Whom they name is not judged. |
 | A process may miss the others' end until 1 s after a fault, and then time out on them, and beside them on any rank that is still silent | Promised: "Only some machines learn that the run has finished". | Sound. |
 | A disk's error passes in every process of a job in which any saw one | All must stop. | Sound. The message must be the disk's. |
-| A third checkpoint, and an interrupted save that keeps its room, after a machine was replaced or evicted | A sleeper can write a folder after the clean-up. | Sound (4 and 2 seeds), but wider than its reason: it holds for the rest of the seed, and on local disks too. |
+| A third checkpoint, and an interrupted save that keeps its room, after a machine of a shared folder was replaced or evicted | A sleeper can write a folder after the clean-up. | Sound (4 and 2 seeds), but wider than its reason: it holds for the rest of the seed. |
 | An interrupted save may keep its room after any loss of files | A run removes nothing newer until it has saved past it. | Sound (39 of 1,000 seeds), and it too holds for the rest of the seed. `test_drawn_disks.py` has a real quota. |
 | After a loss of files, checkpoints are counted only if a step was saved since the last start | The same; with `never`, the run ends without passing them. | Sound (5 seeds). |
 | Where learning can be replayed, an anchor and two bases pass under any policy | An earlier job of the seed may have had another. | Sound, and within the stated room. It does not check that the third is an anchor. |

@@ -118,7 +118,7 @@ void Cluster::start_job(Duration delay) {
 void Cluster::evict(Machine machine) {
   const Computer computer = place(machine).computer;
   timeline_.trace(Detail::events, "FAULT c{} is evicted", computer);
-  had_sleepers_ = true;
+  had_sleepers_ = has_shared_disk_;
   for (Process* process : processes()) {
     if (process->computer != computer) process->kill(false);
   }
@@ -245,7 +245,7 @@ void Cluster::note_change_of_disks() {
 
 void Cluster::replace_machine(Machine machine, Duration downtime) {
   timeline_.trace(Detail::events, "FAULT c{} is replaced", place(machine).computer);
-  had_sleepers_ = true;
+  had_sleepers_ = has_shared_disk_;
   for (Process* process : processes()) {
     process->notices.clear();
     process->started_in_when_replaced = process->started_in;
