@@ -45,6 +45,8 @@ bool publish_with_copies(const Context& context, const CheckpointId& id, NewFile
     if (copying.is_obsolete && holds_anywhere(context.communicator, checkpoint_channel, is_cut_short))
       return false;
     for (NewFile& copy : copies) copy.file().begin_sync();
+    // A part is read back from its disk to be sent, so one fault there would spoil both of its files.
+    for (const NewFile& copy : copies) PartReader(context.disk, copy.unfinished_path()).verify();
   }
   own.publish();
   for (NewFile& copy : copies) copy.publish();

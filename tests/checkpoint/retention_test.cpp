@@ -1,5 +1,6 @@
 // What stays on the disks: enough for every saved step, and no more than the stated room.
 #include "checkpoint/names.hpp"
+#include "checkpoint/sealed_file.hpp"
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -311,6 +312,17 @@ TEST_F(Retention, MachinesThatAreNoNeighboursMayLeaveIfOthersShareADisk) {
   finish(8, 4, 40);
   for (const Machine machine : {1, 3}) fs::remove_all(folder(machine));
   EXPECT_EQ(finish(2, 1, 60).result.first_step, 40U);
+}
+
+TEST_F(Retention, APartThatIsDamagedBeforeItIsCopiedIsNotSaved) {
+  finish(2, 2, 40);
+  std::atomic<bool> is_due = true;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation == "create" && path.filename() == "copy1.state.tmp" && is_due.exchange(false))
+      flip_bit(path.parent_path() / "part0.state.tmp", checkpoint::body_offset);
+  };
+  EXPECT_THAT(finish(2, 2, 60).starts, ElementsAre(40, 40));
+  EXPECT_EQ(finish(2, 2, 80).result.first_step, 60U);
 }
 
 TEST_F(Retention, ASummaryThatCannotBeOpenedComesFromTheOtherKeeper) {
