@@ -8,3 +8,4 @@
 | With threads or several synapse models, `GetConnections` has another order than NEST's, so a bare list of weights builds another network. | It repeats: NEST 3.10 orders by thread, then by model, then by source. Even with one of each, a source's targets came as 7, 10, 12, 8, 9, 11 in an `all_to_all` of 6 by 6. So a list that is set by position alone builds another network here, as it does in NEST with other threads. Not changed: the manual promises the order by source, and scripts may rely on that. |
 | A forked child that exits removes its parent's runs. | Only the process that made the folder removes it now (bug 132). |
 | 20,000 listed `Connect`s are slow. A script that fails early is waited for. A Ctrl-C becomes an `OSError`. | All three repeated, as bugs 270, 277 and 278. |
+| A seeded script that lengthens a learning synapse's delay by `set` learns another weight than in NEST. | It repeats. NEST prunes the target's spikes by the delay of the `Connect`. With the longer delay given there, NEST has our 3.6137 in place of 3.8294. Not changed. |

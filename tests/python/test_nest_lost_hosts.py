@@ -1,10 +1,14 @@
 """What a script still gets after hosts have failed or have been evicted."""
 
+import threading
 import time
+from contextlib import ExitStack
 
 import pytest
+from ports import reserve_ports
+from spikemux.nest.round import Caller, Desk, Round
 from test_nest_host_faults import FIRST, OTHER, REST, START
-from test_nest_hosts import EVICTING, Hosts, alone
+from test_nest_hosts import EVICTING, PATIENCE_S, Hosts, alone
 
 QUICK = ("--evict-after", "3")
 TIMEOUT_S = 60
@@ -79,3 +83,29 @@ def test_a_script_that_fails_before_the_first_host_listens_is_not_waited_for(tmp
         with Hosts(tmp_path, text, 2, "--timeout", str(TIMEOUT_S)) as hosts:
             assert hosts.ends() == [(3, ""), (1, "")]
             assert "the script on host 1 has failed" in hosts.errors[0]
+
+
+def test_hosts_that_are_cut_off_again_make_no_majority():
+    """Host 1 comes, answers any roll call, and is then as silent as host 2, until both are back."""
+    with ExitStack() as stack:
+        own = Round(1, {0: f"127.0.0.1:{reserve_ports(1, stack)}", 1: "", 2: ""}, b"a secret", PATIENCE_S)
+        desk, is_back = Desk(own), threading.Event()
+
+        def come(index, is_heard):
+            caller = Caller(own, index)
+            caller._closed.set()  # It shows no life of its own.
+            if is_heard:
+                caller._call(["meet", "here"])
+                time.sleep(4)
+                caller._call(["meet", "here"])
+                threading.Timer(6, is_back.set).start()
+            is_back.wait()
+            caller.request(["meet", "here"])
+            caller.close()
+
+        comers = [threading.Thread(target=come, args=each, daemon=True) for each in [(1, True), (2, False)]]
+        for each in comers:
+            each.start()
+        present = desk.gather(3, lambda _: False, lambda others: len(others) > 0)
+        desk.close(["go"], [1, 2], PATIENCE_S)
+        assert sorted(present) == [1, 2]

@@ -74,8 +74,11 @@ class Desk:
 
         def is_complete() -> bool:
             awaited = self._heard.keys() - self._requests.keys() - self.failed
-            are_gone = self._are_gone(awaited, silence_s)
-            return has_urgent() or not awaited or (are_gone and suffice(self._requests))
+            if has_urgent() or not awaited:
+                return True
+            # One that has not been heard since then may be cut off with the rest.
+            gone_at = self._gone_at(awaited, silence_s)
+            return suffice([index for index in self._requests if self._heard[index] > gone_at])
 
         with self._arrived:
             if self._wait_for(is_complete, self._round.timeout_s) and not has_urgent():
@@ -110,7 +113,7 @@ class Desk:
         def all_have_it() -> bool:
             have = {index for index in indices if self._requests.get(index) == DONE}
             awaited = set(indices) - have - self.failed
-            return not awaited or (self._are_gone(awaited, silence_s) and suffice(have))
+            return not awaited or (time.monotonic() > self._gone_at(awaited, silence_s) and suffice(have))
 
         with self._changed:
             self._order = order
@@ -127,10 +130,10 @@ class Desk:
     def _is_silent(self, index: int, silence_s: float) -> bool:
         return time.monotonic() - self._heard[index] > silence_s
 
-    def _are_gone(self, indices: Collection[int], silence_s: float) -> bool:
-        """After an outage, the links do not all come back at once."""
-        is_settled = time.monotonic() - self._returned > min(silence_s, RELINK_S)
-        return is_settled and all(self._is_silent(index, silence_s) for index in indices)
+    def _gone_at(self, indices: Collection[int], silence_s: float) -> float:
+        """From when these count as gone. After an outage, the links do not all come back at once."""
+        last_word = max(self._heard[index] for index in indices)
+        return max(last_word + silence_s, self._returned + min(silence_s, RELINK_S))
 
     def _wait_for(self, condition: Callable[[], bool], patience_s: float) -> bool:
         """The condition may also come true by time alone."""

@@ -1,0 +1,12 @@
+# Bug 300: a network that came back for a moment had healthy hosts of a script evicted
+
+**Found by.** A model that tested what a modeller gets from 0.5.0.
+
+**How it showed.** Between two outages, two of four hosts answered the roll call. The other two were then evicted.
+
+**Cause.** Those answers made a majority, although their hosts were cut off again while the others' time ran out.
+
+**Fix.** A host counts for the majority only if it has been heard since the others count as gone. An eviction between
+two runs takes up to half a second longer.
+
+**Test.** `tests/python/test_nest_lost_hosts.py`: `test_hosts_that_are_cut_off_again_make_no_majority`.
