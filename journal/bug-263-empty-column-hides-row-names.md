@@ -10,4 +10,6 @@
 decide as in bug 35, and a file that bears both readings is refused. A stored run keeps its reading, so `run.json`
 names a new edition and has format 4. Applying the new rules only when a run begins was tried first, and failed once a file read differently.
 
+Two more forms of R's were refused, and are now read: a text before the first number, and joined files.
+
 **Test.** `EdgeMeaningTest.AnEmptyColumnHidesNoRowNames`, which also holds the files to the rows that 0.5.0 read; and `tests/cli/test_edge_titles.py`.

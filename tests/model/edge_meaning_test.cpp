@@ -95,6 +95,20 @@ TEST_F(EdgeMeaningTest, AnEmptyColumnHidesNoRowNames) {
   EXPECT_EQ(read(header + "\"1\",3,4,5,"), shifted);
 }
 
+TEST_F(EdgeMeaningTest, RowNamesOfRMayComeBeforeATextAndInJoinedFiles) {
+  const std::string file = R"("kind" "source" "target" "weight" "delay")"
+                           "\n"
+                           R"("1" "a" 3 4 5 2)"
+                           "\n";
+  EXPECT_EQ(read(file + file), "3>4 5 20;3>4 5 20;");
+  EXPECT_THAT(read("kind," + header +
+                   R"("a",3,4,5,2)"
+                   "\n"
+                   R"("1","a",3,4,5,2)"),
+              HasSubstr("this row has 6"));
+  EXPECT_THAT(read("kind," + header + R"("a","3","4","5","2","1")"), HasSubstr("this row has 6"));
+}
+
 TEST_F(EdgeMeaningTest, FurtherTitlesAreColumnsIfTheRowsOrQuotesShowIt) {
   const std::string titles = "source target weight delay a b\n";
   EXPECT_EQ(read(titles + "1 3 4 5 2 7\n1 4 4 5 2 7"), "1>3 4 50;1>4 4 50;");

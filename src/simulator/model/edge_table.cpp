@@ -261,6 +261,7 @@ void EdgeTable::follow_commented_header(Header header) {
   if (!is_strict_ || (!is_since_0_5_1_ && header.separator != header_.separator)) return;
   header.separator = header_.separator;
   header.has_quotes = header_.has_quotes;
+  header.has_rows = header_.has_rows;
   header_ = std::move(header);  // for its units
 }
 
@@ -269,7 +270,7 @@ bool EdgeTable::next(Row& row) {
     is_padded_ = begins_like_r_ = false;
     if (!read_plain_row(*line, row) && !read_any_row(*line, row)) continue;
     if (is_strict_ && spare_header_) follow_commented_header(*std::exchange(spare_header_, std::nullopt));
-    has_rows_ = true;
+    has_rows_ = header_.has_rows = true;
     return true;
   }
   check_decimal_marks(true);
@@ -318,8 +319,7 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
   const bool may_be_header = record_.empty() && line.find_first_of("yY") != none;
   if (may_be_header && adopt_header(line)) return false;
 
-  begins_like_r_ =
-      record_.empty() && line.starts_with('"') && fields_.size() > 1 && fields_[1].data()[-1] != '"';
+  begins_like_r_ = record_.empty() && line.starts_with('"') && quotes_end_as_in_r();
   // R quotes its titles too, and pads no row.
   const bool keeps_last =
       is_since_0_5_1_ && has_row_name() && header_.has_quotes && header_.columns.back() == other;
@@ -340,9 +340,18 @@ bool EdgeTable::read_any_row(std::string_view line, Row& row) {
   return true;
 }
 
+/// After the row's name, or after the texts that come before its first number.
+bool EdgeTable::quotes_end_as_in_r() const {
+  const auto is_bare = [&](std::size_t at) { return at < fields_.size() && fields_[at].data()[-1] != '"'; };
+  std::size_t texts = 0;
+  while (header_.columns[texts] == other) ++texts;
+  return is_bare(1) || (is_since_0_5_1_ && texts > 0 && !is_bare(texts) && is_bare(texts + 1));
+}
+
 /// R writes a quoted name before each row, and no title above those.
 bool EdgeTable::has_row_name() const {
-  return begins_like_r_ && !has_rows_ && fields_.size() == header_.columns.size() + 1;
+  return begins_like_r_ && !(is_since_0_5_1_ ? header_.has_rows : has_rows_) &&
+         fields_.size() == header_.columns.size() + 1;
 }
 
 bool EdgeTable::may_hide_empty_field(std::size_t position) const {

@@ -47,6 +47,7 @@ class EdgeTable {
     bool is_comment = false;
     std::uint64_t line = 0;
     bool has_quotes = false;
+    bool has_rows = false;
   };
 
   std::optional<Header> header_in(std::string_view line) const;
@@ -58,6 +59,7 @@ class EdgeTable {
   void follow_commented_header(Header header);
   bool read_plain_row(std::string_view line, Row& row);
   bool read_any_row(std::string_view line, Row& row);
+  bool quotes_end_as_in_r() const;
   bool has_row_name() const;
   void fit_row_to_header();
   void split_record(std::string_view line);
@@ -73,7 +75,7 @@ class EdgeTable {
   std::optional<Header> spare_header_;
   bool has_rows_ = false;
   bool is_padded_ = false;      ///< The latest row had empty fields beyond the header's.
-  bool begins_like_r_ = false;  ///< Its first field is in quotes, and its second is not.
+  bool begins_like_r_ = false;  ///< Its first field is in quotes, and its numbers are not.
   std::string record_;          ///< A row that spans lines.
   std::vector<std::string_view> fields_;
 
