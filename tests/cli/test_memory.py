@@ -116,3 +116,14 @@ def test_the_plan_is_of_the_process_that_has_a_small_readout(lab, targets):
     assert plan["synapses"] == lab.report()["synapses"]
     assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.1)
     assert taken["peak_rss"] < 1.2 * plan["memory_bytes"]["peak_rss"]
+
+
+def test_delays_that_stay_far_below_their_bound_take_no_more_than_planned(lab):
+    projection = """indegree = 100
+        synapse_type = "depressing"
+        weight = 0.1
+        delay = { distribution = "lognormal", mean = 0, std = 0.7, min = 0.1, max = 101.1 }"""
+    depressing = '[[synapse_type]]\nname = "depressing"\nmodel = "tsodyks2_synapse"'
+    write_model(lab, 20, 4000, 'model = "iaf_psc_delta"', projection, more=depressing)
+    plan, taken = plan_and_run(lab, "run", "--threads", 2, "--workers", 2, "--sharing", "by-target")
+    assert 0.4 < taken["peak_rss"] / plan["memory_bytes"]["peak_rss"] < 1.2

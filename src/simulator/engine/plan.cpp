@@ -263,14 +263,23 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
       Exchange::predict(settings, workers, census.fan_outs, std::max(1.0, firing_share)).buffer_bytes;
   settings.sharing = exchange.sharing;
 
-  const InputGeometry geometry({Share::largest(most_neurons, options.threads, workers), workers,
-                                model.interval_steps, delay_bound(model)},
-                               exchange.sharing, grid, options.delivery);
+  const auto geometry_for = [&](Step longest_delay) {
+    return InputGeometry({Share::largest(most_neurons, options.threads, workers), workers,
+                          model.interval_steps, longest_delay},
+                         exchange.sharing, grid, options.delivery);
+  };
+  const InputGeometry geometry = geometry_for(delay_bound(model));
+  // A run goes by the delays that it has drawn. If they stay short, it may have rings, which take more than
+  // queues.
+  Step ring_steps = delay_reached(model, 1 / parts);
+  while (ring_steps < geometry.max_delay && geometry_for(ring_steps + 1).is_direct) ++ring_steps;
+  const InputGeometry shorter = geometry_for(ring_steps);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);
   const std::vector<TypeSize> sizes = sizes_by_type(model, census, settings, workers);
   const auto input_bytes = [&](double queued) {
     return PendingInput::predict_bytes(geometry, grid, workers, census.synapses, queued);
   };
+  const double ring_bytes = shorter.is_direct ? PendingInput::predict_bytes(shorter, grid, workers, 0, 0) : 0;
   const double pending = census.delay_steps * spikes_per_step;
   // Queues are longest just before an update, by half an interval's deliveries.
   const double queued = census.item_steps * spikes_per_step + census.queued_items * firing_share / 2;
@@ -283,7 +292,8 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
               .buffer_bytes = exchange.buffer_bytes};
   const double histories = census.learning > 0 ? neurons : 0;
   result.neuron_bytes = NeuronGroup::predict_bytes(model, neurons / static_cast<double>(model.neurons())) +
-                        input_bytes(queued) + histories * SpikeHistory::predict_bytes(rate_hz * history_s);
+                        std::max(input_bytes(queued), ring_bytes) +
+                        histories * SpikeHistory::predict_bytes(rate_hz * history_s);
   result.burst_buffer_bytes = burst_exchange_bytes + input_bytes(census.queued_items + queued) -
                               input_bytes(0) + neurons * fired_spike_bytes;
 
