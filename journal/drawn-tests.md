@@ -33,14 +33,14 @@ signal or a failing disk at any write or sync of a command), the quota that is t
 
 - [Bug 258](bug-258-save-begins-before-the-removal.md): a save began before the oldest checkpoint was removed.
 - [Bug 259](bug-259-another-runs-disk-throws-host-0-out.md): a machine with another run's folder threw host 0 out.
-- Bug 295: hosts whose origins are two runs of one model branched together.
+- [Bug 295](bug-295-branch-takes-another-runs-later-origin.md): hosts whose origins are two runs of one model branched together.
 - One seed of the quota met [bug 266](bug-266-recovery-needs-room-for-one-more.md), which was already known.
 
 Beyond those of CI, these seeds passed on 0.5.0 or on its successor as it stood then, on three cores of a machine with a load of 50 to 90:
 
 | Generator | Seeds of each of its tests |
 | --- | ---: |
-| Foreign files | 300 |
+| Foreign files, synapse types | 300 |
 | Kills, signals and failing disks at any write | 200 |
 | Endings, unreadable files, quotas | 120 |
 | Overlaid runs | 100 |
