@@ -17,7 +17,7 @@ It now touches `rendezvous/` three times a second meanwhile. Those that wait the
 A rank that is really missing is named once no other reads.
 
 A machine that rejoins a waiting run must still have loaded within the `--timeout` of the others' ranks. Otherwise they exit with 3, and a
-`resume` on all machines goes on.
+`resume` on all machines goes on. With `--evict-after` they go on without it (bug 299).
 
 **Test.** `tests/cli/test_slow_starts.py`: `a_machine_that_loads_for_longer_than_the_timeout_is_waited_for`,
 `a_machine_that_loads_is_not_evicted` and `a_signal_ends_all_while_one_loads`.

@@ -204,3 +204,22 @@ def test_a_slow_reader_that_makes_the_majority_is_waited_for_beside_a_dead_machi
         assert runs[1].process.poll() is None
     assert [run.end() for run in runs] == [0, 0]
     lab.check()
+
+
+@needs_gates
+@pytest.mark.parametrize("late, hangs_in", [(2, "cli/plastic_edges"), (2, "model/edges"), (0, "model/edges")])
+def test_a_machine_that_comes_back_late_and_hangs_is_evicted_in_time(lab, monkeypatch, late, hangs_in):
+    """It hangs before it has met the others, or while it loads the model afterwards."""
+    cluster = Cluster(lab, 3)
+    options = ("--evict-after", 7, "--timeout", 14)
+    runs = cluster.start_endless(3, *options)
+    runs.pop(late).crash()
+    if hangs_in == "model/edges":
+        shutil.rmtree(lab.path / cluster.folders[late])  # or its first look at the folder would hang
+    time.sleep(5.5)
+    with Gates(lab, monkeypatch).closed("read", hangs_in) as reached:
+        cluster.resume(late) if hangs_in == "model/edges" else cluster.run(
+            late, "--resume", *ENDLESS, *options
+        )
+        reached()
+        runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")

@@ -227,6 +227,8 @@ void Agreement::on_message(Rank from, ByteView message) {
   // A newcomer's state is answered even if it is itself an answer, since the newcomer needs the terms.
   state->wants_answer |= known.wants_answer || (own_.terms && !state->terms && state->objection.empty());
   known = std::move(*state);
+  if (own_.phase < Phase::running || (known.phase >= Phase::running && known.has_working_ranks))
+    silence.calls_without_ranks = 0;
   if (is_present(from)) silence.unanswered_calls = 0;
   unread_.push_back(from);
 }
@@ -313,6 +315,7 @@ void Agreement::lead() {
       continue;
     }
     const MemberState* state = present[machine] = machine == self_ ? &own_ : &states_.at(machine);
+    shortest_timeout_ = std::min(shortest_timeout_, state->timeout);
     if (state->terms && (settled == nullptr || state->history.latest() > settled->history.latest()))
       settled = state;
   }
@@ -323,7 +326,7 @@ void Agreement::lead() {
   own_.missing_are_reading = readers > 0 && (own_.evict_after || readers == own_.missing.size());
   if (!is_majority(present, settled)) ticks_in_majority_ = 0;
   if (settled != nullptr && can_run(*settled, present)) return;
-  if (!is_time_to_evict(present)) return;
+  if (!is_time_to_evict()) return;
   // A machine that fell silent just after the missing ones still counts as present, and must not make a
   // majority.
   const auto answers = [&](const auto& entry) {
@@ -404,8 +407,10 @@ void Agreement::make_calls() {
     if (machine != self_ && (machine < search_width_ || (is_active() && machine == led_by))) {
       if (machine == led_by || silence.since_call > 1) call(machine);
       count_up(silence.unanswered_calls);
-    } else if (std::exchange(silence.unanswered_calls, 0) > ticks_present) {
-      transport_.hang_up(machine);
+      count_up(silence.calls_without_ranks);
+    } else {
+      silence.calls_without_ranks = 0;
+      if (std::exchange(silence.unanswered_calls, 0) > ticks_present) transport_.hang_up(machine);
     }
     count_up(silence.since_message);
     count_up(silence.since_call);
@@ -469,7 +474,7 @@ bool Agreement::is_reading(Machine machine) const {
 
 bool Agreement::is_present(Machine machine) const {
   if (machine == self_) return own_.has_working_ranks;
-  if (!is_heard(machine)) return false;
+  if (!is_heard(machine) || is_overdue(machine)) return false;
   const MemberState& state = states_.at(machine);
   return state.has_working_ranks && state.objection.empty() && !evicts(own_, machine, state) &&
          !own_.outdates(state) && !state.outdates(own_);
@@ -497,26 +502,38 @@ bool Agreement::is_only_witness(const MemberState& newcomer) const {
 bool Agreement::is_silent(Machine machine) const {
   const std::uint32_t calls = silences_[machine].unanswered_calls;
   // It may have lived on for a tick after its last answer.
-  if (!own_.evict_after || calls <= ticks_present || (calls - 2) * tick < *own_.evict_after) return false;
+  const bool has_had_its_time =
+      own_.evict_after && calls > ticks_present && (calls - 2) * tick >= *own_.evict_after;
+  if (!has_had_its_time && !is_overdue(machine)) return false;
   // What a minority misses says nothing: it may be the one that is cut off.
   return ticks_in_majority_ * tick >= std::min(*own_.evict_after, links_return_within);
 }
 
-bool Agreement::is_time_to_evict(const std::map<Machine, const MemberState*>& present) const {
+/// Ranks raise a shorter timeout above --evict-after, and it begins before the calls do.
+bool Agreement::is_last_moment(std::uint32_t calls) const {
+  return own_.evict_after &&
+         calls * tick >= std::max(shortest_timeout_ - 4s - shortest_timeout_ / 100, *own_.evict_after + 1s);
+}
+
+/// This member's ranks are about to give up on it, whatever its launcher has said meanwhile.
+bool Agreement::is_overdue(Machine machine) const {
+  return own_.phase >= Phase::running && is_last_moment(silences_[machine].calls_without_ranks);
+}
+
+bool Agreement::is_time_to_evict() const {
   if (std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return true;
-  Duration timeout = Duration::max();
-  for (const auto& [machine, state] : present) timeout = std::min(timeout, state->timeout);
   return std::ranges::any_of(own_.missing, [&](Machine machine) {
-    if (!is_silent(machine)) return false;
-    // Ranks raise a shorter timeout above --evict-after, and it begins before the calls do.
-    return silences_[machine].unanswered_calls * tick >=
-           std::max(timeout - 4s - timeout / 100, own_.evict_after.value() + 1s);
+    return is_silent(machine) && (is_overdue(machine) || is_last_moment(silences_[machine].unanswered_calls));
   });
 }
 
 std::optional<Machine> Agreement::leader() const {
   for (Machine machine = 0; machine < machine_count_; ++machine) {
-    if (is_present(machine)) return machine;
+    // One that rejoins may never get its ranks started, and then another must have been counting.
+    const auto is_behind = [&] {
+      return machine != self_ && own_.phase >= Phase::running && states_.at(machine).phase < Phase::running;
+    };
+    if (is_present(machine) && !is_behind()) return machine;
   }
   return {};
 }

@@ -116,6 +116,7 @@ class Agreement final : private Receiver {
     std::uint32_t since_reading = ~0U;  ///< Its last message in that phase, which counts as no other.
     std::uint32_t ticks_reading = 0;
     std::uint32_t unanswered_calls = 0;
+    std::uint32_t calls_without_ranks = 0;  ///< Since it last said that its ranks work.
   };
 
   void on_message(Rank from, ByteView message) override;
@@ -143,7 +144,9 @@ class Agreement final : private Receiver {
   bool is_ready(Machine machine) const;
   bool is_only_witness(const MemberState& newcomer) const;
   bool is_silent(Machine machine) const;
-  bool is_time_to_evict(const std::map<Machine, const MemberState*>& present) const;
+  bool is_last_moment(std::uint32_t calls) const;
+  bool is_overdue(Machine machine) const;
+  bool is_time_to_evict() const;
   std::optional<Machine> leader() const;
   bool can_run(const MemberState& settled, const std::map<Machine, const MemberState*>& present) const;
 
@@ -163,6 +166,7 @@ class Agreement final : private Receiver {
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
   std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again
+  Duration shortest_timeout_ = Duration::max();    // of those that it has led
   Duration age_at_last_turn_{};
   Duration longest_sleep_{};  // likewise
   Dismissal dismissal_ = Dismissal::none;
