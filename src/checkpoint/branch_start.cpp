@@ -13,23 +13,28 @@
 namespace spikemux::checkpoint {
 namespace {
 
-/// A branch keeps its first checkpoint, and only that one's digest is of its own step. 0 if there is none.
+/// That of any intact part.
+std::optional<Digest> digest_of_checkpoint(Disk& disk, const Path& parts) {
+  for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
+    try {
+      return PartReader(disk, parts / name.name()).header().model;
+    } catch (const Damage&) {  // another part will do
+    }
+  }
+  return std::nullopt;
+}
+
+/// Every checkpoint of a branch has the first step in its digest. 0 if there is none.
 Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest model) {
-  const Step asked = origin.step;
-  // The mark may be lost, but a run writes no file of a later step before it has saved its first.
+  // A run writes a mark before its first checkpoint, and no file of a later step before it has saved that. So
+  // without a mark, this is a loss and no unsaved start.
   const Step last = last_step_with_a_file(disk, folder, list_record(disk, folder));
-  const Step saved = std::max(last_saved_step(disk, folder), std::max<Step>(last, 1) - 1);
+  const std::optional<Mark> mark = newest_mark(disk, folder);
+  const Step latest = std::min(origin.step, mark ? std::max(mark->saved, std::max<Step>(last, 1) - 1) : last);
   for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(folder)))) {
-    if (id.step > asked || id.step > saved) continue;
-    origin.step = id.step;
-    const Path parts = checkpoints_in(folder) / id.name();
-    for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
-      try {
-        if (PartReader(disk, parts / name.name()).header().model == stored_digest(model, origin))
-          return id.step;
-        break;
-      } catch (const Damage&) {  // another part will do
-      }
+    const std::optional<Digest> stored = digest_of_checkpoint(disk, checkpoints_in(folder) / id.name());
+    for (origin.step = std::min(id.step, latest); stored && origin.step > 0; --origin.step) {
+      if (stored_digest(model, origin) == stored) return origin.step;
     }
   }
   return 0;
