@@ -92,3 +92,22 @@ def test_values_that_nest_would_shift_past_a_left_out_autapse_are_refused():
         nest.Connect(neurons[[0, 1]], neurons[[0, 2]], rule, {"weight": [1.0, 2.0]})
     nest.Connect(neurons[[0, 2]], neurons[[1, 2]], rule, {"weight": [3.0, 4.0]})
     assert nest.GetConnections().weight == 3.0
+
+
+class Millivolts(float):
+    unit = "mV"
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        lambda neurons, value: neurons.set(V_m=[value, value]),
+        lambda neurons, value: nest.Connect(neurons, neurons[0], syn_spec={"weight": [[1.0, value]]}),
+        lambda _, value: nest.random.normal(value),
+        lambda _, value: nest.random.uniform(max=value),
+        lambda _, value: nest.random.exponential(value),
+    ],
+)
+def test_no_unit_is_dropped_in_a_list_or_a_random_value(use):
+    with pytest.raises(spikemux.InputError, match="plain number"):
+        use(nest.Create("iaf_psc_exp", 2), Millivolts(3))

@@ -41,9 +41,16 @@ def is_sequence(value: Any) -> bool:
     return isinstance(value, list | tuple | range) or (isinstance(value, np.ndarray) and value.ndim > 0)
 
 
+def _refuse_any_units(value: Any) -> None:
+    refuse_units(value)
+    for each in value if isinstance(value, list | tuple) else ():
+        if type(each) not in (int, float):
+            _refuse_any_units(each)
+
+
 def by_position(value: Any) -> Any:
     """Any other container of values, such as a DataFrame's column, as an array or a list."""
-    refuse_units(value)
+    _refuse_any_units(value)
     if (
         is_sequence(value)
         or isinstance(value, str | Mapping | np.ndarray)

@@ -22,6 +22,7 @@ from .host_link import Message, Rows, address_of
 from .round import FAILED, RELINK_S, Caller, Desk, Round
 
 DEFAULT_TIMEOUT_S = 300.0
+START_PHASES = 3  # Each may wait out the timeout, so the hosts' runs give up that far apart.
 END = ["end"]
 AGAIN = ["again"]
 
@@ -98,7 +99,7 @@ class Hosts:
             history = json.loads((run.folder / f"generation-{indices.index(self._index)}.json").read_bytes())
             self._keep_only([indices[at] for at in history["ran"]["hosts"]])
 
-    def start(self) -> None:
+    def start(self, timeouts: int = 1) -> None:
         """Opens a round, in which this host's script shows that it lives."""
         if self._side is not None or len(self._members) == 1:
             return
@@ -112,7 +113,7 @@ class Hosts:
             address_of(self._members[min(self._members)])
         except (OSError, ValueError) as error:
             raise InputError(f"the options for several hosts cannot be used: {error}") from None
-        own = Round(self._rounds, self._members, secret, self._timeout_s)
+        own = Round(self._rounds, self._members, secret, timeouts * self._timeout_s)
         self._side = Desk(own, self._failed) if self.is_first else Caller(own, self._index)
 
     def ask(self, kind: str, name: str, service: Service) -> NDArray[Any]:
@@ -153,7 +154,7 @@ class Hosts:
         if self._evict_after_s is None or len(self._members) < 3 or has_simulated():
             return False
         before = len(self._members)
-        self.start()
+        self.start(timeouts=START_PHASES)
         if isinstance(self._side, Caller):
             order = self._request(self._side, ["meet", AGAIN])[0]
         else:

@@ -1,11 +1,13 @@
 """`nest.random`."""
 
+from ..plain_values import refuse_units
 from .errors import NESTError
 from .laws import Law
 from .parameters import Parameter
 
 
 def uniform(min: float = 0.0, max: float = 1.0) -> Parameter:
+    _require_plain(min, max)
     if min >= max:
         raise NESTError(f"a uniform Parameter needs min < max, not {min} and {max}")
     law = Law("uniform", low=float(min), high=float(max))
@@ -27,10 +29,17 @@ def lognormal(mean: float = 0.0, std: float = 1.0) -> Parameter:
 
 
 def exponential(beta: float = 1.0) -> Parameter:
+    _require_plain(beta)
     return Parameter(lambda rng, size: beta * rng.exponential(size=size))
 
 
+def _require_plain(*values: float) -> None:
+    for value in values:
+        refuse_units(value)
+
+
 def _law(kind: str, mean: float, std: float) -> Law:
+    _require_plain(mean, std)
     if std < 0:
         raise NESTError(f"a {kind} Parameter needs std >= 0, not {std}")
     return Law(kind, float(mean), float(std))
