@@ -40,6 +40,15 @@ Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest mod
   return 0;
 }
 
+/// The run's own folder counts before those of leavers.
+Step first_step_in_any_folder(Disk& disk, const RunOptions& options, Digest model) {
+  for (const Path& folder : run_folders_in(disk, options.folder, options.subfolders)) {
+    if (const Step step = stored_first_step(disk, folder, options.origin.value(), model); step > 0)
+      return step;
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, const RunOptions& options,
@@ -49,7 +58,7 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
   const bool lists = is_first_on_machine(communicator);
   const std::vector<std::uint64_t> highest =
       all_reduce(communicator, Channel::main,
-                 {lists ? stored_first_step(disk, options.folder, origin, model) : 0,
+                 {lists ? first_step_in_any_folder(disk, options, model) : 0,
                   lists ? last_saved_step(disk, options.folder) : 0, origin.unsaved_end},
                  Reduction::max);
   const std::uint64_t first_step = highest[0];

@@ -45,6 +45,21 @@ Mark stored_mark(const Context& context) {
   return context.leads() ? newest_mark(context.disk, context.folder).value_or(none) : none;
 }
 
+/// Collective. The last step that any leaver's folder of this run has reached.
+Step reached_by_leavers(const Context& context) {
+  Step reached = 0;
+  for (const SearchedFolder& each : search_path(context, false)) {
+    if (each.is_own()) continue;
+    const Path folder = each.path(context);
+    try {
+      if (digest_of_files(context.disk, folder) == context.model)
+        reached = std::max(reached, newest_mark(context.disk, folder).value_or(Mark()).reached());
+    } catch (const InputError&) {  // a mixture, or a later format
+    }
+  }
+  return static_cast<Step>(all_reduce(context.communicator, Channel::main, {reached}, Reduction::max)[0]);
+}
+
 /// Every site had the `reported` mark. Unless two still have it, a survivor may have slept through later
 /// saves of a successor that is now down. Nothing tells that from the plain loss of a disk.
 void doubt_single_witness(const Context& context, const Mark& stored, const Mark& reported,
@@ -212,14 +227,15 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
                       RunObserver& observer) {
   const Mark stored = stored_mark(context);
   const Mark mark = agree_on_mark(context, stored);
-  if (options.last_step < mark.reached()) {
+  const Step reached = std::max(mark.reached(), reached_by_leavers(context));
+  if (options.last_step < reached) {
     // The host may go on as if this step were done, so it must be this run's.
     if (context.leads() &&
         digest_of_files(context.disk, context.folder).value_or(context.model) != context.model)
       refuse_other_model(context.folder);
-    throw StepPassed(fmt::format("the run is saved up to step {}, and cannot end at step {}", mark.reached(),
-                                 options.last_step),
-                     mark.reached());
+    throw StepPassed(
+        fmt::format("the run is saved up to step {}, and cannot end at step {}", reached, options.last_step),
+        reached);
   }
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);

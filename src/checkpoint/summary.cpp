@@ -49,10 +49,13 @@ std::optional<Counts> find_summary(const Context& context, const SearchPath& fol
 }
 
 Step unsaved_end_in(Disk& disk, const Path& run_folder) {
-  const std::vector<std::string> names = list_record(disk, run_folder);
-  const Mark mark = newest_mark(disk, run_folder, names).value_or(Mark());
-  for (const SummaryId& id : parse_all<SummaryId>(names)) {
-    if (id.epoch == mark.epoch) return id.step;
+  const Mark mark = newest_mark(disk, run_folder).value_or(Mark());
+  for (const Path& folder : run_folders_in(disk, run_folder, {})) {
+    // A call that was killed has left a later mark, and no other end.
+    const bool was_killed = folder == run_folder && !mark.ended;
+    for (const SummaryId& id : parse_all<SummaryId>(disk.list(record_in(folder)))) {
+      if (id.step > mark.saved && (id.epoch == mark.epoch || was_killed)) return id.step;
+    }
   }
   return 0;
 }

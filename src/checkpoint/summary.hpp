@@ -13,7 +13,7 @@ void put_summary(const Context& context, Step step, const Counts& counts);
 std::optional<Counts> find_summary(const Context& context, const SearchPath& folders, Step step);
 
 /// The step at which the run last ended, if that was without a checkpoint. Else 0, and on a site that keeps
-/// no record.
+/// no record and has no keeper's folder inside its own.
 Step unsaved_end_in(Disk& disk, const Path& run_folder);
 
 }  // namespace spikemux::checkpoint

@@ -1,4 +1,6 @@
 // A host names its origin as that is by now. The branch keeps its first step, whichever file is lost.
+#include <gtest/gtest-spi.h>
+
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -25,6 +27,25 @@ class FirstStep : public ToyRun {
     finish(1, 1, 80);
     in_branch();
   }
+
+  /// It has a checkpoint of step 40, and has finished at 100.
+  void finish_without_a_checkpoint(Machine machines) {
+    finish(machines, machines, 40);
+    policy.when = When::never;
+    finish(machines, machines, 100);
+  }
+
+  int status_of_a_branch_from(const Path& origin) {
+    folder_of = [](Machine) { return 10; };
+    origin_on = [this, origin](Machine) { return origin_in(disk, origin); };
+    return run_all(1, 1, 120)[0].status;
+  }
+
+  void move_into_a_subfolder() {
+    fs::rename(folder(), scratch.path() / "left");
+    fs::create_directory(folder());
+    fs::rename(scratch.path() / "left", folder() / "left");
+  }
 };
 
 TEST_F(FirstStep, IsKnownFromTheOnlyCheckpointIfTheRecordIsLost) {
@@ -37,6 +58,40 @@ TEST_F(FirstStep, IsKnownFromLaterCheckpointsIfItsOwnIsLost) {
   branch_and_extend_origin(When::periodic);
   fs::remove_all(checkpoints().front());
   EXPECT_EQ(finish(1, 1, 120).result.first_step, 100U);
+}
+
+TEST_F(FirstStep, IsKnownFromALeaversFolder) {
+  branch_and_extend_origin(When::periodic);
+  move_into_a_subfolder();
+  EXPECT_EQ(finish(1, 1, 120).result.first_step, 100U);
+}
+
+TEST_F(FirstStep, OfARunIsNeverBeforeWhatALeaverHasSaved) {
+  finish(1, 1, 100);
+  move_into_a_subfolder();
+  EXPECT_THAT(run_all(2, 1, 40)[1].error, testing::HasSubstr("saved up to step 100"));
+}
+
+TEST_F(FirstStep, IsNotBeforeAnEndThatOnlyALeaverKnowsOf) {
+  finish_without_a_checkpoint(3);
+  for (const Machine machine : {0, 1}) fs::rename(folder(machine), folder(2) / std::to_string(machine));
+  EXPECT_EQ(status_of_a_branch_from(folder(2)), 2);
+}
+
+TEST_F(FirstStep, IsNotBeforeAnEndAfterWhichACallWasKilled) {
+  finish_without_a_checkpoint(1);
+  after_interval = [](Communicator&, Step) { throw Fault("killed"); };
+  EXPECT_EQ(run_all(1, 1, 200)[0].error, "killed");
+  after_interval = [](Communicator&, Step) {};
+  EXPECT_EQ(status_of_a_branch_from(folder()), 2);
+}
+
+// Expected to fail, by bug 304: the mark alone looks like that of a stop while lost steps are recomputed.
+TEST_F(FirstStep, IsNotBeforeAnEndWhoseSummaryIsLost) {
+  finish_without_a_checkpoint(1);
+  fs::remove(files_in(folder(), ".summary").at(0));
+  const int status = status_of_a_branch_from(folder());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 2), "status");
 }
 
 }  // namespace
