@@ -21,7 +21,8 @@ A snapshot of a whole file system keeps both, so it still voted.
   make several forgetful voters, so without a note they have no vote.
 
 **What it costs.** After a reboot, a bare majority of an odd number of machines with local disks (2 of 3, 3 of 5) no longer goes on by itself.
-It exits with 3 and says why, and a resume with a shorter list goes on. Even numbers lose nothing. The same holds for the first resume of a run of an earlier release.
+It exits with 3 and says why, and a resume with a shorter list goes on. Even numbers lose nothing. The same holds for the first resume of a run of 0.3.0 to 0.5.0, which left no note.
+A folder of 0.2.1 that has run since the boot keeps its full vote (bug 110). That trusts that no release in between has evicted since, and that nobody has emptied `/dev/shm`.
 A recovery takes one more sync and up to 0.25 s more. A note takes a page of memory, and the newest 4,096 are kept. The protocol's version is 5.
 
 **Why that cost cannot be avoided.** Take machines A, B and C, stopped in order. In one history A dies for good, B reboots, and B and C are resumed.

@@ -7,6 +7,7 @@
 #include "launch/agreement/agreement.hpp"
 #include "launch/folder.hpp"
 #include "launch/folder/history_file.hpp"
+#include "launch/status/status_file.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -224,6 +225,11 @@ TEST(HistoryFile, AMachineOfTheReleaseWithoutGenerationsVotes) {
   replace_file(folder.path() / "machine-1.json", R"({"format": 1, "hosts": "a,b,c", "host_index": 1})");
   EXPECT_TRUE(first_history(folder.path(), own, 7, 3).votes);
   EXPECT_FALSE(first_history(folder.path(), {"a,b,d", 1, "secret"}, 7, 3).votes);
+  EXPECT_TRUE(first_history(folder.path(), own, 7, 3).is_in_doubt);
+  std::filesystem::create_directories(
+      folder.path() / "checkpoints" /
+      ("step0000000200-parts2-epoch" + std::to_string(calendar_time().count())));
+  EXPECT_FALSE(first_history(folder.path(), own, 7, 3).is_in_doubt) << "it has run since the boot";
   EarlierFiles earlier;
   remember_host_options(folder.path(), own, {}, earlier);
   EXPECT_FALSE(first_history(folder.path(), own, 7, 3).votes);

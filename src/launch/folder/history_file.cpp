@@ -15,6 +15,8 @@
 #include "launch/folder/own_names.hpp"
 #include "launch/status/status_file.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/sleep_watch.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -175,7 +177,11 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
     return json.contains(key) && json.at(key) == value;
   };
   history.votes = run != 0 && has("format", 1) && has("hosts", host_options.hosts);
-  if (history.votes) question_vote(history, folder, host_options, run);
+  if (!history.votes) return history;
+  question_vote(history, folder, host_options, run);
+  // Its epochs are times. If it has run since the boot, a vote after the upgrade would have left a note.
+  const auto boot = static_cast<Epoch>((calendar_time() - time_since_boot()).count());
+  if (history.votes && newest_epoch(*make_system_disk(), folder) > boot) history.is_in_doubt = false;
   return history;
 }
 
