@@ -236,3 +236,15 @@ def test_a_machine_whose_disk_hangs_is_evicted_before_the_others_give_up(lab, mo
         cluster.stop(runs)
     until(lambda: all(run.process.poll() is not None for run in lab.commands), "the evicted machine to leave")
     cluster.finish()
+
+
+def test_restarts_of_ranks_do_not_put_an_eviction_off(lab):
+    runs = Cluster(lab, 3).start_endless(3, "--evict-after", 14)
+    ranks = runs[0].status()["pids"] + runs[1].status()["pids"]
+    runs[2].crash()
+    runs[0].when_waiting_for([2])
+    time.sleep(9)
+    send(ranks, signal.SIGKILL)
+    killed = time.monotonic()
+    runs[0].when_logged("go on without")
+    assert time.monotonic() - killed < 14

@@ -14,6 +14,7 @@ namespace spikemux::launch {
 namespace {
 
 constexpr Duration longest_gap_between_signs = std::chrono::seconds(2);
+constexpr Duration time_to_name_again = std::chrono::seconds(4);
 /// The ranks simulate nothing until their joining is noted.
 constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 
@@ -38,12 +39,16 @@ class RankWatch {
     if (has_slept || oldest_sign > missed_since_) counts_from_ = now;
     const bool all_work = now - std::max(oldest_sign, counts_from_) < longest_gap_between_signs;
     missed_since_ = all_work ? TimePoint::max() : std::min(missed_since_, now);
+    // A rank's restart ends every wait for a moment, which must not begin the count for an eviction anew.
+    const std::uint64_t before = std::exchange(intervals_, notes_.front().intervals);
+    if (before != intervals_ || any_in(notes_, &RankNotes::has_reported)) held_up_until_ = {};
+    if (any_in(notes_, &RankNotes::is_held_up)) held_up_until_ = now + time_to_name_again;
     const Epoch epoch = epoch_in(notes_, &RankNotes::started);
     const bool any_hangs = std::ranges::any_of(
         notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after_; });
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
     return {epoch_in(notes_, &RankNotes::joined) != 0,
-            any_in(notes_, &RankNotes::is_held_up),
+            now < held_up_until_,
             all_work && !any_hangs,
             notes_.front().intervals,
             epoch,
@@ -53,6 +58,8 @@ class RankWatch {
  private:
   std::span<const RankNotes> notes_;
   Duration hangs_after_;
+  std::uint64_t intervals_ = 0;
+  TimePoint held_up_until_;
   TimePoint looked_ = std::chrono::steady_clock::now();
   TimePoint counts_from_ = looked_;
   TimePoint missed_since_ = TimePoint::max();
