@@ -16,6 +16,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.3 s for a restart, and only if they overlap. The first timeout must come after 10 s of them and before they end; a slow peer has 20 s. A timeout of 9 s failed 27 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
 | The simulated disk never failed a read | A quarter of the files that are changed or cut short get a bad sector. |
 | Checkpoints beyond the saved step were not counted at the end, and a replaced machine excused a third on local disks too | All are counted, and only a shared folder has that excuse. |
+| Parts rotted only once they were saved, which hid [bug 297](bug-297-part-damaged-before-it-is-copied.md) | On several disks, also while they are written. |
 | `finished` passed after any exit status, at any step | Only at the last step. |
 | On a machine but the first, any failure of a reader or of `status` passed if its message had the word "machine" | Only a reader's status 2. |
 | Any `--weights-every`, also `checkpoint`, allowed a third checkpoint | Only one that makes checkpoints brief. |
@@ -37,7 +38,7 @@ A model that had not written these rules judged each reason, but for the first t
 | Where learning can be replayed, an anchor and two bases pass under any policy | An earlier job of the seed may have had another. | Sound, and within the stated room. It does not check that the third is an anchor. |
 | The record at the end is not checked on a disk that was damaged since the last recovery, nor its length once a longer run has taken the folder over | Damage can come after the run's own last reading. | Sound (2 seeds). A blind spot for damage before it, which `test_drawn_endings.py` covers. |
 | A reader may fail on a disk that is damaged or loses power meanwhile | It must still give nothing wrong. | Sound. |
-| Files rot only once they are saved, and on one disk at a time | One that rots before it is copied is spoilt on both machines. | Not sound: that is one fault on one disk. It hid bug 297, and must go with it. |
+| Files rot on one disk at a time. A part that is being saved only gets a flipped bit, and a segment rots only once it is saved | A save whose own file vanishes or cannot be opened ends the run with 3, like a failed write. | Sound for parts (9 of 15,000 seeds). A blind spot for segments, which `test_drawn_endings.py` covers in the last save. |
 | A replaced machine that wakes may take a saved step back if two disks have lost files, and then must mostly say so | Bug 54, and two faults. | It excuses that bug, and must go with it. |
 | Whom a wait names is judged for one fault or two, from 2 s after the standstill until 2 s before the timeout, and not once a process has finished | With more, the right answer is not clear. | A blind spot. |
 | `generations/` empties one disk at a time, and has one command and one list | The promises cover one lost disk. | Sound. `test_drawn_commands.py` has several commands and lists. |

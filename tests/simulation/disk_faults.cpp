@@ -92,18 +92,20 @@ std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
   std::vector<Path> files = victim.volume->files_in(run_folder);
   // On one disk the record has a copy, and a checkpoint has none.
   const bool is_one_disk = cluster_.has_shared_disk() || cluster_.machines().count() == 1;
-  // Only what is saved: a file that is spoilt before it was copied is spoilt on both machines.
   std::erase_if(files, [&](const Path& file) {
     const auto state = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
     const auto series = file.extension() == ".copy" ? checkpoint::Series::copy : checkpoint::Series::original;
     const auto spikes = checkpoint::SegmentId::parse(file.filename().string(), series);
-    const Step step = state && !is_one_disk ? state->step : spikes ? spikes->range.last : max_step;
-    return step > checker_.resume_floor() || file.extension() == checkpoint::unfinished_suffix;
+    return state ? is_one_disk : !spikes || spikes->range.last > checker_.resume_floor();
   });
   if (!cluster_.has_recovered() || files.empty()) return std::nullopt;
   const Path file = chance_.pick(files);
   timeline_.trace(Detail::events, "FAULT {} rots on c{}", file.native(), victim.computer);
-  victim.volume->spoil(file, chance_);
+  // A save whose own file vanishes or cannot be opened fails, as it does in fail_write().
+  const auto state = checkpoint::CheckpointId::parse(file.parent_path().filename().string());
+  const bool is_being_saved =
+      state && (state->step > checker_.resume_floor() || file.extension() == checkpoint::unfinished_suffix);
+  is_being_saved ? victim.volume->flip_a_bit(file, chance_) : victim.volume->spoil(file, chance_);
   cluster_.note_loss_of_files(machine_of(victim));
   return 0s;
 }

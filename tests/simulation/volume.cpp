@@ -119,6 +119,12 @@ void Volume::remove(const Path& path) {
   folder.sync();
 }
 
+void Volume::flip_a_bit(const Path& file, Chance& chance) {
+  is_spoilt = true;
+  Bytes& content = find(file)->content;
+  if (!content.empty()) content[chance.below(content.size())] ^= std::byte{1};
+}
+
 Volume Volume::clone() const {
   Volume copy = *this;
   Copies copies;

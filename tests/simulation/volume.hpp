@@ -52,6 +52,8 @@ class Volume {
   void lose_client(Computer computer, Chance& chance);
   /// Flips a bit in the file, cuts it short, or removes it. Some can then not even be opened.
   void spoil(const Path& file, Chance& chance);
+  /// In what a read gives, until the next power loss or for good if the file is synced first.
+  void flip_a_bit(const Path& file, Chance& chance);
   /// A file, or a folder with all in it.
   void remove(const Path& path);
 
