@@ -8,8 +8,6 @@ later call on the origin had been killed, and when its summary was lost.
 **Cause.** Only a summary of the mark's own epoch, in the top folder, showed such an end.
 
 **Fix.** The subfolders' summaries count too, and so does an earlier epoch's beyond the saved step if the last call was killed.
+On one disk the summary is written twice, since the mark alone looks like that of a stop while lost steps are recomputed.
 
-**What remains.** With the summary lost, the mark looks like that of a stop while lost steps are recomputed, from which a branch may begin. A second copy of the
-summary, or a flag in the mark, would end it, and neither was tried.
-
-**Test.** `FirstStep.IsNotBeforeAnEnd*` in `tests/checkpoint/first_step_test.cpp`. The last is expected to fail, and shows what remains.
+**Test.** `FirstStep.IsNotBeforeAnEnd*` in `tests/checkpoint/first_step_test.cpp`.

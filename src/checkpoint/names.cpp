@@ -120,11 +120,13 @@ std::optional<Mark> Mark::parse(std::string_view name) {
       Mark{numbers[3], narrow(numbers[0]), narrow(numbers[1]), name.ends_with(".ended"), numbers[2]}, name);
 }
 
-std::string SummaryId::name() const { return fmt::format("step{:010}-epoch{}.summary", step, epoch); }
+std::string SummaryId::name() const {
+  return fmt::format("step{:010}-epoch{}.summary{}", step, epoch, copy ? ".copy" : "");
+}
 
 std::optional<SummaryId> SummaryId::parse(std::string_view name) {
   const auto numbers = numbers_in<2>(name);
-  return if_named(SummaryId{narrow(numbers[0]), numbers[1]}, name);
+  return if_named(SummaryId{narrow(numbers[0]), numbers[1], name.ends_with(".copy")}, name);
 }
 
 std::string LossNote::name() const { return fmt::format("step{:010}-epoch{}.lost", step, epoch); }

@@ -86,6 +86,7 @@ struct Mark {
 struct SummaryId {
   Step step = 0;
   Epoch epoch = 0;
+  bool copy = false;  ///< On one disk there are two.
 
   std::string name() const;
   static std::optional<SummaryId> parse(std::string_view name);

@@ -31,9 +31,11 @@ void put_summary(const Context& context, Step step, const Counts& counts) {
   output.put(context.model);
   output.put(step);
   output.raw(counts.to_bytes());
-  NewFile file(context.disk, folder / SummaryId{step, context.epoch}.name());
-  seal(file.file(), FileKind::summary, body_offset, description);
-  file.publish();
+  for (const Series series : context.kept_series()) {
+    NewFile file(context.disk, folder / SummaryId{step, context.epoch, series == Series::copy}.name());
+    seal(file.file(), FileKind::summary, body_offset, description);
+    file.publish();
+  }
   for (const SummaryId& id : parse_all<SummaryId>(context.disk.list(folder))) {
     if (id.epoch < context.epoch) discard(context.disk, folder / id.name());
   }

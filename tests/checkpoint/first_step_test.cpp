@@ -1,6 +1,4 @@
 // A host names its origin as that is by now. The branch keeps its first step, whichever file is lost.
-#include <gtest/gtest-spi.h>
-
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -86,12 +84,10 @@ TEST_F(FirstStep, IsNotBeforeAnEndAfterWhichACallWasKilled) {
   EXPECT_EQ(status_of_a_branch_from(folder()), 2);
 }
 
-// Expected to fail, by bug 304: the mark alone looks like that of a stop while lost steps are recomputed.
 TEST_F(FirstStep, IsNotBeforeAnEndWhoseSummaryIsLost) {
   finish_without_a_checkpoint(1);
   fs::remove(files_in(folder(), ".summary").at(0));
-  const int status = status_of_a_branch_from(folder());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 2), "status");
+  EXPECT_EQ(status_of_a_branch_from(folder()), 2);
 }
 
 }  // namespace
