@@ -127,6 +127,10 @@ struct RunOptions {
   /// run lacks only such pairs, which the user cannot know to be neighbours, it is refused and not
   /// recomputed.
   std::vector<Machine> before_gaps = {};
+  /// A run that has finished at `last_step` without a checkpoint is simulated again, for the host's state. If
+  /// this is false, such a call only completes the record and gives the result, and leaves that state as it
+  /// is.
+  bool needs_final_state = true;
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.
@@ -161,10 +165,10 @@ struct StepPassed : InputError {
 };
 
 /// Collective. Returns when the last step, or the step of a requested stop, is saved; a finished run's whole
-/// record is then synced on machine 0. The caller may have joined before. It may use the communicator
-/// further, also for another run(), and must leave() it. It is a UsageError if the processes' options, but
-/// for their paths, or the digests from connect() differ. On any error but StepPassed it aborts the run for
-/// all, with exit_status_of(error) as the code, and rethrows.
+/// record is then synced on machine 0, and the host has the state of RunResult::last_step. The caller may
+/// have joined before. It may use the communicator further, also for another run(), and must leave() it. It
+/// is a UsageError if the processes' options, but for their paths, or the digests from connect() differ. On
+/// any error but StepPassed it aborts the run for all, with exit_status_of(error) as the code, and rethrows.
 RunResult run(Simulation& simulation, Communicator& communicator, Disk& disk, const RunOptions& options,
               RunObserver& observer);
 

@@ -52,10 +52,11 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
                 RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
   RecordSurvey record(context, folders, observer);
-  const bool may_have_finished = options.checkpoints.when == CheckpointPolicy::When::never &&
-                                 record.whole_through() >= options.last_step;
+  const bool summary_would_do = !options.needs_final_state &&
+                                options.checkpoints.when == CheckpointPolicy::When::never &&
+                                record.whole_through() >= options.last_step;
   std::optional<Counts> summary =
-      may_have_finished ? find_summary(context, folders, options.last_step) : std::nullopt;
+      summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
   CheckpointChoice choice =
       choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
   return {std::move(record), std::move(summary), std::move(choice)};

@@ -13,6 +13,7 @@ struct RecoveryOptions {
   Step last_step = 0;
   CheckpointPolicy checkpoints;
   bool may_recompute = true;
+  bool needs_final_state = true;
   std::uint64_t recoveries = 0;  ///< As far as this process knows.
   Mark reported;                 ///< The epoch and step that it last knew to be saved, if any.
   std::set<Path> distrusted;     ///< Files that failed when they were last read.

@@ -42,6 +42,7 @@ class Runner {
         call_(communicator, disk, options) {
     recovery_.last_step = options.last_step;
     recovery_.may_recompute = options.may_recompute;
+    recovery_.needs_final_state = options.needs_final_state;
     recovery_.checkpoints = options.checkpoints;
     recovery_.reported = mark_of_earlier_call();
   }

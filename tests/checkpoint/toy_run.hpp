@@ -93,6 +93,7 @@ class ToyRun : public testing::Test {
   std::function<std::optional<Origin>(Machine)> origin_on = [](Machine) { return std::nullopt; };
   SubfolderFilter subfolders;
   std::vector<Machine> before_gaps;
+  bool needs_final_state = false;  // as for the program
   std::function<void(Communicator&, Step)> after_interval = [](Communicator&, Step) {};
   std::function<void(Communicator&)> before_run = [](Communicator&) {};
   std::function<void(Rank)> before_load = [](Rank) {};
@@ -144,7 +145,8 @@ class ToyRun : public testing::Test {
                              true,
                              subfolders,
                              model.seed,
-                             before_gaps};
+                             before_gaps,
+                             needs_final_state};
     Toy toy(model, options.placement, &communicator);
     toy.before_load = [&] { before_load(rank); };
     Observer observer(*this, communicator, outcome);

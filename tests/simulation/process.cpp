@@ -71,8 +71,9 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
   timeline_.sleep(timeline_.chance().spread(100us, 100ms));  // building the wiring
   Host host(around_.model, communicator, plan_.exchange, *this);
   host_ = &host;
-  const RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
-                           plan_.checkpoints};
+  RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
+                     plan_.checkpoints};
+  options.needs_final_state = false;  // as for the program
   while (true) {
     try {
       in_run_ = &communicator;
