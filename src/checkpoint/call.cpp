@@ -100,6 +100,17 @@ void Call::compare(Digest model, const Placement& placement, Step origin_step) c
        {{"digests from connect()", model}, {"placements", placement.digest()}, {"origins", origin_step}});
 }
 
+void Call::end_with(const StepPassed& passed) const {
+  try {
+    end();
+  } catch (const PeerAborted& aborted) {
+    // Only a peer that has passed the barrier gives this reason.
+    if (!std::string_view(aborted.what()).ends_with(passed.what())) throw;
+  }
+  // A host that does not catch it never leaves, and a peer may yet lack the barrier's last message.
+  communicator_.impl().member.abort_unless_going_on(exit_status_of(passed), passed.what());
+}
+
 void Call::end() const {
   try {
     communicator_.barrier(Channel::main);

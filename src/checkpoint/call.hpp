@@ -18,6 +18,8 @@ class Call {
   /// Collective, once this process knows how the call ends for all. Afterwards all know it, so the host may
   /// end the epoch.
   void end() const;
+  /// The same for a call that is about to throw this.
+  void end_with(const StepPassed& passed) const;
 
  private:
   Epoch join_with_folder();

@@ -50,18 +50,18 @@ class Runner {
   RunResult run() {
     for (;;) {
       std::optional<Damage> damage;
-      std::exception_ptr passed;  // No collective may wait inside a handler.
+      std::optional<StepPassed> passed;  // No collective may wait inside a handler.
       try {
         return run_epoch();
       } catch (const EpochEnded&) {
       } catch (const Damage& found) {
         damage = found;
-      } catch (const StepPassed&) {
-        passed = std::current_exception();
+      } catch (const StepPassed& found) {
+        passed = found;
       }
       if (passed) {
-        call_.end();
-        std::rethrow_exception(passed);
+        call_.end_with(*passed);
+        throw StepPassed(*passed);
       }
       if (damage) distrust(*damage);
       recovery_.recoveries = so_far_.result.recoveries + 1;

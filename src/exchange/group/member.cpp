@@ -46,7 +46,14 @@ Member::Member(Transport& transport, Scheduler& scheduler, const CommunicatorOpt
   if (layout_.size() > 1 && options.stand_ins == nullptr) pump_.start();
 }
 
-Member::~Member() { pump_.stop(); }
+Member::~Member() {
+  try {
+    if (pending_abort_ && pending_abort_->waits == waits_[index_of(Channel::main)].count)
+      abort(pending_abort_->code, pending_abort_->reason);
+  } catch (const std::exception&) {  // the peers then see what a crash would show them
+  }
+  pump_.stop();
+}
 
 Epoch Member::enter(Epoch floor) {
   const Pump::Lock lock = pump_.lock();
@@ -110,6 +117,11 @@ void Member::abort(int code, const std::string& reason) {
   const Pump::Lock lock = pump_.lock();
   if (failure_) return;  // a process that was replaced must not end its successor's run
   declare({Verdict::Cause::aborted, rank(), code, {}, reason.substr(0, max_reason_bytes)});
+}
+
+void Member::abort_unless_going_on(int code, const std::string& reason) {
+  const Pump::Lock lock = pump_.lock();
+  pending_abort_ = {code, reason, waits_[index_of(Channel::main)].count};
 }
 
 void Member::declare(Verdict verdict) {

@@ -41,6 +41,8 @@ class Member final : Pump::Client, Roster::Listener {
   void finish();
   bool has_finished() const;
   void abort(int code, const std::string& reason);
+  /// For an error that the host may catch: abort() comes only if this is destroyed before its next wait.
+  void abort_unless_going_on(int code, const std::string& reason);
 
   /// Throws what any blocking call would. Returns the epoch.
   Epoch check() const;
@@ -68,6 +70,12 @@ class Member final : Pump::Client, Roster::Listener {
     bool for_room = false;  // to send, rather than for messages
     StreamId stream = 0;
     std::vector<Transfer> peers;
+  };
+
+  struct PendingAbort {
+    int code = 0;
+    std::string reason;
+    std::uint64_t waits = 0;  // of the main channel
   };
 
   void begin_wait(StreamId stream, std::span<const Transfer> peers, bool for_room = false);
@@ -113,6 +121,7 @@ class Member final : Pump::Client, Roster::Listener {
   std::array<Wait, channel_count> waits_;
 
   std::exception_ptr failure_;  // of this process alone
+  std::optional<PendingAbort> pending_abort_;
   Duration since_repeat_{};
   bool has_left_ = false;
 };
