@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "checkpoint/commit.hpp"
+#include "checkpoint/mark.hpp"
 #include "exchange/group/member.hpp"
 
 namespace spikemux::checkpoint {
@@ -199,7 +200,11 @@ Counts IntervalLoop::end() {
 
 /// Damage ends the epoch before any process has left it, and the recovery mends it.
 void IntervalLoop::verify_record() const {
-  if (context_.keeps_record()) Archive(context_).verify(step_);
+  if (context_.keeps_record()) {
+    Archive(context_).verify(step_);
+    if (newest_mark(context_.disk, context_.folder).value_or(Mark()).held < step_)
+      throw Damage(record_in(context_.folder), "the file that says how far it is saved is missing");
+  }
   context_.communicator.barrier(Channel::main);
 }
 

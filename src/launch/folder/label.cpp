@@ -4,6 +4,15 @@
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+/// Not only the mark is asked, since that of 0.2.1 is an empty file.
+bool has_files_before_0_5(Disk& disk, const Path& folder) {
+  const auto formats = last_steps_by_format(disk, folder, [](const Path&, const Path&) { return false; });
+  return !formats.empty() && writer_of(formats.begin()->first) < sim::Release::v0_5;
+}
+
+}  // namespace
 
 Digest as_begun(const Manifest& manifest, Digest digest) {
   constexpr Digest since_0_5 = 5;
@@ -20,11 +29,8 @@ void require_own_label(const Path& folder) {
   const auto disk = make_system_disk();
   const Digest label = stored_steps(*disk, folder).label;
   if (label == label_of(*manifest)) return;
-  const std::uint32_t format = format_of_mark(*disk, folder);
   // Earlier releases wrote no label, and a damaged mark has none.
-  if (label == 0 &&
-      (manifest->begun_by < sim::Release::v0_5 || format == 0 || writer_of(format) >= sim::Release::v0_5))
-    return;
+  if (label == 0 && (manifest->begun_by < sim::Release::v0_5 || !has_files_before_0_5(*disk, folder))) return;
   throw InputError(folder.string() +
                    " holds a record that was saved for another model than its run.json names, as when one "
                    "run is copied over another");
