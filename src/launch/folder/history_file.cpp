@@ -83,7 +83,7 @@ bool is_original(const Path& file) {
 void retire_links_to(const Path& file) {
   if (Inode(file).names < 2 || !is_original(file)) return;
   const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {0, 0}}};
-  const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor opened(open(file.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   if (futimens(opened.get(), times.data()) == 0) fsync(opened.get());
 }
 
