@@ -45,6 +45,7 @@ std::string to_text(const Manifest& manifest) {
                       {"step", origin->step},
                       {"digest", hex(origin->model)},
                       {"changes", hex(origin->changes)}};
+    if (!manifest.knows_origins_path) json["origin"]["fetched"] = true;
   }
   if (manifest.earlier_step > 0) json["earlier_step"] = manifest.earlier_step;
   if (manifest.origins_gains) json["origins_gains"] = hex(*manifest.origins_gains);
@@ -69,6 +70,7 @@ Manifest manifest_from(std::string_view text) try {
   if (const auto origin = json.find("origin"); origin != json.end()) {
     manifest.origin = {path_from(origin->at("folder")), origin->at("step"), from_hex(origin->at("digest")),
                        from_hex(origin->value("changes", Json("0")))};
+    manifest.knows_origins_path = !origin->value("fetched", false);
   }
   if (json.contains("origins_gains")) manifest.origins_gains = from_hex(json.at("origins_gains"));
   manifest.origins_run = from_hex(json.value("origins_run", Json("0")));

@@ -39,6 +39,7 @@ struct Manifest {
   sim::Release begun_by = sim::Release::current;  ///< In a branch, it may be later than `edition`.
   bool has_checksum = true;                       ///< False in format 1.
   std::uint64_t origins_run = 0;                  ///< Of a branch. 0 before format 4.
+  bool knows_origins_path = true;                 ///< False if that came with another machine's run.json.
   friend bool operator==(const Manifest&, const Manifest&) = default;
 };
 

@@ -72,11 +72,21 @@ std::set<sim::Restart> restarts_among(const std::vector<sim::Change>& changes) {
   return restarts;
 }
 
-/// An origin may have been moved, or else extended or removed, since the branch began.
-bool is_origin(const Path& folder, const Origin& origin) {
+/// A machine that knows only another's path takes any where no other run is.
+bool is_origins_place(const Path& folder, const Manifest& branch) {
   std::error_code ignored;
-  const bool is_in_place =
-      weakly_canonical(absolute(folder) / "x", ignored) == weakly_canonical(origin.folder / "x", ignored);
+  if (weakly_canonical(absolute(folder) / "x", ignored) ==
+      weakly_canonical(branch.origin.value().folder / "x", ignored))
+    return true;
+  if (branch.knows_origins_path) return false;
+  const std::optional<Manifest> there = readable_manifest(folder);
+  return !there || there->run == branch.origins_run;
+}
+
+/// An origin may have been moved, or else extended or removed, since the branch began.
+bool is_origin(const Path& folder, const Manifest& branch) {
+  const Origin& origin = branch.origin.value();
+  const bool is_in_place = is_origins_place(folder, branch);
   try {
     const Origin found = origin_in(*make_system_disk(), folder);
     return found.model == origin.model && (is_in_place || found.step == origin.step);
@@ -191,7 +201,7 @@ std::optional<std::string> check_stored_branch(Request request, const Manifest& 
     throw InputError(fmt::format("{} holds a branch of an earlier release; go on with: {} resume {}",
                                  folder.string(), request.program, shell_word(folder)));
   }
-  if (!inheritance || (manifest.origin && !is_origin(request.origin.value(), *manifest.origin))) {
+  if (!inheritance || (manifest.origin && !is_origin(request.origin.value(), manifest))) {
     throw InputError(fmt::format("{} holds a run that is no branch of {}", folder.string(),
                                  request.origin.value().string()));
   }

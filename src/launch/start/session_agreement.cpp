@@ -174,6 +174,7 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   job_.check_folder();
   ModelCopyDraft draft(job_.folder, group_.member);
   Manifest manifest = agreed;
+  manifest.knows_origins_path = !agreed.origin;
   manifest.files = startup.fetch_model(agreed.model, draft);
   const auto install = [&] {
     const auto shared = readable_manifest(job_.folder);  // another member may have been quicker
@@ -197,6 +198,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   agreed.files = stored_->files;
   if (agreed.origin && stored_->origin) {
     agreed.origin->folder = request_.origin ? absolute(*request_.origin) : stored_->origin->folder;
+    agreed.knows_origins_path = request_.origin || stored_->knows_origins_path;
   }
   // A machine without the origin need not have the file that --model names either.
   const auto lacks_file = [](const Request& request) {

@@ -1,0 +1,11 @@
+# Bug 318: a branch begins one save early (open)
+
+**Found by.** A model that tested the folders of 0.5.0 had it as a lead, and another reproduced it.
+
+**How it showed.** The origin's machines crashed after the first had marked step 3900 and before the second had. `status` on the first gave 3900. With that disk lost, `branch` began at 3600 and said so, though `resume` went on from 3900 (H1, H18). The origin keeps all its files.
+
+**Cause.** A branch's step is the latest mark of any machine, and is fixed before the ranks meet. A recovery takes the newest complete checkpoint, marked or not.
+
+**Fix.** None has been tried. With three disks no one folder shows that a checkpoint is complete, so the launchers would have to compare their lists of parts before they fix the step. Resuming and stopping the origin first avoids it.
+
+**Test.** `test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked` in `tests/cli/test_origins_of_machines.py`, expected to fail.

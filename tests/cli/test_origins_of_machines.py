@@ -1,0 +1,54 @@
+"""A branch on several machines, each with its own folder of the origin."""
+
+import json
+import shutil
+import signal
+
+import pytest
+from cluster import Cluster, signal_all
+from gates import Gates, needs_gates
+from lab import MODEL, is_gone, until
+from test_identity import branch, ends, warm_up
+
+
+@pytest.mark.parametrize("fate", ["removed", "extended"])
+def test_a_machine_with_a_new_disk_resumes_a_branch_by_its_own_path(lab, fate):
+    cluster = Cluster(lab, 2)
+    warm = warm_up(cluster)
+    lab.call("run", MODEL, "--out", "other", "--duration", 60)
+    assert ends([branch(cluster, each, warm[each], "--duration", 80) for each in cluster.all]) == [0, 0]
+    shutil.rmtree(lab.path / "disk1")
+    assert ends([cluster.resume(each, "--duration", 90) for each in cluster.all]) == [0, 0]
+    if fate == "removed":
+        for folder in warm:
+            shutil.rmtree(lab.path / folder)
+    else:
+        longer = ("--duration", 70)
+        runs = [lab.start("resume", warm[each], *cluster.host_options(each), *longer) for each in cluster.all]
+        assert ends(runs) == [0, 0]
+    again = ("--resume", "--duration", 100, "--timeout", 30)
+    assert branch(cluster, 1, "other", *again).end() == 2
+    assert ends([branch(cluster, each, warm[each], *again) for each in cluster.all]) == [0, 0]
+    lab.check()
+    assert branch(cluster, 1, "nowhere", *again).end() == 2
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 318: only a mark tells a branch its first step", strict=True)
+def test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 2), Gates(lab, monkeypatch)
+    cluster.folders = ["warm0", "warm1"]
+    runs = cluster.start_endless(2)
+    with gates.closed("sync", "warm1/record/saved") as reached:
+        reached()
+        until(lambda: lab.status("warm0")["last_saved_step"] > lab.status("warm1")["last_saved_step"])
+        ranks = [pid for run in runs for pid in run.children()]
+        for run in runs:
+            signal_all(run, signal.SIGKILL)
+        ends(runs)
+        until(lambda: all(map(is_gone, ranks)))
+    saved, end = lab.status("warm0")["last_saved_step"], lab.soon("warm0")
+    shutil.rmtree(lab.path / "warm0")
+    cluster.folders = ["run", "disk1"]
+    assert ends([branch(cluster, each, f"warm{each}", *end) for each in cluster.all]) == [0, 0]
+    assert json.loads((lab.path / "run/run.json").read_text())["origin"]["step"] == saved
