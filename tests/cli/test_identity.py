@@ -172,7 +172,10 @@ def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
     assert mistaken.end() == 2
     assert ends([cluster.resume(0), *runs]) == [0] * 3
     assert spikes(lab, "run") == spikes(lab, "right")
-    assert snapshot(lab.path / "disk1/model") == snapshot(lab.path / "disk2/model")
+    models = [snapshot(lab.path / folder / "model") for folder in ("disk1", "disk2")]
+    fetched, kept = (json.loads(model.pop("run.json.spare")) | {"checksum": None} for model in models)
+    assert fetched["origin"].pop("fetched")
+    assert (fetched, models[0]) == (kept, models[1])
 
 
 @pytest.mark.parametrize("resume", [(), ("--resume",)])
