@@ -3,7 +3,8 @@
 // Doubles add multiples of a power of two, the quantum, exactly up to 2^53 quanta. If all terms have one
 // sign, a sum only grows, and its last value shows whether it ever left that range. Where the terms have more
 // digits between them than that, a sum is kept in several planes, each with a finer quantum than the one
-// before. A term's digits are dealt out to the planes, which all stay exact.
+// before. A term's digits are dealt out to the planes, which all stay exact: a full one carries into the one
+// before.
 //
 // InputSums is this with a ring of steps around it. The inline functions are not for -ffast-math.
 #pragma once
@@ -41,7 +42,7 @@ class SumGrid {
 
   /// For whole numbers.
   SumGrid();
-  /// For sums below `sum`, of up to so many `terms`, with digits down to 2^quantum. Throws a UsageError
+  /// For sums below `sum`, with digits down to 2^quantum. So many `terms` need no carry. Throws a UsageError
   /// unless `sum` is above 0 and below 2^highest_limit.
   SumGrid(double sum, double terms, int quantum);
 
@@ -53,7 +54,7 @@ class SumGrid {
   std::size_t planes() const { return quanta_.size(); }
   std::span<const double> quanta() const { return quanta_; }  ///< By plane.
   Plane plane(std::size_t index) const { return {quanta_[index], inverse_quanta_[index]}; }
-  double limit() const { return quanta_.front() * 0x1p53; }
+  double limit() const { return limit_of(0); }
 
   /// To the nearest multiple of the last quantum. What is not below the limit, or NaN, becomes infinity.
   double round(double term) const {
@@ -66,10 +67,17 @@ class SumGrid {
   void add(double term, double* sum, std::size_t stride) const {
     for (std::size_t index = 0; index + 1 < planes(); ++index, sum += stride) {
       const double part = plane(index).part_of(term);
-      *sum += part;
+      add_part(index, part, sum, stride);
       term -= part;
     }
-    *sum += term;
+    add_part(planes() - 1, term, sum, stride);
+  }
+
+  /// Adds a multiple of one plane's quantum. Here `sum` points into that plane.
+  void add_part(std::size_t index, double part, double* sum, std::size_t stride) const {
+    if (index > 0 && std::abs(*sum + part) >= limit_of(index)) [[unlikely]]
+      return add_with_carry(index, part, sum, stride);
+    *sum += part;
   }
 
   /// Turns `count` consecutive sums into their totals, in the first plane, and zeroes the other planes. A
@@ -77,6 +85,8 @@ class SumGrid {
   void add_up(double* sums, std::size_t count, std::size_t stride) const;
 
  private:
+  double limit_of(std::size_t index) const { return quanta_[index] * 0x1p53; }
+  void add_with_carry(std::size_t index, double part, double* sum, std::size_t stride) const;
   void make_planes(int first, int last);
 
   int widest_ = 1;  // the largest step from one quantum's exponent to the next

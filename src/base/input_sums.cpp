@@ -144,7 +144,7 @@ class InputSums::Ring {
       const std::uint64_t key = stored - key_offset_;
       if (key > keys()) throw FormatError("a neuron's pending input does not fit the longest delay");
       const Place place = place_of(neuron, key);
-      planes_[place.plane * cells_ + place.cell] += in.get<double>();
+      grid_.add_part(place.plane, in.get<double>(), &planes_[place.plane * cells_ + place.cell], cells_);
       uses_planes_[place.step % steps_] = 1;
     }
   }

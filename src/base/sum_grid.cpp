@@ -69,6 +69,19 @@ void SumGrid::make_planes(int first, int last) {
   for (const double quantum : quanta_) inverse_quanta_.push_back(1 / quantum);
 }
 
+/// It carries the whole limit. So the plane keeps its parts' sum modulo that, in whatever order they came.
+void SumGrid::add_with_carry(std::size_t index, double part, double* sum, std::size_t stride) const {
+  const double limit = limit_of(index);
+  // Releases up to 0.5.0 could save a plane that was no longer exact. That must still show.
+  if (std::abs(*sum) >= limit || std::abs(part) >= limit) {
+    *sum += part;
+    return;
+  }
+  const double full = std::copysign(limit, part);
+  *sum = (*sum - full) + part;
+  add_part(index - 1, full, sum - stride, stride);
+}
+
 void SumGrid::add_up(double* sums, std::size_t count, std::size_t stride) const {
   if (planes() == 1) return;
   if (planes() == 2)

@@ -3,30 +3,38 @@
 import pytest
 
 MODEL = """
-simulation.duration_ms = 1
-synapse_type = [{ name = "weak", model = "tsodyks2_synapse", params = { U = 1e-7, u = 1e-7 } }]
-population = [{ name = "P", size = 1, model = "parrot_neuron" },
-              { name = "E", size = 1, model = "iaf_psc_exp" }]
-stimulus = [{ model = "poisson_generator", target = "P", rate = 3e9, stop = 0.1 }]
-[[projection]]
-source = "P"
-target = "E"
-rule = "all_to_all"
-synapse_type = "weak"
-weight = 1.2345
-delay = 0.1
+simulation.duration_ms = 12
+synapse_type = [{{ name = "weak", model = "tsodyks2_synapse", params = {{ U = 1e-7, u = 1e-7 }} }},
+                {{ name = "plain", model = "static_synapse" }}]
+population = [{{ name = "P", size = 1, model = "parrot_neuron" }},
+              {{ name = "E", size = 2, model = "{neuron}" }}]
+stimulus = [{{ model = "poisson_generator", target = "P", rate = 1e10, stop = 0.1 }}]
+recorder = [{{ name = "R", model = "multimeter", target = "E", record_from = ["{sampled}"], interval = 0.1 }}]
+projection = [
+  {{ source = "P", target = "E", rule = "all_to_all", synapse_type = "{kind}", weight = {w}, delay = 10 }},
+  {{ source = "E", target = "E", rule = "all_to_all", synapse_type = "plain", weight = 1e3, delay = 1 }},
+  {{ source = "E", target = "E", rule = "all_to_all", synapse_type = "plain", weight = 1.3e-12, delay = 1 }},
+]
 """
+TINY = 1.2345e-7
+CASES = {
+    "plastic": {"neuron": "iaf_psc_exp", "sampled": "I_syn_ex", "kind": "weak", "w": 1.2345},
+    "static": {"neuron": "iaf_psc_exp", "sampled": "I_syn_ex", "kind": "plain", "w": TINY},
+    "jumps": {"neuron": "iaf_psc_delta", "sampled": "V_m", "kind": "plain", "w": TINY},
+}
 
 
-def run(lab, expect):
-    (lab.path / "burst.toml").write_text(MODEL)
-    return lab.call("run", "burst.toml", "--out", "run", expect=expect)
+@pytest.mark.parametrize("case", CASES)
+def test_tiny_deliveries_are_summed_however_many_come(lab, case):
+    (lab.path / "burst.toml").write_text(MODEL.format(**CASES[case]))
+    lab.call("run", "burst.toml", "--out", "run", "--threads", 1)
+    lines = lab.call("traces", "run", "--recorder", "R").stdout.splitlines()
+    values = [float(line.split(",")[-1]) for line in lines[1:]]
+    expected = lab.report()["spikes"] * TINY
+    assert max(values) - values[0] == pytest.approx(expected, rel=0.1 if case == "plastic" else 1e-6)
 
-
-def test_a_run_that_too_many_tiny_deliveries_stop_names_that_cause(lab):
-    assert "many tiny ones" in run(lab, 2).stderr
-
-
-@pytest.mark.xfail(reason="bug 282: they fill the plane of their last digits", strict=True)
-def test_tiny_deliveries_are_summed_however_many_come(lab):
-    run(lab, 0)
+    lab.call("reference", "burst.toml", "--out", "reference")
+    lab.call("compare", "run", "reference")
+    lab.call("run", "burst.toml", "--out", "resumed", "--threads", 1, "--duration", 5)
+    lab.call("resume", "resumed", "--threads", 2, "--duration", 12)
+    lab.call("compare", "run", "resumed")

@@ -242,7 +242,7 @@ std::string overflow_message(const Model& model, Spike where) {
   }
   return fmt::format(
       "{} got more input than can be summed exactly (up to {:.3g}); a plastic weight may have grown without "
-      "bound, or too many tiny ones have come at once",
+      "bound",
       place, InputGrid(model).limit());
 }
 

@@ -65,6 +65,10 @@ class InputGrid {
   /// The same for many, each into its cell of `sums`. It overwrites the weights.
   void add(std::span<double> weights, const std::uint32_t* cells, double* sums, std::size_t stride) const;
 
+  void add_part(std::size_t plane, double part, double* sum, std::size_t stride) const {
+    sums_.add_part(plane, part, sum, stride);
+  }
+
   SumGrid::Plane first_plane() const { return sums_.plane(0); }
   /// An effective weight of at least this size has all its digits in the first plane.
   float smallest_coarse_weight() const { return static_cast<float>(sums_.quanta().front() * 0x1p23); }

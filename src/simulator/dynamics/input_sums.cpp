@@ -117,7 +117,8 @@ void InputGrid::add(std::span<double> weights, const std::uint32_t* cells, doubl
       if (!is_last) HWY_DYNAMIC_DISPATCH(take_parts)(some, sums_.quanta()[plane], parts.data());
       const double* terms = is_last ? some.data() : parts.data();
       double* plane_sums = sums + plane * stride;
-      for (std::size_t i = 0; i < some.size(); ++i) plane_sums[cells[first + i]] += terms[i];
+      for (std::size_t i = 0; i < some.size(); ++i)
+        sums_.add_part(plane, terms[i], plane_sums + cells[first + i], stride);
     }
   }
 }

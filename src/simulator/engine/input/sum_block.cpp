@@ -60,7 +60,7 @@ void SumBlock::add_fine(Cell cell, float weight) {
 void SumBlock::add_sum(Cell cell, std::size_t plane, double sum) {
   use_doubles(row_at(cell));
   if (!adds_up_all_ && plane > 0) list_if_new(cell);
-  doubles_[plane * plane_cells_ + cell] += sum;
+  grid_.add_part(plane, sum, &doubles_[plane * plane_cells_ + cell], plane_cells_);
 }
 
 bool SumBlock::is_among(Interval steps, std::uint32_t row) const {

@@ -39,13 +39,13 @@ class SumBlock {
     if (grid_.planes() == 1)
       return for_each(sums, [sums](Cell cell, Amount amount) { sums[cell] += std::bit_cast<float>(amount); });
     if (grid_.planes() == 2 && adds_up_all_) {
-      return for_each(
-          sums, [sums, fine = sums + plane_cells_, plane = grid_.first_plane()](Cell cell, Amount amount) {
-            const double weight = std::bit_cast<float>(amount);
-            const double part = plane.part_of(weight);
-            sums[cell] += part;
-            fine[cell] += weight - part;
-          });
+      return for_each(sums, [this, sums, fine = sums + plane_cells_, plane = grid_.first_plane()](
+                                Cell cell, Amount amount) {
+        const double weight = std::bit_cast<float>(amount);
+        const double part = plane.part_of(weight);
+        sums[cell] += part;
+        grid_.add_part(1, weight - part, fine + cell, plane_cells_);
+      });
     }
     for_each(sums, [this, sums, coarse = grid_.smallest_coarse_weight()](Cell cell, Amount amount) {
       if (const auto weight = std::bit_cast<float>(amount); std::abs(weight) >= coarse) [[likely]] {
