@@ -1,4 +1,4 @@
-"""Keys that programs write for later branches: a gain's `exact`, `longest_tau_plus`, and an edge file's `part`."""
+"""What a branch may change of the keys that scripts write."""
 
 import pytest
 
@@ -83,7 +83,10 @@ def test_exact_weights_stay_with_later_branches_only_if_they_were_sampled(lab, i
 @pytest.mark.parametrize(
     ("change", "cause"),
     [
-        ("projection.1.gain={from = 1, to = 3, steps = {from = [1, 2], to = [2, 4]}}", "but for its last digits"),
+        (
+            "projection.1.gain={from = 1, to = 3, steps = {from = [1, 2], to = [2, 4]}}",
+            "but for its last digits",
+        ),
         (EXACT.replace("0.3", "0.31"), "but for its last digits"),
         (EXACT.replace("[0.1]", "[0.1, 0.7]"), "as many numbers"),
         (EXACT.replace("[0.1]", "[0.1, 0.1]").replace("[0.3]", "[0.3, 0.3]"), "ascend"),

@@ -80,8 +80,9 @@ TEST_F(EdgeMeaningTest, AnEmptyColumnHidesNoRowNames) {
                              "\n",
                     shifted = "1>3 4 50;";
   for (const std::string empty : {"", R"("")"}) {
-    EXPECT_EQ(read(quoted + R"("1",3,4,5,2,)" + empty + "\n" + R"("2",7,8,6,1.5,"a")"), "3>4 5 20;7>8 6 15;");
-    EXPECT_EQ(read(quoted + R"("1",3,4,5,2,)" + empty, Release::v0_5), shifted);
+    const std::string first = fmt::format("{}\"1\",3,4,5,2,{}\n", quoted, empty);
+    EXPECT_EQ(read(first + R"("2",7,8,6,1.5,"a")"), "3>4 5 20;7>8 6 15;");
+    EXPECT_EQ(read(first, Release::v0_5), shifted);
   }
   expect_newly_refused("source,target,weight,delay,note\n1,3,4,5,2,", "'note' may have values, or be empty",
                        shifted);

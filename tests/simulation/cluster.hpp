@@ -96,7 +96,7 @@ class Cluster {
   Duration news_lost_until_{};
   bool has_lost_files_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
-  bool had_sleepers_ = false;  ///< That could write into the folder of those that went on.
+  bool had_sleepers_ = false;   ///< That could write into the folder of those that went on.
   bool has_recovered_ = false;
   std::size_t first_since_change_ = 0;  ///< Of the processes that started after disks or machines changed.
 };
