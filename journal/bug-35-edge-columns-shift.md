@@ -15,6 +15,10 @@ further column would have refused ordinary files. So `RowNameCheck` lets the row
 no id, weight or delay after the shift, shows that there are no row names. A file that bears both readings to its end is refused as
 ambiguous. That also meets a small file with two real further columns, and quotes in the header settle it.
 
+**What remains.** Row numbers that repeat, as in two tables joined without the second header, or a row that is invalid only after the shift, leave the plain reading as the
+only valid one, and it is taken. Those are the bytes of an ordinary file with two further columns, sorted by target. Letting most rows decide would refuse such files.
+An expected failure in `tests/cli/test_edge_titles.py` shows it.
+
 **Test.** `tests/model/edge_meaning_test.cpp`: `TheWordsOfATitleAreNoColumns`, which also holds each file to its old
 rows under the rules of 0.4.0. `tests/cli/test_stored_edges.py` goes on with a folder of that release.
 

@@ -1,5 +1,7 @@
 """Headers whose titles could be taken for more columns than they are."""
 
+import pytest
+
 MODEL = """
 [simulation]
 duration_ms = 1
@@ -20,6 +22,14 @@ def test_an_unknown_title_of_two_words_shifts_no_column_beside_row_names(lab):
     (lab.path / "edges.txt").write_text('row source target weight delay "path length"\n1 3 4 5 2 7\n')
     lab.call("run", "model.toml", "--out", "run")
     assert lab.call("weights", "run", "--synapse-type", "static_synapse").stdout.endswith("\n3,4,5,2\n")
+
+
+@pytest.mark.xfail(reason="bug 35: row numbers that repeat look like a source's", strict=True)
+def test_an_unknown_title_of_two_words_shifts_no_column_beside_row_names_that_repeat(lab):
+    (lab.path / "model.toml").write_text(MODEL)
+    (lab.path / "edges.txt").write_text("source target weight delay path length\n1 3 4 5 2 7\n1 3 6 5 2 7\n")
+    if lab.call("run", "model.toml", "--out", "run", expect=None).returncode != 2:
+        assert lab.call("weights", "run", "--synapse-type", "static_synapse").stdout.endswith("\n3,6,5,2\n")
 
 
 def test_an_empty_last_column_shifts_none_beside_the_row_names_of_r(lab):

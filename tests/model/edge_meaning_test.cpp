@@ -110,6 +110,21 @@ TEST_F(EdgeMeaningTest, RowNamesOfRMayComeBeforeATextAndInJoinedFiles) {
   EXPECT_THAT(read("kind," + header + R"("a","3","4","5","2","1")"), HasSubstr("this row has 6"));
 }
 
+TEST_F(EdgeMeaningTest, APaddedHeaderHidesNoRowNames) {
+  expect_newly_refused("source,target,weight,delay,\n1,3,4,5,2", "the empty title may have values",
+                       "1>3 4 50;");
+  expect_newly_refused("source;target;weight;delay;note;;\n1;3;4;5;2;a;", "the empty title", "1>3 4 50;");
+  EXPECT_EQ(read("source,target,weight,delay,note,\n1,3,4,5,2,"), "1>3 4 50;");
+  EXPECT_EQ(read("source,target,weight,delay,\n1,3,4,5,remark"), "1>3 4 50;");
+}
+
+TEST_F(EdgeMeaningTest, AFirstColumnThatRepeatsOrHasFractionsHoldsNoRowNames) {
+  EXPECT_EQ(read("delay distance source target weight\n1.5 20 1 2 3"), "1>2 3 15;");
+  EXPECT_EQ(read("kind source target weight delay distance\nexc 1 2 3 1 9\nexc 2 3 3 1 9"),
+            "1>2 3 10;2>3 3 10;");
+  EXPECT_EQ(read(header + "# source target weights delays\n1,2,3,1"), "1>2 3 10;");
+}
+
 TEST_F(EdgeMeaningTest, FurtherTitlesAreColumnsIfTheRowsOrQuotesShowIt) {
   const std::string titles = "source target weight delay a b\n";
   EXPECT_EQ(read(titles + "1 3 4 5 2 7\n1 4 4 5 2 7"), "1>3 4 50;1>4 4 50;");

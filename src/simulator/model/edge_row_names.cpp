@@ -26,7 +26,7 @@ void RowNameCheck::read_header() {
 
 /// Whether the row is a connection too if the titles up to `joint` belong to the next field.
 bool RowNameCheck::fits(std::size_t joint, const EdgeTable::Row& row) const {
-  if (!doubt_->is_of_words && !table_.may_hide_empty_field(joint + 1)) return false;
+  if (!doubt_->is_of_words && !table_.may_be_no_column(joint + 1)) return false;
   for (std::size_t position = 0; position <= joint; ++position) {
     const EdgeTable::Column column = table_.columns()[position];
     if (column == EdgeTable::other) continue;
@@ -44,9 +44,12 @@ void RowNameCheck::note_row(const EdgeTable::Row& row) {
   if (header_line_ != table_.header_line()) read_header();
   std::erase_if(doubt_->joints, [&](std::size_t joint) { return !fits(joint, row); });
   if (doubt_->joints.empty()) return;
-  // No two rows have one name. A file whose sources never repeat has no more rows than there are neurons.
-  const bool is_id = table_.columns().front() <= EdgeTable::target;
-  if (is_id && !names_.insert(row[table_.columns().front()]).second) doubt_->joints.clear();
+  // A row's name is no fraction, and no other row has it. Ids repeat before there are more than neurons.
+  const double number = table_.number_at(0, row);
+  const std::size_t name =
+      std::isnan(number) ? std::hash<std::string_view>()(table_.field(0)) : std::hash<double>()(number);
+  if (number > std::floor(number) || names_.contains(name)) doubt_->joints.clear();
+  if (static_cast<double>(names_.size()) <= neurons_) names_.insert(name);
 }
 
 void RowNameCheck::finish() const {
@@ -56,6 +59,8 @@ void RowNameCheck::finish() const {
     const std::string cause =
         doubt.is_of_words
             ? fmt::format("{} may be two titles, or one", in_quotes(titles[joint] + ' ' + titles[joint + 1]))
+        : titles[joint + 1].empty()
+            ? "the empty title may have values, or be padding"
             : fmt::format("{} may have values, or be empty", in_quotes(titles[joint + 1]));
     table_.refuse_at(
         doubt.line,

@@ -1,6 +1,6 @@
-// A title of two words in a header that is split at spaces, or an empty field that is not counted, makes up
-// for row names that have no title, and the columns before it shift. Only the rows can show that this is not
-// so.
+// A title of two words in a header that is split at spaces, or an empty field or title that is not counted,
+// makes up for row names that have no title, and the columns before it shift. Only the rows can show that
+// this is not so.
 #pragma once
 
 #include <map>
@@ -34,7 +34,7 @@ class RowNameCheck {
   std::uint64_t header_line_ = 0;
   std::map<std::vector<std::string>, Doubt> doubts_;  ///< By the titles, which joined files repeat.
   Doubt* doubt_ = nullptr;
-  std::unordered_set<double> names_;  ///< Since the latest header.
+  std::unordered_set<std::size_t> names_;  ///< Hashed, since the latest header.
 };
 
 }  // namespace spikemux::sim

@@ -198,8 +198,9 @@ void EdgeTable::read_comment(std::string_view line) {
   if (is_strict_) refuse_if_a_row(line);
   if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
+  const bool may_name_units = is_since_0_5_1_ && line.find_first_of("([_/") != none;
   for (const char separator : separators) {
-    if (!header && is_strict_ && (is_since_0_5_1_ || separator == header_.separator))
+    if (!header && is_strict_ && (may_name_units || separator == header_.separator))
       refuse_if_a_header(line, separator);
   }
   if (!header) return;
@@ -354,8 +355,9 @@ bool EdgeTable::has_row_name() const {
          fields_.size() == header_.columns.size() + 1;
 }
 
-bool EdgeTable::may_hide_empty_field(std::size_t position) const {
+bool EdgeTable::may_be_no_column(std::size_t position) const {
   if (header_.columns[position] != other) return false;
+  if (position == width(header_.titles) && !trimmed(fields_[position]).empty()) return true;
   if (header_.separator == ' ') return begins_like_r_ && header_.columns.front() != other;
   return is_padded_ && position + 1 == header_.columns.size();
 }

@@ -24,8 +24,8 @@ class EdgeTable {
   const std::vector<Column>& columns() const { return header_.columns; }
   /// Whether only spaces say where a title ends.
   bool has_bare_words() const { return header_.separator == ' ' && !header_.has_quotes; }
-  /// Whether the latest row may have an empty field in that column which was not counted, beside a row name.
-  bool may_hide_empty_field(std::size_t position) const;
+  /// Whether the latest row may have a name, and no field that counts for that title.
+  bool may_be_no_column(std::size_t position) const;
   const std::string& title_of(Column column) const;
   std::uint64_t header_line() const { return header_.line; }
   /// The latest row's text in a column that is `other`, by its position among the titles.
