@@ -127,3 +127,34 @@ def test_delays_that_stay_far_below_their_bound_take_no_more_than_planned(lab):
     write_model(lab, 20, 4000, 'model = "iaf_psc_delta"', projection, more=depressing)
     plan, taken = plan_and_run(lab, "run", "--threads", 2, "--workers", 2, "--sharing", "by-target")
     assert 0.4 < taken["peak_rss"] / plan["memory_bytes"]["peak_rss"] < 1.2
+
+
+def test_one_neurons_long_delays_hide_no_other_process_from_the_plan(lab):
+    projection = """indegree = 20
+        synapse_type = "depressing"
+        weight = 0.1
+        delay = { distribution = "uniform", min = 0.1, max = 20 }"""
+    more = """[[synapse_type]]
+        name = "depressing"
+        model = "tsodyks2_synapse"
+        [[projection]]
+        source = "E"
+        target = { first = 1, last = 1 }
+        rule = "fixed_indegree"
+        indegree = 10
+        delay = 200"""
+    write_model(lab, 20, 12_000, 'model = "iaf_psc_delta"', projection, more=more)
+    plan, taken = plan_and_run(
+        lab, "run", "--processes", 2, "--threads", 2, "--workers", 2, "--sharing", "by-target"
+    )
+    assert taken["peak_rss"] < 1.2 * plan["memory_bytes"]["peak_rss"]
+
+
+def test_the_plan_is_of_the_process_that_has_an_edge_files_hub(lab):
+    ring = "".join(f"{each},{each + 1},1,1\n" for each in range(1, 1000))
+    (lab.path / "e.csv").write_text("source,target,weight,delay\n" + ring + "2,7,1,1\n" * 500_000)
+    write_model(
+        lab, 5, 1000, 'model = "iaf_psc_exp"', more='[[projection]]\nrule = "from_file"\nfile = "e.csv"'
+    )
+    plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
+    assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.1)

@@ -75,41 +75,61 @@ double entries_of_all_sources(const Model& model, Rank processes, const EngineOp
   return entries;
 }
 
-/// The part of each projection that ends on the process with the most synapses. Few targets spread unevenly.
-std::vector<double> parts_on_fullest(const Model& model, const Placement& placement, double even_part) {
+/// Synapses that spread evenly over their targets.
+struct Bundle {
+  std::size_t projection;
+  NeuronRange targets;
+  double synapses;
+};
+
+std::vector<Bundle> bundles_of(const Model& model) {
+  std::vector<Bundle> bundles;
+  for (std::size_t index = 0; index < model.projections.size(); ++index) {
+    const Projection& projection = model.projections[index];
+    const double synapses = bounds_of(model, projection).expected_connections;
+    double rest = synapses;
+    for (const Hub& hub : projection.file.hubs)
+      rest -= bundles.emplace_back(Bundle{index, {hub.target, 1}, synapses * hub.part}).synapses;
+    if (rest > 0) bundles.push_back({index, projection.targets, rest});
+  }
+  return bundles;
+}
+
+/// By projection, for the process with the most synapses. Few targets spread unevenly.
+std::vector<double> synapses_on_fullest(const Model& model, const Placement& placement, double parts) {
+  const std::vector<Bundle> bundles = bundles_of(model);
   const auto is_small = [&](NeuronRange targets) { return targets.size < 20.0 * placement.processes(); };
   std::map<std::pair<SourceId, std::uint32_t>, double> onto_small;
   double others = 0;
-  for (const Projection& each : model.projections) {
-    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) +=
-        bounds_of(model, each).expected_connections;
-  }
-  std::vector<double> synapses(placement.processes());
-  for (Rank rank = 0; rank < synapses.size(); ++rank)
-    synapses[rank] = others * even_part * placement.count_on(rank) / placement.largest_count();
-  for (const auto& [targets, connections] : onto_small) {
+  for (const Bundle& each : bundles)
+    (is_small(each.targets) ? onto_small[{each.targets.first, each.targets.size}] : others) += each.synapses;
+  std::vector<double> by_rank(placement.processes());
+  const double most_neurons = placement.largest_count();
+  for (Rank rank = 0; rank < by_rank.size(); ++rank)
+    by_rank[rank] = others / parts * placement.count_on(rank) / most_neurons;
+  for (const auto& [targets, synapses] : onto_small) {
     for (std::uint32_t i = 0; i < targets.second; ++i)
-      synapses[placement.rank_of(targets.first + i)] += connections / targets.second;
+      by_rank[placement.rank_of(targets.first + i)] += synapses / targets.second;
   }
-  const auto fullest = static_cast<Rank>(std::ranges::max_element(synapses) - synapses.begin());
-  std::vector<double> parts;
-  for (const Projection& each : model.projections) {
-    double part = is_small(each.targets) ? 0 : even_part;
+  const auto fullest = static_cast<Rank>(std::ranges::max_element(by_rank) - by_rank.begin());
+  std::vector<double> synapses(model.projections.size());
+  for (const Bundle& each : bundles) {
+    double own = 0;
     for (std::uint32_t i = 0; is_small(each.targets) && i < each.targets.size; ++i)
-      part += placement.rank_of(each.targets.first + i) == fullest ? 1.0 / each.targets.size : 0;
-    parts.push_back(part);
+      own += placement.rank_of(each.targets.first + i) == fullest ? 1 : 0;
+    synapses[each.projection] +=
+        is_small(each.targets) ? each.synapses * own / each.targets.size : each.synapses / parts;
   }
-  return parts;
+  return synapses;
 }
 
 /// The most learning synapses that one neuron is expected to have.
 double largest_learning_indegree(const Model& model) {
   std::map<std::uint64_t, double> changes;  // by target
-  for (const Projection& each : model.projections) {
-    if (!learns(model.synapse_types[each.type]) || each.targets.size == 0) continue;
-    const double indegree = bounds_of(model, each).expected_connections / each.targets.size;
-    changes[each.targets.first] += indegree;
-    changes[std::uint64_t{each.targets.first} + each.targets.size] -= indegree;
+  for (const Bundle& each : bundles_of(model)) {
+    if (!learns(model.synapse_types[model.projections[each.projection].type])) continue;
+    changes[each.targets.first] += each.synapses / each.targets.size;
+    changes[std::uint64_t{each.targets.first} + each.targets.size] -= each.synapses / each.targets.size;
   }
   double indegree = 0, largest = 0;
   for (const auto& [target, change] : changes) largest = std::max(largest, indegree += change);
@@ -128,13 +148,13 @@ struct Census {
   double queued_items = 0;  // if a spike passes each synapse
   double item_steps = 0;    // their delays' sum
 
-  Census(const Model& model, std::span<const double> parts, const RowTypes& row_types,
+  Census(const Model& model, std::span<const double> by_projection, const RowTypes& row_types,
          const InputGrid& grid) {
     std::map<Group, double> groups;
-    for (std::size_t index = 0; index < parts.size(); ++index) {
+    for (std::size_t index = 0; index < by_projection.size(); ++index) {
       const Projection& projection = model.projections[index];
-      const double all = bounds_of(model, projection).expected_connections, connections = all * parts[index];
-      on_all_processes += all;
+      const double connections = by_projection[index];
+      on_all_processes += bounds_of(model, projection).expected_connections;
       if (connections == 0) continue;
       groups[{row_types.of(projection.type), projection.sources.first, projection.sources.size}] +=
           connections;
@@ -256,7 +276,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const double firing_share = spikes_per_step * model.interval_steps;
   const RowTypes row_types(model, options, false, processes, workers);
   const InputGrid grid(model);
-  const Census census(model, parts_on_fullest(model, placement, 1 / parts), row_types, grid);
+  const Census census(model, synapses_on_fullest(model, placement, parts), row_types, grid);
   ExchangeOptions settings = exchange_options(model, placement, workers, row_types, options);
   const ExchangeForecast exchange = Exchange::predict(settings, workers, census.fan_outs, firing_share);
   const double burst_exchange_bytes =
@@ -271,7 +291,7 @@ Plan plan(const Model& model, Rank processes, Worker workers, const EngineOption
   const InputGeometry geometry = geometry_for(delay_bound(model));
   // A run goes by the delays that it has drawn. If they stay short, it may have rings, which take more than
   // queues.
-  Step ring_steps = delay_reached(model, 1 / parts);
+  Step ring_steps = delay_reached(model, parts);
   while (ring_steps < geometry.max_delay && geometry_for(ring_steps + 1).is_direct) ++ring_steps;
   const InputGeometry shorter = geometry_for(ring_steps);
   const std::vector<TypeBounds> bounds = bounds_by_type(model, row_types);

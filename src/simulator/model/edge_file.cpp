@@ -7,6 +7,7 @@
 #include "simulator/model/edge_columns.hpp"
 #include "simulator/model/edge_row_names.hpp"
 #include "simulator/model/given_weights.hpp"
+#include "simulator/model/hub_finder.hpp"
 #include "simulator/model/limits.hpp"
 
 namespace spikemux::sim {
@@ -105,12 +106,14 @@ void survey_edges(const Model& model, Projection& projection) {
   Extremes<SourceId> targets;
   Extremes<Step> delays;
   Extremes<float> weights;
+  HubFinder hubs;
   file.rows = 0;
   file.digest = stream_edges(model, projection, [&](std::span<const Edge> edges) {
     file.rows += edges.size();
     for (const Edge& edge : edges) {
       sources.add(edge.source);
       targets.add(edge.target);
+      hubs.add(edge.target);
       delays.add(edge.delay);
       if (edge.weight != 0) weights.add(std::max(static_cast<float>(std::abs(edge.weight)), FLT_MIN));
       note_given_weight(model, find_population(model.populations, edge.target), edge.weight, projection);
@@ -118,6 +121,7 @@ void survey_edges(const Model& model, Projection& projection) {
   });
   projection.sources = neurons_within(sources);
   projection.targets = neurons_within(targets);
+  file.hubs = hubs.hubs();
   file.min_delay = delays.least_or_zero();
   file.max_delay = delays.most;
   file.smallest_weight = weights.least_or_zero();

@@ -42,16 +42,17 @@ Step delay_bound(const Model& model) {
   return bound;
 }
 
-Step delay_reached(const Model& model, double part) {
+Step delay_reached(const Model& model, double processes) {
   Step reached = 0;
   for (const Projection& projection : model.projections) {
     const Distribution& delay = projection.delay_ms;
     const ProjectionBounds bounds = bounds_of(model, projection);
     const bool is_lognormal = delay.kind == Distribution::Kind::lognormal;
-    double steps = bounds.max_delay;
+    if (projection.targets.size < processes || bounds.expected_connections < 100 * processes) continue;
+    double steps = projection.rule == Rule::from_file ? bounds.min_delay : bounds.max_delay;
     if (projection.rule != Rule::from_file && (is_lognormal || delay.kind == Distribution::Kind::normal)) {
       // The largest of n normal draws lies about 0.5 below the root.
-      const double z = std::sqrt(2 * std::log1p(bounds.expected_connections * part)) - 1.5;
+      const double z = std::sqrt(2 * std::log1p(bounds.expected_connections / processes)) - 1.5;
       const double drawn = delay.mean + z * delay.std;
       steps = (is_lognormal ? std::exp(drawn) : drawn) * delay.scale / model.step_ms;
     }

@@ -7,8 +7,8 @@ namespace spikemux::sim {
 
 /// No connection has a longer delay.
 Step delay_bound(const Model& model);
-/// One that a process with this part of all synapses very likely draws, or exceeds.
-Step delay_reached(const Model& model, double part);
+/// One that each of so many processes very likely has, or exceeds.
+Step delay_reached(const Model& model, double processes);
 /// An estimate.
 double mean_delay_steps(const Model& model, const Projection& projection);
 
