@@ -7,5 +7,6 @@
 **Cause.** Only that checkpoint told at which step the branch had begun.
 
 **Fix.** Every checkpoint has that step in its digest, so it is searched for: one hash for each step, and just one if the host names the right step.
+If all checkpoints are lost, a segment of the record tells it in the same way.
 
-**Test.** `FirstStep.IsKnownFromLaterCheckpointsIfItsOwnIsLost` in `tests/checkpoint/first_step_test.cpp`.
+**Test.** `FirstStep.IsKnownFromLaterCheckpointsIfItsOwnIsLost` and `IsKnownFromTheRecordIfAllCheckpointsAreLost` in `tests/checkpoint/first_step_test.cpp`.

@@ -10,3 +10,7 @@ run in that layout took an end before its saved step, and recomputed up to it.
 **Fix.** Both look into the subfolders that a recovery would use. For the first step the top folder counts first. For the end, a subfolder's files must have the run's digest.
 
 **Test.** `FirstStep.IsKnownFromALeaversFolder` and `OfARunIsNeverBeforeWhatALeaverHasSaved` in `tests/checkpoint/first_step_test.cpp`.
+
+**What that left.** On a machine that keeps no record, a branch from a later step still took over a folder of another model, and removed its
+checkpoints, since the recovery looks at none before a branch's first step. A branch now never begins after a step that its folder has saved. The test is
+`FirstStep.IsNeverAfterWhatAnotherRunHasSavedInTheFolder`.

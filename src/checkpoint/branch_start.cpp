@@ -8,6 +8,7 @@
 #include "checkpoint/mark.hpp"
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
+#include "checkpoint/segment.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -24,20 +25,36 @@ std::optional<Digest> digest_of_checkpoint(Disk& disk, const Path& parts) {
   return std::nullopt;
 }
 
-/// Every checkpoint of a branch has the first step in its digest. 0 if there is none.
+/// That of any intact segment.
+std::optional<Digest> digest_of_record(Disk& disk, const Path& record,
+                                       const std::vector<std::string>& names) {
+  for (const SegmentId& id : parse_all<SegmentId>(names)) {
+    try {
+      return SegmentReader(disk, record, id).model();
+    } catch (const Damage&) {  // another segment will do
+    }
+  }
+  return std::nullopt;
+}
+
+/// Every checkpoint and segment of a branch has the first step in its digest. 0 if there is none.
 Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest model) {
   // A run writes a mark before its first checkpoint, and no file of a later step before it has saved that. So
   // without a mark, this is a loss and no unsaved start.
-  const Step last = last_step_with_a_file(disk, folder, list_record(disk, folder));
+  const std::vector<std::string> names = list_record(disk, folder);
+  const Step last = last_step_with_a_file(disk, folder, names);
   const std::optional<Mark> mark = newest_mark(disk, folder);
   const Step latest = std::min(origin.step, mark ? std::max(mark->saved, std::max<Step>(last, 1) - 1) : last);
+  const auto step_in = [&](std::optional<Digest> stored, Step highest) {
+    origin.step = stored ? highest : 0;
+    while (origin.step > 0 && stored_digest(model, origin) != stored) --origin.step;
+    return origin.step;
+  };
   for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(folder)))) {
     const std::optional<Digest> stored = digest_of_checkpoint(disk, checkpoints_in(folder) / id.name());
-    for (origin.step = std::min(id.step, latest); stored && origin.step > 0; --origin.step) {
-      if (stored_digest(model, origin) == stored) return origin.step;
-    }
+    if (const Step step = step_in(stored, std::min(id.step, latest)); step > 0) return step;
   }
-  return 0;
+  return step_in(digest_of_record(disk, record_in(folder), names), latest);
 }
 
 /// The run's own folder counts before those of leavers.
@@ -71,6 +88,14 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
                     origin.folder.string(), unsaved_end, origin.step));
   }
   if (first_step > 0) origin.step = static_cast<Step>(first_step);
+  // The recovery looks at no checkpoint before a branch's first step, and would remove these.
+  if (const std::uint64_t saved = highest[1]; first_step == 0 && saved > 0 && saved < origin.step) {
+    throw InputError(
+        fmt::format("the run in {} is saved up to step {}, so it is no branch from step {}: it was saved for "
+                    "another model or "
+                    "origin, or has lost the files that tell its first step",
+                    options.folder.string(), saved, origin.step));
+  }
   return origin;
 }
 

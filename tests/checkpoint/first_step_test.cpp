@@ -58,6 +58,24 @@ TEST_F(FirstStep, IsKnownFromLaterCheckpointsIfItsOwnIsLost) {
   EXPECT_EQ(finish(1, 1, 120).result.first_step, 100U);
 }
 
+TEST_F(FirstStep, IsKnownFromTheRecordIfAllCheckpointsAreLost) {
+  branch_and_extend_origin(When::periodic);
+  fs::remove_all(folder() / "checkpoints");
+  EXPECT_THAT(run_all(1, 1, 120)[0].error, testing::HasSubstr("cannot compute the steps up to 40"));
+}
+
+TEST_F(FirstStep, IsNeverAfterWhatAnotherRunHasSavedInTheFolder) {
+  finish(3, 3, 40);
+  const Path other = folder(2);  // which keeps no record
+  const std::vector<Path> saved = files_in(other, ".state");
+  folder_of = [](Machine) { return 5; };
+  finish(1, 1, 80);
+  fs::rename(other, scratch.path() / "10");
+  EXPECT_EQ(status_of_a_branch_from(folder()), 2);
+  fs::rename(folder(), other);
+  EXPECT_EQ(files_in(other, ".state"), saved);
+}
+
 TEST_F(FirstStep, IsKnownFromALeaversFolder) {
   branch_and_extend_origin(When::periodic);
   move_into_a_subfolder();
