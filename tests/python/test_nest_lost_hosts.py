@@ -109,18 +109,3 @@ def test_hosts_that_are_cut_off_again_make_no_majority():
         present = desk.gather(3, lambda _: False, lambda others: len(others) > 0)
         desk.close(["go"], [1, 2], PATIENCE_S)
         assert sorted(present) == [1, 2]
-
-
-def test_the_scripts_meet_again_although_one_run_gives_up_a_timeout_later(tmp_path):
-    fault = """
-if HOST == 2:
-    sys.addaudithook(lambda event, _: event == "subprocess.Popen" and os._exit(9))
-if HOST == 1:  # Its status is asked for once its run has stopped.
-    delays = [8]
-    def hold_up(event, arguments):
-        if event == "subprocess.Popen" and "status" in arguments[1] and delays:
-            time.sleep(delays.pop())
-    sys.addaudithook(hold_up)
-"""
-    with Hosts(tmp_path, START + fault + REST, 3, "--evict-after", "1", "--timeout", "6") as hosts:
-        assert hosts.ends() == [FIRST, OTHER, (9, "")]

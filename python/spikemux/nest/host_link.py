@@ -47,6 +47,21 @@ def listen_as(host: str) -> socket.socket:
     return socket.create_server(("", port), family=family, backlog=socket.SOMAXCONN, dualstack_ipv6=both)
 
 
+def answers(host: str, patience_s: float) -> bool:
+    """Whether a script or its run is at the host's port. Of a paused one, only the kernel takes the call."""
+    try:
+        connection = socket.create_connection(address_of(host), patience_s)
+    except OSError:
+        return False
+    with connection:
+        try:
+            connection.shutdown(socket.SHUT_WR)
+            connection.recv(1)
+        except OSError as error:
+            return not isinstance(error, TimeoutError)
+    return True
+
+
 @contextmanager
 def _as_connection_error() -> Iterator[None]:
     try:

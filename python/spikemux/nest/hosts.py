@@ -7,8 +7,10 @@ such runs made for whoever reads, and gives the answers. A single machine is the
 
 import json
 import os
+import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -19,7 +21,7 @@ from ..model import Table
 from ..runs import Run
 from .errors import unsupported
 from .host_link import Message, Rows, address_of
-from .round import FAILED, RELINK_S, Caller, Desk, Round
+from .round import FAILED, RELINK_S, Caller, Desk, Round, is_gone
 
 DEFAULT_TIMEOUT_S = 300.0
 START_PHASES = 3  # Each may wait out the timeout, so the hosts' runs give up that far apart.
@@ -43,6 +45,7 @@ class Hosts:
         self._index = int(options.get("host_index") or 0) if listed else 0
         self._side: Desk | Caller | None = None  # Of the round that is open.
         self._rounds = 0
+        self._voters = 0  # While runs fail to start: how many hosts were there before the first of those.
         self._process = os.getpid()
         self._timeout_s = DEFAULT_TIMEOUT_S
         self._evict_after_s: float | None = None
@@ -94,15 +97,20 @@ class Hosts:
 
     def note_run(self, run: Run) -> None:
         """It may have evicted some."""
+        self._voters = 0
         if len(self._members) > 1:
             indices = list(self._members)
             history = json.loads((run.folder / f"generation-{indices.index(self._index)}.json").read_bytes())
             self._keep_only([indices[at] for at in history["ran"]["hosts"]])
 
-    def start(self, timeouts: int = 1) -> None:
+    def start(self) -> None:
         """Opens a round, in which this host's script shows that it lives."""
         if self._side is not None or len(self._members) == 1:
             return
+        own = self._next_round()
+        self._side = Desk(own, self._failed) if self.is_first else Caller(own, self._index)
+
+    def _next_round(self) -> Round:
         if self._index not in self._members or not self._options.get("secret_file"):
             raise InputError(f"--hosts needs a --secret-file, and a --host-index below {self._listed}")
         try:
@@ -113,8 +121,7 @@ class Hosts:
             address_of(self._members[min(self._members)])
         except (OSError, ValueError) as error:
             raise InputError(f"the options for several hosts cannot be used: {error}") from None
-        own = Round(self._rounds, self._members, secret, timeouts * self._timeout_s)
-        self._side = Desk(own, self._failed) if self.is_first else Caller(own, self._index)
+        return Round(self._rounds, self._members, secret, self._timeout_s)
 
     def ask(self, kind: str, name: str, service: Service) -> NDArray[Any]:
         if self.are_several and os.getpid() != self._process:
@@ -147,21 +154,45 @@ class Hosts:
             yield
 
     def regroup(self, has_simulated: Callable[[], bool]) -> bool:
-        """Within a meeting, after a new run has stopped. Whether some are evicted, and the rest may retry.
+        """Within a meeting, after a run has stopped. Whether some are evicted, and the rest may retry.
 
-        The program evicts no host that has never joined the run, so the scripts must.
+        The program evicts no host that has never joined the run, so the scripts must. The lowest one
+        that answers leads. Two may do so in a cut cluster, but only one can have a majority of the voters.
         """
-        if self._evict_after_s is None or len(self._members) < 3 or has_simulated():
+        if self._evict_after_s is None or len(self._members) < 3:
             return False
         before = len(self._members)
-        self.start(timeouts=START_PHASES)
-        if isinstance(self._side, Caller):
+        own = replace(self._next_round(), timeout_s=START_PHASES * self._timeout_s)
+        sign_of_life = Desk(replace(own, hosts={self._index: self._members[self._index]}))
+        try:
+            if has_simulated():
+                return False
+            self._voters = self._voters or before
+            leader = self._lowest_that_answers()
+        finally:
+            sign_of_life.close(AGAIN, [], 0)
+        own = replace(own, hosts={index: host for index, host in own.hosts.items() if index >= leader})
+        if leader != self._index:
+            self._side = Caller(own, self._index)
             order = self._request(self._side, ["meet", AGAIN])[0]
         else:
+            self._side = Desk(own, self._failed)
+            self._side.call_the_silent()
             requests = self._gather(lambda _: False)
             order = self._order("go", _agreed(AGAIN, requests), requests)
         self._follow(order)
+        self._has_failed = False
         return order[1] == AGAIN and len(self._members) < before
+
+    def _lowest_that_answers(self) -> int:
+        deadline = time.monotonic() + START_PHASES * self._timeout_s
+        for index, host in self._members.items():
+            if index == self._index or not is_gone(host, self._silence_s):
+                return index
+            self._has_failed = True
+            if time.monotonic() > deadline:
+                break
+        raise RunStopped(f"no word from the script on host {min(self._members)}")
 
     def leave(self, has_failed: bool) -> None:
         """At the script's end. If it has failed, the others may still end well."""
@@ -211,11 +242,11 @@ class Hosts:
         return self._evict_after_s or self._timeout_s
 
     def _is_majority(self, others: Collection[int]) -> bool:
-        return 2 * (1 + len(others)) > len(self._members)
+        return 2 * (1 + len(others)) > (self._voters or len(self._members))
 
     def _order(self, verb: str, subject: Any, requests: dict[int, Message]) -> Message:
         """Ends the round on the first host. With --evict-after, a majority goes on without the missing."""
-        missing = [index for index in list(self._members)[1:] if index not in requests]
+        missing = [index for index in self._members if index != self._index and index not in requests]
         if subject == END:  # One that is late can still end well.
             missing = []
         if missing and not (self._evict_after_s and self._is_majority(requests)):
@@ -260,6 +291,8 @@ class Hosts:
         self._keep_only(order[2])
 
     def _keep_only(self, indices: list[int]) -> None:
+        if len(indices) < len(self._members):  # The answers may have gone with them.
+            self._provided.clear()
         self._members = {index: self._members[index] for index in indices}
 
 

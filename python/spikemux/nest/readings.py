@@ -58,6 +58,9 @@ class Readings:
         return self._weights[link]
 
     def provide(self, kind: str) -> None:
+        self._runner.despite_lost_hosts(lambda: self._provide(kind))
+
+    def _provide(self, kind: str) -> None:
         if kind == "state":
             self._runner.record_state(self._nodes.populations)
         elif (

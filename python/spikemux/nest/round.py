@@ -13,7 +13,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from ..errors import InputError
-from .host_link import HostLink, Message, Rows, address_of, listen_as
+from .host_link import HostLink, Message, Rows, address_of, answers, listen_as
 
 RETRY_S = 0.05
 BEAT_S = 0.5  # The longest time between two words of a host that lives.
@@ -36,6 +36,16 @@ class Round:
         return [self.number, list(self.hosts)]
 
 
+def is_gone(host: str, silence_s: float) -> bool:
+    """Whether neither its script nor its run answers for so long."""
+    deadline = time.monotonic() + silence_s
+    while not answers(host, LINK_S):
+        if time.monotonic() > deadline:
+            return True
+        time.sleep(RETRY_S)
+    return False
+
+
 class Desk:
     """The first host's side. Threads answer the others, whatever its script does meanwhile."""
 
@@ -52,7 +62,7 @@ class Desk:
         self._order: Message | None = None
         self._is_open = True
         soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 1024 + 2 * len(own.hosts))), hard))
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, min(hard, 1024 + 3 * len(own.hosts))), hard))
         first = own.hosts[min(own.hosts)]
         try:
             self._server = listen_as(first)
@@ -93,6 +103,19 @@ class Desk:
                     if not self._is_silent(index, silence_s)
                 }
             return dict(self._requests)
+
+    def call_the_silent(self) -> None:
+        """A script says nothing while it waits for its run, so until it comes, that run's answer counts."""
+
+        def call(index: int) -> None:
+            while self._is_open and index not in self._requests:
+                if answers(self._round.hosts[index], LINK_S):
+                    with self._changed:
+                        self._heard[index] = time.monotonic()
+                time.sleep(BEAT_S)
+
+        for index in self._heard:
+            threading.Thread(target=call, args=[index], daemon=True).start()
 
     def answer(self, question: Message, rows: Rows) -> None:
         with self._changed:

@@ -2,11 +2,12 @@
 
 A result does not depend on where a run stops, so a stage can be repeated when a script needs more of it.
 So a run may also go ahead of a series of short Simulates, and is repeated if the series ends early.
-The same goes for one that a Ctrl-C has left beyond the script's clock.
+The same goes for one that a Ctrl-C has left beyond the script's clock, or that has gone with lost hosts.
 """
 
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import count
@@ -29,6 +30,12 @@ from .settings import Settings
 from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_other_spikes, learns, reaches_back
 from .state_samples import StateSamples, recorder_name
 from .windows import MOST_STEPS
+
+LOST_ORIGIN = "this run is a branch, and cannot compute"  # The program's refusal, also after an eviction.
+
+
+class _HostsLost(Exception):
+    """A run could not start, and the scripts have agreed to go on without some hosts."""
 
 
 @dataclass
@@ -68,8 +75,23 @@ class Runner:
         last = self._stages[-1]
         return last.ahead or Record(self.run, last.last_step, self._settings)
 
+    def despite_lost_hosts(self, job: Callable[[], None]) -> None:
+        """All hosts' runs are made in such a job. It is begun anew until those that are left have its result.
+
+        That includes the latest run, from which the record and the state are read, and the script goes on.
+        """
+        while True:
+            with suppress(_HostsLost):
+                self._align()
+                job()
+                if not self._is_lost(self._stages[-1]):
+                    return
+                self._repeat_first(len(self._stages))
+
     def advance(self, stage: Stage, passed_step: int) -> None:
-        self._align()
+        self.despite_lost_hosts(partial(self._advance, stage, passed_step))
+
+    def _advance(self, stage: Stage, passed_step: int) -> None:
         last = self._stages[-1].document if self._stages else None
         changes = last is None or bool(stage.restarts) or differ(last, stage.document, NETWORK + DEVICES)
         self._lookahead.note_call(changes)
@@ -103,7 +125,6 @@ class Runner:
 
     def sample_at(self, step: int, recorders: list[Table]) -> None:
         """Repeats the stage with such a step up to there, for `samples` of these recorders."""
-        self._align()
         position = self._position_of(step)
         in_ms = self._settings.file_ms
         times = {"interval": in_ms(1), "start": in_ms(step - 1), "stop": in_ms(step)}
@@ -118,7 +139,6 @@ class Runner:
 
     def record_state(self, populations: list[Neurons]) -> None:
         """If the last stage has not recorded the neurons' values at its end, it is repeated."""
-        self._align()
         self._require_checkpoints()
         self._state_samples = self._state_samples or StateSamples(populations, self._settings)
         if self._stages[-1].last_step not in self._stages[-1].sampled:
@@ -176,7 +196,8 @@ class Runner:
             self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), following]
         else:
             self._stages[-1] = replace(last, run_step=None, ahead=None)
-            self._timed(partial(resume, last.run, **self._run_options(stage)))
+            simulate = partial(resume, last.run, **self._run_options(stage))
+            self._timed(simulate, partial(_is_beyond, last.run.folder, last.run_step))
             self._stages[-1] = replace(
                 last,
                 last_step=stage.last_step,
@@ -251,9 +272,12 @@ class Runner:
         """Only a run that goes on saves anew after an eviction, so an earlier one may be lost by now."""
         if position == 0:
             return None
-        if self._options.hosts.have_lost_neighbours(self._stages[position - 1].hosts):
+        if self._is_lost(self._stages[position - 1]):
             self._repeat_first(position)
         return self._stages[position - 1].run
+
+    def _is_lost(self, stage: StageRun) -> bool:
+        return self._options.hosts.have_lost_neighbours(stage.hosts)
 
     def _simulated(self, stage: Stage, position: int, sampled: range | None = None) -> StageRun:
         """After the stages before this position."""
@@ -270,24 +294,25 @@ class Runner:
             self._scratch = Scratch()
         scratch = self._scratch
         file = self._files.save(model, scratch.path / "model.toml")
-        while True:
-            out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
-            try:
-                with refusals_at_script_lines(file):
-                    done = self._timed(partial(_start, file, out, origin, stage, self._run_options(stage)))
-                break
-            except RunStopped:
-                if not self._options.hosts.regroup(partial(_has_simulated, out, origin)):
-                    raise
+        out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
+        with refusals_at_script_lines(file):
+            simulate = partial(_start, file, out, origin, stage, self._run_options(stage))
+            done = self._timed(simulate, lambda: _is_beyond(out, origin.status().done_step if origin else 0))
         scratch.claim(done.folder)
         hosts = self._options.hosts.members
         return StageRun(
             stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled, hosts
         )
 
-    def _timed(self, simulate: Callable[[], Run]) -> Run:
+    def _timed(self, simulate: Callable[[], Run], has_simulated: Callable[[], bool]) -> Run:
         began = time.monotonic()
-        done = simulate()
+        try:
+            done = simulate()
+        except SpikemuxError as error:
+            is_fault = isinstance(error, RunStopped) or LOST_ORIGIN in str(error)
+            if is_fault and self._options.hosts.regroup(has_simulated):
+                raise _HostsLost from error
+            raise
         self._options.hosts.note_run(done)
         if self._options.may_run_ahead:
             report = done.report()
@@ -320,8 +345,8 @@ def _start(model: Path, out: Path, origin: Run | None, stage: Stage, options: Ta
     return branch(origin, out, model=model, restart=stage.restarts or None, allow_no_effect=True, **options)
 
 
-def _has_simulated(folder: Path, origin: Run | None) -> bool:
+def _is_beyond(folder: Path, step: int) -> bool:
     try:
-        return Run(folder).status().done_step > (origin.status().done_step if origin else 0)
+        return Run(folder).status().done_step > step
     except InputError:  # The folder holds no run.
         return False
