@@ -6,6 +6,6 @@
 
 **Cause.** The choice of the newest `run.json` compared revisions and epochs also between different runs.
 
-**Fix.** The first machine that has a run names it. Only a folder of that run can be newer.
+**Fix.** The run that most folders hold counts, and of equals the first machine's (bug 326). Only a folder of that run can be newer.
 
 **Test.** `test_a_machine_with_a_younger_runs_folder_is_the_one_that_leaves` in `tests/cli/test_identity.py`.

@@ -111,3 +111,16 @@ def test_an_old_disk_takes_shares_for_the_present_number_of_processes(lab):
     cluster.finish("--processes", 3)
     put_back(lab, "disk1")
     cluster.finish("--shares", "1,2,1", "--timeout", 10)
+
+
+def test_a_first_disk_from_an_earlier_try_is_the_one_that_leaves(lab):
+    cluster = Cluster(lab, 3)
+    assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0] * 3
+    (lab.path / "run").rename(lab.path / "old")
+    for folder in cluster.folders[1:]:
+        shutil.rmtree(lab.path / folder)
+    assert [run.end() for run in [cluster.run(machine) for machine in cluster.all]] == [0] * 3
+    cluster.folders[0] = "old"
+    runs = [cluster.resume(machine, "--duration", 300, *EVICT, "--timeout", 20) for machine in cluster.all]
+    assert [run.end() for run in runs[1:]] == [0, 0]
+    assert runs[0].end() in (2, 3)  # or it came too late to hear anybody

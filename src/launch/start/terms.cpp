@@ -15,17 +15,24 @@ std::optional<Manifest> get_manifest(ByteReader& reader) {
   return text.empty() ? std::optional<Manifest>() : manifest_from(text);
 }
 
-/// A run that has begun comes before one that has not, and then the later revision. Two commands give
-/// the same one if the first never ran; the other has then left a later epoch. Of different runs, the earlier
-/// machine's counts.
+/// The later revision of a run comes first. Two commands give the same one if the first never ran; the other
+/// has then left a later epoch.
 bool supersedes(const FolderState& one, const FolderState& other) {
   const auto precedence = [](const FolderState& state) {
-    return std::tuple(state.manifest->run != 0, state.manifest->revision, state.doubt.empty(),
-                      state.newest_epoch);
+    return std::tuple(state.manifest->revision, state.doubt.empty(), state.newest_epoch);
   };
-  if (other.manifest->run != 0 && one.manifest->run != other.manifest->run) return false;
   if (one.manifest->run == 0 && !other_identity(*other.manifest, *one.manifest).empty()) return false;
   return precedence(one) > precedence(other);
+}
+
+/// The begun run that most folders hold, and of equals the earliest machine's. 0 if there is none.
+std::uint64_t prevailing_run(const std::vector<FolderState>& folders) {
+  const auto run_of = [](const FolderState& folder) { return folder.manifest ? folder.manifest->run : 0; };
+  std::map<std::uint64_t, std::size_t> holders;
+  for (const FolderState& folder : folders) holders[run_of(folder)] += run_of(folder) != 0 ? 1 : 0;
+  const auto most = std::ranges::max_element(
+      folders, {}, [&](const FolderState& folder) { return holders[run_of(folder)]; });
+  return most == folders.end() ? 0 : run_of(*most);
 }
 
 }  // namespace
@@ -53,16 +60,20 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
                          bool is_duration_given) {
   RunTerms terms{.manifest = {}, .launchers = Launchers(machine_count)};
   std::vector<FolderState> folders;
-  std::optional<std::size_t> newest;
-  for (const auto& [machine, state] : states) {
-    const FolderState& folder = folders.emplace_back(FolderState::of(*state));
+  folders.reserve(states.size());
+  for (const auto& [machine, state] : states) folders.push_back(FolderState::of(*state));
+  const std::uint64_t run = prevailing_run(folders);
+  const FolderState* newest = nullptr;
+  for (auto next = folders.begin(); const auto& [machine, state] : states) {
+    const FolderState& folder = *next++;
     terms.launchers[machine] = folder.launcher;
     terms.newest_epoch = std::max(terms.newest_epoch, folder.newest_epoch);
-    if (!folder.manifest || (newest && !supersedes(folder, folders[*newest]))) continue;
-    newest = folders.size() - 1;
+    if (!folder.manifest || folder.manifest->run != run) continue;
+    if (newest != nullptr && !supersedes(folder, *newest)) continue;
+    newest = &folder;
     terms.origin = machine;
   }
-  Manifest manifest = newest ? folders[*newest].manifest.value() : Manifest();
+  Manifest manifest = newest != nullptr ? newest->manifest.value() : Manifest();
   std::size_t witnesses = 0;
   for (const FolderState& folder : folders) {
     if (manifest.run == 0 && terms.refusal.empty()) terms.refusal = folder.cannot_begin;
@@ -72,8 +83,9 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
     add_earlier_work(manifest, *folder.manifest);
     witnesses += folder.manifest->options.at("duration") == manifest.options.at("duration") ? 1 : 0;
   }
-  if (witnesses == 1 && !is_duration_given) terms.refusal = folders[newest.value()].doubt;
-  if (!newest || !terms.refusal.empty()) return terms;
+  if (newest == nullptr) return terms;
+  if (witnesses == 1 && !is_duration_given) terms.refusal = newest->doubt;
+  if (!terms.refusal.empty()) return terms;
   terms.manifest = manifest;
   terms.manifest->files.clear();
   return terms;
