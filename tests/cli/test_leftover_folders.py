@@ -1,9 +1,11 @@
 """Leavers' folders inside a machine's own make a plain resume go on alone only if they hold the whole run."""
 
 import shutil
+import signal
+import subprocess
 
 import pytest
-from cluster import Cluster
+from cluster import Cluster, signal_all
 
 
 def gather(lab, cluster, machines):
@@ -28,3 +30,18 @@ def test_a_machine_with_old_or_too_few_subfolders_remembers_its_hosts(lab, machi
 def test_a_machine_with_the_folders_of_all_others_goes_on_alone(lab):
     gather(lab, Cluster(lab, 4), [1, 2, 3])
     lab.finish()
+
+
+def test_copies_of_a_run_that_has_saved_since_are_left_over(lab):
+    cluster = Cluster(lab, 2)
+    runs = cluster.start_endless(2)
+    signal_all(runs[1], signal.SIGSTOP)
+    subprocess.run(["cp", "-r", "disk1", "run/from1"], cwd=lab.path, check=False)  # a file may yet vanish
+    signal_all(runs[1], signal.SIGCONT)
+    for _ in range(4):
+        runs[0].when_saved_again()
+    cluster.stop(runs)
+    saved, duration = lab.status()["last_saved_step"], lab.soon("run")
+    runs = [lab.start("resume", folder, *duration) for folder in cluster.folders]
+    assert runs[0].end() == 0 and lab.report()["first_step"] == saved
+    assert "host 0 of 2" in runs[0].log and runs[1].end() == 0

@@ -35,8 +35,16 @@ std::vector<Path> machine_files(const Path& folder) {
   return files;
 }
 
-/// Whether the folder is shared with other machines, or has gathered the folders of all of them. A leaver's
-/// folder from before this machine last joined the others is only left over.
+/// Whether a subfolder is only left over: from before this machine last joined the others, or last saved.
+bool is_behind(const Path& subfolder, const Path& folder) {
+  const auto disk = make_system_disk();
+  if (newest_epoch(*disk, subfolder) < newest_epoch(*disk, folder)) return true;
+  Step held = last_saved_step(*disk, subfolder);  // a crash may have kept it from noting the last save
+  for (const auto& [format, step] : last_steps_by_format(*disk, subfolder, {})) held = std::max(held, step);
+  return held < last_saved_step(*disk, folder);
+}
+
+/// Whether the folder is shared with other machines, or has gathered the folders of all of them.
 bool serves_other_machines(const Path& folder, const HostOptions& own) {
   const auto index_in = [&](const Path& file) {
     const auto host_options = read_host_options(file);
@@ -45,12 +53,11 @@ bool serves_other_machines(const Path& folder, const HostOptions& own) {
   if (std::ranges::any_of(machine_files(folder),
                           [&](const Path& file) { return index_in(file) != own.index; }))
     return true;
-  const auto disk = make_system_disk();
   std::set gathered{own.index};
   for (const Path& subfolder : subfolders_of_run(folder)) {
     try {
       const std::vector<Path> files = machine_files(subfolder);
-      if (files.empty() || newest_epoch(*disk, subfolder) < newest_epoch(*disk, folder)) continue;
+      if (files.empty() || is_behind(subfolder, folder)) continue;
       for (const Path& file : files) gathered.insert(index_in(file));
     } catch (const DiskError&) {  // someone else's, such as lost+found
     }
