@@ -21,8 +21,10 @@ A snapshot of a whole file system keeps both, so it still voted.
   make several forgetful voters, so without a note they have no vote.
 
 **What it costs.** After a reboot, a bare majority of an odd number of machines with local disks (2 of 3, 3 of 5) no longer goes on by itself.
-It exits with 3 and says why, and a resume with a shorter list goes on. Even numbers lose nothing. The same holds for the first resume of a run of 0.3.0 to 0.5.0, which left no note.
-A folder of 0.2.1 that has run since the boot keeps its full vote (bug 110). That trusts that no release in between has evicted since, and that nobody has emptied `/dev/shm`.
+It exits with 3 and says why, and a resume with a shorter list goes on. Even numbers lose nothing.
+Earlier releases left no note, so a folder that one of them has run in since the boot keeps its full vote: a later vote of 0.5.1 would have left one. That trusts that
+no earlier release has evicted since the disk's state, that nobody has emptied `/dev/shm`, and that no machine's calendar is far ahead, since epochs begin as times.
+Folders of the real 0.3.0, 0.4.0 and 0.5.0 went on with two of three machines.
 A recovery takes one more sync and up to 0.25 s more. A note takes a page of memory, and the newest 4,096 are kept. The protocol's version is 5.
 
 **Why that cost cannot be avoided.** Take machines A, B and C, stopped in order. In one history A dies for good, B reboots, and B and C are resumed.
@@ -36,5 +38,5 @@ a virtual machine's snapshot takes it back too.
 makes equal to one that was paused. That is more than an old disk.
 
 **Test.** `tests/cli/test_old_disks.py`; `a_folder_from_before_an_eviction_makes_no_majority` in `test_majorities.py`;
-`Agreement.AMachineThatHasMissedAnEpochMakesNoBareMajority`. `generation_simulation` now draws reboots and old disks, and catches the planted
+`Agreement.AMachineThatHasMissedAnEpochMakesNoBareMajority`; `HistoryFile.*`. `generation_simulation` now draws reboots and old disks, and catches the planted
 `old-disk-votes-in-full`.

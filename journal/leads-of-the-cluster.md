@@ -8,9 +8,10 @@ Suspicions that earlier tests had no time for, tried on the real programs before
 | Wrappers under `srun --pty` | A script under `bash -i`, `bash -l -i -c`, `#!/bin/bash -i`, `busybox sh` and `busybox sh -i`, and a command typed into `busybox sh`, on a terminal with Slurm's variables. | The scripts were ranks, as they should be. The typed command was one too: [bug 291](bug-291-busybox-shell-is-a-rank.md). |
 | MPICH hangs in its end, or gives status 9 | A build with MPICH 4.0 and 2 to 4 ranks on a loaded machine, 23 times each: a finish, SIGUSR1, SIGTERM in the start, a paused rank, and a refusal. | Not seen. Each ended with its documented status, and none waited in MPI's end. |
 | A rank's restart resets the wait for an eviction | One rank, or all, killed during the wait. | [Bug 307](bug-307-restart-puts-an-eviction-off.md). |
+| A `generation-N.json` votes again when a run returns to an earlier list | A second list that moved the indices, an eviction there, and the first list again. | [Bug 337](bug-337-file-of-an-earlier-list-votes.md). |
 
-Not tried: a requeued Slurm job that is refused since a cut-off node still holds the lock; a `generation-N.json` that votes again when a run returns to
-an earlier list; and `going on without` being said just before two lost neighbours end the run.
+Not tried: a requeued Slurm job that is refused since a cut-off node still holds the lock;
+and `going on without` being said just before two lost neighbours end the run.
 
 ## Tests that nobody had seen fail
 

@@ -6,9 +6,13 @@
 
 #include "launch/agreement/agreement.hpp"
 #include "launch/folder.hpp"
+#include "launch/folder/checked_json.hpp"
 #include "launch/folder/history_file.hpp"
+#include "launch/folder/manifest.hpp"
 #include "launch/status/status_file.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
+#include "launch/system/sleep_watch.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -233,6 +237,32 @@ TEST(HistoryFile, AMachineOfTheReleaseWithoutGenerationsVotes) {
   EarlierFiles earlier;
   remember_host_options(folder.path(), own, {}, earlier);
   EXPECT_FALSE(first_history(folder.path(), own, 7, 3).votes);
+}
+
+TEST(HistoryFile, OneOfAReleaseWithoutNotesVotesInFullIfItHasRunSinceTheBoot) {
+  const TestFolder folder;
+  const HostOptions own{"a,b,c", 1, "secret"};
+  const std::uint64_t run = random_id();
+  const Json earlier = {{"format", 2},
+                        {"run", hex(run)},
+                        {"list", hex(checksum(text_bytes(own.hosts)))},
+                        {"ran", {{"number", 0}, {"hosts", {0, 1, 2}}, {"voters", Json::array()}}},
+                        {"entered", Json::array()},
+                        {"votes", true}};
+  const auto after_running_at = [&](Duration time) {
+    replace_file(folder.path() / "generation-1.json", checked_text(earlier));
+    std::filesystem::remove_all(folder.path() / "checkpoints");
+    std::filesystem::create_directories(folder.path() / "checkpoints" /
+                                        ("step0000000200-parts3-epoch" + std::to_string(time.count())));
+    return first_history(folder.path(), own, run, 3);
+  };
+  EXPECT_TRUE(after_running_at(calendar_time() - time_since_boot() - 1min).is_in_doubt);
+  EXPECT_TRUE(after_running_at(calendar_time() + 1h).is_in_doubt) << "another machine's calendar";
+  History history = after_running_at(calendar_time());
+  EXPECT_TRUE(history.votes && !history.is_in_doubt);
+  history.entered.push_back({1, {0, 1}, {0, 1}});
+  write_history(folder.path(), own, run, history);
+  EXPECT_FALSE(after_running_at(calendar_time()).votes) << "it was put back after this release had voted";
 }
 
 }  // namespace

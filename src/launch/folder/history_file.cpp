@@ -60,13 +60,6 @@ Digest identity_of(const Path& file) {
 
 Json json_in(const Path& file) { return Json::parse(read_file(file).value_or(""), nullptr, false); }
 
-/// By the calendar; 0 if the file does not say.
-Duration epoch_began(const Path& file) {
-  const Json json = json_in(file);
-  const bool says = json.contains("epoch_began") && json.at("epoch_began").is_number_integer();
-  return Duration(says ? json.at("epoch_began").get<Duration::rep>() : 0);
-}
-
 bool is_retired(const Path& file) {
   struct stat status {};
   return stat(file.c_str(), &status) == 0 && status.st_mtime == 0;
@@ -91,19 +84,82 @@ HistoryWitness witness_of(const HostOptions& host_options, std::uint64_t run) {
   return HistoryWitness(checksum(text_bytes(host_options.hosts), mix(run) + host_options.index.value_or(0)));
 }
 
+/// What any history file of the run tells, whichever list and index it is of.
+struct Outline {
+  bool is_of_list = false;
+  Epoch epoch = 0;
+  Duration epoch_began{};  ///< By the calendar; 0 if the file does not say.
+  std::uint64_t commands_ended = 0;
+};
+
+std::optional<Outline> outline_of(const Path& file, const HostOptions& host_options, std::uint64_t run) try {
+  const Json json = parse_checked(read_file(file).value_or(""), format_version);
+  if (json.at("run") != hex(run)) return {};
+  return Outline{json.at("list") == digest_of_list(host_options), json.value("epoch", Epoch{0}),
+                 Duration(json.value("epoch_began", Duration::rep{0})),
+                 json.value("commands_ended", std::uint64_t{0})};
+} catch (const FormatError&) {  // as good as missing
+  return {};
+} catch (const Json::exception&) {
+  return {};
+}
+
+/// All machines of a shared folder must not read all files.
+template <typename Item>
+std::vector<Item> sample_of(const std::vector<Item>& items) {
+  constexpr std::size_t most = 16;
+  if (items.size() <= most) return items;
+  std::vector<Item> sample(most);
+  for (std::size_t i = 0; i < most; ++i) sample[i] = items[i * (items.size() - 1) / (most - 1)];
+  return sample;
+}
+
+/// The newest epoch of the machine, and the run's count of commands. Both outlive a change of the list.
+Outline newest_outline(const Path& folder, const HostOptions& host_options, std::uint64_t run) {
+  if (host_options.hosts.empty()) return {};
+  Outline newest = outline_of(history_file(folder, host_options), host_options, run).value_or(Outline());
+  std::uint64_t commands_ended = newest.commands_ended;
+  std::vector<std::string> names = make_system_disk()->list(folder);
+  std::erase_if(names, [](const std::string& name) { return !is_numbered(name, "generation-", ".json"); });
+  for (const std::string& name : sample_of(names)) {
+    const Outline outline = outline_of(folder / name, host_options, run).value_or(Outline());
+    commands_ended = std::max(commands_ended, outline.commands_ended);
+    if (!outline.is_of_list && outline.epoch > newest.epoch) newest = outline;
+  }
+  newest.commands_ended = commands_ended;
+  return newest;
+}
+
 enum class Sharers { none, some, all };
 
-/// Which of the other `machines` keep their histories in the same folder.
-Sharers sharers_of(const Path& folder, Machine own, MachineSet machines) {
-  std::erase(machines, own);
+/// Which of the other machines of `history` keep theirs in the same folder.
+Sharers sharers_of(const Path& folder, const HostOptions& host_options, std::uint64_t run,
+                   const History& history) {
+  MachineSet machines = history.ran.machines;
+  std::erase(machines, host_options.index.value_or(0));
   const std::size_t others = machines.size();
   std::vector<std::string> names = make_system_disk()->list(folder);
   std::ranges::sort(names);
   std::erase_if(machines,
                 [&](Machine machine) { return !std::ranges::binary_search(names, history_name(machine)); });
-  // A leaver's folder may have been merged into this one.
-  if (machines.empty() || !is_original(folder / history_name(machines.front()))) return Sharers::none;
-  return machines.size() == others ? Sharers::all : Sharers::some;
+  // A machine that has moved to another disk leaves its file behind, and a leaver's may have been merged in.
+  const auto is_here = [&](Machine machine) {
+    const Path file = folder / history_name(machine);
+    const Outline outline = outline_of(file, host_options, run).value_or(Outline());
+    return outline.is_of_list && outline.epoch >= history.epoch && is_original(file);
+  };
+  const MachineSet sample = sample_of(machines);
+  const auto here = std::ranges::count_if(sample, is_here);
+  if (here == 0) return Sharers::none;
+  return machines.size() == others && here == std::ssize(sample) ? Sharers::all : Sharers::some;
+}
+
+/// Whether a release that kept no note has run in the folder since the boot. Epochs begin as times.
+bool is_upgraded_since_boot(const Path& folder, const Path& file) {
+  if (json_in(file).contains("epoch")) return false;
+  const Duration ran(newest_epoch(*make_system_disk(), folder));
+  const Duration now = calendar_time();
+  return ran > now - time_since_boot() && ran <= now;
 }
 
 /// An old disk has forgotten the votes that the machine has given since.
@@ -114,31 +170,12 @@ void question_vote(History& history, const Path& folder, const HostOptions& host
   const std::vector<Digest> newest = witness.recall();
   const Digest identity = identity_of(file);
   if (std::ranges::find(newest, identity) != newest.end()) return witness.remember({&identity, 1});
-  const Sharers sharers = sharers_of(folder, host_options.index.value_or(0), history.ran.machines);
+  if (newest.empty() && is_upgraded_since_boot(folder, file)) return;  // a later vote would have left one
+  const Sharers sharers = sharers_of(folder, host_options, run, history);
   if (sharers == Sharers::all) return;  // no other disk can know more
   history.is_in_doubt = true;
   // A majority allows for one forgetful voter, and this disk would make several.
   if (!newest.empty() || sharers == Sharers::some) history.votes = false;
-}
-
-/// The count is the run's, so it outlives a change of the list or the index.
-std::uint64_t commands_ended_in(const Path& folder, const HostOptions& host_options, std::uint64_t run) {
-  constexpr std::size_t most_files = 8;  // in a shared folder, the other machines read theirs
-  std::vector<Path> files{history_file(folder, host_options)};
-  for (const std::string& name : make_system_disk()->list(folder)) {
-    if (files.size() < most_files && is_numbered(name, "generation-", ".json"))
-      files.push_back(folder / name);
-  }
-  std::uint64_t count = 0;
-  for (const Path& file : files) {
-    try {
-      const Json json = parse_checked(read_file(file).value_or(""), format_version);
-      if (json.at("run") == hex(run)) count = std::max(count, json.value("commands_ended", count));
-    } catch (const FormatError&) {  // as good as missing
-    } catch (const Json::exception&) {
-    }
-  }
-  return count;
 }
 
 }  // namespace
@@ -164,12 +201,15 @@ std::optional<History> read_history(const Path& folder, const HostOptions& host_
 
 History first_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                       Machine machine_count) {
-  if (auto history = read_history(folder, host_options, run)) {
+  const Outline newest = newest_outline(folder, host_options, run);
+  // A file that the machine has left behind under another list knows nothing of its votes there.
+  if (auto history = read_history(folder, host_options, run); history && history->epoch >= newest.epoch) {
     question_vote(*history, folder, host_options, run);
     return *history;
   }
   History history = History::blank(machine_count);
-  if (!host_options.hosts.empty()) history.commands_ended = commands_ended_in(folder, host_options, run);
+  history.commands_ended = newest.commands_ended;
+  history.epoch = newest.epoch;
   // Release 0.2.1 had no generations, so its machines have no vote, unless given after the upgrade.
   const Path machine_file = folder / fmt::format("machine-{}.json", host_options.index.value_or(0));
   const Json json = json_in(machine_file);
@@ -177,16 +217,12 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
     return json.contains(key) && json.at(key) == value;
   };
   history.votes = run != 0 && has("format", 1) && has("hosts", host_options.hosts);
-  if (!history.votes) return history;
-  question_vote(history, folder, host_options, run);
-  // Its epochs are times. If it has run since the boot, a vote after the upgrade would have left a note.
-  const auto boot = static_cast<Epoch>((calendar_time() - time_since_boot()).count());
-  if (history.votes && newest_epoch(*make_system_disk(), folder) > boot) history.is_in_doubt = false;
+  if (history.votes) question_vote(history, folder, host_options, run);
   return history;
 }
 
-std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options) {
-  const Duration began = epoch_began(history_file(folder, host_options));
+std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options, std::uint64_t run) {
+  const Duration began = newest_outline(folder, host_options, run).epoch_began;
   const Duration age = calendar_time() - began;
   return began > Duration() && age > Duration() ? std::optional(age) : std::nullopt;
 }
@@ -194,13 +230,14 @@ std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history) {
   if (host_options.hosts.empty()) return;
-  const std::optional<History> stored = read_history(folder, host_options, run);
-  if (stored == history) return;
+  if (read_history(folder, host_options, run) == history) return;
   Json entered = Json::array();
   for (const Generation& generation : history.entered) entered.push_back(json_of(generation));
   const Path file = history_file(folder, host_options);
-  const Duration began =
-      history.epoch > stored.value_or(History()).epoch ? calendar_time() : epoch_began(file);
+  // Until it has joined, the machine's epoch may be that of another list's file.
+  const Outline earlier = history.votes ? outline_of(file, host_options, run).value_or(Outline())
+                                        : newest_outline(folder, host_options, run);
+  const Duration began = history.epoch > earlier.epoch ? calendar_time() : earlier.epoch_began;
   retire_links_to(file);
   const HistoryWitness witness = witness_of(host_options, run);
   std::vector<Digest> newest = witness.recall();

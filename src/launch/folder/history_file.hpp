@@ -15,7 +15,7 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
                       Machine machine_count);
 
 /// How long ago the machine's ranks began to simulate in the history's epoch, if its calendar can tell.
-std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options);
+std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
 /// Durable on return. Does nothing without --hosts.
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,

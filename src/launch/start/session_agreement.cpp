@@ -83,7 +83,7 @@ MemberState Session::first_state() const {
                                  doubt_,
                                  cannot_begin_};
   const std::uint64_t run = stored_ ? stored_->run : 0;
-  const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options);
+  const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options, run);
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
           .run = run,
           .folder_state = folder_state.encode(),

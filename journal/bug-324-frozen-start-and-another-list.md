@@ -1,0 +1,11 @@
+# Bug 324: a machine that froze in its start took back what a shorter list had extended
+
+**Found** by a model that tested the fix of bug 287.
+
+**How it showed.** As bug 287, where the others had gone on by a shorter `--hosts` instead of an eviction.
+
+**Cause.** The epoch and its age were read only from the file of the present list and index.
+
+**Fix.** Like the count of commands, they now outlive a change of the list.
+
+**Test.** `test_a_machine_that_froze_in_its_start_has_missed_a_shorter_list` in `tests/cli/test_changed_lists.py`.

@@ -1,0 +1,77 @@
+"""The history files that an earlier list of hosts, or a folder's earlier sharers, have left behind."""
+
+import copy
+import signal
+
+import pytest
+from cluster import Cluster, signal_all
+from test_identity import ends
+from test_old_disks import EVICT, put_back, reboot, take_snapshot
+
+
+def shorter_list(cluster, machines):
+    part = copy.copy(cluster)
+    part.all = range(len(machines))
+    part.folders = [cluster.folders[each] for each in machines]
+    part.ports_seen_by = dict.fromkeys(part.all, [cluster.ports[each] for each in machines])
+    return part
+
+
+def go_on(cluster, machines, duration):
+    evict = EVICT if len(machines) < len(cluster.all) else ()
+    runs = [cluster.resume(each, "--duration", duration, *evict) for each in machines]
+    assert ends(runs) == [0] * len(runs)
+
+
+def assert_no_majority(cluster, machines):
+    runs = [cluster.resume(each, "--duration", 200, *EVICT, "--timeout", 1) for each in machines]
+    assert ends(runs) == [3] * len(runs) and not any("going on" in run.log for run in runs)
+
+
+def share_and_move_apart(lab, cluster, sharers):
+    shared = shorter_list(cluster, range(sharers))
+    shared.folders = ["run"] * sharers
+    assert ends([shared.run(each, "--duration", 50) for each in shared.all]) == [0] * sharers
+    go_on(cluster, cluster.all, 100)
+
+
+def test_a_file_from_before_another_list_has_no_vote(lab):
+    cluster = Cluster(lab, 4)
+    first, second = shorter_list(cluster, [0, 1, 2]), shorter_list(cluster, [1, 2, 3])
+    assert ends([first.run(each, "--duration", 50) for each in first.all]) == [0, 0, 0]
+    go_on(second, second.all, 100)
+    go_on(second, [1, 2], 150)
+    assert_no_majority(first, [0, 1])
+    first.finish("--evict-after", "never", "--timeout", 300, at_least=1500)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_a_snapshot_of_a_folder_that_was_once_shared_makes_no_majority(lab, is_rebooted):
+    cluster = Cluster(lab, 3)
+    share_and_move_apart(lab, cluster, 3)
+    take_snapshot(lab, "run")
+    go_on(cluster, [0, 1], 150)
+    reboot(lab, cluster, [0] * is_rebooted)
+    put_back(lab, "run")
+    assert_no_majority(cluster, [0, 2])
+
+
+def test_a_folder_that_was_once_shared_keeps_its_vote_at_a_reboot(lab):
+    cluster = Cluster(lab, 4)
+    share_and_move_apart(lab, cluster, 2)
+    reboot(lab, cluster, cluster.all)
+    go_on(cluster, [0, 1, 2], 150)
+    lab.check()
+
+
+def test_a_machine_that_froze_in_its_start_has_missed_a_shorter_list(lab):
+    cluster = Cluster(lab, 3)
+    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0, 0]
+    sleeper = cluster.run(0, "--resume", "--duration", 400)
+    sleeper.when_logged("waiting for")
+    signal_all(sleeper, signal.SIGSTOP)
+    go_on(shorter_list(cluster, [1, 2]), [0, 1], 300)
+    signal_all(sleeper, signal.SIGCONT)
+    runs = [cluster.resume(each) for each in (1, 2)]
+    assert sleeper.end() == 3 and "later command" in sleeper.log
+    assert ends([cluster.resume(0), *runs]) == [0, 0, 0] and lab.report()["last_step"] == 3000
