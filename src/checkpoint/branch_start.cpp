@@ -119,6 +119,7 @@ void remove_unsaved_start(const Context& context, const RunOptions& options, Dig
     for (const SegmentId& id : parse_all<SegmentId>(disk.list(record), series)) {
       if (id.epoch < context.epoch) discard(disk, record / id.name(series));
     }
+    disk.sync_folder(record);
   }
 }
 

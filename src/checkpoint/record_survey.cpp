@@ -70,6 +70,12 @@ void RecordSurvey::examine(const Found& segment) {
   found_.push_back(segment);
 }
 
+Step RecordSurvey::stored_since(Epoch epoch, StepRange range) const {
+  std::vector<SegmentId> ids = ids_;
+  std::erase_if(ids, [&](const SegmentId& id) { return id.epoch < epoch; });
+  return covered_through(ids, range);
+}
+
 void RecordSurvey::restore(Step through) const {
   for (const Found& damaged : damaged_) {
     if (damaged.lister != context_.rank()) continue;
@@ -91,14 +97,34 @@ void RecordSurvey::restore(Step through) const {
   }
 }
 
+/// Those that count in one series, in order, with whatever gaps it has.
+std::vector<SegmentPiece> RecordSurvey::pieces_of(Rank keeper, Series series, Step through) const {
+  std::vector<std::size_t> indices;
+  std::vector<SegmentId> ids;
+  std::vector<StepRange> ranges;
+  for (std::size_t i = 0; i < found_.size(); ++i) {
+    const Found& found = found_[i];
+    if (found.lister != keeper || found.is_adopted != 0 || found.series != series) continue;
+    indices.push_back(i);
+    ids.push_back(found.id);
+    ranges.push_back(found.id.range);
+  }
+  std::vector<SegmentPiece> pieces;
+  for (const StepRange held : united(std::move(ranges))) {
+    for (const SegmentPiece& piece : cover(ids, {held.after, std::min(held.last, through)}))
+      pieces.push_back({indices[piece.segment], piece.range});
+  }
+  return pieces;
+}
+
+/// Collective.
 std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, Step through) const {
-  std::vector<StepRange> gaps;
+  const std::vector<SegmentPiece> pieces = pieces_of(keeper, series, through);
+  std::vector<StepRange> gaps = outdated_among(pieces, through);
   Step held = 0;
-  for (const Found& found : found_) {
-    const bool is_its_own = found.lister == keeper && found.is_adopted == 0 && found.series == series;
-    if (!is_its_own || found.id.range.after >= through) continue;
-    if (found.id.range.after > held) gaps.push_back({held, found.id.range.after});
-    held = std::max(held, found.id.range.last);
+  for (const SegmentPiece& piece : pieces) {
+    if (piece.range.after > held) gaps.push_back({held, piece.range.after});
+    held = piece.range.last;
   }
   if (held < through) gaps.push_back({held, through});
   // A damaged segment that cannot be renamed would still outrank an earlier epoch's.
@@ -108,6 +134,45 @@ std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, Step th
       gaps.push_back({range.after, std::min(range.last, through)});
   }
   return united(std::move(gaps));
+}
+
+/// Collective. Where a later epoch has computed the steps otherwise, as some hosts may. Names cannot tell,
+/// since a copy also bears a later epoch.
+std::vector<StepRange> RecordSurvey::outdated_among(std::span<const SegmentPiece> pieces,
+                                                    Step through) const {
+  const std::vector<SegmentPiece> latest = cover(ids_, {0, through});
+  std::vector<StepRange> doubted;
+  std::vector<Digest> differences;
+  for (auto own = pieces.begin(), other = std::span(latest).begin();
+       own != pieces.end() && other != std::span(latest).end();
+       ++(own->range.last < other->range.last ? own : other)) {
+    const StepRange both = {std::max(own->range.after, other->range.after),
+                            std::min(own->range.last, other->range.last)};
+    if (both.after >= both.last || ids_[own->segment].epoch >= ids_[other->segment].epoch) continue;
+    doubted.push_back(both);
+    differences.push_back(digest_if_listed_here(found_[own->segment], both) -
+                          digest_if_listed_here(found_[other->segment], both));
+  }
+  if (doubted.empty()) return {};
+  differences = all_reduce(context_.communicator, Channel::main, differences, Reduction::sum);
+  std::vector<StepRange> outdated;
+  for (std::size_t i = 0; i < doubted.size(); ++i) {
+    if (differences[i] != 0) outdated.push_back(doubted[i]);
+  }
+  return outdated;
+}
+
+/// Or else 0.
+Digest RecordSurvey::digest_if_listed_here(const Found& segment, StepRange range) const {
+  if (segment.lister != context_.rank()) return 0;
+  Digest sum = 0;
+  for_each_kind([&]<class Entry>(Entry) {
+    SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
+    for (std::span<const Entry> entries; entries = reader.next<Entry>(range), !entries.empty();) {
+      for (const Entry& entry : entries) sum += checksum(bytes_of(entry));
+    }
+  });
+  return sum;
 }
 
 void RecordSurvey::copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const {

@@ -15,8 +15,11 @@ class RecordSurvey {
   /// All steps up to this one are on some disk.
   Step whole_through() const { return covered_through(ids_, {0, max_step}); }
 
-  /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, and no damaged
-  /// segment counts.
+  /// The same for `range`, by the segments of that epoch or a later one.
+  Step stored_since(Epoch epoch, StepRange range) const;
+
+  /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, as the latest
+  /// epoch has them, and no damaged segment counts.
   void restore(Step through) const;
 
  private:
@@ -36,7 +39,10 @@ class RecordSurvey {
   }
   void examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer);
   void examine(const Found& segment);
+  std::vector<SegmentPiece> pieces_of(Rank keeper, Series series, Step through) const;
   std::vector<StepRange> gaps_of(Rank keeper, Series series, Step through) const;
+  std::vector<StepRange> outdated_among(std::span<const SegmentPiece> pieces, Step through) const;
+  Digest digest_if_listed_here(const Found& segment, StepRange range) const;
   void copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const;
 
   const Context& context_;

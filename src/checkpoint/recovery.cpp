@@ -83,17 +83,20 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
                      choice.id ? fmt::format("step {}", choice.step()) : "the start");
 }
 
-/// Gets the record up to `step` to both keepers: first from segments, then from the tails of `parts`.
+/// Gets the record up to `step` to both keepers: first from segments, then from the tails of the parts.
 void restore_record(const Context& context, const RecordSurvey& record, Step step,
-                    std::span<const Path> parts) {
+                    const CheckpointChoice& choice) {
   remove_unfinished_files(context);
   if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
-  const StepRange only_in_tails = {std::min(record.whole_through(), step), step};
+  StepRange only_in_tails = {step, step};
+  // An earlier epoch's segment of the tails' steps was never saved, and need not fit the state.
+  if (choice.id && choice.step() == step)
+    only_in_tails.after = record.stored_since(choice.id->epoch, {choice.parts.needs_record_through, step});
   Archive archive(context);
   record.restore(only_in_tails.after);
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
-    for (const Path& file : parts) tails.push_back(PartReader(context.disk, file).tail());
+    for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
     std::vector<RecordBlocks> sequences(tails.size());
     std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
     collect_record(context, archive, only_in_tails, sequences);
@@ -201,7 +204,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
             .value_or(first);
   }
   clean_up.make_room(choice, first.id, mark);
-  restore_record(context, record, start.held, choice.parts.supplied);
+  restore_record(context, record, start.held, choice);
   clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =

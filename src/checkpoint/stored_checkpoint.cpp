@@ -37,6 +37,7 @@ class AllItems final : public ItemReader {
  public:
   AllItems(Disk& disk, const RunFiles& run, const CheckpointId& id, StateKind kind)
       : disk_(disk), model_(run.model), parts_(id.parts) {
+    add_files_by_number(id, states_in(run.folders.front(), kind) / id.name());
     for (const Path& root : run.folders) {
       const Path folder = states_in(root, kind) / id.name();
       for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, folder))) {
@@ -92,8 +93,17 @@ class AllItems final : public ItemReader {
     Rank part = 0;
   };
 
+  /// Up to the first part that is missing. A run that goes on may remove them while they are listed.
+  void add_files_by_number(const CheckpointId& id, const Path& folder) {
+    for (Rank number = 0; number < id.parts; ++number) {
+      for (const bool copy : {false, true}) add_file(id, number, folder / PartName{number, copy}.name());
+      if (parts_[number].files.empty()) return;
+    }
+  }
+
   void add_file(const CheckpointId& id, Rank number, const Path& path) {
     PartFiles& part = parts_[number];
+    if (std::ranges::count(part.files, path) > 0) return;
     try {
       const PartReader reader(disk_, path);
       const PartHeader& header = reader.header();
@@ -195,8 +205,12 @@ StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const Subfolder
   for (Step saved = last_saved_step(disk, folder);;) {
     if (saved == 0) throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
     const RunFiles run{run_folders_in(disk, folder, subfolders), digest_of_files(disk, folder).value_or(0)};
-    for (const CheckpointId& id : candidates(disk, folder, {saved, saved})) {
-      if (auto stored = try_to_open(disk, run, id)) return std::move(*stored);
+    // It may outrun every look at the mark. So a later checkpoint is opened first, and then found saved.
+    std::vector<CheckpointId> ids = candidates(disk, folder, {saved, max_step});
+    std::ranges::stable_sort(ids, {}, &CheckpointId::step);
+    for (const CheckpointId& id : ids) {
+      std::optional<StoredCheckpoint> stored = try_to_open(disk, run, id);
+      if (stored && (id.step == saved || id.step <= last_saved_step(disk, folder))) return std::move(*stored);
     }
     if (const Step now = last_saved_step(disk, folder); std::exchange(saved, now) != now) continue;
     throw InputError(

@@ -172,6 +172,34 @@ TEST_F(Branch, LeavesTheUnsavedStartOfAnotherAlone) {
   EXPECT_EQ(files_in(folder(), ".spikes"), segments);
 }
 
+// A power loss may keep any of the removals that are not synced, and copies alone would tell no digest.
+TEST_F(Branch, SyncsTheRemovalOfAnUnsavedStartsCopiesBeforeItRemovesTheOriginals) {
+  finish(1, 1, 40);
+  branch_off();
+  before_disk = [](std::string_view operation, const Path& path) {
+    if (operation == "create" && path.string().find(".state") != std::string::npos) throw Error("killed");
+  };
+  run_all(1, 1, 60);
+  before_disk = [](std::string_view, const Path&) {};
+  extend_origin(100);
+  ask_origin_in_each_start();
+
+  std::mutex mutex;
+  std::string events;
+  const auto note = [&](const std::string& event) {
+    const std::lock_guard lock(mutex);
+    if (!events.ends_with(event)) events += event;
+  };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation == "sync_folder" && path == folder() / "record") note("sync ");
+  };
+  disk.before_removal = [&](const Path& path) {
+    if (path.extension() == ".copy" || path.extension() == ".spikes") note(path.extension().string() + " ");
+  };
+  EXPECT_EQ(run_all(1, 1, 100)[0].error, "");
+  EXPECT_THAT(events, HasSubstr(".copy sync .spikes sync "));
+}
+
 TEST_F(Branch, DoesNotBeginBeforeTheEndOfAnOriginThatFinishedWithoutACheckpoint) {
   finish(2, 1, 40);
   branch_off();

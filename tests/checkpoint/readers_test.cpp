@@ -78,6 +78,29 @@ TEST_F(Readers, KeepACheckpointOfManyPartsThatTheRunRemoves) {
   }
 }
 
+TEST_F(Readers, OpenACheckpointOfARunThatSavesThriceForEachListing) {
+  finish(2, 1, 20);
+  Step last_step = 20;
+  WatchedDisk slow([](std::string_view, const Path&) {});
+  slow.before_list = [&] {
+    if (last_step > 3000) throw Error("it never catches up");
+    finish(2, 1, last_step += 60);
+  };
+  EXPECT_GT(open_checkpoint(slow, folder()).step, 20U);
+}
+
+TEST_F(Readers, TakeNoUnsavedCheckpointForALostOne) {
+  finish(2, 1, 40);
+  fs::rename(folder() / "record", scratch.path() / "record");
+  fs::copy(scratch.path() / "record", folder() / "record");
+  finish(2, 1, 60);
+  fs::remove_all(folder() / "record");
+  fs::rename(scratch.path() / "record", folder() / "record");
+  EXPECT_EQ(open_checkpoint(disk, folder()).step, 40U);
+  fs::remove_all(checkpoints().front());
+  EXPECT_THROW(open_checkpoint(disk, folder()), InputError);
+}
+
 TEST_F(Readers, LookAgainIfAListingMissesTheMarkThatIsBeingReplaced) {
   finish(1, 1, 40);
   int misses = 2;

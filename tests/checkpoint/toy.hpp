@@ -15,9 +15,10 @@ struct ToyModel {
   std::size_t largest_item_words = 40;
   Step interval_steps = 5;
   Step first_sampled_step = 1;
-  Step crowded_step = 0;        ///< If an interval ends with it, each source then has 3,000 samples more.
-  Step kicked_from = max_step;  ///< From this step on it behaves otherwise. It changes the digest.
-  bool replays = false;         ///< It lets checkpoints be brief, though they leave nothing out.
+  Step crowded_step = 0;           ///< If an interval ends with it, each source then has 3,000 samples more.
+  Step kicked_from = max_step;     ///< From this step on it behaves otherwise. It changes the digest.
+  bool replays = false;            ///< It lets checkpoints be brief, though they leave nothing out.
+  Step disturbed_from = max_step;  ///< Like a kick, but from outside the model, so the digest stays.
 };
 
 class Toy final : public Simulation, Replayer {
@@ -60,7 +61,8 @@ class Toy final : public Simulation, Replayer {
     crowding_ = interval.last == model_.crowded_step ? 0 : states_.size();
     for (std::uint32_t i = 0; i < states_.size(); ++i) {
       for (Step step = interval.first; step <= interval.last; ++step) {
-        states_[i] = mix(states_[i] + step + (step >= model_.kicked_from ? 1 : 0));
+        states_[i] =
+            mix(states_[i] + step + (step >= std::min(model_.kicked_from, model_.disturbed_from) ? 1 : 0));
         if (step % 3 == 1 && step >= model_.first_sampled_step && source(i) % 50 == 0) {
           for (const std::uint32_t recorder : {0xfffffff0U, 7U}) {
             samples_.push_back(

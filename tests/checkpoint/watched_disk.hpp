@@ -18,6 +18,8 @@ class WatchedDisk final : public Disk {
 
   std::function<void(const Path&)> before_removal = [](const Path&) {};
 
+  std::function<void()> before_list = [] {};
+
   /// May change what a listing gives.
   std::function<void(std::vector<std::string>&)> after_list = [](std::vector<std::string>&) {};
 
@@ -34,6 +36,7 @@ class WatchedDisk final : public Disk {
   std::unique_ptr<File> open(const Path& file) override { return disk_->open(reach(file)); }
   void make_folder(const Path& folder) override { disk_->make_folder(folder); }
   std::vector<std::string> list(const Path& folder) override {
+    before_list();
     std::vector<std::string> names = disk_->list(reach(folder));
     after_list(names);
     return names;

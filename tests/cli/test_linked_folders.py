@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from cluster import Cluster
+from gates import Gates, needs_gates
 from lab import MODEL
 from trees import snapshot
 
@@ -70,3 +71,39 @@ def test_a_copy_never_writes_into_its_originals_files(lab, name):
     (lab.path / "run").rename(lab.path / "moved")
     lab.call("resume", "moved", "--duration", 210)
     lab.check("moved")
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_both_links_may_lead_to_one_folder(lab, machines):
+    cluster = Cluster(lab, machines)
+    for each, folder in enumerate(cluster.folders):
+        for name in NAMES:
+            link(lab, folder, name, f"large{each}")
+    assert ends([cluster.run(each, "--processes", 2) for each in cluster.all]) == [0] * machines
+    cluster.finish(at_least=2000)
+
+
+@needs_gates
+@pytest.mark.parametrize("name", NAMES)
+def test_two_new_runs_never_share_a_linked_folder(lab, monkeypatch, name):
+    gates = Gates(lab, monkeypatch)
+    for folder in ("run", "second"):
+        link(lab, folder, name, "large")
+    with gates.closed("sync", "second/run.json") as reached:
+        second = lab.start("run", MODEL, "--out", "second", "--seed", 2)
+        reached()  # It has found the linked folder empty.
+        lab.call("run", MODEL, "--out", "run", "--audit")
+        before = snapshot(lab.path / "large")
+    assert second.end() == 2 and "another run" in second.log
+    assert snapshot(lab.path / "large") == before
+    lab.check()
+
+
+def test_a_run_holds_its_linked_checkpoints_before_it_has_saved(lab):
+    for folder in ("run", "second"):
+        link(lab, folder, "checkpoints", "large")
+    lab.call("run", MODEL, "--out", "run", "--checkpoint-every", "never")
+    assert "another run" in lab.call("run", MODEL, "--out", "second", expect=2).stderr
+    (claim,) = (lab.path / "large").iterdir()
+    claim.unlink()  # as the message says
+    lab.call("run", MODEL, "--out", "second")

@@ -1,0 +1,91 @@
+// A crash leaves segments of steps that were never saved, and a host may compute those otherwise next time.
+#include <thread>
+
+#include "checkpoint/names.hpp"
+#include "checkpoint/toy_run.hpp"
+
+namespace spikemux::test {
+namespace {
+
+namespace fs = std::filesystem;
+
+class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine> {
+ protected:
+  Machine machines() const { return GetParam(); }
+  Outcome finish_at(Step step) { return finish(machines(), machines(), step); }
+
+  /// The run is saved at step 40, and has segments up to 60. From there on the host behaves otherwise.
+  void leave_unsaved_segments() {
+    finish_at(40);
+    for (Machine each = 0; each < machines(); ++each)
+      fs::copy(folder(each), saved(each), fs::copy_options::recursive);
+    finish_at(60);
+    for (Machine each = 0; each < machines(); ++each) {
+      for (const Path& file : segments(each))
+        fs::copy(file, saved(each) / "record", fs::copy_options::skip_existing);
+      fs::remove_all(folder(each));
+      fs::rename(saved(each), folder(each));
+    }
+    model.disturbed_from = 41;
+  }
+
+  /// Of both series.
+  std::vector<Path> segments(Machine machine) const {
+    std::vector<Path> files = files_in(folder(machine) / "record", ".spikes");
+    std::ranges::copy(files_in(folder(machine) / "record", ".copy"), std::back_inserter(files));
+    return files;
+  }
+
+  void lose_the_segment_that_ends_at(Step step) {
+    const std::vector<Path> files = files_in(folder(), ".spikes");
+    ASSERT_EQ(std::ranges::count_if(files,
+                                    [&](const Path& file) {
+                                      const auto id = checkpoint::SegmentId::parse(file.filename().string());
+                                      return id.value().range.last == step && fs::remove(file);
+                                    }),
+              1);
+  }
+
+ private:
+  Path saved(Machine machine) const { return folder(machine) += "-saved"; }
+};
+
+TEST_P(UnsavedSegment, DoesNotStandInForALostOneThatHasACopy) {
+  leave_unsaved_segments();
+  finish_at(50);
+  lose_the_segment_that_ends_at(50);
+  EXPECT_EQ(finish_at(80).result.first_step, 50U);
+}
+
+TEST_P(UnsavedSegment, DoesNotStandInForStepsThatOnlyTheCheckpointHolds) {
+  leave_unsaved_segments();
+  const auto has_checkpoint = [&] {
+    const Path parts = checkpoints().back();
+    return parts.filename().string().starts_with("step0000000050") && disk.list(parts).size() == machines() &&
+           std::ranges::all_of(disk.list(parts),
+                               [](const std::string& name) { return name.ends_with(".state"); });
+  };
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create" || path.string().find("-0000000050-") == std::string::npos) return;
+    while (!has_checkpoint()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    throw Error("killed");
+  };
+  ASSERT_EQ(run_all(machines(), machines(), 50)[0].status, 1);
+  before_disk = [](std::string_view, const Path&) {};
+  EXPECT_EQ(finish_at(80).result.first_step, 50U);
+}
+
+// A mended segment has a later epoch than the one that it came from.
+TEST_P(UnsavedSegment, IsNoReasonToCopyEqualStepsToAndFro) {
+  finish_at(60);
+  lose_the_segment_that_ends_at(60);
+  finish_at(60);
+  const std::vector<Path> mended = segments(machines() - 1);
+  finish_at(60);
+  EXPECT_EQ(segments(machines() - 1), mended);
+}
+
+INSTANTIATE_TEST_SUITE_P(Machines, UnsavedSegment, testing::Values(1, 2));
+
+}  // namespace
+}  // namespace spikemux::test
