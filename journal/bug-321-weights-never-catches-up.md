@@ -1,11 +1,12 @@
-# Bug 321: `weights` never catches up with a run that saves very often (open)
+# Bug 321: `weights` never caught up with a run that saves very often
 
 **Found by.** A model that tested the folders of 0.5.0 had it as a lead, and another reproduced it.
 
 **How it showed.** A small run saved every millisecond of model time, and each listing of a folder was delayed. If only the reader's were, `weights` took 0.12 s at a delay of 5 ms, and had not ended after 5 s at 20 ms (O1). If the run's were as slow, it took 0.11 and 0.52 s.
 
-**Cause.** `open_checkpoint` lists several folders between reading the mark and opening the parts, and starts again if the run has removed them by then.
+**Cause.** `open_checkpoint` listed several folders between reading the mark and opening the parts, and started again if the run had removed them by then.
 
-**Fix.** None has been tried. Reading the mark later would leave two listings, and so only move the limit. To need none, the mark would have to name the parts.
+**Fix.** It also tries the checkpoints after the mark's, and takes one if the mark has reached it once its parts are open. It opens the parts by their numbers, before it
+lists their folder. So only the opening itself has to fit between two saves. Reading the mark later would have left two listings.
 
-**Test.** `tests/cli/test_slow_readers.py`, expected to fail.
+**Test.** `Readers.OpenACheckpointOfARunThatSavesThriceForEachListing`, `Readers.TakeNoUnsavedCheckpointForALostOne` and `tests/cli/test_slow_readers.py`.
