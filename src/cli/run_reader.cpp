@@ -73,6 +73,13 @@ launch::Manifest manifest_for_wiring(const Path& folder) {
   return manifest;
 }
 
+void require_same_run(const Path& folder, const launch::Manifest& first) {
+  const std::optional<launch::Manifest> now = launch::readable_manifest(folder);
+  if (now && (first.run == 0 ? now->model == first.model : now->run == first.run)) return;
+  throw InputError(
+      fmt::format("{} was moved, or has become another run's, while it was read", folder.string()));
+}
+
 Recorded::Recorded(const Path& folder) : folder_(folder) {
   require_run(folder);
   // Readers take the time grid and the populations from the model file.

@@ -10,6 +10,9 @@ namespace spikemux::cli {
 /// Throws InputError if the folder holds no run, or if a file that a launch::StoredModel needs is damaged.
 launch::Manifest manifest_for_wiring(const Path& folder);
 
+/// Throws InputError if another run than that one has taken the folder's name.
+void require_same_run(const Path& folder, const launch::Manifest& first);
+
 /// A folder that is asked for its record.
 class Recorded {
  public:

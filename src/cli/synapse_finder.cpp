@@ -49,7 +49,10 @@ sim::FindSynapses SynapseFinder::of(const sim::Recorder& sampler) {
 }
 
 const sim::Model& SynapseFinder::model() {
-  if (!stored_) stored_.emplace(folder_, manifest_for_wiring(folder_));
+  if (!stored_) {
+    stored_.emplace(folder_, manifest_for_wiring(folder_));
+    if (first_) require_same_run(folder_, *first_);
+  }
   return stored_->model();
 }
 

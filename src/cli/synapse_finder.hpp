@@ -9,7 +9,8 @@ namespace spikemux::cli {
 /// It loads the wiring only when asked for a synapse, since that may be in long edge files.
 class SynapseFinder {
  public:
-  explicit SynapseFinder(Path folder) : folder_(std::move(folder)) {}
+  explicit SynapseFinder(Path folder)
+      : folder_(std::move(folder)), first_(launch::readable_manifest(folder_)) {}
 
   /// The result refers to this finder and to the sampler.
   sim::FindSynapses of(const sim::Recorder& sampler);
@@ -18,6 +19,7 @@ class SynapseFinder {
   const sim::Model& model();
 
   Path folder_;
+  std::optional<launch::Manifest> first_;
   std::optional<launch::StoredModel> stored_;
 };
 

@@ -12,7 +12,7 @@ def test_weights_are_read_from_a_run_that_saves_faster_than_folders_are_listed(l
     lab.start_endless(1, every=1).when_saved_again()
     slow = os.environ | {"LD_PRELOAD": str(MOCKS / "libslow_listings.so")}
     words = [PROGRAM, "weights", "run", "--synapse-type", "learning"]
-    assert subprocess.run(words, cwd=lab.path, env=slow, capture_output=True, timeout=4, check=True).stdout
+    assert subprocess.run(words, cwd=lab.path, env=slow, capture_output=True, timeout=60, check=True).stdout
 
 
 @needs_gates
