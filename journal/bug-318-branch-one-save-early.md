@@ -6,6 +6,11 @@
 
 **Cause.** A branch's step is the latest mark of any machine, and is fixed before the ranks meet. A recovery takes the newest complete checkpoint, marked or not.
 
-**Fix.** None has been tried. With three disks no one folder shows that a checkpoint is complete, so the launchers would have to compare their lists of parts before they fix the step. Resuming and stopping the origin first avoids it.
+**Fix.** No rule gives the step that `status` gave. After the sum of the counts, each disk writes its mark without hearing from another (`declare_saved`). So the other disks
+hold the same bytes whether the crash came just before the lost disk's mark or just after it, and `status` there gave 3600 in one case and 3900 in the other. A second round of marks would only move that moment.
+
+A branch could err towards the later step, as `resume` does. But a folder cannot decide that alone: if no disk is lost, every `status` gives 3600, and a branch from 3900 would be wrong after a plain crash. And with three disks no one
+folder shows that a checkpoint is complete. So the launchers would have to compare their lists of parts first, and then check the changes, such as a `rescale`'s `at`, for the step that they find. That change of the agreement has not been tried.
+Resuming and stopping the origin first avoids it.
 
 **Test.** `test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked` in `tests/cli/test_origins_of_machines.py`, expected to fail.
