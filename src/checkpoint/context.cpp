@@ -105,7 +105,8 @@ Machines find_sites(const Context& context) {
       file->write(0, communicator.attendance());
       file->sync();
     }
-    if (!disk.open(record / probe.name())) disk.create(record / probe.name());  // Both may link to one folder.
+    if (!disk.open(record / probe.name()))
+      disk.create(record / probe.name());  // Both may link to one folder.
   }
   communicator.barrier(Channel::main);
   require_one_folder_a_machine(
