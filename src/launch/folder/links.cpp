@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/folder/checked_json.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/system/files.hpp"
 
@@ -15,7 +16,41 @@ std::vector<Path> links_in(const Path& folder) {
   return links;
 }
 
+std::string claim_of(std::uint64_t run) { return fmt::format("run-{}.claim", hex(run)); }
+
+void refuse_other_claims(Disk& disk, const Path& link, std::uint64_t run) {
+  for (const std::string& name : disk.list(link)) {
+    if (!is_claim(name) || name == claim_of(run)) continue;
+    throw InputError(fmt::format(
+        "{} leads to a folder that another run uses; link it to one of its own, or if that run is "
+        "gone, remove {}",
+        link.string(), (link / name).string()));
+  }
+}
+
 }  // namespace
+
+bool is_claim(std::string_view name) { return name.starts_with("run-") && name.ends_with(".claim"); }
+
+void claim_linked_folders(const Path& folder, std::uint64_t run, EarlierFiles& earlier) {
+  const auto disk = make_system_disk();
+  for (const Path& link : links_in(folder)) {
+    const Path claim = link / claim_of(run);
+    if (disk->open(claim)) continue;
+    refuse_other_claims(*disk, link, run);
+    earlier.keep(claim);
+    try {
+      disk->create(claim);
+    } catch (const DiskError&) {
+      if (!disk->open(claim)) throw;  // Or else another of the run's machines was quicker.
+    }
+    refuse_other_claims(*disk, link, run);  // Of two that come at once, one at least sees the other.
+  }
+}
+
+void release_linked_folders(const Path& folder, std::uint64_t run) {
+  for (const Path& link : links_in(folder)) make_system_disk()->remove(link / claim_of(run));
+}
 
 Path home_file(const Path& folder) { return model_folder(folder) / "home"; }
 

@@ -1,6 +1,7 @@
 // DIR/checkpoints and DIR/record may be links to other disks.
 #pragma once
 
+#include "launch/folder/take_back.hpp"
 #include "spikemux/disk.hpp"
 
 namespace spikemux::launch {
@@ -8,6 +9,12 @@ namespace spikemux::launch {
 /// Holds the path of a folder with such a link. A copy takes it along, and so knows its original.
 Path home_file(const Path& folder);
 void note_home(const Path& folder);
+
+/// A linked folder holds an empty file with its run's id, since the run may be long in saving anything there.
+bool is_claim(std::string_view name);
+/// Throws InputError if another run has claimed one.
+void claim_linked_folders(const Path& folder, std::uint64_t run, EarlierFiles& earlier);
+void release_linked_folders(const Path& folder, std::uint64_t run);
 
 /// Throws InputError if a link leads nowhere, or to the files of the folder that this one is a copy of.
 void check_linked_folders(const Path& folder);

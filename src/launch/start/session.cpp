@@ -4,6 +4,7 @@
 
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/identity.hpp"
+#include "launch/folder/links.hpp"
 #include "launch/folder/own_names.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/status/run_status.hpp"
@@ -18,10 +19,13 @@ bool is_there(const Path& path) {
   return std::filesystem::exists(path, ignored);
 }
 
-/// An empty folder, or a link to one, is the user's choice of a place for the run's files.
-bool is_used(const Path& path) {
-  std::error_code ignored;
-  return is_there(path) && !(is_directory(path, ignored) && is_empty(path, ignored));
+/// An empty folder, or a link to one, is the user's choice of a place for the run's files. Whose a claim
+/// is shows only once the run has its id.
+bool is_used(const Path& path) try {
+  const auto disk = make_system_disk();
+  return is_there(path) && !(disk->is_folder(path) && std::ranges::all_of(disk->list(path), is_claim));
+} catch (const DiskError&) {
+  return true;
 }
 
 bool holds_unbegun_run(const Path& folder) {
@@ -166,9 +170,11 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     const auto values = [](const StoredSteps& each) {
       return std::tie(each.saved, each.recorded, each.ended);
     };
+    const auto is_unsaved = [](const std::string& name) { return is_probe(name) || is_claim(name); };
     if (!found_nothing_) {
       if (values(steps) == values(found_steps_)) earlier_.put_back();
-    } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_probe)) {
+    } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_unsaved)) {
+      release_linked_folders(folder, job_.manifest.run);
       status_->supersede_others();
       status_->remove();
       clear_rendezvous(folder);

@@ -237,6 +237,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     write_manifest(job_.folder, agreed);
     if (!reference_) write_spare_manifest(job_.folder, agreed);
     note_home(job_.folder);
+    if (!reference_) claim_linked_folders(job_.folder, agreed.run, earlier_);
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
   });
