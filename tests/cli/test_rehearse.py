@@ -42,7 +42,7 @@ def test_it_forecasts_a_real_run_and_leaves_nothing(lab):
     assert given["rehearsal"]["checkpoint_bytes"] * 8 == pytest.approx(
         real["saving"]["final_checkpoint_bytes"], rel=0.15
     )
-    stored = sum(file.stat().st_size for file in (lab.path / "run/record").iterdir())
+    stored = sum(file.stat().st_size for file in lab.path.glob("run/record/*.spikes"))
     assert given["rehearsal"]["record_bytes"] == pytest.approx(stored, rel=0.15)
 
 
