@@ -11,7 +11,7 @@ import threading
 import warnings
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import IO, Any
@@ -136,12 +136,17 @@ def _about_this_process() -> dict[str, str]:
 def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | None) -> None:
     """For a simulation. Any exception here, such as KeyboardInterrupt, first makes it save and stop."""
     last_lines: deque[str] = deque(maxlen=KEPT_LINES)
+    relayed = threading.Event()  # A Ctrl-C in `Thread.join` makes Python take the thread for ended.
 
     def relay(lines: IO[str]) -> None:
-        for line in lines:
-            last_lines.append(line)
-            if echo:
-                print(line, end="", file=sys.stderr, flush=True)
+        try:
+            with suppress(ValueError):  # A second Ctrl-C closes the pipe without waiting.
+                for line in lines:
+                    last_lines.append(line)
+                    if echo:
+                        print(line, end="", file=sys.stderr, flush=True)
+        finally:
+            relayed.set()
 
     # In a group of its own it gets a terminal's Ctrl-C once, from here, and not twice. But Python
     # tells only its main thread of one, so another thread's program must hear it by itself.
@@ -157,17 +162,16 @@ def supervise(arguments: list[PathLike], echo: bool, poll: Callable[[], None] | 
             env=os.environ | _about_this_process(),
         )
     with sigterm_passed_on_to(process), process:
-        reader = threading.Thread(target=relay, args=[process.stdout], daemon=True)
-        reader.start()
+        threading.Thread(target=relay, args=[process.stdout], daemon=True).start()
         try:
-            while reader.is_alive():
-                reader.join(POLL_S)
+            while not relayed.is_set():
+                relayed.wait(POLL_S)
                 if poll is not None:
                     poll()
         except BaseException:
             process.send_signal(signal.SIGINT)
             process.wait()
-            reader.join()  # it must relay the last lines before the pipe is closed
+            relayed.wait()  # it must relay the last lines before the pipe is closed
             raise
     if process.returncode != 0:
         raise error_for(process.returncode, "".join(last_lines))

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 import spikemux
-from spikemux.program import program_path
+from spikemux.program import program_path, supervise
 
 CHECKOUT = Path(spikemux.__file__).parents[1]
 MODEL = Path(__file__).parents[1] / "cli" / "plastic.toml"
@@ -64,3 +64,23 @@ def test_the_run_saves_and_stops_when_its_caller_is_ended(tmp_path: Path, number
         for pid in run.status().pids:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGTERM)
+
+
+def test_the_last_lines_are_shown_after_a_ctrl_c(tmp_path: Path, monkeypatch, capsys) -> None:
+    """This program's output outlasts it, as that of a launcher's ranks can."""
+    program = tmp_path / "program"
+    program.write_text(
+        "#!/bin/sh\n"
+        "trap '(sleep 0.2; echo stopping; sleep 0.2; echo saved) & exit 3' INT\n"
+        'until [ -e "$1" ]; do sleep 0.05; done; kill -INT $PPID\n'
+        "while :; do sleep 0.05; done\n"
+    )
+    program.chmod(0o700)
+    monkeypatch.setenv("SPIKEMUX_PROGRAM", str(program))
+    before = signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            supervise([tmp_path / "watched"], True, (tmp_path / "watched").touch)
+    finally:
+        signal.signal(signal.SIGINT, before)
+    assert capsys.readouterr().err == "stopping\nsaved\n"
