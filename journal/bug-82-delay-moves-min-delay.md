@@ -18,3 +18,6 @@ learning synapse's delay to a longer one, after which NEST's result is not that 
 cores and keeps only the count and the extreme delays. It serves small rules too. It costs one more pass over such a
 rule's draws, before the first `Simulate` or at the first reading. `tests/python/test_nest_census.py` and
 `test_min_delay_is_the_shortest_drawn_one_of_any_rule` show it.
+
+**A rule that draws nothing** still counted with its delay, as a later test found. One that is expected to draw at most 100
+connections is now counted first. `test_a_rule_that_draws_no_connection_has_no_delay` shows it.

@@ -45,3 +45,26 @@ def test_new_delays_of_a_rule_widen_its_extremes():
     shortest = nest.min_delay
     nest.GetConnections().delay = nest.random.normal(40.0, 1.0)
     assert (nest.min_delay, nest.max_delay) == pytest.approx((shortest, max(nest.GetConnections().delay)))
+
+
+@pytest.mark.parametrize("delay", [2.0, 8.0, "drawn"])
+def test_a_rule_that_draws_no_connection_has_no_delay(delay):
+    neurons = nest.Create("iaf_psc_exp", 3)
+    delay = nest.random.uniform(2.0, 3.0) if delay == "drawn" else delay
+    nest.Connect(neurons, neurons, {"rule": "pairwise_bernoulli", "p": 1e-9}, {"delay": delay})
+    assert (nest.min_delay, nest.max_delay) == (0.1, 0.1)
+    nest.Connect(neurons, neurons, {"rule": "pairwise_bernoulli", "p": 0.9}, {"delay": 5.0})
+    nest.Simulate(20)
+    assert (nest.min_delay, nest.max_delay) == (5.0, 5.0)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [{"min_delay": 3.0, "max_delay": 2.0}, {"min_delay": 0.05, "max_delay": 2.0}, {"resolution": 0.5}],
+    ids=str,
+)
+def test_limits_that_hold_no_step_are_refused(values):
+    nest.set(min_delay=0.2, max_delay=4.0)
+    with pytest.raises(nest.NESTError, match="min_delay must be"):
+        nest.set(**values)
+    assert (nest.min_delay, nest.max_delay, nest.resolution) == (0.2, 4.0, 0.1)

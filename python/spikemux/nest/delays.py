@@ -13,6 +13,7 @@ SHORTEST, LONGEST = 0, 1
 # If a trial with a hundredth of a link's draws reaches a bound so often, the link all but surely reaches it.
 SURE_HITS = 4
 MOST_TRIED = 100_000
+SURE_COUNT = 100  # A rule that is expected to draw more connections all but surely draws one.
 
 
 class DelayRange:
@@ -24,7 +25,9 @@ class DelayRange:
 
     def keep(self, link: Link) -> None:
         """Before its delays change."""
-        self.former = [pick([*self.former, self._reached(link, end)]) for end, pick in enumerate((min, max))]
+        if not self._is_empty(link):
+            ends = enumerate((min, max))
+            self.former = [pick([*self.former, self._reached(link, end)]) for end, pick in ends]
 
     def extreme(self, end: int) -> int:
         """In steps. Drawn delays are looked at only if their bound lies beyond all that are known."""
@@ -38,8 +41,14 @@ class DelayRange:
         ):
             if found and bounds[link] >= min(found):
                 break
-            found.append(sign * self._reached(link, end))
+            if not self._is_empty(link):
+                found.append(sign * self._reached(link, end))
         return sign * min(found, default=sign)
+
+    def _is_empty(self, link: Link) -> bool:
+        if link.rule is None or expected_count(link.rule, len(link.sources), len(link.targets)) > SURE_COUNT:
+            return False
+        return self._listing.count(link) == 0
 
     def _bound(self, link: Link, end: int) -> int:
         return int(self._settings.delay_steps(link.delay_extremes()[end]))
@@ -55,4 +64,5 @@ class DelayRange:
         if link.rule is None:
             return self._bound(self._listing.listed(link), end)
         drawn = self._listing.census(link).delay_steps
-        return drawn[end] if drawn else self._bound(link, 1 - end)
+        assert drawn is not None
+        return drawn[end]

@@ -2,6 +2,7 @@
 
 import enum
 from collections.abc import Mapping
+from copy import copy
 from typing import Any
 
 import numpy as np
@@ -81,6 +82,11 @@ class Settings:
         checked: Table = {}
         for key, value in values.items():
             checked |= self._checked(key, value, has_nodes)
+        trial = copy(self)
+        trial.values = self.values | checked
+        least, most = trial.delay_limits()
+        if least is not None and not 1 <= least <= (least if most is None else most):
+            raise NESTError("min_delay must be at least the resolution, and at most max_delay")
         self.values |= checked
         if "rng_seed" in checked:
             self.seeding = Seeding(checked["rng_seed"])
@@ -139,7 +145,7 @@ class Settings:
         """The script's min_delay and max_delay in steps, which NEST rounds outwards."""
         low, high = (self.values[key] for key in ("min_delay", "max_delay"))
         least, most = (None if limit is None else self.steps_reaching(limit) for limit in (low, high))
-        return None if least is None else max(1, least - int(self.nest_ms(least) > low)), most
+        return None if least is None else least - int(self.nest_ms(least) > low), most
 
     def nest_ms(self, steps: Any) -> Any:
         """With NEST's rounding, so that a time prints as it does there."""
