@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -143,3 +144,16 @@ def test_a_rank_that_gets_no_core_is_not_named_beside_a_paused_one(lab):
     first.when_waiting_for([1])
     with without_a_core(lab, starved, rank):
         assert first.status()["waiting_for"] == [1]
+
+
+def test_a_stop_gives_up_a_paused_rank_that_has_the_same_pid_in_another_container(lab):
+    contained = ("unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child")
+    if subprocess.run([*contained, "true"], check=False).returncode != 0:
+        pytest.skip("pid namespaces are not allowed")
+    words = ("run", MODEL, "--out", "run", *LAYOUT)
+    runs = [start_task(lab, task, 2, *words, through=contained) for task in range(2)]
+    runs[0].when_saved_again()
+    send(runs[1].children(), signal.SIGSTOP)
+    runs[0].when_waiting_for([1])
+    send(runs[0].children(), signal.SIGTERM)
+    assert runs[0].end() == 3 and "for 300 s" not in runs[0].log

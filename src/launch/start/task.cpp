@@ -225,7 +225,8 @@ class StartedRank {
   bool is_starved(Rank rank) const {
     if (transport_->machines().of(rank) != transport_->machines().of(task_.rank)) return false;
     const std::optional<ProcessStatus> status = read_rank_status(request_.folder, rank);
-    return status && status->alive && launch::is_starved(status->pid, calendar_time() - status->written);
+    return status && status->alive && status->pid_namespace == this_pid_namespace() &&
+           launch::is_starved(status->pid, calendar_time() - status->written);
   }
 
   Monitor::EndNow end_now() {

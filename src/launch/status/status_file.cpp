@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
@@ -61,6 +62,7 @@ Bytes encode(const ProcessStatus& status) {
   fields.put(status.folder);
   fields.put(status.generation);
   fields.varint(status.was_refused ? 1 : 0);
+  fields.put(status.pid_namespace);
   Bytes whole;
   ByteWriter(whole).put(checksum(body));
   ByteWriter(whole).array(body);
@@ -82,6 +84,7 @@ std::optional<ProcessStatus> decode(ByteView bytes) try {
   status.folder = fields.get<std::uint64_t>();
   status.generation = fields.get<std::uint64_t>();
   status.was_refused = fields.varint() != 0;
+  if (!fields.rest().empty()) status.pid_namespace = fields.get<std::uint64_t>();
   return status;
 } catch (const FormatError&) {
   return {};
@@ -119,6 +122,7 @@ StatusFile::StatusFile(const Path& folder, ProcessStatus status, std::optional<R
       status_(std::move(status)) {
   status_.pid = getpid();
   status_.boot = this_boot();
+  status_.pid_namespace = this_pid_namespace();
   status_.folder = Inode(folder).number;
   make_system_disk()->make_folder(status_folder(folder));
   file_ = open_own_file(path_);
@@ -165,6 +169,11 @@ std::optional<ProcessStatus> read_rank_status(const Path& folder, Rank rank) {
 }
 
 Digest this_boot() { return checksum(text_bytes(read_file("/proc/sys/kernel/random/boot_id").value_or(""))); }
+
+std::uint64_t this_pid_namespace() {
+  struct stat status {};
+  return stat("/proc/self/ns/pid", &status) == 0 ? status.st_ino : 0;
+}
 
 Duration calendar_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 

@@ -32,9 +32,10 @@ struct ProcessStatus {
 
   // Filled in by StatusFile.
   std::int32_t pid = 0;
-  Digest boot = 0;           ///< Which machine the pid is valid on, and since when.
-  Duration written{};        ///< By the system's calendar clock.
-  std::uint64_t folder = 0;  ///< The inode of the run's folder; 0 from earlier releases.
+  Digest boot = 0;                  ///< Which machine the pid is valid on, and since when.
+  Duration written{};               ///< By the system's calendar clock.
+  std::uint64_t folder = 0;         ///< The inode of the run's folder; 0 from earlier releases.
+  std::uint64_t pid_namespace = 0;  ///< Likewise.
   bool alive = false;
 };
 
@@ -69,6 +70,8 @@ std::vector<ProcessStatus> read_process_statuses(const Path& folder);
 std::optional<ProcessStatus> read_rank_status(const Path& folder, Rank rank);
 
 Digest this_boot();
+/// A container may have its own pids.
+std::uint64_t this_pid_namespace();
 Duration calendar_time();
 
 }  // namespace spikemux::launch
