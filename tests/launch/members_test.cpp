@@ -136,6 +136,41 @@ TEST(Agreement, AMachineThatHasMissedAnEpochMakesNoBareMajority) {
   }
 }
 
+TEST(Agreement, ASleeperThatHasMissedAnEpochMakesNoBareMajority) {
+  for (const Epoch joined : {5, 6}) {
+    Members members(3, 3s);
+    members.run_for(1s);
+    const Agreement::RankHealth ranks{
+        .have_joined = true, .are_held_up = true, .epoch = 5, .joined_epoch = joined};
+    members[1].set_phase(Phase::running);
+    members[1].report(ranks);
+    members.cut_off = {0};
+    const History history{.ran = members[1].own().history.ran, .votes = true, .epoch = 6};
+    members.start(2, {.history = history, .run = 7, .evict_after = 3s});
+    for (int turn = 0; turn < 200; ++turn) {
+      members.run_for(members.turn_period);
+      if (members[1].own().history.entered.empty()) members[1].report(ranks);
+    }
+    EXPECT_EQ(members[1].own().history.latest().machines.size(), joined == 5 ? 3 : 2);
+  }
+}
+
+// It comes to doubt itself only after the leader has counted it.
+TEST(Agreement, AnEvictedMachineIsTakenBackWithoutEvictAfter) {
+  Members members(3, {});
+  for (const Machine machine : {0, 1}) {
+    const History history{.ran = {1, {0, 1}, {0, 1}}, .votes = true, .epoch = 6};
+    members.start(machine, {.history = history, .run = 7});
+  }
+  members.cut_off = {2};
+  members.run_for(1s);
+  members.start(2, {.history = {.ran = History::blank(3).ran, .votes = true, .epoch = 5}, .run = 7});
+  members.cut_off.clear();
+  members[2].call(0);
+  members.run_for(5s);
+  EXPECT_TRUE(members[2].own().terms);
+}
+
 TEST(Agreement, AMachineIsGivenAllItsTime) {
   for (Duration phase = 0s; phase < 2 * Agreement::tick; phase += Agreement::tick / 5) {
     Members members(3, 3s);

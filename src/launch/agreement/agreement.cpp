@@ -127,7 +127,18 @@ void Agreement::report(const RankHealth& ranks) {
   intervals_ = ranks.intervals;
   if (woke_at_interval_ && intervals_ > *woke_at_interval_ + intervals_from_buffers)
     woke_at_interval_.reset();
-  if (ranks.have_joined && own_.history.note_joining(ranks.epoch)) callbacks_.store(own_);
+  joined_epoch_ = ranks.joined_epoch;
+  if (std::optional<History> history = history_after(ranks)) {
+    own_.history = *std::move(history);
+    callbacks_.store(own_);
+  }
+}
+
+std::optional<History> Agreement::history_after(const RankHealth& ranks) const {
+  History history = own_.history;
+  const bool have_caught_up = std::max(ranks.epoch, ranks.joined_epoch) >= missed_epoch_;
+  if (!ranks.have_joined || !have_caught_up || !history.note_joining(ranks.epoch)) return {};
+  return history;
 }
 
 void Agreement::set_folder_state(Bytes folder_state) {
@@ -290,8 +301,10 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
   // A successor on another machine may have had this one's place, and voted there.
-  if (!own_.terms && state.run == own_.run && state.history.epoch > own_.history.epoch)
+  if (state.run == own_.run && state.history.epoch > std::max(own_.history.epoch, joined_epoch_)) {
     own_.history.is_in_doubt = true;
+    missed_epoch_ = std::max(missed_epoch_, state.history.epoch);
+  }
   if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
@@ -357,6 +370,8 @@ void Agreement::lead() {
     if (!present.contains(machine) && !is_silent(machine)) next.machines.push_back(machine);
   }
   std::ranges::sort(next.machines);
+  // One of all machines needs no votes, so no later doubt may keep a machine out of it.
+  if (next.machines.size() == machine_count_) next.voters = next.doubted = {};
   const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
   if (!is_unchanged) proposal.entered.push_back(next);
 

@@ -72,6 +72,7 @@ class Agreement final : private Receiver {
     std::uint64_t intervals = 0;  ///< Counts those that they simulate.
     Epoch epoch = 0;              ///< The newest in which they have begun to simulate.
     bool are_starved = false;     ///< One is silent, but only waits for a core.
+    Epoch joined_epoch = 0;       ///< The newest in which they have joined all others.
   };
 
   /// `transport` has a rank for each machine.
@@ -84,6 +85,8 @@ class Agreement final : private Receiver {
 
   /// Call it before a turn, and only with the ranks of the generation that own() shows.
   void report(const RankHealth& ranks);
+  /// The history that such a report would store, if it would store one.
+  std::optional<History> history_after(const RankHealth& ranks) const;
   void set_folder_state(Bytes folder_state);
   void set_phase(Phase phase);
   /// Reaches the members that are starting, and those whose ranks are held up and so cannot pass it on.
@@ -165,6 +168,8 @@ class Agreement final : private Receiver {
   bool is_starved_ = false;
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
+  Epoch joined_epoch_ = 0;
+  Epoch missed_epoch_ = 0;  // in which others have simulated before its ranks had joined it
   std::optional<std::uint64_t> woke_at_interval_;  // until its ranks have worked with the others again
   Duration shortest_timeout_ = Duration::max();    // of those that it has led
   Duration age_at_last_turn_{};
