@@ -129,7 +129,10 @@ Liveness Monitor::refresh_status() {
 Step Monitor::step_while_held_up(const Liveness& liveness) {
   Step saved = status_.status().last_saved_step;
   if (speaks_for_machine(communicator_.rank(), communicator_.machines(), liveness.waiting_for)) {
-    saved = std::max(saved, saved_step_in(folder_));
+    // The look may sync, which must not hold up the signs of life.
+    if (!folders_step_.valid()) folders_step_ = std::async(saved_step_in, folder_);
+    if (folders_step_.wait_for(refresh_period) != std::future_status::timeout)
+      saved = std::max(saved, folders_step_.get());
   }
   communicator_.share_saved_step(saved);
   return std::max({liveness.done_step, liveness.saved_step, saved});

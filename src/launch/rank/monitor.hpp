@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <future>
 #include <thread>
 
 #include "launch/rank/histogram.hpp"
@@ -75,6 +76,7 @@ class Monitor final : public RunObserver {
   SignalQueue signals_;
   std::optional<TimePoint> signalled_at_;
   MissingRanks missing_ranks_;
+  std::future<Step> folders_step_;
   Epoch advanced_in_ = 0;
   bool has_told_of_datagrams_ = false;
 

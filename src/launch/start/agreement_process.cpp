@@ -1,6 +1,7 @@
 #include "launch/start/agreement_process.hpp"
 
 #include <csignal>
+#include <future>
 
 #include "launch/folder/history_file.hpp"
 #include "launch/start/model_transfer.hpp"
@@ -47,12 +48,14 @@ class RankWatch {
     const bool any_hangs = std::ranges::any_of(
         notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after_; });
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
-    return {epoch_in(notes_, &RankNotes::joined) != 0,
+    const Epoch joined = epoch_in(notes_, &RankNotes::joined);
+    return {joined != 0,
             now < held_up_until_,
             all_work && !any_hangs,
             notes_.front().intervals,
             epoch,
-            any_starved};
+            any_starved,
+            joined};
   }
 
  private:
@@ -63,6 +66,37 @@ class RankWatch {
   TimePoint looked_ = std::chrono::steady_clock::now();
   TimePoint counts_from_ = looked_;
   TimePoint missed_since_ = TimePoint::max();
+};
+
+/// Stores histories in order. A sync can take minutes, and a member that answered no call meanwhile would be
+/// evicted, so one that nobody waits for is stored ahead by another thread.
+class HistoryWriter {
+ public:
+  explicit HistoryWriter(std::function<void(const History&)> store) : store_(std::move(store)) {}
+
+  void store(const History& history) {
+    if (writing_.valid()) writing_.get();
+    if (history != std::exchange(last_, history)) store_(history);
+  }
+
+  /// Whether `history` is stored by now.
+  bool store_ahead(const History& history) {
+    if (!is_idle()) return false;
+    if (history != std::exchange(last_, history)) writing_ = std::async(store_, history);
+    return is_idle();
+  }
+
+ private:
+  bool is_idle() {
+    if (!writing_.valid()) return true;
+    if (writing_.wait_for(wait_for_joining) == std::future_status::timeout) return false;
+    writing_.get();
+    return true;
+  }
+
+  std::function<void(const History&)> store_;
+  std::optional<History> last_;
+  std::future<void> writing_;
 };
 
 /// The newest epoch is above the numbers of the launchers that have joined since the terms were drafted.
@@ -81,8 +115,9 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
   SleepWatch sleep_watch;
+  HistoryWriter writer(std::bind_front(&AgreementProcess::store, this));
   Agreement agreement(transport, *scheduler, std::move(own),
-                      {.store = [&](const MemberState& changed) { store(changed.history); },
+                      {.store = [&](const MemberState& changed) { writer.store(changed.history); },
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
                        .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder)),
@@ -96,10 +131,12 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
   while (agreement.own().history.latest() == state.history.latest()) {
     const bool is_unnoted = notes.front().noted < std::max<Epoch>(epoch_in(notes, &RankNotes::joined), 1);
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
-    const Agreement::RankHealth ranks = rank_watch.look();
+    Agreement::RankHealth ranks = rank_watch.look();
+    const std::optional<History> joined = agreement.history_after(ranks);
+    if (joined && !writer.store_ahead(*joined)) ranks.have_joined = false;
     agreement.report(ranks);
     if (ranks.have_joined && !std::exchange(has_joined, true)) on_joining();
-    for (RankNotes& one : notes) one.noted = ranks.epoch;
+    for (RankNotes& one : notes) one.noted = ranks.have_joined ? ranks.epoch : one.noted.load();
     if (any_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
     if (ranks.are_held_up || !ranks.are_working || ranks.are_starved) agreement.request_stop(stop_in(notes));
     // A machine that has left may already have begun the next command, which must not take this one's terms.
