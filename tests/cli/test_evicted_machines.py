@@ -6,6 +6,7 @@ import time
 
 import pytest
 from cluster import Cluster, signal_all
+from gates import Gates, needs_gates
 from lab import ENDLESS, until
 
 EVICT = ("--evict-after", 2)
@@ -77,3 +78,34 @@ def test_one_that_froze_in_its_start_imposes_no_old_options(lab, has_a_folder):
     runs = [cluster.resume(each) for each in (1, 2)]
     assert sleeper.end() == 3 and "later command" in sleeper.log
     assert [run.end() for run in runs] == [0, 0] and lab.report("disk1")["last_step"] == 3000
+
+
+def test_one_that_serves_a_copy_of_the_run_displaces_nobody_at_a_resume(lab):
+    cluster = Cluster(lab, 3)
+    assert [run.end() for run in [cluster.run(each, "--duration", 50) for each in cluster.all]] == [0] * 3
+    assert [run.end() for run in [cluster.resume(each, "--duration", 100, *EVICT) for each in (0, 1)]] == [
+        0,
+        0,
+    ]
+    other = Cluster(lab, 3)
+    other.folders = ["other0", "other1", "other2"]
+    for each, ports in other.ports_seen_by.items():
+        ports[2] = cluster.ports[2]
+        shutil.copytree(lab.path / cluster.folders[each], lab.path / other.folders[each])
+    [other.resume(each, *ENDLESS, "--evict-after", "never") for each in other.all][2].when_running()
+    assert [run.end() for run in [cluster.resume(each, "--duration", 150) for each in (0, 1)]] == [0, 0]
+
+
+@needs_gates
+def test_one_that_hangs_in_its_start_does_not_show_in_a_shared_folder_after_the_end(lab, monkeypatch):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    runs = cluster.start_endless(3, *EVICT)
+    runs[2].crash()
+    runs[0].when_logged("going on without")
+    with Gates(lab, monkeypatch).closed("pread", "model.toml") as reached:
+        cluster.resume(2)
+        monkeypatch.delenv("LD_PRELOAD")
+        reached()
+        runs[0].when_saved_again()
+        cluster.stop(runs[:2])
+        assert lab.status()["state"] == "stopped"

@@ -129,8 +129,9 @@ class Launcher {
     return group;
   }
 
-  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back, MachineSet evicted = {}) {
+  std::unique_ptr<Transport> connect_launchers(CallsBack calls_back) {
     const Manifest manifest = readable_manifest(folder_).value_or(Manifest());
+    const std::optional<History> history = read_history(folder_, host_options_, manifest.run);
     return make_tcp_transport({.rank = machine_,
                                .machines = list_.machines(list_.count()),
                                .endpoints = list_.launcher_endpoints(),
@@ -143,7 +144,7 @@ class Launcher {
                                .on_displaced = [this] { is_displaced_ = true; },
                                .subject = manifest.model,
                                .instance = manifest.run,
-                               .outsiders = std::move(evicted)});
+                               .outsiders = history ? left_out_of(history->latest()) : MachineSet()});
   }
 
   Outcome run_generations() {
@@ -193,7 +194,7 @@ class Launcher {
       children.agreement_process = [&] {
         session_.status().close();
         // A newcomer displaces the ranks of its place in the list, so it must really be there.
-        return agreement_process.serve(*connect_launchers(CallsBack::all, left_out_of(generation)));
+        return agreement_process.serve(*connect_launchers(CallsBack::all));
       };
     }
     session_.status().publish(State::running);

@@ -63,14 +63,23 @@ void drop_earlier_generations(Statuses& statuses) {
   std::erase_if(statuses, [&](const ProcessStatus& status) { return status.generation < newest; });
 }
 
-/// Nor does it count again once the later generation has ended. A command that is only starting does.
+/// Nor does it count again once the later generation has ended. A command that is only starting does, once
+/// a machine of that generation has begun it; one that finds nobody in the folder removes the old statuses.
 void drop_evicted(Statuses& statuses) {
   std::uint64_t newest = 0;
   for (const ObservedStatus& status : statuses) {
     if (status.role == Role::rank && status.epoch != 0) newest = std::max(newest, status.generation);
   }
+  std::set<std::uint64_t> launchers;
+  for (const ObservedStatus& status : statuses) {
+    if (status.role == Role::launcher) launchers.insert(status.launcher);
+  }
+  const bool has_begun_anew = std::ranges::any_of(statuses, [&](const ProcessStatus& status) {
+    return status.generation == newest && !launchers.contains(status.launcher);
+  });
   std::erase_if(statuses, [&](const ProcessStatus& status) {
-    return status.generation < newest && (status.role == Role::rank || status.state == State::running);
+    const bool is_starting = status.role == Role::launcher && status.state != State::running;
+    return status.generation < newest && !(is_starting && has_begun_anew);
   });
 }
 
