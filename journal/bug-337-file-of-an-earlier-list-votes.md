@@ -2,8 +2,8 @@
 
 **Found** by a model that tried the [leads of the cluster](leads-of-the-cluster.md).
 
-**How it showed.** A run went from A, B, C to B, C, D, which evicted B and saved. Resumed with the first list, A and B evicted C and went on from before
-those steps. Had B kept its index, they would have waited.
+**How it showed.** A run went from A, B, C to B, C, D, which evicted B and saved. Resumed with the first list, A and B evicted C and joined as a rival
+generation. They stopped only because they could not load B's checkpoint without C. Had B kept its index, they would have waited.
 
 **Cause.** `generation-N.json` is named by the index. Under another index the earlier file stayed, with its vote and its note.
 

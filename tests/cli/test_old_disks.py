@@ -124,3 +124,19 @@ def test_a_first_disk_from_an_earlier_try_is_the_one_that_leaves(lab):
     runs = [cluster.resume(machine, "--duration", 300, *EVICT, "--timeout", 20) for machine in cluster.all]
     assert [run.end() for run in runs[1:]] == [0, 0]
     assert runs[0].end() in (2, 3)  # or it came too late to hear anybody
+
+
+@pytest.mark.parametrize("last_folder", ["disk2", "run"])
+def test_a_shared_disk_goes_on_after_a_reboot_only_if_the_evicted_machine_shared_it(lab, last_folder):
+    cluster = Cluster(lab, 3)
+    cluster.folders = ["run", "run", last_folder]
+    assert [run.end() for run in [cluster.run(each, "--duration", 50) for each in cluster.all]] == [0] * 3
+    assert [run.end() for run in [cluster.resume(each, "--duration", 100, *EVICT) for each in (0, 1)]] == [
+        0,
+        0,
+    ]
+    reboot(lab, cluster, [0, 1])
+    may_go_on = last_folder == "run"
+    runs = [cluster.resume(each, "--duration", 150, "--timeout", 60 if may_go_on else 1) for each in (0, 1)]
+    assert [run.end() for run in runs] == [0 if may_go_on else 3] * 2
+    cluster.finish("--evict-after", "never", "--timeout", 300)

@@ -132,10 +132,9 @@ Outline newest_outline(const Path& folder, const HostOptions& host_options, std:
 
 enum class Sharers { none, some, all };
 
-/// Which of the other machines of `history` keep theirs in the same folder.
+/// Which of the other `machines` kept their histories in the same folder in `epoch`, or later.
 Sharers sharers_of(const Path& folder, const HostOptions& host_options, std::uint64_t run,
-                   const History& history) {
-  MachineSet machines = history.ran.machines;
+                   MachineSet machines, Epoch epoch) {
   std::erase(machines, host_options.index.value_or(0));
   const std::size_t others = machines.size();
   std::vector<std::string> names = make_system_disk()->list(folder);
@@ -146,7 +145,7 @@ Sharers sharers_of(const Path& folder, const HostOptions& host_options, std::uin
   const auto is_here = [&](Machine machine) {
     const Path file = folder / history_name(machine);
     const Outline outline = outline_of(file, host_options, run).value_or(Outline());
-    return outline.is_of_list && outline.epoch >= history.epoch && is_original(file);
+    return outline.is_of_list && outline.epoch >= epoch && is_original(file);
   };
   const MachineSet sample = sample_of(machines);
   const auto here = std::ranges::count_if(sample, is_here);
@@ -163,7 +162,8 @@ bool is_upgraded_since_boot(const Path& folder, const Path& file) {
 }
 
 /// An old disk has forgotten the votes that the machine has given since.
-void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run) {
+void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run,
+                   Machine machine_count) {
   const Path file = history_file(folder, host_options);
   history.votes &= is_original(file);
   const HistoryWitness witness = witness_of(host_options, run);
@@ -171,11 +171,18 @@ void question_vote(History& history, const Path& folder, const HostOptions& host
   const Digest identity = identity_of(file);
   if (std::ranges::find(newest, identity) != newest.end()) return witness.remember({&identity, 1});
   if (newest.empty() && is_upgraded_since_boot(folder, file)) return;  // a later vote would have left one
-  const Sharers sharers = sharers_of(folder, host_options, run, history);
-  if (sharers == Sharers::all) return;  // no other disk can know more
+  const Sharers sharers = sharers_of(folder, host_options, run, history.ran.machines, history.epoch);
+  if (sharers == Sharers::all) {
+    const Generation whole = History::blank(machine_count).ran;
+    if (sharers_of(folder, host_options, run, whole.machines, 0) == Sharers::all)
+      return;  // no disk knows more
+    // An evicted machine may have been taken back since, and the generation would go on without any vote.
+    history.ran = whole;
+    history.entered.clear();
+  }
   history.is_in_doubt = true;
   // A majority allows for one forgetful voter, and this disk would make several.
-  if (!newest.empty() || sharers == Sharers::some) history.votes = false;
+  if (!newest.empty() || sharers != Sharers::none) history.votes = false;
 }
 
 }  // namespace
@@ -204,7 +211,7 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
   const Outline newest = newest_outline(folder, host_options, run);
   // A file that the machine has left behind under another list knows nothing of its votes there.
   if (auto history = read_history(folder, host_options, run); history && history->epoch >= newest.epoch) {
-    question_vote(*history, folder, host_options, run);
+    question_vote(*history, folder, host_options, run, machine_count);
     return *history;
   }
   History history = History::blank(machine_count);
@@ -217,7 +224,7 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
     return json.contains(key) && json.at(key) == value;
   };
   history.votes = run != 0 && has("format", 1) && has("hosts", host_options.hosts);
-  if (history.votes) question_vote(history, folder, host_options, run);
+  if (history.votes) question_vote(history, folder, host_options, run, machine_count);
   return history;
 }
 
