@@ -12,6 +12,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 namespace spikemux {
 namespace {
@@ -126,8 +127,12 @@ Descriptor listen_at(const Endpoint& endpoint) {
   const char* everywhere = open_socket(AF_INET6) ? "::" : "0.0.0.0";
   Address address = parse_host(endpoint.is_loopback() ? endpoint.host : everywhere).at(0);
   address.set_port(endpoint.port);
-  Descriptor listener = listen_at(address);
-  if (listener) return listener;
+  // A process that has just been killed keeps its port until its last thread has ended.
+  for (int tries_left = 100; tries_left > 0; --tries_left) {
+    if (Descriptor listener = listen_at(address)) return listener;
+    if (errno != EADDRINUSE) break;
+    if (tries_left > 1) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  }
   throw Fault(fmt::format("cannot listen on port {} of {}: {}", endpoint.port, endpoint.host, errno_text()));
 }
 
