@@ -10,7 +10,7 @@
 
 **Fix.** Each `Run` keeps where its events were to go: the recorder's values, and the files of its `Prepare`. The
 successor writes them in turn, also if it takes over after the last `Simulate`. It now prints the earlier `screen`
-events too.
+events too. A later test found that it did not repeat a `Simulate(0)`, which empties the files, so each `Prepare` is now kept as well.
 
 **Test.** `tests/python/test_nest_lost_hosts.py`:
 `test_a_new_first_host_writes_each_simulates_events_where_they_were_to_go`.

@@ -42,6 +42,9 @@ nest.Connect(neuron, files)
 for label, precision in (("first", 1), ("second", 2), ("second", 3)):
     files.set(label=label, precision=precision)
     nest.Simulate(30)
+files.label = "emptied"
+nest.Simulate(30)
+nest.Simulate(0)
 files[0].label = "last"
 files[1].record_to = "memory"
 nest.Simulate(20000)
@@ -55,7 +58,7 @@ print(files.n_events, files[1].events["times"][:3])
     written = [
         {each.name: each.read_text() for each in own.glob("*.dat")} for own in (single, hosts.folders[1])
     ]
-    assert len(written[0]) == 5
+    assert len(written[0]) == 7
     assert written[1] == written[0]
 
 

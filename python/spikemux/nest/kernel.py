@@ -63,6 +63,8 @@ class Kernel:
             for files in files_of(self.recorders.outlets()):
                 files.check()
                 files.begin()
+        elif self.writer is None and files_of(self.recorders.outlets()):  # Also if no step follows.
+            self._owed.append(Harvest(Window(0, 0), Window(0, 0), 1, 0, {}, self.recorders.outlets()))
         self.is_prepared = True
 
     def run(self, duration_ms: float) -> None:
@@ -116,7 +118,7 @@ class Kernel:
 
     def require_events(self) -> None:
         self.require_results()
-        if self._owed:
+        if any(each.spikes for each in self._owed):
             self._hosts.note_reading("events")
             self._catch_up()
 
