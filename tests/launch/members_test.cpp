@@ -27,8 +27,8 @@ Terms newest_terms(const std::map<Machine, const MemberState*>& states) {
 
 class Members final : Scheduler {
  public:
-  Members(Machine count, std::optional<Duration> evict_after)
-      : machines_(Machines::in_blocks(std::vector<std::string>(count), count)) {
+  Members(Machine count, std::optional<Duration> evict_after, Duration timeout = Duration::max())
+      : timeout_(timeout), machines_(Machines::in_blocks(std::vector<std::string>(count), count)) {
     for (Machine machine = 0; machine < count; ++machine) {
       ends_.emplace_back();
       start(machine, {.history = History::blank(count), .evict_after = evict_after});
@@ -56,7 +56,9 @@ class Members final : Scheduler {
     End(Members& members, Machine machine, MemberState state)
         : all(members),
           self(machine),
-          agreement(*this, members, std::move(state), {[](const MemberState&) {}, newest_terms}) {}
+          agreement(
+              *this, members, std::move(state),
+              {.store = [](const MemberState&) {}, .draft = newest_terms, .timeout = members.timeout_}) {}
 
     Rank rank() const override { return self; }
     const Machines& machines() const override { return all.machines_; }
@@ -83,6 +85,7 @@ class Members final : Scheduler {
   std::unique_ptr<Signal> make_signal() override { return {}; }
   std::uint64_t random() override { return 0; }
 
+  Duration timeout_;
   Machines machines_;
   TimePoint now_;
   std::vector<std::unique_ptr<End>> ends_;
@@ -185,6 +188,23 @@ TEST(Agreement, AMachineIsGivenAllItsTime) {
     members.cut_off.clear();  // it has yet to be called
     members.run_for(1s);
     EXPECT_EQ(members[0].own().history.latest().machines.size(), 3);
+  }
+}
+
+TEST(Agreement, ALeaderThatIsLostTakesNoCountAlong) {
+  for (const bool is_reachable : {false, true}) {
+    Members members(5, 20s, 30s);
+    members.run_for(1s);
+    for (Machine machine = 0; machine < 5; ++machine) {
+      members[machine].set_phase(Phase::running);
+      members[machine].report({.have_joined = true, .are_held_up = true});
+    }
+    members.cut_off = {2};
+    members.run_for(19s);
+    members.cut_off = is_reachable ? std::set<Machine>{0} : std::set<Machine>{0, 2};
+    members.run_for(9s);
+    EXPECT_EQ(members[1].own().history.latest().machines,
+              (is_reachable ? MachineSet{0, 1, 2, 3, 4} : MachineSet{0, 1, 3, 4}));
   }
 }
 

@@ -240,7 +240,7 @@ void Agreement::on_message(Rank from, ByteView message) {
   known = std::move(*state);
   if (own_.phase < Phase::running || (known.phase >= Phase::running && known.has_working_ranks))
     silence.calls_without_ranks = 0;
-  if (is_present(from)) silence.unanswered_calls = 0;
+  if (is_present(from)) silence.unanswered_calls = silence.since_leader_missed = 0;
   unread_.push_back(from);
 }
 
@@ -427,6 +427,9 @@ void Agreement::make_calls() {
       silence.calls_without_ranks = 0;
       if (std::exchange(silence.unanswered_calls, 0) > ticks_present) transport_.hang_up(machine);
     }
+    const bool is_missed =
+        searches ? silence.since_leader_missed > 0 : is_active() && contains(own_.missing, machine);
+    is_missed ? count_up(silence.since_leader_missed) : void(silence.since_leader_missed = 0);
     count_up(silence.since_message);
     count_up(silence.since_call);
     count_up(silence.since_reading);
@@ -515,6 +518,7 @@ bool Agreement::is_only_witness(const MemberState& newcomer) const {
 }
 
 bool Agreement::is_silent(Machine machine) const {
+  if (is_long_missed(machine)) return true;
   const std::uint32_t calls = silences_[machine].unanswered_calls;
   // It may have lived on for a tick after its last answer.
   const bool has_had_its_time =
@@ -535,10 +539,18 @@ bool Agreement::is_overdue(Machine machine) const {
   return own_.phase >= Phase::running && is_last_moment(silences_[machine].calls_without_ranks);
 }
 
+/// The ranks began to wait under an earlier leader, and would give up before this one's own count is over.
+bool Agreement::is_long_missed(Machine machine) const {
+  const Silence& silence = silences_[machine];
+  return own_.phase >= Phase::running && is_last_moment(silence.since_leader_missed) &&
+         std::min(silence.unanswered_calls, ticks_in_majority_) > ticks_present;
+}
+
 bool Agreement::is_time_to_evict() const {
   if (std::ranges::all_of(own_.missing, [&](Machine machine) { return is_silent(machine); })) return true;
   return std::ranges::any_of(own_.missing, [&](Machine machine) {
-    return is_silent(machine) && (is_overdue(machine) || is_last_moment(silences_[machine].unanswered_calls));
+    return is_silent(machine) && (is_overdue(machine) || is_long_missed(machine) ||
+                                  is_last_moment(silences_[machine].unanswered_calls));
   });
 }
 

@@ -120,6 +120,7 @@ class Agreement final : private Receiver {
     std::uint32_t ticks_reading = 0;
     std::uint32_t unanswered_calls = 0;
     std::uint32_t calls_without_ranks = 0;  ///< Since it last said that its ranks work.
+    std::uint32_t since_leader_missed = 0;  ///< 0 unless one has. It outlives that leader.
   };
 
   void on_message(Rank from, ByteView message) override;
@@ -149,6 +150,7 @@ class Agreement final : private Receiver {
   bool is_silent(Machine machine) const;
   bool is_last_moment(std::uint32_t calls) const;
   bool is_overdue(Machine machine) const;
+  bool is_long_missed(Machine machine) const;
   bool is_time_to_evict() const;
   std::optional<Machine> leader() const;
   bool can_run(const MemberState& settled, const std::map<Machine, const MemberState*>& present) const;
