@@ -220,6 +220,12 @@ def test_a_short_progress_timeout_does_not_cut_the_wait_for_an_eviction(lab):
     runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")
 
 
+def test_a_short_progress_timeout_does_not_cut_the_wait_for_a_dead_machine(lab):
+    first, second = Cluster(lab, 2).start_endless(2, "--timeout", 9, "--progress-timeout", 6)
+    second.crash()
+    assert first.end() == 3 and "no answer from" in first.log and "for 9 s" in first.log
+
+
 @needs_gates
 @pytest.mark.parametrize("hung", [0, 2])
 def test_a_machine_whose_disk_hangs_is_evicted_before_the_others_give_up(lab, monkeypatch, hung):

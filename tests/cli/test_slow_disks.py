@@ -1,4 +1,4 @@
-"""A machine whose syncs are slow is waited for."""
+"""A machine whose syncs are slow is waited for, and evicted only if they hang."""
 
 import signal
 import time
@@ -36,3 +36,11 @@ def test_a_slow_look_at_the_last_save_holds_up_no_sign_of_life(lab, monkeypatch)
         time.sleep(10)
     runs[0].when_saved_again()
     assert "without" not in runs[0].log
+
+
+@needs_gates
+def test_a_hung_disk_is_evicted_though_the_progress_timeout_is_shorter(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    runs = Cluster(lab, 3).start_endless(3, "--evict-after", 6, "--progress-timeout", 5)
+    with gates.closed("sync", "/disk2/"):
+        runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")

@@ -208,6 +208,20 @@ TEST(Agreement, ALeaderThatIsLostTakesNoCountAlong) {
   }
 }
 
+// At the run's end, they do not count as held up for a minute.
+TEST(Agreement, AFirstMachineWhoseRanksHangWakesTheOthers) {
+  Members members(3, 3s);
+  members.run_for(1s);
+  for (Machine machine = 0; machine < 3; ++machine) {
+    members[machine].set_phase(Phase::running);
+    members[machine].report({.have_joined = true});
+  }
+  members.run_for(5s);
+  members[0].report({.have_joined = true, .are_working = false});
+  members.run_for(5s);
+  EXPECT_EQ(members[1].own().history.latest().machines, (MachineSet{1, 2}));
+}
+
 TEST(Agreement, LateTurnsDoNotAddUpInALongWait) {
   Members members(3, 1200s);
   members.turn_period = 63ms;

@@ -414,12 +414,13 @@ void Agreement::make_calls() {
   // Ticks are the clock of a long wait, so a late one is made up for. A pause is not.
   next_tick_ = std::max(next_tick_ + tick, scheduler_.now() + tick / 2);
   const std::optional<Machine> led_by = leader();
-  const bool searches = is_active() && led_by.value_or(self_) == self_;
+  const bool is_active = this->is_active();
+  const bool searches = is_active && led_by.value_or(self_) == self_;
   searches ? count_up(ticks_in_majority_) : void(ticks_in_majority_ = 0);
   search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
   for (Machine machine = 0; machine < machine_count_; ++machine) {
     Silence& silence = silences_[machine];
-    if (machine != self_ && (machine < search_width_ || (is_active() && machine == led_by))) {
+    if (machine != self_ && (machine < search_width_ || (is_active && machine == led_by))) {
       if (machine == led_by || silence.since_call > 1) call(machine);
       count_up(silence.unanswered_calls);
       count_up(silence.calls_without_ranks);
@@ -428,7 +429,7 @@ void Agreement::make_calls() {
       if (std::exchange(silence.unanswered_calls, 0) > ticks_present) transport_.hang_up(machine);
     }
     const bool is_missed =
-        searches ? silence.since_leader_missed > 0 : is_active() && contains(own_.missing, machine);
+        searches ? silence.since_leader_missed > 0 : is_active && contains(own_.missing, machine);
     is_missed ? count_up(silence.since_leader_missed) : void(silence.since_leader_missed = 0);
     count_up(silence.since_message);
     count_up(silence.since_call);
@@ -474,14 +475,16 @@ void Agreement::tell_all_present() {
 }
 
 /// A call from a higher machine makes a member lead or look further down, so calls cannot keep each other
-/// going.
+/// going. One whose ranks hang cannot lead, and calls of its own accord.
 bool Agreement::is_active() const {
   if (dismissal_ != Dismissal::none || !own_.objection.empty()) return false;
   if (!own_.terms) return true;
   if (is_held_up_ && own_.stop != Stop::none) return true;
-  const auto has_called = [](const Silence& silence) { return silence.since_call <= ticks_present; };
-  return own_.evict_after &&
-         (is_held_up_ || std::any_of(silences_.begin() + self_, silences_.end(), has_called));
+  const auto wakes = [&](const auto& entry) {
+    const auto& [machine, state] = entry;
+    return silences_[machine].since_call <= ticks_present && (machine > self_ || !state.has_working_ranks);
+  };
+  return own_.evict_after && (is_held_up_ || std::ranges::any_of(states_, wakes));
 }
 
 bool Agreement::is_heard(Machine machine) const { return silences_[machine].since_message <= ticks_present; }

@@ -137,11 +137,14 @@ Settings settings_from(const Options& options) {
   }
   if (!value("workers").is("auto")) settings.workers = value("workers").count(max_threads);
   settings.timeout = value("timeout").seconds();
+  settings.progress_timeout = value("progress-timeout").seconds();
   if (!value("evict-after").is("never")) {
     settings.evict_after = value("evict-after").seconds();
     settings.timeout = std::max(settings.timeout, time_to_evict(*settings.evict_after));
+    constexpr Duration to_see_a_hang = std::chrono::seconds(2);
+    settings.progress_timeout =
+        std::max(settings.progress_timeout, time_to_evict(*settings.evict_after) + to_see_a_hang);
   }
-  settings.progress_timeout = value("progress-timeout").seconds();
   return settings;
 }
 

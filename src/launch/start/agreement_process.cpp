@@ -22,8 +22,7 @@ constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 /// A rank that answers may be only slow, so it hangs just in time to be evicted before the others give up.
 Duration hangs_after(const Settings& settings) {
   if (!settings.evict_after) return Duration::max();
-  return std::max(settings.progress_timeout - time_to_evict(*settings.evict_after),
-                  longest_gap_between_signs);
+  return settings.progress_timeout - time_to_evict(*settings.evict_after);
 }
 
 class RankWatch {
