@@ -20,13 +20,15 @@ void CleanUp::make_room(const CheckpointChoice& choice, const std::optional<Chec
                         const Mark& mark) const {
   if (choice.step() >= mark.saved) remove_interrupted(choice, mark);
   // A crash between a save or a rewriting and its clean-up leaves three checkpoints, and storing one anew
-  // would make four.
+  // would make four. So too with two bases.
   if (!choice.id || (choice.parts.in_place && choice.replay.has_safe_anchor)) return;
   const Reserve reserve{choice.step() == context_.origin_step() ? choice.id : first,
                         later_than(choice.step())};
   const std::optional<SavedCheckpoint> older = best_before(choice.step());
   if (context_.leads()) throw_if_overtaken(context_);
-  remove_before(context_, {.id = *choice.id, .anchor = choice.replay.anchor}, older, reserve);
+  SavedCheckpoint chosen{.id = *choice.id, .anchor = choice.replay.anchor};
+  if (choice.replay.kind == StateKind::base) chosen.base = choice.replay.id;
+  remove_before(context_, chosen, older, reserve);
 }
 
 void CleanUp::note_loss(const CheckpointChoice& choice, const Mark& mark) const {

@@ -25,6 +25,15 @@ bool is_needed(const Context& context, const CheckpointId& id, const SavedCheckp
          may_serve_a_later_one(id, StateKind::checkpoint, newest.id.step, reserve);
 }
 
+void remove_other_bases(const Context& context, const SavedCheckpoint& newest, const Reserve& reserve) {
+  remove_earlier_checkpoints(
+      context,
+      [&](const CheckpointId& id) {
+        return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
+      },
+      StateKind::base);
+}
+
 void remove_passed_notes(const Context& context, Step saved) {
   if (!context.leads()) return;
   const Path folder = checkpoints_in(context.folder);
@@ -39,12 +48,7 @@ void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve) {
   remove_earlier_checkpoints(
       context, [&](const CheckpointId& id) { return !is_needed(context, id, newest, older, reserve); });
-  remove_earlier_checkpoints(
-      context,
-      [&](const CheckpointId& id) {
-        return id != newest.base && !may_serve_a_later_one(id, StateKind::base, newest.id.step, reserve);
-      },
-      StateKind::base);
+  remove_other_bases(context, newest, reserve);
   remove_passed_notes(context, newest.id.step);
 }
 
@@ -54,6 +58,7 @@ void remove_before(const Context& context, const SavedCheckpoint& newest,
     const bool lies_between = older && id.step >= older->id.step && id.step < newest.id.step;
     return !lies_between && !is_needed(context, id, newest, older, reserve);
   });
+  remove_other_bases(context, newest, reserve);
 }
 
 Retention::Retention(const Context& context, const std::optional<SavedCheckpoint>& start, Reserve reserve)

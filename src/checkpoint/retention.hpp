@@ -33,7 +33,8 @@ struct Reserve {
 void remove_leftovers(const Context& context, const SavedCheckpoint& newest,
                       const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 
-/// Likewise, but only checkpoints before `older` and others of the step of `newest`, which is not yet safe.
+/// Likewise, but of the checkpoints only those before `older` and others of the step of `newest`, which is
+/// not yet safe.
 void remove_before(const Context& context, const SavedCheckpoint& newest,
                    const std::optional<SavedCheckpoint>& older, const Reserve& reserve);
 

@@ -95,6 +95,30 @@ class Retention : public ToyRun {
   }
 };
 
+TEST_F(Retention, ARecoveryInAnotherLayoutMakesNoThirdBase) {
+  run_on_an_anchor(2, 1, 60);
+  policy.base_period = 20;
+  disk.before_removal = [](const Path& path) {
+    if (path.string().find("bases/") != std::string::npos) throw BrokenFile("it stays, as after a crash");
+  };
+  for (const Step step : {100, 140}) finish(2, 1, step);
+  disk.before_removal = [](const Path&) {};
+  const Path bases = folder() / "checkpoints/bases";
+  const auto stored_bases = [&] {
+    return std::ranges::count_if(
+        disk.list(bases), [&](const std::string& name) { return fs::exists(bases / name / "part0.state"); });
+  };
+  ASSERT_GE(stored_bases(), 2);
+  std::atomic<int> rewritten = 0;
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create" || !path.filename().string().starts_with("base")) return;
+    ++rewritten;
+    EXPECT_EQ(stored_bases(), 1);
+  };
+  finish(3, 1, 140);
+  EXPECT_EQ(rewritten, 3);
+}
+
 TEST_F(Retention, AnInterruptedSaveGivesUpItsRoomBeforeTheNext) {
   finish(2, 1, 40);
   for (int crash = 0; crash < 3; ++crash) {
