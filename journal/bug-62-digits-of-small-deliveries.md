@@ -20,7 +20,7 @@ with its saved steps kept. A run that is small enough is first simulated again i
 Stopping at any lost bit was tried first: it ended a network with the default learning rule within 22 ms, for an error below that of its float32 weights. At six digits,
 seven small plastic networks and `lognormal_learning` went on for 5 to 20 s without a stop.
 
-**What remains.** A branch, a large run, or one that 0.5.0 has gone on with may have had such a delivery before, and none since. A checkpoint holds only the present weights and
+**What remains.** A branch or a large run may have had such a delivery before, and none since. A checkpoint holds only the present weights and
 traces, so only simulating all of it again could tell, and a branch does not even have its origin's state. Refusing all of them would lock out every right one.
 
 **Tests.** `PlasticWeights.*`, `GivenWeights.ThatAFloat32HoldsAreSummedExactlyToo`, and `small-releases`, `cancelling`, `fallen` and `depleted` in `test_earlier_releases.py`.

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "spikemux/digest.hpp"
@@ -70,6 +71,10 @@ Step last_saved_step(Disk& disk, const Path& folder);
 /// The version of the stored formats in which the folder's mark was written. 0 if it has none, or a damaged
 /// one.
 std::uint32_t format_of_mark(Disk& disk, const Path& folder);
+
+/// What the run's files are written under, as in Origin::model. Empty if no segment and no part is left to
+/// tell it. Throws InputError for a mixture.
+std::optional<Digest> model_of_files(Disk& disk, const Path& folder);
 /// For each version of the stored formats, the last step of any file that a recovery might use, in the folder
 /// and the subfolders that count. It may lie beyond the mark.
 std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder,

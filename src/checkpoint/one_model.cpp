@@ -4,6 +4,7 @@
 
 #include "checkpoint/part.hpp"
 #include "checkpoint/segment.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
 namespace {
@@ -74,3 +75,7 @@ std::optional<Digest> digest_of_files(Disk& disk, const Path& run_folder) {
 }
 
 }  // namespace spikemux::checkpoint
+
+std::optional<spikemux::Digest> spikemux::model_of_files(Disk& disk, const Path& folder) {
+  return checkpoint::digest_of_files(disk, folder);
+}

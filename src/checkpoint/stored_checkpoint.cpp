@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/mark.hpp"
 #include "checkpoint/one_model.hpp"
 #include "checkpoint/part.hpp"
 #include "checkpoint/spike_log.hpp"
@@ -198,12 +199,21 @@ std::optional<StoredCheckpoint> try_to_open(Disk& disk, const RunFiles& run, con
   return StoredCheckpoint{id.step, run.model, std::make_unique<BriefItems>(brief), {brief, &brief->past}};
 }
 
+[[noreturn]] void refuse_as_unsaved(Disk& disk, const Path& folder) {
+  // A run writes a mark before its first checkpoint.
+  if (!candidates(disk, folder, {1, max_step}).empty() && !newest_mark(disk, folder)) {
+    throw InputError(fmt::format("{} has lost the file that says how far it is saved; resume restores it",
+                                 folder.string()));
+  }
+  throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
+}
+
 }  // namespace
 
 StoredCheckpoint open_checkpoint(Disk& disk, const Path& folder, const SubfolderFilter& subfolders) {
   // A run that goes on removes its older checkpoints, so files are missing only if nothing new was saved.
   for (Step saved = last_saved_step(disk, folder);;) {
-    if (saved == 0) throw InputError(fmt::format("{} holds no saved checkpoint", folder.string()));
+    if (saved == 0) refuse_as_unsaved(disk, folder);
     const RunFiles run{run_folders_in(disk, folder, subfolders), digest_of_files(disk, folder).value_or(0)};
     // It may outrun every look at the mark. So a later checkpoint is opened first, and then found saved.
     std::vector<CheckpointId> ids = candidates(disk, folder, {saved, max_step});

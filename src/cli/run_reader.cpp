@@ -4,6 +4,8 @@
 
 #include "cli/synapse_finder.hpp"
 #include "launch/folder/label.hpp"
+#include "launch/folder/links.hpp"
+#include "launch/folder/past_recordings.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
 #include "launch/status/run_status.hpp"
@@ -16,51 +18,9 @@ namespace {
 constexpr std::string_view where_the_record_is =
     "the whole record is on the machine with host index 0, or after an eviction on the first that remained";
 
-void require_intact(const Path& folder, std::vector<launch::StoredFile> files,
-                    std::initializer_list<std::string_view> names) {
-  std::erase_if(files,
-                [&](const launch::StoredFile& file) { return std::ranges::count(names, file.name) == 0; });
-  const std::string damage = launch::find_damage(launch::model_folder(folder), files);
-  if (!damage.empty()) throw InputError(damage + launch::how_to_mend(folder));
-}
-
 void require_run(const Path& folder) {
   if (!launch::has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
   launch::require_own_label(folder);
-}
-
-using Recordings = std::vector<sim::Recording>;
-
-Recordings past_recordings_of(const Path& folder);
-
-/// Empty if the origin's folder is gone or damaged, or now holds another run.
-Recordings recordings_in(const Origin& origin) try {
-  if (origin_in(*make_system_disk(), origin.folder).model != origin.model) return {};
-  require_run(origin.folder);
-  require_intact(origin.folder, launch::read_manifest(origin.folder).value_or(launch::Manifest()).files,
-                 {"model.toml"});
-  Recordings all = past_recordings_of(origin.folder);
-  if (all.empty() || all.back().until < origin.step) {
-    all.push_back(sim::recording_of(sim::load_populations(launch::model_folder(origin.folder) / "model.toml"),
-                                    origin.step));
-  }
-  return all;
-} catch (const Error&) {
-  return {};
-}
-
-Recordings past_recordings_of(const Path& folder) {
-  const Path copy = launch::model_folder(folder);
-  // Only a branch needs its run.json for this.
-  const auto manifest =
-      sim::inheritance_of(copy) ? launch::read_manifest(folder) : launch::readable_manifest(folder);
-  if (!manifest || !manifest->origin) return {};
-  require_intact(folder, manifest->files, {sim::origin_name, sim::recorded_before_name});
-  Recordings own = sim::load_past_recordings(copy, manifest->origin->step);
-  if (own.empty() || manifest->edition >= sim::Release::v0_5) return own;
-  // An earlier release did not hand them all on, so the origins may know more.
-  Recordings known = recordings_in(*manifest->origin);
-  return known.size() >= own.size() ? known : own;
 }
 
 }  // namespace
@@ -69,7 +29,7 @@ launch::Manifest manifest_for_wiring(const Path& folder) {
   require_run(folder);
   launch::Manifest manifest = launch::read_manifest(folder).value();
   // The model's digest covers the edge files.
-  require_intact(folder, manifest.files, {"model.toml", sim::saved_with_name});
+  launch::require_intact(folder, manifest.files, {"model.toml", sim::saved_with_name});
   return manifest;
 }
 
@@ -81,11 +41,12 @@ void require_same_run(const Path& folder, const launch::Manifest& first) {
 }
 
 Recorded::Recorded(const Path& folder) : folder_(folder) {
+  launch::require_target(folder / "record");
   require_run(folder);
   // Readers take the time grid and the populations from the model file.
-  require_intact(folder, launch::readable_manifest(folder).value_or(launch::Manifest()).files,
-                 {"model.toml"});
-  folder_.past_recordings = [folder] { return past_recordings_of(folder); };
+  launch::require_intact(folder, launch::readable_manifest(folder).value_or(launch::Manifest()).files,
+                         {"model.toml"});
+  folder_.past_recordings = [folder] { return launch::past_recordings_of(folder); };
   folder_.find_synapses = [finder = std::make_shared<SynapseFinder>(folder)](const sim::Recorder& recorder) {
     return finder->of(recorder);
   };

@@ -70,6 +70,7 @@ def test_a_branch_goes_on_without_its_origin(lab, release):
         ("0.4.0", "round-jumps", "delivers onto iaf_psc_delta to float32"),
         ("0.4.0", "small-releases", "dropped digits of the small releases"),
         ("0.4.0", "depleted", "a plastic weight that had fallen far"),
+        ("0.5.0", "depleted-continued", "a plastic weight that had fallen far"),
         ("0.4.0", "depleted-in-flight", "a plastic weight that had fallen far"),
         ("0.4.0", "frozen-branch", "rounded frozen weights"),
         ("0.4.0", "cancelling", "where large ones cancel"),

@@ -20,3 +20,10 @@ def test_a_flaw_two_branches_back_is_found_in_the_origins_folder(lab):
 def test_a_flaw_two_branches_back_is_found_without_the_origins_folder(lab):
     shutil.copytree(BRANCHES / "last", lab.path / "last")
     lab.call("resume", "last", "--duration", 60, expect=2)
+
+
+@pytest.mark.parametrize("name", ["checkpoints", "record"])
+def test_an_origin_that_has_given_up_its_room_is_still_asked(lab, name):
+    shutil.copytree(BRANCHES, lab.path, dirs_exist_ok=True)
+    shutil.rmtree(lab.path / "mid" / name)
+    assert FLAW in lab.call("resume", "last", "--duration", 60, expect=2).stderr

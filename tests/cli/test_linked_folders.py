@@ -107,3 +107,28 @@ def test_a_run_holds_its_linked_checkpoints_before_it_has_saved(lab):
     (claim,) = (lab.path / "large").iterdir()
     claim.unlink()  # as the message says
     lab.call("run", MODEL, "--out", "second")
+
+
+def test_a_new_run_takes_a_link_to_a_fresh_disk(lab):
+    link(lab, "run", "checkpoints", "large")
+    (lab.path / "large/lost+found").mkdir()
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    lab.check()
+
+
+def test_a_record_on_a_disk_that_is_not_mounted_is_not_read_as_empty(lab):
+    for name in NAMES:
+        link(lab, "run", name, "large")
+    lab.call("run", MODEL, "--out", "run")
+    (lab.path / "run/report.json").unlink()  # as after a kill
+    (lab.path / "large").rename(lab.path / "away")
+    assert "large, which is missing" in lab.call("spikes", "run", expect=2).stderr
+
+
+@pytest.mark.xfail(reason="bug 334: a copy of a moved folder looks like the moved one", strict=True)
+def test_a_copy_never_writes_into_the_files_of_an_original_that_has_just_moved(lab):
+    link(lab, "run", "checkpoints", "large")
+    lab.call("run", MODEL, "--out", "run")
+    (lab.path / "run").rename(lab.path / "moved")
+    shutil.copytree(lab.path / "moved", lab.path / "shallow", symlinks=True)
+    lab.call("resume", "shallow", "--duration", 210, expect=2)

@@ -119,6 +119,17 @@ def test_a_branch_of_a_branch_of_release_0_4_0_keeps_the_first_samples(lab, orig
         assert times == [20, 40, 60, 80, 100, 150, 200]
 
 
+def test_a_new_branch_keeps_what_the_models_of_its_old_origins_told(lab):
+    store_nested_branch(lab, "kept")
+    whole = samples(lab, "last", "--to", 200)
+    shutil.rmtree(lab.path / "mid/checkpoints")
+    assert samples(lab, "last", "--to", 200) == whole
+    lab.call("branch", "last", "--out", "new")
+    for name in "mid", "last":
+        shutil.rmtree(lab.path / name)
+    assert samples(lab, "new", "--to", 200) == whole
+
+
 @pytest.mark.parametrize("origin", ["kept", lost(67)])
 def test_a_branch_of_a_branch_of_release_0_4_0_counts_no_unrecorded_time(lab, origin):
     store_nested_branch(lab, origin)

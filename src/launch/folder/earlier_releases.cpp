@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/identity.hpp"
+#include "launch/folder/label.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/folder/past_flaws.hpp"
 #include "simulator/model/lineage.hpp"
@@ -28,8 +29,8 @@ std::string flaw_of_origins(const Manifest& branch, const sim::Model& model) try
   const Origin origin = branch.origin.value_or(Origin());
   if (origin.step == 0 || branch.edition >= Release::v0_5 || (model.origin && !model.origin->is_branch))
     return {};
-  const std::optional<Manifest> manifest = read_manifest(origin.folder);
-  if (!manifest || origin_in(*make_system_disk(), origin.folder).model != origin.model) return {};
+  const std::optional<Manifest> manifest = manifest_of(origin);
+  if (!manifest) return {};
   if (!find_damage(model_folder(origin.folder), manifest->files).empty()) return {};
   const StoredModel stored(origin.folder, *manifest);
   const std::string flaw = sim::past_flaw(stored.model(), {Release::current}, 0);
@@ -74,7 +75,11 @@ Manifest with_earlier_work(const Path& folder, Manifest manifest) {
 }
 
 void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::Model& model) {
-  std::string flaw = sim::past_flaw(model, manifest.simulated_by, manifest.earlier_step);
+  Step saved = manifest.earlier_step;
+  // That release went on with the arithmetic of earlier ones, and did not watch it.
+  if (manifest.simulated_by.contains(Release::v0_5))
+    saved = std::max(saved, last_saved_step(*make_system_disk(), folder));
+  std::string flaw = sim::past_flaw(model, manifest.simulated_by, saved);
   if (flaw.empty()) flaw = flaw_of_origins(manifest, model);
   if (flaw.empty()) return;
   throw InputError(

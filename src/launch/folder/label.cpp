@@ -23,6 +23,12 @@ Digest label_of(const Manifest& manifest) {
   return stored_digest(as_begun(manifest, manifest.model), manifest.origin);
 }
 
+std::optional<Manifest> manifest_of(const Origin& origin) {
+  if (model_of_files(*make_system_disk(), origin.folder) != origin.model) return {};
+  require_own_label(origin.folder);
+  return readable_manifest(origin.folder);
+}
+
 void require_own_label(const Path& folder) {
   const std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest) return;

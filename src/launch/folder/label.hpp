@@ -11,6 +11,9 @@ Digest as_begun(const Manifest& manifest, Digest digest);
 
 /// For RunOptions::label.
 Digest label_of(const Manifest& manifest);
+/// Empty unless the origin's folder still holds that run, be it only its record or its checkpoints. Throws
+/// InputError if it mixes two.
+std::optional<Manifest> manifest_of(const Origin& origin);
 
 /// Throws InputError if the checkpoints and the record in `folder` are known to be of another model than its
 /// run.json.

@@ -55,21 +55,26 @@ void release_linked_folders(const Path& folder, std::uint64_t run) {
 Path home_file(const Path& folder) { return model_folder(folder) / "home"; }
 
 void note_home(const Path& folder) {
-  if (links_in(folder).empty() || !owns_model_folder(folder)) return;
+  if (links_in(folder).empty() || !can_add_to_model_folder(folder)) return;
   std::error_code ignored;
   const std::string home = canonical(folder, ignored);
   if (read_file(home_file(folder)) != home) replace_file(home_file(folder), home);
 }
 
+void require_target(const Path& link) {
+  std::error_code ignored;
+  // Only the user knows whether the disk was wiped, or is just not mounted.
+  if (is_symlink(link, ignored) && status(link, ignored).type() == std::filesystem::file_type::not_found) {
+    throw InputError(fmt::format(
+        "{} is a link to {}, which is missing; mount its disk, or if that was lost, make the folder anew",
+        link.string(), read_symlink(link, ignored).string()));
+  }
+}
+
 void check_linked_folders(const Path& folder) {
   std::error_code ignored;
   for (const Path& link : links_in(folder)) {
-    // Only the user knows whether the disk was wiped, or is just not mounted.
-    if (status(link, ignored).type() == std::filesystem::file_type::not_found) {
-      throw InputError(fmt::format(
-          "{} is a link to {}, which is missing; mount its disk, or if that was lost, make the folder anew",
-          link.string(), read_symlink(link, ignored).string()));
-    }
+    require_target(link);
     const Path home = read_file(home_file(folder)).value_or("");
     if (home.empty() || equivalent(home, folder, ignored) ||
         !equivalent(home / link.filename(), link, ignored))

@@ -16,6 +16,9 @@ bool is_claim(std::string_view name);
 void claim_linked_folders(const Path& folder, std::uint64_t run, EarlierFiles& earlier);
 void release_linked_folders(const Path& folder, std::uint64_t run);
 
+/// Throws InputError if it is a link, and leads nowhere.
+void require_target(const Path& link);
+
 /// Throws InputError if a link leads nowhere, or to the files of the folder that this one is a copy of.
 void check_linked_folders(const Path& folder);
 

@@ -1,10 +1,12 @@
 #include "launch/folder/model_copy.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 
 #include "launch/folder/own_names.hpp"
+#include "launch/folder/past_recordings.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/system/secret.hpp"
 #include "simulator/model/lineage.hpp"
@@ -116,6 +118,10 @@ bool owns_model_folder(const Path& folder) {
   return is_directory(symlink_status(model_folder(folder), ignored));
 }
 
+bool can_add_to_model_folder(const Path& folder) {
+  return owns_model_folder(folder) && ::eaccess(model_folder(folder).c_str(), W_OK) == 0;
+}
+
 void remove_model_copy(const Path& folder) {
   const auto disk = make_system_disk();
   const Path copy = model_folder(folder);
@@ -185,6 +191,11 @@ std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
   for (const auto copy : {sim::copy_model, sim::copy_lineage}) {
     for (const std::string& name : copy(model_file, overrides, path_))
       files.push_back(describe(path_, name).value());
+  }
+  if (const auto& inheritance = overrides.inheritance; inheritance && inheritance->first_step > 0) {
+    sim::write_recordings(past_recordings_of(inheritance->copy.parent_path()),
+                          path_ / sim::recorded_before_name);
+    files.push_back(describe(path_, sim::recorded_before_name).value());
   }
   return files;
 }

@@ -9,6 +9,8 @@ namespace spikemux::launch {
 Path model_folder(const Path& folder);
 /// False if it is missing, or a link: what that leads to may be another run's.
 bool owns_model_folder(const Path& folder);
+/// Nor has the user write-protected it.
+bool can_add_to_model_folder(const Path& folder);
 
 /// Leaves what the run has not made, and whatever a link leads to.
 void remove_model_copy(const Path& folder);

@@ -182,7 +182,8 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
       return "releases up to 0.4.0 " + flaw;
     finest = std::min(finest, grid.quantum());
   }
-  if (!is_judged && has_coarse_grid(model) && can_simulate_again(model, saved) && overflows(model, saved))
+  const bool is_watched = releases.lower_bound(Release::v0_5_1) != releases.end();
+  if (!is_watched && has_coarse_grid(model) && can_simulate_again(model, saved) && overflows(model, saved))
     return "releases up to 0.4.0 dropped digits of a plastic weight that had fallen far";
   return {};
 }

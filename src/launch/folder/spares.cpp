@@ -29,13 +29,13 @@ Path spare_manifest_file(const Path& folder) {
 void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
   const Path spare = spare_manifest_file(folder);
   const std::string text = to_text(manifest);
-  if (owns_model_folder(folder) && read_file(spare) != text) replace_file(spare, text);
+  if (can_add_to_model_folder(folder) && read_file(spare) != text) replace_file(spare, text);
 } catch (const BrokenFile&) {  // No run could go on otherwise.
 }
 
 // A spare is checked before it is used, so it is written in place, and a crash leaves no draft behind.
 void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier) {
-  if (!owns_model_folder(folder)) return;
+  if (!can_add_to_model_folder(folder)) return;
   const auto disk = make_system_disk();
   const Path copy = model_folder(folder);
   for (const StoredFile& file : files) {
@@ -71,6 +71,13 @@ std::string how_to_mend(const Path& folder) try {
   return commands.empty() ? "" : fmt::format("; put it back with: {}", fmt::join(commands, " && "));
 } catch (const Error&) {  // which must not hide the damage
   return {};
+}
+
+void require_intact(const Path& folder, std::vector<StoredFile> files,
+                    std::initializer_list<std::string_view> names) {
+  std::erase_if(files, [&](const StoredFile& file) { return std::ranges::count(names, file.name) == 0; });
+  const std::string damage = find_damage(model_folder(folder), files);
+  if (!damage.empty()) throw InputError(damage + how_to_mend(folder));
 }
 
 }  // namespace spikemux::launch

@@ -20,4 +20,8 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
 /// For the end of a message: the command that puts back what is damaged. Empty if there is none.
 std::string how_to_mend(const Path& folder);
 
+/// Throws InputError, with that command, if one of the model's `files` that has such a name is damaged.
+void require_intact(const Path& folder, std::vector<StoredFile> files,
+                    std::initializer_list<std::string_view> names);
+
 }  // namespace spikemux::launch

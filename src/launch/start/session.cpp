@@ -6,6 +6,7 @@
 #include "launch/folder/identity.hpp"
 #include "launch/folder/links.hpp"
 #include "launch/folder/own_names.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/start/rendezvous.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
@@ -23,7 +24,8 @@ bool is_there(const Path& path) {
 /// is shows only once the run has its id.
 bool is_used(const Path& path) try {
   const auto disk = make_system_disk();
-  return is_there(path) && !(disk->is_folder(path) && std::ranges::all_of(disk->list(path), is_claim));
+  const auto is_unused = [](const std::string& name) { return name == "lost+found" || is_claim(name); };
+  return is_there(path) && !(disk->is_folder(path) && std::ranges::all_of(disk->list(path), is_unused));
 } catch (const DiskError&) {
   return true;
 }
@@ -80,6 +82,9 @@ void Session::refuse_if_taken(bool alone) const {
   // Another member may just have filled the folder. It cannot have started the run without this one.
   if ((has_manifest(folder) && (alone || !holds_unbegun_run(folder))) || is_used(folder / "checkpoints") ||
       is_used(folder / "record")) {
+    if (const std::string mend = has_manifest(folder) ? "" : how_to_mend(folder); !mend.empty())
+      throw InputError(
+          fmt::format("{} already holds a run, which has lost its run.json{}", folder.string(), mend));
     throw InputError(fmt::format("{} already holds a run; choose another --out, or go on with: {}",
                                  folder.string(), group_.resume_command));
   }

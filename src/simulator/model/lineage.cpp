@@ -141,10 +141,6 @@ std::vector<std::string> copy_lineage(const Path& file, const ModelOverrides& ov
   keep(inheritance->model, origin_name);
   keep(inheritance->given, origin_given_name);
   write_document(list_saved_values(*inheritance), folder / names.emplace_back(saved_with_name));
-  if (inheritance->first_step > 0) {
-    write_recordings(load_past_recordings(inheritance->copy, inheritance->first_step),
-                     folder / names.emplace_back(recorded_before_name));
-  }
   return names;
 } catch (const std::filesystem::filesystem_error& error) {
   throw DiskError(error.what());

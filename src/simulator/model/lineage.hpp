@@ -42,8 +42,8 @@ Inheritance inheritance_from(const std::filesystem::path& copy, const std::files
 /// What the branch whose copy is in that folder inherited. Empty if it is no branch, or one of release 0.3.
 std::optional<Inheritance> inheritance_of(const std::filesystem::path& copy);
 
-/// Writes these files into the folder that copy_model() has filled, and returns their names. Nothing is
-/// synced.
+/// Writes these files, but for the last, into the folder that copy_model() has filled, and returns their
+/// names. Nothing is synced.
 std::vector<std::string> copy_lineage(const std::filesystem::path& file, const ModelOverrides& overrides,
                                       const std::filesystem::path& folder);
 

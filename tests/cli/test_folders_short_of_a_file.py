@@ -1,0 +1,36 @@
+"""A folder that lacks one file, or cannot take one, goes on or says how to."""
+
+import os
+import shutil
+
+import pytest
+from lab import MODEL
+
+
+@pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can write anything")
+def test_a_run_goes_on_if_its_model_is_write_protected(lab):
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    model = lab.path / "run/model"
+    (model / "model.toml.spare").unlink()  # as in an earlier release's folder
+    (lab.path / "run/record").rename(lab.path / "large")
+    (lab.path / "run/record").symlink_to(lab.path / "large")
+    model.chmod(0o555)
+    lab.callback(model.chmod, 0o755)
+    plain = ("setpriv", "--bounding-set=-dac_override") if os.geteuid() == 0 else ()
+    assert lab.start("resume", "run", "--duration", 210, through=plain).end() == 0
+    lab.check()
+
+
+def test_the_jobs_own_command_tells_how_to_put_run_json_back(lab):
+    words = ("run", MODEL, "--out", "run", "--resume")
+    lab.call(*words)
+    (lab.path / "run/run.json").unlink()
+    assert "run.json.spare" in lab.call(*words, expect=2).stderr
+
+
+def test_a_killed_run_without_its_mark_is_not_called_unsaved(lab):
+    lab.call("run", MODEL, "--out", "run")
+    for file in [lab.path / "run/report.json", *lab.path.glob("run/record/saved*")]:
+        file.unlink()
+    for words in ("weights", "run", "--synapse-type", "learning"), ("branch", "run", "--out", "next"):
+        assert "resume restores it" in lab.call(*words, expect=2).stderr
