@@ -360,7 +360,7 @@ void Cluster::on_exit(Process& process) {
 }
 
 // It missed the others' end, which only a fault of that time explains. It may blame only those that have
-// left, and beside them those that a fault still silences.
+// left, and others beside them only while a silence lasts.
 bool Cluster::is_stranded(const Process& process) const {
   std::set<Rank> gone;
   Duration first_left = timeline_.now();
@@ -373,16 +373,23 @@ bool Cluster::is_stranded(const Process& process) const {
   if (gone.empty() || !(came_late || first_left <= news_lost_until_)) return false;
   if (process.timed_out_on.empty()) return process.failure.ends_with("have already left the run");
   const auto is_gone = [&](Rank rank) { return gone.contains(rank); };
-  const auto lasts = [&](const auto& span) { return process.timed_out_at <= span.second; };
+  const auto lasts = [&](const auto& span) {  // and has for long enough that its rank can be named
+    return span.first - peer_timeout + 800ms <= process.timed_out_at && process.timed_out_at <= span.second;
+  };
   return std::ranges::any_of(overdue_, lasts) ? std::ranges::any_of(process.timed_out_on, is_gone)
                                               : std::ranges::all_of(process.timed_out_on, is_gone);
 }
 
 // The first to time out takes the others with it. One that was away meanwhile waits in vain once more.
 bool Cluster::follows_a_due_timeout(const Process& process) const {
+  constexpr Duration farewell = 1s;  // in which it tells the others, before it throws
   const auto explains_it = [&](const Process& first) {
+    // One that is told that it was itself the missing one names nobody.
+    if (process.timed_out_on.empty() && std::ranges::count(first.timed_out_on, process.rank) == 0)
+      return false;
     return first.timed_out_at && std::ranges::any_of(overdue_, [&](const auto& span) {
-             return span.first <= *first.timed_out_at && *first.timed_out_at <= span.second &&
+             return span.first <= std::min(span.second, *first.timed_out_at) &&
+                    *first.timed_out_at <= span.second + farewell &&
                     *process.timed_out_at <= span.second + peer_timeout + 1s;
            });
   };

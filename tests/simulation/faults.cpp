@@ -9,8 +9,9 @@ namespace {
 
 /// After a fault, links and restarts may take this long.
 constexpr Duration aftermath = 1s;
-/// A process is silent a little longer than its fault lasts, until it has started and its links are back.
-constexpr Duration comeback = 300ms;
+/// A process is silent a little longer than its fault lasts, until it has started and its links are back:
+/// up to 0.25 s to the next dial, and 0.2 s to the next probe.
+constexpr Duration comeback = 500ms;
 
 }  // namespace
 
