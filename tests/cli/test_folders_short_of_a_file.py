@@ -34,3 +34,13 @@ def test_a_killed_run_without_its_mark_is_not_called_unsaved(lab):
         file.unlink()
     for words in ("weights", "run", "--synapse-type", "learning"), ("branch", "run", "--out", "next"):
         assert "resume restores it" in lab.call(*words, expect=2).stderr
+
+
+def test_an_empty_mark_does_not_hide_that_the_record_is_another_runs(lab):
+    for seed, folder in enumerate(("run", "other"), 1):
+        lab.call("run", MODEL, "--out", folder, "--seed", seed)
+        next(lab.path.glob(f"{folder}/record/saved*")).write_bytes(b"")
+        assert lab.call("spikes", folder).stdout
+    shutil.rmtree(lab.path / "run/record")
+    (lab.path / "other/record").rename(lab.path / "run/record")
+    assert "different models" in lab.call("spikes", "run", expect=2).stderr

@@ -36,7 +36,11 @@ void require_own_label(const Path& folder) {
   const Digest label = stored_steps(*disk, folder).label;
   if (label == label_of(*manifest)) return;
   // Earlier releases wrote no label, and a damaged mark has none.
-  if (label == 0 && (manifest->begun_by < sim::Release::v0_5 || !has_files_before_0_5(*disk, folder))) return;
+  if (label == 0 && manifest->begun_by < sim::Release::v0_5) return;
+  if (label == 0 && !has_files_before_0_5(*disk, folder)) {
+    model_of_files(*disk, folder);  // to refuse a record that is not of the checkpoints' run
+    return;
+  }
   throw InputError(folder.string() +
                    " holds a record that was saved for another model than its run.json names, as when one "
                    "run is copied over another");
