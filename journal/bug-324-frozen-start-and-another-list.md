@@ -6,6 +6,7 @@
 
 **Cause.** The epoch and its age were read only from the file of the present list and index.
 
-**Fix.** Like the count of commands, they now outlive a change of the list.
+**Fix.** Like the count of commands, they now outlive a change of the list. A machine that has gone on alone writes no history, so there the newest
+epoch in its folder counts, with the time of its record. Taking the epoch itself for a time failed: alone, it only counts up.
 
-**Test.** `test_a_machine_that_froze_in_its_start_has_missed_a_shorter_list` in `tests/cli/test_changed_lists.py`.
+**Test.** The two tests of a machine `that_froze_in_its_start` in `tests/cli/test_changed_lists.py`.

@@ -75,3 +75,16 @@ def test_a_machine_that_froze_in_its_start_has_missed_a_shorter_list(lab):
     runs = [cluster.resume(each) for each in (1, 2)]
     assert sleeper.end() == 3 and "later command" in sleeper.log
     assert ends([cluster.resume(0), *runs]) == [0, 0, 0] and lab.report()["last_step"] == 3000
+
+
+def test_a_machine_that_froze_in_its_start_has_missed_the_others_time_alone(lab):
+    cluster = Cluster(lab, 2)
+    assert ends([cluster.run(each) for each in cluster.all]) == [0, 0]
+    sleeper = cluster.run(0, "--resume", "--duration", 400)
+    sleeper.when_logged("waiting for")
+    signal_all(sleeper, signal.SIGSTOP)
+    lab.call("resume", "disk1", "--hosts", "localhost", "--duration", 300)
+    signal_all(sleeper, signal.SIGCONT)
+    other = cluster.resume(1)
+    assert sleeper.end() == 3 and "later command" in sleeper.log
+    assert ends([cluster.resume(0), other]) == [0, 0] and lab.report()["last_step"] == 3000

@@ -120,11 +120,20 @@ Outline newest_outline(const Path& folder, const HostOptions& host_options, std:
   Outline newest = outline_of(history_file(folder, host_options), host_options, run).value_or(Outline());
   std::uint64_t commands_ended = newest.commands_ended;
   std::vector<std::string> names = make_system_disk()->list(folder);
+  const bool has_list = std::ranges::any_of(
+      names, [](const std::string& name) { return is_numbered(name, "machine-", ".json"); });
   std::erase_if(names, [](const std::string& name) { return !is_numbered(name, "generation-", ".json"); });
   for (const std::string& name : sample_of(names)) {
     const Outline outline = outline_of(folder / name, host_options, run).value_or(Outline());
     commands_ended = std::max(commands_ended, outline.commands_ended);
     if (!outline.is_of_list && outline.epoch > newest.epoch) newest = outline;
+  }
+  // A machine that has left its list and gone on alone has written no history, but a record.
+  const Epoch alone = has_list || newest.epoch == 0 ? 0 : newest_epoch(*make_system_disk(), folder);
+  if (struct stat record{}; alone > newest.epoch && stat((folder / "record").c_str(), &record) == 0) {
+    const timespec& written = record.st_mtim;
+    newest = {.epoch = alone,
+              .epoch_began = std::chrono::seconds(written.tv_sec) + Duration(written.tv_nsec)};
   }
   newest.commands_ended = commands_ended;
   return newest;
