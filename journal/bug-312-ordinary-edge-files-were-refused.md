@@ -7,7 +7,7 @@
 
 **Cause.** Only a first column of ids was watched for repeats, to bound the memory. And the plural passed for a unit.
 
-**Fix.** Any first field is watched, up to as many as there are neurons, and a fraction is no row's name. A comment with another separator is a header in an unknown
-unit only if it has a bracket, slash or underscore.
+**Fix.** Any first field is watched, up to as many as there are neurons, and a fraction under `weight` or `delay` is no row's name. A comment with another separator may
+repeat the titles in the plural. Both rules were wider at first (bug 350).
 
 **Test.** `EdgeMeaningTest.AFirstColumnThatRepeatsOrHasFractionsHoldsNoRowNames`.

@@ -7,6 +7,6 @@
 **Cause.** A file's rows were taken as even over its targets, and any projection's longest delay as one that every process has.
 
 **Fix.** The survey of a file samples up to 65,536 rows, and the plan deals out the targets that stand out like small projections. A count for each neuron would
-have cost every one of thousands of small files that memory. A delay counts as reached only from a projection that reaches all processes, and of a file only its shortest.
+have cost every one of thousands of small files that memory. A delay counts as reached only from a projection that reaches all processes (see also bug 348).
 
 **Test.** `test_the_plan_is_of_the_process_that_has_an_edge_files_hub` and `test_one_neurons_long_delays_hide_no_other_process_from_the_plan`.

@@ -158,3 +158,32 @@ def test_the_plan_is_of_the_process_that_has_an_edge_files_hub(lab):
     )
     plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
     assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.1)
+
+
+def write_edges(lab, neurons, neuron, synapse, rows):
+    (lab.path / "e.csv").write_text("source,target,weight,delay\n" + "".join(rows))
+    more = f'[[synapse_type]]\nname = "s"\nmodel = "{synapse}"\n'
+    more += '[[projection]]\nrule = "from_file"\nfile = "e.csv"\nsynapse_type = "s"'
+    write_model(lab, 5, neurons, f'model = "{neuron}"', more=more)
+
+
+def test_an_edge_files_long_delays_are_planned_without_rings(lab):
+    rows = (f"1,{each % 29_999 + 1},0.1,{each % 1000 / 10 + 0.1}\n" for each in range(60_000))
+    write_edges(lab, 30_000, "iaf_psc_delta", "tsodyks2_synapse", rows)
+    plan, taken = plan_and_run(
+        lab, "run", "--processes", 2, "--threads", 2, "--workers", 2, "--sharing", "by-target"
+    )
+    assert plan["memory_bytes"]["peak_rss"] < 1.7 * taken["peak_rss"]
+
+
+@pytest.mark.xfail(reason="bug 348: only single targets of a file stand out", strict=True)
+def test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets(lab):
+    write_edges(
+        lab,
+        40_000,
+        "iaf_psc_exp",
+        "static_synapse",
+        (f"1,{each % 10_000 * 4 + 1},1,1\n" for each in range(200_000)),
+    )
+    plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
+    assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.2)

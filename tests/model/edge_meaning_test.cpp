@@ -125,6 +125,16 @@ TEST_F(EdgeMeaningTest, AFirstColumnThatRepeatsOrHasFractionsHoldsNoRowNames) {
   EXPECT_EQ(read(header + "# source target weights delays\n1,2,3,1"), "1>2 3 10;");
 }
 
+TEST_F(EdgeMeaningTest, TheNameOfARowThatRCopiedIsAName) {
+  expect_newly_refused("layer source target weight delay path length\n1.1 2 3 4 5 2 7", "may be two titles",
+                       "2>3 4 50;");
+}
+
+TEST_F(EdgeMeaningTest, ACommentedHeaderWithAnotherSeparatorKeepsItsUnitsAndOrder) {
+  for (const std::string comment : {"# source\ttarget\tweight\tdelay s", "# target source weights delays"})
+    expect_newly_refused(fmt::format("{}{}\n1,2,3,1", header, comment), "this header gives", "1>2 3 10;");
+}
+
 TEST_F(EdgeMeaningTest, FurtherTitlesAreColumnsIfTheRowsOrQuotesShowIt) {
   const std::string titles = "source target weight delay a b\n";
   EXPECT_EQ(read(titles + "1 3 4 5 2 7\n1 4 4 5 2 7"), "1>3 4 50;1>4 4 50;");

@@ -94,6 +94,14 @@ struct Extremes {
   T least_or_zero() const { return std::min(least, most); }
 };
 
+std::vector<Step> long_delays_of(const std::vector<std::uint64_t>& rows_by_delay) {
+  std::vector<Step> delays;
+  std::uint64_t rows = 0;
+  for (auto delay = static_cast<Step>(rows_by_delay.size()); delay-- > 0;)
+    delays.resize(std::bit_width(rows += rows_by_delay[delay]), delay);
+  return delays;
+}
+
 NeuronRange neurons_within(Extremes<SourceId> ids) {
   return ids.least > ids.most ? NeuronRange{} : NeuronRange{ids.least, ids.most - ids.least + 1};
 }
@@ -107,6 +115,7 @@ void survey_edges(const Model& model, Projection& projection) {
   Extremes<Step> delays;
   Extremes<float> weights;
   HubFinder hubs;
+  std::vector<std::uint64_t> rows_by_delay;
   file.rows = 0;
   file.digest = stream_edges(model, projection, [&](std::span<const Edge> edges) {
     file.rows += edges.size();
@@ -115,6 +124,8 @@ void survey_edges(const Model& model, Projection& projection) {
       targets.add(edge.target);
       hubs.add(edge.target);
       delays.add(edge.delay);
+      if (edge.delay >= rows_by_delay.size()) rows_by_delay.resize(edge.delay + 1);
+      ++rows_by_delay[edge.delay];
       if (edge.weight != 0) weights.add(std::max(static_cast<float>(std::abs(edge.weight)), FLT_MIN));
       note_given_weight(model, find_population(model.populations, edge.target), edge.weight, projection);
     }
@@ -122,6 +133,7 @@ void survey_edges(const Model& model, Projection& projection) {
   projection.sources = neurons_within(sources);
   projection.targets = neurons_within(targets);
   file.hubs = hubs.hubs();
+  file.long_delays = long_delays_of(rows_by_delay);
   file.min_delay = delays.least_or_zero();
   file.max_delay = delays.most;
   file.smallest_weight = weights.least_or_zero();

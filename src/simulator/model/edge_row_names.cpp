@@ -44,11 +44,14 @@ void RowNameCheck::note_row(const EdgeTable::Row& row) {
   if (header_line_ != table_.header_line()) read_header();
   std::erase_if(doubt_->joints, [&](std::size_t joint) { return !fits(joint, row); });
   if (doubt_->joints.empty()) return;
-  // A row's name is no fraction, and no other row has it. Ids repeat before there are more than neurons.
+  // No two rows have one name, and only R's copies of rows have fractions. Where a weight or delay
+  // would stand, those are far likelier to be one. Ids repeat before there are more than neurons.
   const double number = table_.number_at(0, row);
   const std::size_t name =
       std::isnan(number) ? std::hash<std::string_view>()(table_.field(0)) : std::hash<double>()(number);
-  if (number > std::floor(number) || names_.contains(name)) doubt_->joints.clear();
+  const EdgeTable::Column first = table_.columns().front();
+  if ((first != EdgeTable::other && number > std::floor(number)) || names_.contains(name))
+    doubt_->joints.clear();
   if (static_cast<double>(names_.size()) <= neurons_) names_.insert(name);
 }
 

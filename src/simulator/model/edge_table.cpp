@@ -198,9 +198,8 @@ void EdgeTable::read_comment(std::string_view line) {
   if (is_strict_) refuse_if_a_row(line);
   if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
-  const bool may_name_units = is_since_0_5_1_ && line.find_first_of("([_/") != none;
   for (const char separator : separators) {
-    if (!header && is_strict_ && (may_name_units || separator == header_.separator))
+    if (!header && is_strict_ && (is_since_0_5_1_ || separator == header_.separator))
       refuse_if_a_header(line, separator);
   }
   if (!header) return;
@@ -244,6 +243,11 @@ void EdgeTable::refuse_if_a_header(std::string_view comment, char separator) con
     });
   };
   if (width(titles) != width(header_.titles) || !std::ranges::all_of(column_names, is_named)) return;
+  const auto is_in_words = [](const std::string& title, const std::string& own) {
+    const std::string word = letters_of(title), singular = letters_of(own);
+    return word.size() == title.size() && (word == singular || word == singular + 's');
+  };
+  if (separator != header_.separator && std::ranges::equal(titles, header_.titles, is_in_words)) return;
   const Names unknown = missing_from(columns_in(comment, separator, true));
   if (!unknown.empty())
     refuse(fmt::format("this header gives the {} in a unit that cannot be read", unknown.front()));

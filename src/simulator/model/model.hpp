@@ -67,6 +67,7 @@ struct EdgeFile {
   float largest_weight = 0;   ///< By magnitude ...
   float smallest_weight = 0;  ///< ... and the smallest but for zeros; 0 if there is none.
   std::vector<Hub> hubs;
+  std::vector<Step> long_delays;  ///< At position k, the longest that 2^k rows reach.
 };
 
 /// The magnitudes of some weights of one sign that were given as numbers.

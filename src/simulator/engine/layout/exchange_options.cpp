@@ -48,9 +48,15 @@ Step delay_reached(const Model& model, double processes) {
     const Distribution& delay = projection.delay_ms;
     const ProjectionBounds bounds = bounds_of(model, projection);
     const bool is_lognormal = delay.kind == Distribution::Kind::lognormal;
-    if (projection.targets.size < processes || bounds.expected_connections < 100 * processes) continue;
-    double steps = projection.rule == Rule::from_file ? bounds.min_delay : bounds.max_delay;
-    if (projection.rule != Rule::from_file && (is_lognormal || delay.kind == Distribution::Kind::normal)) {
+    // So many synapses for each process leave none without one.
+    const double enough = 10 * processes;
+    if (projection.targets.size < processes || bounds.expected_connections < enough) continue;
+    double steps =
+        bounds.max_delay - (bounds.max_delay - bounds.min_delay) * enough / bounds.expected_connections;
+    if (projection.rule == Rule::from_file) {
+      const std::vector<Step>& delays = projection.file.long_delays;
+      steps = delays[std::min<std::size_t>(std::ilogb(enough) + 1, delays.size() - 1)];
+    } else if (is_lognormal || delay.kind == Distribution::Kind::normal) {
       // The largest of n normal draws lies about 0.5 below the root.
       const double z = std::sqrt(2 * std::log1p(bounds.expected_connections / processes)) - 1.5;
       const double drawn = delay.mean + z * delay.std;
