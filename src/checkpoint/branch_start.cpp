@@ -99,6 +99,21 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
   return origin;
 }
 
+void refuse_earlier_checkpoints(const Context& context, Digest model) {
+  if (!context.origin || !context.leads()) return;
+  Disk& disk = context.disk;
+  if (const std::optional<Mark> mark = newest_mark(disk, context.folder); mark && mark->reached() == 0)
+    return;
+  for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(context.folder)))) {
+    if (id.step >= context.origin->step) continue;
+    // An old disk may hold a start of this branch that the other machines never saved.
+    Origin earlier = *context.origin;
+    earlier.step = id.step;
+    const std::optional<Digest> stored = digest_of_checkpoint(disk, context.folder_of(id));
+    if (stored && stored != stored_digest(model, earlier)) refuse_other_model(context.folder_of(id));
+  }
+}
+
 void remove_unsaved_start(const Context& context, const RunOptions& options, Digest model) {
   if (!options.origin || !context.leads()) return;
   Disk& disk = context.disk;

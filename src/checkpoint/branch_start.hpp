@@ -15,4 +15,7 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
 /// but for its first step, the leader removes them.
 void remove_unsaved_start(const Context& context, const RunOptions& options, Digest model);
 
+/// The recovery looks at no checkpoint before a branch's first step, and would remove those of another run.
+void refuse_earlier_checkpoints(const Context& context, Digest model);
+
 }  // namespace spikemux::checkpoint

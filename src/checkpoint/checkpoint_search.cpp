@@ -52,13 +52,13 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
                 RunObserver& observer) {
   const SearchPath folders = search_path(context, with_origin);
   RecordSurvey record(context, folders, observer);
-  const bool summary_would_do = !options.needs_final_state &&
-                                options.checkpoints.when == CheckpointPolicy::When::never &&
+  const bool summary_would_do = options.checkpoints.when == CheckpointPolicy::When::never &&
                                 record.whole_through() >= options.last_step;
   std::optional<Counts> summary =
       summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
   CheckpointChoice choice =
       choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
+  if (options.needs_final_state && choice.step() == options.last_step) summary.reset();
   return {std::move(record), std::move(summary), std::move(choice)};
 }
 
@@ -69,7 +69,7 @@ Findings search_folders(const Context& context, const RecoveryOptions& options, 
   Findings own = search(context, false, options, saved, observer);
   if (!context.origin || own.choice.step() >= std::max(saved, context.origin->step)) return own;
   Findings all = search(context, true, options, saved, observer);
-  if (all.summary || all.choice.step() >= context.origin->step) return all;
+  if ((all.summary && !options.needs_final_state) || all.choice.step() >= context.origin->step) return all;
   throw InputError(
       fmt::format("the checkpoint of step {} cannot be loaded: {}; this run is a branch, and cannot compute "
                   "the steps up to {} without {}",

@@ -20,6 +20,11 @@ struct Counts {
     for (std::size_t i = 0; i < other.totals.size(); ++i) totals[i] += other.totals[i];
   }
 
+  void add_spikes(std::span<const Spike> spikes) {
+    recorded_spikes += spikes.size();
+    for (const Spike spike : spikes) record_digest += digest_of(spike);
+  }
+
   Bytes to_bytes() const {
     Bytes bytes;
     ByteWriter output(bytes);

@@ -1,5 +1,7 @@
 #include "checkpoint/interval_loop.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -60,6 +62,7 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       so_far_(so_far),
       scheduler_(context.communicator.scheduler()),
       first_step_(start.step),
+      repeats_from_(start.repeats_from),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
       cadence_({scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value())),
@@ -78,7 +81,8 @@ Counts IntervalLoop::run() {
   try {
     while (step_ < options_.last_step && advance()) {
     }
-    return end();
+    const Counts counts = end();
+    return repeats_from_ ? repeat(*repeats_from_, counts) : counts;
   } catch (...) {
     error = std::current_exception();
   }
@@ -87,7 +91,7 @@ Counts IntervalLoop::run() {
   std::rethrow_exception(error);
 }
 
-bool IntervalLoop::advance() {
+Ballot IntervalLoop::simulate_interval() {
   const std::uint64_t boundary =
       (step_ / options_.interval_steps + std::uint64_t{1}) * options_.interval_steps;
   const Interval interval = {step_ + 1,
@@ -96,8 +100,7 @@ bool IntervalLoop::advance() {
   const When when = options_.checkpoints.when;
   const bool is_due =
       interval.last == options_.last_step || (when == When::periodic && interval.last % period_steps_ == 0);
-  SaveGuard& guard = context_.communicator.impl().save_guard;
-  guard.set_rule([when, is_due](const Ballot& tally) {
+  context_.communicator.impl().save_guard.set_rule([when, is_due](const Ballot& tally) {
     return is_due || (tally.any & vote_stop) != 0 ||
            (when == When::automatic && (tally.any & vote_not_yet) == 0);
   });
@@ -108,10 +111,19 @@ bool IntervalLoop::advance() {
   if (log_) log_->add(simulation_.replayer()->fired());
   step_ = interval.last;
   observer_.on_interval(interval);
-  report_saved();
-  if ((tally.any & vote_stop) != 0 || step_ == options_.last_step) return false;
+  return tally;
+}
 
-  const bool saves = guard.saves_after(tally);
+bool IntervalLoop::is_last(const Ballot& tally) const {
+  return (tally.any & vote_stop) != 0 || step_ == options_.last_step;
+}
+
+bool IntervalLoop::advance() {
+  const Ballot tally = simulate_interval();
+  report_saved();
+  if (is_last(tally)) return false;
+
+  const bool saves = context_.communicator.impl().save_guard.saves_after(tally);
   if (!saves && (tally.any & vote_spill) == 0) return true;
   const TimePoint began = scheduler_.now();
   if (saves) {
@@ -121,6 +133,31 @@ bool IntervalLoop::advance() {
   }
   so_far_.result.checkpoint += scheduler_.now() - began;
   return true;
+}
+
+/// Simulates a finished run's unsaved steps for the host's state. It stores nothing, so the folder stays
+/// finished, with its record, however this ends.
+Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
+  log_.reset();
+  step_ = cut_step_ = checkpoint_step_;
+  for (bool is_over = false; !is_over;) {
+    is_over = is_last(simulate_interval());
+    own.add_spikes(cut_record().spikes);
+  }
+  simulation_.close();
+  own.add({.totals = simulation_.totals()});
+  RunResult& result = so_far_.result;
+  result.simulate = scheduler_.now() - *so_far_.first_interval;
+  result.last_step = step_;
+  result.finished = step_ == options_.last_step;
+  Counts counts = sum_over_processes(context_, own);
+  if (result.finished && counts.record_digest != finished.record_digest) {
+    throw InputError(fmt::format(
+        "the run in {} has finished at step {} with other spikes than this program now gives, so its state "
+        "cannot be had again; its record is kept, and needs_final_state = false gives its result",
+        context_.folder.string(), step_));
+  }
+  return counts;
 }
 
 Ballot IntervalLoop::cast_ballot() {

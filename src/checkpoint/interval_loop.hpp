@@ -28,6 +28,10 @@ class IntervalLoop {
  private:
   /// False if the processes agreed to stop.
   bool advance();
+  /// Returns the tally.
+  Ballot simulate_interval();
+  bool is_last(const Ballot& tally) const;
+  Counts repeat(Counts own, const Counts& finished);
   Ballot cast_ballot();
   bool is_spill_due() const;
   void checkpoint();
@@ -45,6 +49,7 @@ class IntervalLoop {
   RunSoFar& so_far_;
   Scheduler& scheduler_;
   const Step first_step_;
+  const std::optional<Counts> repeats_from_;
   const std::uint64_t period_steps_;
   const std::size_t spill_spikes_;
   Cadence cadence_;

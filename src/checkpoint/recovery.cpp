@@ -188,7 +188,8 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
     observer.on_notice(describe_loss(choice, saved, summary.has_value()));
   }
 
-  if (choice.parts.anchor && !summary && choice.replay.step() < choice.step() &&
+  const bool needs_state = !summary || options.needs_final_state;
+  if (choice.parts.anchor && needs_state && choice.replay.step() < choice.step() &&
       is_first_on_machine(context.communicator)) {
     observer.on_notice(fmt::format("replaying the spikes of steps {} to {}, for what was learned from them",
                                    choice.replay.step() + 1, choice.step()));
@@ -209,12 +210,14 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
       choice.id && choice.step() == context.origin_step() ? start.checkpoint.value().id : first.id;
-  if (summary) {
-    if (context.rank() == 0) start.counts = *summary;
-  } else if (start.checkpoint) {
+  if (needs_state && start.checkpoint) {
     load(context, simulation, choice, start);
-  } else {
+  } else if (needs_state) {
     simulation.reset();
+  }
+  if (summary) {
+    if (needs_state) start.repeats_from = start.counts;
+    start.counts = context.rank() == 0 ? *summary : Counts();
   }
   if (!needs_log(context, options.checkpoints, simulation.replayer())) {
     start.log.reset();

@@ -98,6 +98,7 @@ class Runner {
 
   StartingPoint recover_or_refuse(const Context& context) try {
     NoticesUnlessOvertaken notices(context, observer_);
+    refuse_earlier_checkpoints(context, model_);
     remove_unsaved_start(context, options_, model_);
     return recover(context, simulation_, recovery_, notices);
   } catch (const Error& error) {
@@ -133,17 +134,18 @@ class Runner {
 
   void announce(const StartingPoint& start) {
     RunResult& result = so_far_.result;
+    const Step step = start.repeats_from ? start.saved : start.step;
     so_far_.unsaved_since = communicator_.scheduler().now();
     if (!so_far_.first_interval) {
       so_far_.first_interval = so_far_.unsaved_since;
-      result.first_step = start.step;
+      result.first_step = step;
       result.start = so_far_.unsaved_since - called_;
     }
     result.recoveries = start.recoveries;
     result.replay += start.replay;
     result.replayed_steps = start.replayed_steps;
     result.last_saved_step = start.saved;
-    observer_.on_start(start.step);
+    observer_.on_start(step);
     if (start.saved > 0) observer_.on_saved(start.saved);
   }
 

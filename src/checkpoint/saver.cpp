@@ -165,8 +165,7 @@ void Saver::pack_jobs() {
 
 void Saver::add_to_backlog(SaveJob& job) {
   const StepRange range = {std::exchange(packed_step_, job.step), job.step};
-  for (const Spike spike : job.spikes) packed_counts_.record_digest += digest_of(spike);
-  packed_counts_.recorded_spikes += job.spikes.size();
+  packed_counts_.add_spikes(job.spikes);
   Bytes spikes = pack_checked(std::move(job.spikes), range);
   const std::size_t spike_bytes = spikes.size();
   job.samples.add(std::move(spikes));

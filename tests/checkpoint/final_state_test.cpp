@@ -34,6 +34,39 @@ TEST_F(FinalState, IsSimulatedFromTheLastCheckpointAndACrashMeanwhileCostsNoReco
   EXPECT_EQ(origin_in(disk, folder()).unsaved_end, 60U);
 }
 
+TEST_F(FinalState, ThatComesOutOtherwiseIsRefusedAndTheRecordStays) {
+  policy.when = When::never;
+  finish(4, 2, 60);
+  model.disturbed_from = 10;
+  for (const Outcome& outcome : run_all(4, 2, 60)) EXPECT_EQ(outcome.status, 2);
+  wants_stop = [](Rank, Step step) { return step == 25; };
+  EXPECT_FALSE(run_all(4, 2, 60)[0].result.finished);
+  model.disturbed_from = max_step;
+  needs_final_state = false;
+  EXPECT_THAT(finish(4, 2, 60).intervals, testing::IsEmpty());
+}
+
+TEST_F(FinalState, CanBeStoppedAndTheRunStaysFinished) {
+  finish(4, 2, 20);
+  policy.when = When::never;
+  finish(4, 2, 60);
+  wants_stop = [](Rank rank, Step step) { return rank == 1 && step == 25; };
+  const RunResult result = run_all(3, 2, 60)[0].result;
+  EXPECT_FALSE(result.finished);
+  EXPECT_EQ(result.record_digest, simulate_plainly(model, result.last_step).record_digest);
+  EXPECT_EQ(origin_in(disk, folder()).unsaved_end, 60U);
+}
+
+TEST_F(FinalState, IsSimulatedFromABriefCheckpoint) {
+  model.replays = true;
+  policy.replayable = CheckpointPolicy::Replayable::replayed;
+  finish(4, 2, 40);
+  policy.when = When::never;
+  finish(4, 2, 60);
+  EXPECT_EQ(finish(3, 2, 60).intervals.size(), 4U);
+  finish(3, 2, 80);
+}
+
 TEST_F(FinalState, IsLoadedIfACheckpointHasIt) {
   finish(4, 2, 40);
   policy.when = When::never;

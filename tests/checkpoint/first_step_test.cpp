@@ -1,4 +1,6 @@
 // A host names its origin as that is by now. The branch keeps its first step, whichever file is lost.
+#include <gtest/gtest-spi.h>
+
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -74,6 +76,36 @@ TEST_F(FirstStep, IsNeverAfterWhatAnotherRunHasSavedInTheFolder) {
   EXPECT_EQ(status_of_a_branch_from(folder()), 2);
   fs::rename(folder(), other);
   EXPECT_EQ(files_in(other, ".state"), saved);
+}
+
+TEST_F(FirstStep, OfABegunBranchIsNeverAfterWhatAnotherRunHasSavedInAFolder) {
+  model.seed = 2;
+  finish(3, 3, 20);
+  const std::vector<Path> saved = files_in(folder(2), ".state");
+  model.seed = 1;
+  folder_of = [](Machine) { return 5; };
+  finish(1, 1, 40);
+  origin_on = [this, origin = folder()](Machine) { return origin_in(disk, origin); };
+  folder_of = [](Machine machine) { return 10 + machine; };
+  finish(3, 3, 60);
+  folder_of = [](Machine machine) { return machine == 2 ? 2 : 10 + machine; };
+  EXPECT_EQ(run_all(3, 3, 80)[0].status, 2);
+  EXPECT_EQ(files_in(folder(2), ".state"), saved);
+}
+
+// Expected to fail: bug 351.
+TEST_F(FirstStep, IsKnownAfterACrashInTheStartThatMendsALostRecord) {
+  branch_and_extend_origin(When::never);
+  fs::remove_all(folder() / "record");
+  before_disk = [](std::string_view, const Path& path) {
+    if (path.string().find("/1/record/") != std::string::npos &&
+        path.string().find(".spikes") != std::string::npos)
+      throw Fault("killed");
+  };
+  EXPECT_EQ(run_all(1, 1, 120)[0].error, "killed");
+  before_disk = [](std::string_view, const Path&) {};
+  const Step first_step = run_all(1, 1, 120)[0].result.first_step;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_step, 40U), "first_step");
 }
 
 TEST_F(FirstStep, IsKnownFromALeaversFolder) {
