@@ -9,7 +9,8 @@ later step.
 **Cause.** 1. The recovery compares no digest of a checkpoint before a branch's first step. 2. The mending start writes a mark that says that nothing is
 saved, so the folder looks like an unsaved start.
 
-**Fix.** 1. Each leader compares those digests before anything is removed. 2. Open.
+**Fix.** 1. Each leader compares those digests before anything is removed. 2. A mark that replaces a lost one counts one recovery, and the
+search for the first step takes it for none.
 
 **Tests.** `FirstStep.OfABegunBranchIsNeverAfterWhatAnotherRunHasSavedInAFolder` and `IsKnownAfterACrashInTheStartThatMendsALostRecord` in
 `tests/checkpoint/first_step_test.cpp`.

@@ -14,6 +14,12 @@
 namespace spikemux::checkpoint {
 namespace {
 
+/// None if it was lost.
+std::optional<Mark> real_mark(Disk& disk, const Path& folder) {
+  const std::optional<Mark> mark = newest_mark(disk, folder);
+  return mark == mark_after_loss ? std::nullopt : mark;
+}
+
 /// That of any intact part.
 std::optional<Digest> digest_of_checkpoint(Disk& disk, const Path& parts) {
   for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
@@ -43,7 +49,7 @@ Step stored_first_step(Disk& disk, const Path& folder, Origin origin, Digest mod
   // without a mark, this is a loss and no unsaved start.
   const std::vector<std::string> names = list_record(disk, folder);
   const Step last = last_step_with_a_file(disk, folder, names);
-  const std::optional<Mark> mark = newest_mark(disk, folder);
+  const std::optional<Mark> mark = real_mark(disk, folder);
   const Step latest = std::min(origin.step, mark ? std::max(mark->saved, std::max<Step>(last, 1) - 1) : last);
   const auto step_in = [&](std::optional<Digest> stored, Step highest) {
     origin.step = stored ? highest : 0;
@@ -102,8 +108,7 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
 void refuse_earlier_checkpoints(const Context& context, Digest model) {
   if (!context.origin || !context.leads()) return;
   Disk& disk = context.disk;
-  if (const std::optional<Mark> mark = newest_mark(disk, context.folder); mark && mark->reached() == 0)
-    return;
+  if (const std::optional<Mark> mark = real_mark(disk, context.folder); mark && mark->reached() == 0) return;
   for (const auto& id : parse_all<CheckpointId>(list_unless_broken(disk, checkpoints_in(context.folder)))) {
     if (id.step >= context.origin->step) continue;
     // An old disk may hold a start of this branch that the other machines never saved.
@@ -117,7 +122,7 @@ void refuse_earlier_checkpoints(const Context& context, Digest model) {
 void remove_unsaved_start(const Context& context, const RunOptions& options, Digest model) {
   if (!options.origin || !context.leads()) return;
   Disk& disk = context.disk;
-  const std::optional<Mark> mark = newest_mark(disk, context.folder);
+  const std::optional<Mark> mark = real_mark(disk, context.folder);
   if (!mark || mark->reached() > 0) return;
   const std::optional<Digest> stored = digest_of_files(disk, context.folder);
   if (!stored || stored == context.model) return;

@@ -150,7 +150,9 @@ Bytes last_attendance_in(Disk& disk, const Path& run_folder) {
 }
 
 void ensure_mark(Disk& disk, const Path& run_folder) {
-  if (!newest_mark(disk, run_folder)) put_mark(disk, run_folder, {});
+  const std::vector<std::string> names = list_record(disk, run_folder);
+  if (newest_mark(disk, run_folder, names)) return;
+  put_mark(disk, run_folder, last_step_with_a_file(disk, run_folder, names) > 0 ? mark_after_loss : Mark());
 }
 
 }  // namespace spikemux::checkpoint

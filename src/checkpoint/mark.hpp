@@ -44,6 +44,10 @@ std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch);
 /// The attendance in the newest mark or probe that has one, unchecked. Empty if there is none.
 Bytes last_attendance_in(Disk& disk, const Path& run_folder);
 
+/// What ensure_mark() puts into a folder that has files, and so has lost its mark. It does not show that
+/// they were never saved.
+constexpr Mark mark_after_loss{.recoveries = 1};
+
 /// Comes before a folder's first segment or checkpoint, so that a reader can take those without a mark for
 /// damage. It also means that a mark which stands alone is durable, or says that nothing is saved.
 void ensure_mark(Disk& disk, const Path& run_folder);

@@ -1,6 +1,4 @@
 // A host names its origin as that is by now. The branch keeps its first step, whichever file is lost.
-#include <gtest/gtest-spi.h>
-
 #include "checkpoint/toy_run.hpp"
 
 namespace spikemux::test {
@@ -93,7 +91,6 @@ TEST_F(FirstStep, OfABegunBranchIsNeverAfterWhatAnotherRunHasSavedInAFolder) {
   EXPECT_EQ(files_in(folder(2), ".state"), saved);
 }
 
-// Expected to fail: bug 351.
 TEST_F(FirstStep, IsKnownAfterACrashInTheStartThatMendsALostRecord) {
   branch_and_extend_origin(When::never);
   fs::remove_all(folder() / "record");
@@ -104,8 +101,7 @@ TEST_F(FirstStep, IsKnownAfterACrashInTheStartThatMendsALostRecord) {
   };
   EXPECT_EQ(run_all(1, 1, 120)[0].error, "killed");
   before_disk = [](std::string_view, const Path&) {};
-  const Step first_step = run_all(1, 1, 120)[0].result.first_step;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_step, 40U), "first_step");
+  EXPECT_EQ(finish(1, 1, 120).result.first_step, 40U);
 }
 
 TEST_F(FirstStep, IsKnownFromALeaversFolder) {
