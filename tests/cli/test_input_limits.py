@@ -1,6 +1,9 @@
 """Very many tiny deliveries to one neuron in one step."""
 
+import shutil
+
 import pytest
+from lab import ROOT
 
 MODEL = """
 simulation.duration_ms = 12
@@ -38,3 +41,13 @@ def test_tiny_deliveries_are_summed_however_many_come(lab, case):
     lab.call("run", "burst.toml", "--out", "resumed", "--threads", 1, "--duration", 5)
     lab.call("resume", "resumed", "--threads", 2, "--duration", 12)
     lab.call("compare", "run", "resumed")
+
+
+@pytest.mark.parametrize("sharing", ["by-target", "by-source"])
+@pytest.mark.parametrize(
+    "command", [("resume", "run"), ("branch", "run", "--out", "branch")], ids=["resume", "branch"]
+)
+def test_a_sum_that_was_saved_inexactly_stops_the_run_on_any_layout(lab, command, sharing):
+    shutil.copytree(ROOT / "tests/data/release-0.5.0/overfull", lab.path / "run")
+    layout = ("--threads", 2, "--workers", 2, "--sharing", sharing)
+    assert "summed exactly" in lab.call(*command, "--duration", 8, *layout, expect=2).stderr

@@ -30,6 +30,9 @@ class InputGrid {
 
   std::size_t planes() const { return sums_.planes(); }
   double limit() const { return sums_.limit(); }
+  bool is_exact(std::size_t plane, double sum) const {
+    return std::abs(sum) < sums_.quanta()[plane] * 0x1p53;
+  }
   double quantum() const { return float_quantum_; }
   /// A power of two of which all that is delivered is a multiple below 2^29, or 0 if there is none. Sums can
   /// then be counted in 32 bits, with few carries.

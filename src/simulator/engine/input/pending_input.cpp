@@ -166,6 +166,8 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
                            std::size_t plane, double sum) {
   const std::uint32_t queue = geometry_.queue_of(arrival, position >> geometry_.tile_bits);
   const Cell cell = geometry_.row_of(arrival, inhibitory) + position % geometry_.tile_size();
+  // Releases up to 0.5.0 could save such a sum. It must stop the run under any layout.
+  if (!grid_.is_exact(plane, sum)) return block_of(worker, queue).add_sum(cell, plane, sum);
   // As a few deliveries where that is exact, so that long delays need no blocks.
   const double units = grid_.unit() > 0 ? std::abs(sum) / grid_.unit() : 0;
   const std::uint64_t in_cell = std::uint64_t{cell} << QueuedDelivery::amount_bits(grid_.unit() > 0);
