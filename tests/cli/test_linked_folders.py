@@ -125,6 +125,18 @@ def test_a_record_on_a_disk_that_is_not_mounted_is_not_read_as_empty(lab):
     assert "large, which is missing" in lab.call("spikes", "run", expect=2).stderr
 
 
+def test_a_copy_is_refused_although_the_model_folder_takes_no_files(lab):
+    lab.call("run", MODEL, "--out", "run", "--threads", 1)
+    for name in ("model", "checkpoints"):
+        (lab.path / "run" / name).rename(lab.path / name)
+        (lab.path / "run" / name).symlink_to(lab.path / name)
+    lab.call("resume", "run", "--duration", 205)
+    before = snapshot(lab.path / "checkpoints")
+    shutil.copytree(lab.path / "run", lab.path / "shallow", symlinks=True)
+    assert "is a copy" in lab.call("resume", "shallow", "--duration", 300, expect=2).stderr
+    assert snapshot(lab.path / "checkpoints") == before
+
+
 @pytest.mark.xfail(reason="bug 334: a copy of a moved folder looks like the moved one", strict=True)
 def test_a_copy_never_writes_into_the_files_of_an_original_that_has_just_moved(lab):
     link(lab, "run", "checkpoints", "large")

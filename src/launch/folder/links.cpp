@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/checked_json.hpp"
-#include "launch/folder/model_copy.hpp"
+#include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -50,15 +50,16 @@ void claim_linked_folders(const Path& folder, std::uint64_t run, EarlierFiles& e
 
 void release_linked_folders(const Path& folder, std::uint64_t run) {
   for (const Path& link : links_in(folder)) make_system_disk()->remove(link / claim_of(run));
+  make_system_disk()->remove(home_file(folder, run));
 }
 
-Path home_file(const Path& folder) { return model_folder(folder) / "home"; }
+Path home_file(const Path& folder, std::uint64_t run) { return folder / claim_of(run); }
 
-void note_home(const Path& folder) {
-  if (links_in(folder).empty() || !can_add_to_model_folder(folder)) return;
+void note_home(const Path& folder, std::uint64_t run) {
+  if (links_in(folder).empty()) return;
   std::error_code ignored;
   const std::string home = canonical(folder, ignored);
-  if (read_file(home_file(folder)) != home) replace_file(home_file(folder), home);
+  if (read_file(home_file(folder, run)) != home) replace_file(home_file(folder, run), home);
 }
 
 void require_target(const Path& link) {
@@ -75,14 +76,17 @@ void check_linked_folders(const Path& folder) {
   std::error_code ignored;
   for (const Path& link : links_in(folder)) {
     require_target(link);
-    const Path home = read_file(home_file(folder)).value_or("");
-    if (home.empty() || equivalent(home, folder, ignored) ||
-        !equivalent(home / link.filename(), link, ignored))
-      continue;
-    throw InputError(
-        fmt::format("{} leads to the files of {}, of which this folder is a copy; copy it with cp -aL, or "
-                    "remove one of the two links",
-                    link.string(), home.string()));
+    for (const std::string& name : make_system_disk()->list(folder)) {
+      if (!is_claim(name)) continue;
+      const Path home = read_file(folder / name).value_or("");
+      if (home.empty() || equivalent(home, folder, ignored) ||
+          !equivalent(home / link.filename(), link, ignored))
+        continue;
+      throw InputError(
+          fmt::format("{} leads to the files of {}, of which this folder is a copy; copy it with cp -aL, or "
+                      "remove one of the two links",
+                      link.string(), home.string()));
+    }
   }
 }
 

@@ -7,8 +7,10 @@
 namespace spikemux::launch {
 
 /// Holds the path of a folder with such a link. A copy takes it along, and so knows its original.
-Path home_file(const Path& folder);
-void note_home(const Path& folder);
+/// It lies in DIR itself: model/ may take no files, and machines with several paths may share a linked
+/// folder.
+Path home_file(const Path& folder, std::uint64_t run);
+void note_home(const Path& folder, std::uint64_t run);
 
 /// A linked folder holds an empty file with its run's id, since the run may be long in saving anything there.
 bool is_claim(std::string_view name);

@@ -93,9 +93,7 @@ std::string_view final_name(std::string_view name) {
 }
 
 bool belongs_to_model_copy(std::string_view name) {
-  for (const Path& own : {spare_manifest_file({}), home_file({})}) {
-    if (final_name(name) == own.filename()) return true;
-  }
+  if (final_name(name) == spare_manifest_file({}).filename()) return true;
   if (name.ends_with(spare_suffix)) name.remove_suffix(spare_suffix.size());
   constexpr std::string_view migrated = "migrated-";
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();

@@ -14,8 +14,12 @@ void write_spare_manifest(const Path& folder, const Manifest& manifest);
 Path spare_manifest_file(const Path& folder);
 
 /// Copies each of the model's `files`, which are intact, unless its spare is. It may take long, so one member
-/// does it for all.
+/// does it for all. The run does without a spare that the disk has no room for.
 void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier);
+
+/// On one disk the record is kept twice. Throws InputError if an earlier release's has no room for that,
+/// while that release can still go on with the folder.
+void require_room_for_record_copy(const Path& folder);
 
 /// For the end of a message: the command that puts back what is damaged. Empty if there is none.
 std::string how_to_mend(const Path& folder);

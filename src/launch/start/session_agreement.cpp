@@ -225,18 +225,20 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
+  if (!reference_ && group_.members == 1 && !stored_->simulated_by.contains(sim::Release::current))
+    require_room_for_record_copy(job_.folder);
   lock_->exclusively([&] {
     // Of the members that share a folder, only the first sees it as it was.
     if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
     if (read_file(manifest_file(job_.folder)) == found_manifest_) {
       earlier_.keep(manifest_file(job_.folder));
       earlier_.keep(spare_manifest_file(job_.folder));
-      earlier_.keep(home_file(job_.folder));
+      earlier_.keep(home_file(job_.folder, agreed.run));
     }
     remove_report(job_.folder);  // first, lest it be taken for that of a longer run
     write_manifest(job_.folder, agreed);
     if (!reference_) write_spare_manifest(job_.folder, agreed);
-    note_home(job_.folder);
+    note_home(job_.folder, agreed.run);
     if (!reference_) claim_linked_folders(job_.folder, agreed.run, earlier_);
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);

@@ -1,0 +1,74 @@
+"""An earlier release's folder gets spares and a copy of its record, which its disk may have no room for."""
+
+import resource
+import shutil
+import subprocess
+
+import pytest
+from lab import MODEL, PROGRAM, ROOT
+
+PRIVATE = ("unshare", "--map-root-user", "--mount", "sh", "-ec")
+
+
+def resume_with_room(lab, folder, room, *options):
+    """Resumes while `folder` is on a disk with `room` bytes free."""
+    (lab.path / "disk").mkdir()
+    mount = "mount -t tmpfs -o size=16m tmpfs disk"
+    if subprocess.run([*PRIVATE, mount], cwd=lab.path, check=False).returncode != 0:
+        pytest.skip("mount namespaces are not allowed")
+    script = f"""{mount}; mv {folder} disk/moved; ln -s "$PWD/disk/moved" {folder}
+        head -c {room} /dev/zero >disk/room; cat /dev/zero >disk/ballast 2>/dev/null || rm disk/room
+        status=0; "$@" || status=$?
+        rm {folder}; mv disk/moved {folder}; exit $status"""
+    words = [*PRIVATE, script, "sh", PROGRAM, "resume", "run", *map(str, options)]
+    return subprocess.run(words, cwd=lab.path, capture_output=True, text=True, timeout=600, check=False)
+
+
+@pytest.fixture
+def edges(lab):
+    """The large edge file of a run that has no spares."""
+    rows = "".join(f"{1 + i % 9},{1 + i % 7},0.001{'0' * 400},1.5\n" for i in range(5000))
+    (lab.path / "e.csv").write_text("source,target,weight,delay\n" + rows)
+    shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path)
+    projection = '\n[[projection]]\nrule = "from_file"\nfile = "e.csv"\n'
+    (lab.path / "m.toml").write_text(MODEL.read_text() + projection)
+    lab.call("run", "m.toml", "--out", "run", "--threads", 1)
+    for spare in lab.path.glob("run/model/*.spare"):
+        spare.unlink()
+    return max(lab.path.glob("run/model/edges*"), key=lambda file: file.stat().st_size)
+
+
+def test_a_run_goes_on_if_a_quota_cuts_a_spare_short(lab, edges):
+    def limit():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (1_500_000, 1_500_000))
+
+    spare = edges.with_suffix(".csv.spare")
+    lab.call("resume", "run", "--duration", 210, preexec_fn=limit)
+    assert not spare.exists()
+    lab.call("resume", "run", "--duration", 220)
+    assert spare.read_bytes() == edges.read_bytes()
+
+
+def test_a_spare_never_takes_the_room_of_the_next_checkpoint(lab, edges):
+    done = resume_with_room(lab, "run", edges.stat().st_size + 40_000, "--duration", 210)
+    assert done.returncode == 0, done.stderr
+    assert not edges.with_suffix(".csv.spare").exists()
+    assert (lab.path / "run/model/model.toml.spare").exists()
+
+
+def test_an_earlier_release_keeps_a_folder_without_room_for_the_records_copy(lab):
+    run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    before = [(run / name).read_bytes() for name in ("run.json", "report.json")]
+    done = resume_with_room(lab, "run/record", 0, "--duration", 150)
+    assert done.returncode == 2, done.stderr
+    assert "for its second copy" in done.stderr
+    assert [(run / name).read_bytes() for name in ("run.json", "report.json")] == before
+
+
+@pytest.mark.xfail(reason="bug 353: a run on one disk needs room for its record twice", strict=True)
+def test_a_run_goes_on_without_room_for_the_records_copy(lab):
+    lab.call("run", MODEL, "--out", "run", "--duration", 5000, "--threads", 1)
+    for copy in lab.path.glob("run/record/*.copy"):
+        copy.unlink()
+    size = sum(file.stat().st_size for file in lab.path.glob("run/record/*.spikes"))
+    assert resume_with_room(lab, "run/record", size * 3 // 4, "--duration", 5001).returncode == 0
