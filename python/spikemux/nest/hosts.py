@@ -118,6 +118,8 @@ class Hosts:
             self._timeout_s = float(self._options.get("timeout") or DEFAULT_TIMEOUT_S)
             evict_after = self._options.get("evict_after") or "never"
             self._evict_after_s = None if evict_after == "never" else float(evict_after)
+            if (silence_s := self._evict_after_s) is not None:  # As the program raises it for the runs.
+                self._timeout_s = max(self._timeout_s, silence_s + max(5, silence_s / 50))
             address_of(self._members[min(self._members)])
         except (OSError, ValueError) as error:
             raise InputError(f"the options for several hosts cannot be used: {error}") from None
@@ -153,19 +155,20 @@ class Hosts:
         with self._carrying_out(order):
             yield
 
-    def regroup(self, has_simulated: Callable[[], bool]) -> bool:
-        """Within a meeting, after a run has stopped. Whether some are evicted, and the rest may retry.
+    def regroup(self, is_final: Callable[[], bool]) -> bool:
+        """Within a meeting, after a run has stopped. Whether those that have come may retry.
 
         The program evicts no host that has never joined the run, so the scripts must. The lowest one
         that answers leads. Two may do so in a cut cluster, but only one can have a majority of the voters.
+        If all come, one was away for a while, or the run cannot start at all: so they retry only once.
         """
         if self._evict_after_s is None or len(self._members) < 3:
             return False
-        before = len(self._members)
+        before, is_first_failure = len(self._members), not self._voters
         own = replace(self._next_round(), timeout_s=START_PHASES * self._timeout_s)
         sign_of_life = Desk(replace(own, hosts={self._index: self._members[self._index]}))
         try:
-            if has_simulated():
+            if is_final():
                 return False
             self._voters = self._voters or before
             leader = self._lowest_that_answers()
@@ -182,7 +185,7 @@ class Hosts:
             order = self._order("go", _agreed(AGAIN, requests), requests)
         self._follow(order)
         self._has_failed = False
-        return order[1] == AGAIN and len(self._members) < before
+        return order[1] == AGAIN and (is_first_failure or len(self._members) < before)
 
     def _lowest_that_answers(self) -> int:
         deadline = time.monotonic() + START_PHASES * self._timeout_s
@@ -199,7 +202,8 @@ class Hosts:
         self._has_failed |= has_failed and self.is_first and self._index > 0
         side, self._side = self._side, None
         if isinstance(side, Desk):
-            waiting = list(self._members)[1:] if has_failed else []
+            # After a regrouping that failed, the lower hosts are members still, but not of its round.
+            waiting = [index for index in self._members if has_failed and index > self._index]
             side.close(["go", END, list(self._members)], waiting, RELINK_S)
         elif side is not None:
             side.close(FAILED if has_failed and not self._has_failed else None)

@@ -197,7 +197,7 @@ class Runner:
         else:
             self._stages[-1] = replace(last, run_step=None, ahead=None)
             simulate = partial(resume, last.run, **self._run_options(stage))
-            self._timed(simulate, partial(_is_beyond, last.run.folder, last.run_step))
+            self._timed(simulate, partial(_is_final, last.run.folder, last.run_step))
             self._stages[-1] = replace(
                 last,
                 last_step=stage.last_step,
@@ -297,20 +297,20 @@ class Runner:
         out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
         with refusals_at_script_lines(file):
             simulate = partial(_start, file, out, origin, stage, self._run_options(stage))
-            done = self._timed(simulate, lambda: _is_beyond(out, origin.status().done_step if origin else 0))
+            done = self._timed(simulate, lambda: _is_final(out, origin.status().done_step if origin else 0))
         scratch.claim(done.folder)
         hosts = self._options.hosts.members
         return StageRun(
             stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled, hosts
         )
 
-    def _timed(self, simulate: Callable[[], Run], has_simulated: Callable[[], bool]) -> Run:
+    def _timed(self, simulate: Callable[[], Run], is_final: Callable[[], bool]) -> Run:
         began = time.monotonic()
         try:
             done = simulate()
         except SpikemuxError as error:
             is_fault = isinstance(error, RunStopped) or LOST_ORIGIN in str(error)
-            if is_fault and self._options.hosts.regroup(has_simulated):
+            if is_fault and self._options.hosts.regroup(is_final):
                 raise _HostsLost from error
             raise
         self._options.hosts.note_run(done)
@@ -345,8 +345,10 @@ def _start(model: Path, out: Path, origin: Run | None, stage: Stage, options: Ta
     return branch(origin, out, model=model, restart=stage.restarts or None, allow_no_effect=True, **options)
 
 
-def _is_beyond(folder: Path, step: int) -> bool:
+def _is_final(folder: Path, first_step: int) -> bool:
+    """Whether a run that ended early did more than fail to start: it simulated, or was asked to stop."""
     try:
-        return Run(folder).status().done_step > step
+        status = Run(folder).status()
+        return status.done_step > first_step or status.state == "stopped"
     except InputError:  # The folder holds no run.
         return False
