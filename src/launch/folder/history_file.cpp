@@ -90,6 +90,7 @@ struct Outline {
   Epoch epoch = 0;
   Duration epoch_began{};  ///< By the calendar; 0 if the file does not say.
   std::uint64_t commands_ended = 0;
+  bool votes = false;  ///< If so, the machine took part in `epoch` under the file's list.
 };
 
 std::optional<Outline> outline_of(const Path& file, const HostOptions& host_options, std::uint64_t run) try {
@@ -97,7 +98,7 @@ std::optional<Outline> outline_of(const Path& file, const HostOptions& host_opti
   if (json.at("run") != hex(run)) return {};
   return Outline{json.at("list") == digest_of_list(host_options), json.value("epoch", Epoch{0}),
                  Duration(json.value("epoch_began", Duration::rep{0})),
-                 json.value("commands_ended", std::uint64_t{0})};
+                 json.value("commands_ended", std::uint64_t{0}), json.at("votes")};
 } catch (const FormatError&) {  // as good as missing
   return {};
 } catch (const Json::exception&) {
@@ -154,7 +155,9 @@ Sharers sharers_of(const Path& folder, const HostOptions& host_options, std::uin
   const auto is_here = [&](Machine machine) {
     const Path file = folder / history_name(machine);
     const Outline outline = outline_of(file, host_options, run).value_or(Outline());
-    return outline.is_of_list && outline.epoch >= epoch && is_original(file);
+    // An epoch has one list, however its machines spell it.
+    const bool took_part = epoch != 0 && outline.epoch == epoch && outline.votes;
+    return (took_part || (outline.is_of_list && outline.epoch >= epoch)) && is_original(file);
   };
   const MachineSet sample = sample_of(machines);
   const auto here = std::ranges::count_if(sample, is_here);
@@ -183,7 +186,8 @@ void question_vote(History& history, const Path& folder, const HostOptions& host
   const Sharers sharers = sharers_of(folder, host_options, run, history.ran.machines, history.epoch);
   if (sharers == Sharers::all) {
     const Generation whole = History::blank(machine_count).ran;
-    if (sharers_of(folder, host_options, run, whole.machines, 0) == Sharers::all)
+    if (history.ran.machines == whole.machines ||
+        sharers_of(folder, host_options, run, whole.machines, 0) == Sharers::all)
       return;  // no disk knows more
     // An evicted machine may have been taken back since, and the generation would go on without any vote.
     history.ran = whole;
