@@ -88,3 +88,25 @@ def test_a_machine_that_froze_in_its_start_has_missed_the_others_time_alone(lab)
     other = cluster.resume(1)
     assert sleeper.end() == 3 and "later command" in sleeper.log
     assert ends([cluster.resume(0), other]) == [0, 0] and lab.report()["last_step"] == 3000
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        (),
+        pytest.param(
+            ("--duration", 150),
+            marks=pytest.mark.xfail(reason="bug 359: a command with options may be an outdated one"),
+        ),
+    ],
+)
+def test_a_new_machine_that_waits_for_the_longer_list_is_not_dismissed(lab, options):
+    cluster = Cluster(lab, 4)
+    first = shorter_list(cluster, [0, 1, 2])
+    assert ends([first.run(each, "--duration", 50) for each in first.all]) == [0, 0, 0]
+    newcomer = cluster.resume(3, *options)
+    newcomer.when_logged("waiting for")
+    go_on(first, first.all, 100)
+    runs = [cluster.resume(each, "--duration", 150) for each in first.all]
+    assert newcomer.end() == 0 and ends(runs) == [0] * 3
+    lab.check()

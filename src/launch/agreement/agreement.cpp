@@ -269,6 +269,7 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
 /// Whether the run has simulated without this member since its command began, and others are now starting
 /// anew. A message may have lain here since the last turn.
 bool Agreement::is_overtaken_by(const MemberState& state) const {
+  if (callbacks_.brings_nothing) return false;
   if (own_.terms || state.terms || (own_.run != 0 && own_.run != state.run)) return false;
   return state.history.epoch > own_.history.epoch && state.epoch_began &&
          scheduler_.now() - *state.epoch_began < age_at_last_turn_;

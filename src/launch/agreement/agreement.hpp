@@ -62,6 +62,8 @@ class Agreement final : private Receiver {
     std::function<bool()> is_displaced = {};
     /// For how long the member's command has been going, with all its sleeps.
     std::function<Duration()> age = {};
+    /// The member has no run and its command names no option, so it can take nothing back, however old.
+    bool brings_nothing = false;
   };
 
   /// The condition of the ranks that a settled member has started.
