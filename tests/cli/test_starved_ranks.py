@@ -136,7 +136,7 @@ def test_a_rank_that_keeps_losing_its_core_names_the_missing_one(lab):
     assert any(names_it() for _ in range(30))
 
 
-@pytest.mark.xfail(reason="bug 147: a machine that gets no core sends no more than a paused one")
+@pytest.mark.xfail(reason="bug 147: a starved rank is named, although its launcher runs and knows why")
 def test_a_rank_that_gets_no_core_is_not_named_beside_a_paused_one(lab):
     (paused, first, starved), rank = on_three_machines(lab)
     first.when_saved_again()
