@@ -5,6 +5,7 @@ import signal
 
 import pytest
 from cluster import Cluster, signal_all
+from lab import until
 from test_identity import ends
 from test_old_disks import EVICT, put_back, reboot, take_snapshot
 
@@ -110,3 +111,18 @@ def test_a_new_machine_that_waits_for_the_longer_list_is_not_dismissed(lab, opti
     runs = [cluster.resume(each, "--duration", 150) for each in first.all]
     assert newcomer.end() == 0 and ends(runs) == [0] * 3
     lab.check()
+
+
+def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
+    cluster = Cluster(lab, 5)
+    first, pair = shorter_list(cluster, [0, 1, 2, 3]), shorter_list(cluster, [3, 4])
+    runs = first.start_endless(4, *EVICT)
+    signal_all(runs[3], signal.SIGKILL)
+    runs[0].when_logged("going on from")
+    aside = [pair.resume(each, "--processes", 2) for each in pair.all]
+    until(lambda: (status := lab.status("disk4")) and status["state"] == "running", "the pair to run")
+    pair.stop(aside)
+    assert first.resume(3).end() == 3
+    runs[0].when_saved_again()
+    signal_all(runs[1], signal.SIGKILL)
+    until(lambda: runs[0].log.count("going on from") > 1, "a second eviction")

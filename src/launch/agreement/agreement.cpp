@@ -301,8 +301,10 @@ void Agreement::consider(Machine from, const MemberState& state) {
   // One that refuses the terms still passes them on, or a slow reader would wait where all others refuse.
   if ((!state.objection.empty() && (own_.terms || !state.terms)) || !own_.objection.empty()) return;
   if (dismissal_ != Dismissal::none) return;
-  // A successor on another machine may have had this one's place, and voted there.
-  if (state.run == own_.run && state.history.epoch > std::max(own_.history.epoch, joined_epoch_)) {
+  // A successor on another machine may have had this one's place, and voted there. An evicted machine's
+  // epoch may be of another list.
+  if (state.run == own_.run && state.history.epoch > std::max(own_.history.epoch, joined_epoch_) &&
+      !evicts(own_, from, state)) {
     own_.history.is_in_doubt = true;
     missed_epoch_ = std::max(missed_epoch_, state.history.epoch);
   }
