@@ -8,6 +8,6 @@
 
 **Fix.** A follower counts for how long its leader has missed a machine. As the next leader it goes by that count, but only at the last moment, and once its
 own calls have gone unanswered for a second in a majority. A leader that is lost in the last three seconds before `--timeout` still ends the run, as any second
-loss then does. So does a restart of the leader's agreement process during the wait, since the new one begins the count anew. **Both are open.**
+loss then does. So does a restart of the leader's agreement process during the wait, since the new one begins the count anew (bug 362). **Both are open.**
 
 **Test.** `Agreement.ALeaderThatIsLostTakesNoCountAlong`. The restart is the expected failure in `tests/cli/test_restarted_leader.py`.
