@@ -10,4 +10,5 @@
 own calls have gone unanswered for a second in a majority. A leader that is lost in the last three seconds before `--timeout` still ends the run, as any second
 loss then does. So does a restart of the leader's agreement process during the wait, since the new one begins the count anew (bug 362). **Both are open.**
 
-**Test.** `Agreement.ALeaderThatIsLostTakesNoCountAlong`. The restart is the expected failure in `tests/cli/test_restarted_leader.py`.
+**Test.** `Agreement.ALeaderThatIsLostTakesNoCountAlong`. The restart is the expected failure in `tests/cli/test_restarted_leader.py`. The late loss has no test of its own: with two
+losses, the eviction comes 5 s before the timeout, and the run went on.
