@@ -9,4 +9,6 @@
 **Fix.** They also retry after the first failed start in a row, so a run that can never start is tried twice. A run that was stopped on request is not retried.
 By reading, a run that a signal ends as `failed` before it simulates is retried, if the signal reached no script; and a second such outage at the retry still ends the scripts.
 
+A lasting cut between two hosts that all others reach also ends the scripts with 3. So it does a run, since a machine that a majority reaches is never evicted.
+
 **Test.** `tests/python/test_nest_regrouping.py`: `test_hosts_that_all_come_retry_once`.
