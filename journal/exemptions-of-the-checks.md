@@ -13,7 +13,7 @@ The checks of 0.4.0 let through more than the promises allow. `test_checker.py` 
 | In the simulation, any status 3 passed once a run was ending | It must name the disk's error, or be a timeout after a fault that long, or name only ranks that have left, after a fault that can hide their end. The planted `silent-disk-error` fails 111 of 3,000 seeds, all by timeouts that the old rule excused. |
 | CI could not see a missing sync in the program | `tests/cli/test_syncs.py` logs its writes, renames and syncs, and finds what a power loss would take at each mark and at the end. It also leaves eight kinds of sync out of the log, and must then object. |
 | Waits were judged only for a lone fault | In the simulation, half of the pauses, deaths and cuts that are judged get a further pause or death, up to 1.5 s later. |
-| In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.5 s for a restart, a dial and a probe, and only if they overlap. The first timeout must come after 10 s of them and within its farewell of 1 s after they end (0.3 s and no farewell failed 3 of 18,000 right runs); a slow peer has 20 s. A timeout of 9 s failed 27 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
+| In the simulation, each fault counted a second longer than it lasted, also a request to stop, and any timeout passed from the first of them until 10 s after the last | Only silences count, each with 0.5 s for a restart, a dial and a probe, and only if they overlap. The first timeout must come after 10 s of them and within its farewell of 1 s after they end (0.3 s and no farewell failed 3 of 18,000 right runs); a slow peer has 20 s. A timeout of 9 s failed 19 of 1,000 seeds, and a progress timeout of 10 s failed 3. The old rule passed both on all. They are the planted `early-timeout` and `slow-peer-given-up`. |
 | The simulated disk never failed a read | A quarter of the files that are changed or cut short get a bad sector. |
 | Checkpoints beyond the saved step were not counted at the end, and a replaced machine excused a third on local disks too | All are counted, and only a shared folder has that excuse. |
 | Parts rotted only once they were saved, which hid [bug 297](bug-297-part-damaged-before-it-is-copied.md) | On several disks, also while they are written. |
@@ -69,3 +69,6 @@ A model that had not written these rules judged each reason, but for the first t
 | --- | --- | --- |
 | `test_syncs.py` runs on one machine, without faults | The order of syncs in recoveries and between disks is the library's, which the simulation runs on disks that lose power. | Sound for the library. The launcher's files on several machines are a blind spot, but for the votes in `generations/`. |
 | Tests that need NEST are skipped without it | The scripts of `tests/data/pynest` have NEST's output stored beside them, and are compared with that. | Sound for those scripts. The tests that call NEST itself do not run in CI. |
+
+A model that had not written them compared the rules for timeouts with those of 0.5.0. They are stricter in when a timeout may come, and looser in three places: a stranded process may name any rank
+beside one that has left while a silence lasts, the missing rank's own timeout may name nobody, and a later timeout has 0.5 s more. In 32,000 seeds, no exit passed by the new rules alone.
