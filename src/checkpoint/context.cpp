@@ -51,7 +51,6 @@ void require_both_shared_or_neither(const Context& context, bool differs, Machin
   if (differs) odd.push_back({machines.of(context.rank()), sharer});
   odd = concatenate_all(context.communicator, odd);
   if (odd.empty()) return;
-  remove_probe(context);
   const Sighting first = std::ranges::min(odd, {}, &Sighting::by);
   throw InputError(
       fmt::format("{} and {} share only one of checkpoints/ and record/; let them share both or neither",
@@ -65,7 +64,6 @@ void require_one_folder_a_machine(const Context& context, bool sees_probe) {
   const auto apart = static_cast<Rank>(all_reduce(context.communicator, Channel::main,
                                                   {sees_probe ? none : context.rank()}, Reduction::min)[0]);
   if (apart == none) return;
-  remove_probe(context);
   const Machines& machines = context.communicator.machines();
   const Machine machine = machines.of(apart);
   throw InputError(

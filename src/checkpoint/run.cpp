@@ -83,7 +83,7 @@ class Runner {
   }
 
   RunResult run_epoch() {
-    const Context context = join();
+    Context context = join();
     StartingPoint start = recover_or_refuse(context);
     recovery_.reported.epoch = context.epoch;
     announce(start);
@@ -96,7 +96,8 @@ class Runner {
     return result;
   }
 
-  StartingPoint recover_or_refuse(const Context& context) try {
+  StartingPoint recover_or_refuse(Context& context) try {
+    context.sites = find_sites(context);
     NoticesUnlessOvertaken notices(context, observer_);
     refuse_earlier_checkpoints(context, model_);
     remove_unsaved_start(context, options_, model_);
@@ -117,19 +118,17 @@ class Runner {
       throw InputError(
           fmt::format("a branch from step {} cannot end at step {}", origin->step, options_.last_step));
     }
-    Context context{communicator_,
-                    disk_,
-                    options_.folder,
-                    placement,
-                    epoch,
-                    stored_digest(model_, origin),
-                    communicator_.machines(),
-                    origin,
-                    options_.subfolders,
-                    options_.label,
-                    options_.before_gaps};
-    context.sites = find_sites(context);
-    return context;
+    return {communicator_,
+            disk_,
+            options_.folder,
+            placement,
+            epoch,
+            stored_digest(model_, origin),
+            communicator_.machines(),
+            origin,
+            options_.subfolders,
+            options_.label,
+            options_.before_gaps};
   }
 
   void announce(const StartingPoint& start) {

@@ -1,4 +1,5 @@
 // Runs without faults.
+#include <latch>
 #include <thread>
 
 #include "checkpoint/cadence.hpp"
@@ -36,6 +37,23 @@ TEST_F(Running, MakesNoCopiesInASharedFolder) {
   folder_of = [](Machine) { return 0; };
   finish(6, 3, 50);
   EXPECT_THAT(files_in(scratch.path(), ".state"), SizeIs(2 * 6));
+  EXPECT_THAT(files_in(scratch.path(), ".probe"), IsEmpty());
+}
+
+TEST_F(Running, LeavesNoProbeIfAPeersRefusalOvertakesTheSearchForSites) {
+  std::atomic<Communicator*> first = nullptr;
+  before_run = [&](Communicator& communicator) {
+    if (communicator.rank() == 0) first = &communicator;
+  };
+  std::latch has_refused(1);
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create") return;
+    if (path.parent_path() == folder(1) / "record") has_refused.wait();
+    if (path.parent_path() != folder(0) / "record") return;
+    first.load()->abort(2, "refused");
+    has_refused.count_down();
+  };
+  for (const Outcome& outcome : run_all(2, 2, 50)) EXPECT_EQ(outcome.status, 2);
   EXPECT_THAT(files_in(scratch.path(), ".probe"), IsEmpty());
 }
 

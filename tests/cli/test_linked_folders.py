@@ -5,7 +5,7 @@ import shutil
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import MODEL
+from lab import MODEL, until
 from trees import snapshot
 
 NAMES = ["checkpoints", "record"]
@@ -44,6 +44,21 @@ def test_machines_that_share_only_one_of_them_are_refused(lab, name):
     second.unlink()
     second.symlink_to(lab.path / "own")
     cluster.finish()
+
+
+@needs_gates
+def test_a_refusal_leaves_nothing_of_a_rank_that_is_slow_to_end(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 2), Gates(lab, monkeypatch)
+    assert ends([cluster.run(each, "--processes", 4) for each in cluster.all]) == [0, 0]
+    shutil.rmtree(lab.path / "disk1/record")
+    (lab.path / "disk1/record").symlink_to(lab.path / "run/record")
+    before = [snapshot(lab.path / folder / each) for folder in cluster.folders for each in NAMES]
+    with gates.closed("remove", "machine1-*.probe") as reached:
+        refused = [cluster.resume(each, "--duration", 210) for each in cluster.all]
+        reached()
+        until(lambda: not refused[1].children(), "the launcher to end its ranks")
+    assert ends(refused) == [2, 2]
+    assert [snapshot(lab.path / folder / each) for folder in cluster.folders for each in NAMES] == before
 
 
 @pytest.mark.parametrize("name", NAMES)

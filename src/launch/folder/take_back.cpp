@@ -19,16 +19,30 @@ void EarlierFiles::put_back() {
   }
 }
 
+std::set<Path> probes_in(const Path& folder) {
+  std::set<Path> probes;
+  for (const Path& probed : {folder / "checkpoints", folder / "record"}) {
+    try {
+      for (const std::string& name : make_system_disk()->list(probed)) {
+        if (is_probe(name)) probes.insert(probed / name);
+      }
+    } catch (const DiskError&) {  // for the ranks to report
+    }
+  }
+  return probes;
+}
+
+void remove_probes(const Path& folder, const std::set<Path>& but) {
+  for (const Path& probe : probes_in(folder)) {
+    if (!but.contains(probe)) make_system_disk()->remove(probe);
+  }
+}
+
 void remove_unbegun_run(const Path& folder) {
   const auto disk = make_system_disk();
   remove_manifest(folder);
   remove_model_copy(folder);
-  // A rank that hears of the refusal early, or is slow to end, leaves its machine's probe.
-  for (const Path& probed : {folder / "checkpoints", folder / "record"}) {
-    for (const std::string& name : disk->list(probed)) {
-      if (is_probe(name)) disk->remove(probed / name);
-    }
-  }
+  remove_probes(folder, {});
   bool is_clear = true;
   for (const std::string& name : disk->list(folder)) {
     const Path path = folder / name;

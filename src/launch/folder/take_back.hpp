@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,10 @@ class EarlierFiles {
  private:
   std::vector<std::pair<Path, std::optional<std::string>>> texts_;
 };
+
+/// A rank that is slow to end after a refusal is killed, and leaves its machine's probes.
+std::set<Path> probes_in(const Path& folder);
+void remove_probes(const Path& folder, const std::set<Path>& but);
 
 /// For a folder in which no run has begun, and no other command or member is at work. Removes all that
 /// commands have made in it.

@@ -177,7 +177,9 @@ void Session::take_back_if_refused(const Outcome& outcome) try {
     };
     const auto is_unsaved = [](const std::string& name) { return is_probe(name) || is_claim(name); };
     if (!found_nothing_) {
-      if (values(steps) == values(found_steps_)) earlier_.put_back();
+      if (values(steps) != values(found_steps_)) return;
+      earlier_.put_back();
+      if (found_probes_ && lock_->alone()) remove_probes(folder, *found_probes_);
     } else if (lock_->alone() && std::ranges::all_of(disk->list(folder / "record"), is_unsaved)) {
       release_linked_folders(folder, job_.manifest.run);
       status_->supersede_others();

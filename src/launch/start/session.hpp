@@ -93,6 +93,7 @@ class Session {
   std::optional<std::string> found_manifest_;
   EarlierFiles earlier_;
   StoredSteps found_steps_;
+  std::optional<std::set<Path>> found_probes_;  ///< Once the ranks may start.
 
   std::optional<FolderLock> lock_;
   std::optional<LockProbe> lock_probe_;  ///< Its thread must end before a fork.

@@ -244,6 +244,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     remember_host_options(job_.folder, request_.host_options, agreed.options, earlier_);
     if (lock_->alone()) forget_other_machines(job_.folder, request_.host_options, earlier_);
   });
+  found_probes_ = probes_in(job_.folder);
   if (reference_ || group_.member != 0) return;
   job_.check_folder();
   keep_spares_of_model(job_.folder, agreed.files, earlier_);

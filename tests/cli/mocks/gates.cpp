@@ -54,6 +54,11 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   return pass("write", path_of(fd)) ? real(fd, buf, n, offset) : -1;
 }
 
+extern "C" int remove(const char* filename) noexcept {
+  pass("remove", filename);
+  return systems<int(const char*)>("remove")(filename);
+}
+
 extern "C" ssize_t read(int fd, void* buf, size_t nbytes) {
   static const auto real = systems<ssize_t(int, void*, size_t)>("read");
   if (nbytes >= 4096) pass("read", path_of(fd));
