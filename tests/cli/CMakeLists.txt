@@ -16,9 +16,29 @@ if(NOT SPIKEMUX_SANITIZE)
   list(APPEND environment SPIKEMUX_MOCKS=${CMAKE_CURRENT_BINARY_DIR}/mocks)
 endif()
 
-# One test for each test function, so that ctest can run them side by side. Their cost starts them before the short tests.
 file(GLOB files CONFIGURE_DEPENDS test_*.py)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+
+macro(leave_out)
+  foreach(subject ${ARGN})
+    list(REMOVE_ITEM files ${CMAKE_CURRENT_SOURCE_DIR}/test_${subject}.py)
+  endforeach()
+endmacro()
+
+# These mostly wait, or start the program hundreds of times. The threads and messages that they use are also those of
+# test_hosts.py, test_members.py and test_evictions.py.
+if(SPIKEMUX_SANITIZE)
+  leave_out(changed_lists cut_off_witness evicted_machines identity job_script leftover_folders majorities old_disks
+            one_disk reboots restarted_leader shared_votes starved_ranks upgraded_clusters)
+endif()
+# These are about input and folders, which one thread reads.
+if(SPIKEMUX_SANITIZE MATCHES thread)
+  leave_out(bad_input branch_keys copied_folders draws earlier_releases edge_titles flawed_origins
+            folders_short_of_a_file foreign_files linked_folders machine_files migration mixed_models sampled_records
+            tight_disks unusual_names)
+endif()
+
+# One test for each test function, so that ctest can run them side by side. Their cost starts them before the short tests.
 foreach(file ${files})
   cmake_path(GET file STEM stem)
   string(REPLACE "test_" "cli." group ${stem})
