@@ -17,11 +17,10 @@ A snapshot of a whole file system keeps both, so it still voted.
   `2 * votes > machines + 1`. It then shares two machines with any rival majority, and one old disk is only one of them.
 - The file is rewritten in every epoch, before the ranks simulate. So a snapshot from before a successor joined vouches for no sleeper.
   And a machine whose epoch is behind another's is in doubt, which covers a predecessor that returns with its own disk and note.
-- Where all machines share the folder, no other disk can know more, and nobody is in doubt. Where only some do, one snapshot would
-  make several forgetful voters, so without a note they have no vote.
+- One snapshot of a shared folder would make several forgetful voters, so machines in doubt that share one have no vote (bug 323).
 
 **What it costs.** After a reboot, a bare majority of an odd number of machines with local disks (2 of 3, 3 of 5) no longer goes on by itself.
-It exits with 3 and says why, and a resume with a shorter list goes on. Even numbers lose nothing.
+It exits with 3 and says why, and a resume with a shorter list goes on. Even numbers lose nothing. Machines that share a folder need a majority that has not rebooted.
 Earlier releases left no note, so a folder that one of them has run in since the boot keeps its full vote: a later vote of 0.5.1 would have left one. That trusts that
 no earlier release has evicted since the disk's state, that nobody has emptied `/dev/shm`, and that no machine's calendar is far ahead, since epochs begin as times.
 Folders of the real 0.3.0, 0.4.0 and 0.5.0 went on with two of three machines.

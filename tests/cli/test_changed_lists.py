@@ -91,16 +91,7 @@ def test_a_machine_that_froze_in_its_start_has_missed_the_others_time_alone(lab)
     assert ends([cluster.resume(0), other]) == [0, 0] and lab.report()["last_step"] == 3000
 
 
-@pytest.mark.parametrize(
-    "options",
-    [
-        (),
-        pytest.param(
-            ("--duration", 150),
-            marks=pytest.mark.xfail(reason="bug 359: a command with options may be an outdated one"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("options", [(), ("--duration", 150)])
 def test_a_new_machine_that_waits_for_the_longer_list_is_not_dismissed(lab, options):
     cluster = Cluster(lab, 4)
     first = shorter_list(cluster, [0, 1, 2])

@@ -29,17 +29,27 @@ def put_back(lab, folder):
     shutil.copytree(lab.path / "snapshot", lab.path / folder, copy_function=link_anew, dirs_exist_ok=True)
 
 
+def notes_of(lab, cluster, machine):
+    """What the machine has in memory of its newest history file."""
+    history = lab.path / cluster.folders[machine] / f"generation-{machine}.json"
+    identity = int(json.loads(history.read_text())["file"], 16).to_bytes(8, sys.byteorder)
+    for witness in Path("/dev/shm").glob("spikemux-vote-*"):
+        try:
+            if identity in witness.read_bytes():
+                yield witness
+        except (FileNotFoundError, PermissionError):  # another run's
+            continue
+
+
+def noted_save(lab, cluster, machine):
+    notes = notes_of(lab, cluster, machine)
+    return max((int.from_bytes(note.read_bytes()[16:], sys.byteorder) for note in notes), default=0)
+
+
 def reboot(lab, cluster, machines):
-    """Loses what the machines have in memory of their newest history files."""
     for machine in machines:
-        history = lab.path / cluster.folders[machine] / f"generation-{machine}.json"
-        identity = int(json.loads(history.read_text())["file"], 16).to_bytes(8, sys.byteorder)
-        for witness in Path("/dev/shm").glob("spikemux-vote-*"):
-            try:
-                if identity in witness.read_bytes():
-                    witness.unlink()
-            except (FileNotFoundError, PermissionError):  # another run's
-                continue
+        for note in notes_of(lab, cluster, machine):
+            note.unlink()
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
@@ -59,10 +69,9 @@ def test_a_snapshot_from_before_an_eviction_makes_no_majority(lab, is_rebooted):
     cluster.finish("--timeout", 300)
 
 
-@pytest.mark.parametrize("machines, shared_folder", [(4, False), (3, True)])
-def test_a_majority_goes_on_after_a_reboot_if_no_old_disk_could_mislead_it(lab, machines, shared_folder):
-    cluster = Cluster(lab, machines, shared_folder)
-    assert [run.end() for run in [cluster.run(machine, *EVICT) for machine in cluster.all]] == [0] * machines
+def test_a_majority_goes_on_after_a_reboot_if_no_old_disk_could_mislead_it(lab):
+    cluster = Cluster(lab, 4)
+    assert [run.end() for run in [cluster.run(machine, *EVICT) for machine in cluster.all]] == [0] * 4
     reboot(lab, cluster, cluster.all)
     runs = [cluster.resume(machine, "--duration", 300) for machine in cluster.all[:-1]]
     assert [run.end() for run in runs] == [0] * len(runs)
@@ -126,17 +135,13 @@ def test_a_first_disk_from_an_earlier_try_is_the_one_that_leaves(lab):
     assert runs[0].end() in (2, 3)  # or it came too late to hear anybody
 
 
-@pytest.mark.parametrize("last_folder", ["disk2", "run"])
-def test_a_shared_disk_goes_on_after_a_reboot_only_if_the_evicted_machine_shared_it(lab, last_folder):
+def test_what_an_eviction_has_left_goes_on_after_a_reboot_and_the_loss_of_a_disk(lab):
     cluster = Cluster(lab, 3)
-    cluster.folders = ["run", "run", last_folder]
     assert [run.end() for run in [cluster.run(each, "--duration", 50) for each in cluster.all]] == [0] * 3
-    assert [run.end() for run in [cluster.resume(each, "--duration", 100, *EVICT) for each in (0, 1)]] == [
-        0,
-        0,
-    ]
+    runs = [cluster.resume(each, "--duration", 100, *EVICT) for each in (0, 1)]
+    assert [run.end() for run in runs] == [0, 0]
     reboot(lab, cluster, [0, 1])
-    may_go_on = last_folder == "run"
-    runs = [cluster.resume(each, "--duration", 150, "--timeout", 60 if may_go_on else 1) for each in (0, 1)]
-    assert [run.end() for run in runs] == [0 if may_go_on else 3] * 2
-    cluster.finish("--evict-after", "never", "--timeout", 300)
+    shutil.rmtree(lab.path / "disk1")
+    runs = [cluster.resume(each, "--duration", 150) for each in (0, 1)]
+    assert [run.end() for run in runs] == [0, 0] and lab.report()["first_step"] == 1000
+    lab.check()

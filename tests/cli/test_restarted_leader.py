@@ -3,12 +3,10 @@
 import signal
 import time
 
-import pytest
 from cluster import Cluster
 from lab import send, until
 
 
-@pytest.mark.xfail(reason="bug 362: the new process begins the count anew, while the ranks' timeout runs on")
 def test_a_restart_of_the_leaders_agreement_process_ends_no_run(lab):
     first, _, last = Cluster(lab, 3).start_endless(3, "--evict-after", 8, "--timeout", 1)
     (agreement,) = set(first.children()) - set(first.status()["pids"])

@@ -1,64 +1,132 @@
-"""The votes of a folder that all machines share, after a reboot."""
+"""The votes of machines that share a folder, which one snapshot takes back together."""
 
-import os
+import shutil
+import signal
+from pathlib import Path
 
 import pytest
-from cluster import Cluster
-from test_changed_lists import assert_no_majority, go_on
+from cluster import Cluster, signal_all
+from lab import is_gone, send, until
+from test_changed_lists import assert_no_majority, go_on, shorter_list
 from test_identity import ends
-from test_old_disks import EVICT, put_back, reboot, take_snapshot
+from test_old_disks import EVICT, noted_save, put_back, reboot, take_snapshot
+
+NEVER = ("--evict-after", "never")
 
 
-class SpeltDifferently(Cluster):
-    def host_options(self, machine):
-        option, hosts, *rest = super().host_options(machine)
-        hosts = hosts.split(",")
-        hosts[machine] = hosts[machine].replace("127.0.0.1", "localhost")
-        return option, ",".join(hosts), *rest
-
-
-def begin(cluster):
-    assert ends([cluster.run(each, "--duration", 50) for each in cluster.all]) == [0, 0, 0]
+def begin(lab, *folders):
+    cluster = Cluster(lab, len(folders))
+    cluster.folders = list(folders)
+    assert ends([cluster.run(each, "--duration", 50) for each in cluster.all]) == [0] * len(folders)
     return cluster
 
 
-def assert_two_go_on_after_a_reboot(lab, cluster, timeout):
-    reboot(lab, cluster, cluster.all)
-    runs = [cluster.resume(each, "--duration", 150, *EVICT, "--timeout", timeout) for each in (0, 1)]
-    assert ends(runs) == [0, 0]
+def is_paused(thread):
+    try:
+        return (thread / "stat").read_text().rpartition(") ")[2].startswith("T")
+    except OSError:  # it has ended
+        return True
+
+
+def test_all_count_while_their_machines_are_up(lab):
+    go_on(begin(lab, "run", "run", "run"), [0, 1], 100)
     lab.check()
 
 
-def test_they_count_however_the_list_is_spelt(lab):
-    assert_two_go_on_after_a_reboot(lab, begin(SpeltDifferently(lab, 3, shared_folder=True)), 60)
-
-
-def test_other_spellings_of_machines_that_have_moved_away_do_not_count(lab):
-    cluster = begin(SpeltDifferently(lab, 3, shared_folder=True))
-    cluster.folders = ["run", "disk1", "disk2"]
-    go_on(cluster, cluster.all, 100)
+def test_the_others_go_on_with_one_that_has_rebooted(lab):
+    cluster = begin(lab, *["run"] * 5)
     reboot(lab, cluster, [0])
-    assert_no_majority(cluster, [0, 2])
+    go_on(cluster, [0, 1, 2, 3], 100)
+    lab.check()
 
 
-@pytest.mark.xfail(reason="bug 358: a history that is an epoch behind looks like one that was left behind")
-def test_they_count_if_the_power_failed_before_one_history_was_stored(lab):
-    cluster = begin(Cluster(lab, 3, shared_folder=True))
-    history, earlier = lab.path / "run/generation-2.json", lab.path / "earlier"
-    os.link(history, earlier)
-    go_on(cluster, cluster.all, 100)
-    earlier.replace(history)
-    os.utime(history)  # it was never replaced
-    assert_two_go_on_after_a_reboot(lab, cluster, 1)
+def test_a_rebooted_machine_counts_if_the_folders_other_user_is_the_missing_one(lab):
+    cluster = begin(lab, "run", "disk1", "run", "disk3")
+    reboot(lab, cluster, cluster.all)
+    go_on(cluster, [0, 1, 3], 100)
+    lab.check()
 
 
-@pytest.mark.xfail(reason="bug 323: it cannot be told from a folder that is still shared")
-def test_a_snapshot_from_the_time_when_all_shared_the_folder_makes_no_majority(lab):
-    cluster = begin(Cluster(lab, 3, shared_folder=True))
+def test_a_shorter_list_goes_on_after_a_reboot(lab):
+    cluster = begin(lab, "run", "run", "run")
+    reboot(lab, cluster, cluster.all)
+    go_on(shorter_list(cluster, [0, 1]), [0, 1], 100)
+    assert lab.report()["first_step"] == 500
+    lab.check()
+
+
+@pytest.mark.parametrize("machines", [3, 4])
+def test_a_snapshot_from_the_time_when_all_shared_the_folder_makes_no_majority(lab, machines):
+    cluster = begin(lab, *["run"] * machines)
     take_snapshot(lab, "run")
-    cluster.folders = ["run", "disk1", "run"]
+    cluster.folders[1] = "disk1"
     go_on(cluster, cluster.all, 100)
-    go_on(cluster, [0, 1], 150)
-    reboot(lab, cluster, [0, 2])
+    sharers = [each for each in cluster.all if each != 1]
+    reboot(lab, cluster, sharers)
     put_back(lab, "run")
-    assert_no_majority(cluster, [0, 2])
+    assert_no_majority(cluster, sharers)
+    cluster.finish(*NEVER, "--timeout", 300, at_least=1000)
+
+
+@pytest.mark.parametrize("second_folder", ["run", "disk1"])
+def test_a_whole_generation_on_an_old_disk_waits_for_the_machine_that_was_taken_back(lab, second_folder):
+    cluster = begin(lab, "run", second_folder, "disk2")
+    go_on(cluster, [0, 1], 100)
+    take_snapshot(lab, "run")
+    cluster.folders[1] = "run"
+    assert ends([cluster.resume(each, "--duration", 150, *NEVER) for each in cluster.all]) == [0, 0, 0]
+    reboot(lab, cluster, [0, 1])
+    put_back(lab, "run")
+    assert_no_majority(cluster, [0, 1])
+    cluster.finish(*NEVER, "--timeout", 300, at_least=1500)
+
+
+def test_a_lost_disk_revives_no_generation_of_which_it_held_the_majority(lab):
+    cluster = begin(lab, "run", "disk1", "run", "disk3")
+    go_on(cluster, [0, 1, 2], 100)
+    go_on(cluster, [0, 2], 150)
+    taken_back = [cluster.resume(3, "--duration", 180, *EVICT)]
+    taken_back[0].when_logged("waiting for")
+    taken_back += [cluster.resume(each, "--duration", 180, *EVICT) for each in (0, 2)]
+    assert ends(taken_back) == [0, 0, 0]
+    shutil.rmtree(lab.path / "run")
+    assert_no_majority(cluster, [0, 1, 2])
+    cluster.finish(*NEVER, "--timeout", 300, at_least=1800)
+
+
+@pytest.mark.parametrize(
+    "is_noted",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(reason="bug 379: a save is noted a moment after it shows")
+        ),
+    ],
+)
+def test_a_snapshot_from_the_last_epoch_makes_no_majority(lab, is_noted):
+    cluster = Cluster(lab, 3)
+    cluster.folders = ["run", "disk1", "run"]
+    runs = cluster.start_endless(3)
+    ranks = lab.status()["pids"] + lab.status("disk1")["pids"]
+    for run in runs:
+        signal_all(run, signal.SIGSTOP)
+    threads = [
+        thread for run in runs for pid in run.children() for thread in Path(f"/proc/{pid}/task").iterdir()
+    ]
+    until(lambda: all(map(is_paused, threads)), "the ranks to pause")
+    take_snapshot(lab, "run")
+    old = lab.status()["last_saved_step"]
+    for run in runs:
+        send([pid for pid in (run.pid, *run.children()) if is_noted or pid in ranks], signal.SIGCONT)
+    until(lambda: lab.status()["last_saved_step"] > old + 600, "later saves")
+    for each in (0, 2) * is_noted:
+        until(lambda each=each: noted_save(lab, cluster, each) > old, "a note of them")
+    pids = [pid for run in runs for pid in run.children()]
+    for run in runs:
+        signal_all(run, signal.SIGKILL)
+    until(lambda: all(map(is_gone, pids)), "all to die")
+    put_back(lab, "run")
+    runs = [cluster.resume(each, *EVICT, "--timeout", 1) for each in (0, 2)]
+    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
+    assert runs[0].process.poll() == 3 and runs[1].end() == 3
+    cluster.finish(*NEVER, "--timeout", 300, at_least=old + 600)

@@ -3,13 +3,13 @@
 import signal
 import time
 
-import pytest
 from cluster import Cluster, signal_all
 from gates import Gates, needs_gates
+from lab import until
+from test_old_disks import reboot
 
 
 @needs_gates
-@pytest.mark.xfail(reason="bug 363: the thread that answers calls syncs the folder for a newcomer")
 def test_a_slow_disk_is_not_evicted_when_another_machine_is_resumed(lab, monkeypatch):
     gates = Gates(lab, monkeypatch)
     cluster = Cluster(lab, 3)
@@ -21,3 +21,17 @@ def test_a_slow_disk_is_not_evicted_when_another_machine_is_resumed(lab, monkeyp
         cluster.resume(0)
         time.sleep(9)
     assert "without" not in runs[2].log
+
+
+@needs_gates
+def test_a_slow_disk_is_no_sleep_when_the_other_machine_comes_back_from_a_reboot(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 2)
+    first, second = cluster.start_endless(2)
+    second.crash()
+    reboot(lab, cluster, [1])
+    with gates.closed("sync", "/run/"):
+        cluster.resume(1)
+        time.sleep(3)
+    until(lambda: first.process.poll() or "going on from" in first.log, "an outcome")
+    assert first.process.poll() is None

@@ -208,6 +208,29 @@ TEST(Agreement, ALeaderThatIsLostTakesNoCountAlong) {
   }
 }
 
+TEST(Agreement, ALeaderThatComesBackGoesByItsFollowersCount) {
+  for (const bool is_restarted : {false, true}) {
+    Members members(3, 20s, 25s);
+    members.run_for(1s);
+    const Agreement::RankHealth ranks{.have_joined = true, .are_held_up = true};
+    for (Machine machine = 0; machine < 3; ++machine) {
+      members[machine].set_phase(Phase::running);
+      members[machine].report(ranks);
+    }
+    members.cut_off = {2};
+    members.run_for(17s);
+    members.cut_off = {0, 2};
+    members.run_for(is_restarted ? 0s : 2s);
+    if (is_restarted) members.start(0, members[0].own());
+    members[0].report(ranks);
+    members.cut_off = {2};
+    members.run_for(is_restarted ? 2s : 0s);
+    EXPECT_EQ(members[1].own().history.latest().machines.size(), 3);
+    members.run_for(4s);
+    EXPECT_EQ(members[1].own().history.latest().machines, (MachineSet{0, 1}));
+  }
+}
+
 // At the run's end, they do not count as held up for a minute.
 TEST(Agreement, AFirstMachineWhoseRanksHangWakesTheOthers) {
   Members members(3, 3s);

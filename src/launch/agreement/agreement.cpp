@@ -66,7 +66,9 @@ const char* describe(Dismissal dismissal) {
       return "this machine was evicted, and the run has gone on without it; it can take part again when the "
              "run is next resumed on all machines";
     case Dismissal::outdated:
-      return "the other machines have gone on to a later command, which has taken over from this one";
+      return "the other machines have gone on to a later command, which has taken over from this one; give "
+             "it "
+             "again if it is still meant";
     case Dismissal::displaced:
       return "another machine has taken over this one's place in the list of hosts, or --host-index is wrong";
     case Dismissal::only_witness:
@@ -86,7 +88,7 @@ Agreement::Agreement(Transport& transport, Scheduler& scheduler, MemberState own
       callbacks_(std::move(callbacks)),
       silences_(machine_count_),
       next_tick_(scheduler.now()) {
-  own_.timeout = callbacks_.timeout;
+  own_.timeout = shortest_timeout_ = callbacks_.timeout;
 }
 
 void Agreement::wait(Duration limit) {
@@ -102,11 +104,15 @@ void Agreement::turn() {
     woke_at_interval_ = intervals_;
   }
   if (callbacks_.is_displaced && callbacks_.is_displaced()) dismissal_ = Dismissal::displaced;
+  // A majority allows for one forgetful voter, and an old disk that is shared would make several.
+  if (own_.history.is_in_doubt && !own_.terms && callbacks_.shares_folder && callbacks_.shares_folder())
+    own_.history.votes = false;
   const MachineSet senders = std::exchange(unread_, {});
   for (const Machine from : senders) consider(from, states_.at(from));
   age_at_last_turn_ = age;
   const bool is_tick = scheduler_.now() >= next_tick_;
   if (is_tick) own_.starved = starved();
+  if (is_tick) own_.shortest_progress_timeout = shortest(&MemberState::progress_timeout);
   if (is_tick) make_calls();
   if (is_tick && own_.terms && own_.phase < Phase::running) keep_start_together();
   const std::optional<Machine> led_by = leader();
@@ -177,6 +183,20 @@ MachineSet Agreement::starved() const {
   return machines;
 }
 
+Duration Agreement::shortest_progress_timeout() const {
+  return shortest(&MemberState::shortest_progress_timeout);
+}
+
+/// Of this member's own, and what the machines of its generation have just said.
+Duration Agreement::shortest(Duration MemberState::*progress_timeout) const {
+  Duration limit = own_.progress_timeout;
+  for (const auto& [machine, state] : states_) {
+    if (is_heard(machine) && contains(own_.history.latest().machines, machine))
+      limit = std::min(limit, state.*progress_timeout);
+  }
+  return limit;
+}
+
 Duration Agreement::longest_evict_after() const {
   const Machine led_by = leader().value_or(self_);
   return std::max(own_.evict_after, (led_by == self_ ? own_ : states_.at(led_by)).evict_after)
@@ -241,6 +261,9 @@ void Agreement::on_message(Rank from, ByteView message) {
   if (own_.phase < Phase::running || (known.phase >= Phase::running && known.has_working_ranks))
     silence.calls_without_ranks = 0;
   if (is_present(from)) silence.unanswered_calls = silence.since_leader_missed = 0;
+  if (own_.terms && is_fellow(known) && is_present(from) && known.history.latest() == own_.history.latest()) {
+    for (const Machine machine : known.long_missed) silences_[machine].since_long_missed = 0;
+  }
   unread_.push_back(from);
 }
 
@@ -260,7 +283,7 @@ void Agreement::on_link(Rank peer) {
 
 Dismissal Agreement::judge(Machine from, const MemberState& state) const {
   if (evicts(state, self_, own_)) return Dismissal::evicted;
-  if (is_overtaken_by(state)) return Dismissal::outdated;
+  if (own_.run != 0 && is_overtaken_by(state)) return Dismissal::outdated;
   if (!contains(own_.history.latest().machines, from)) return Dismissal::none;
   if (state.outdates(own_)) return Dismissal::outdated;
   return !state.terms && is_only_witness(state) ? Dismissal::only_witness : Dismissal::none;
@@ -269,7 +292,6 @@ Dismissal Agreement::judge(Machine from, const MemberState& state) const {
 /// Whether the run has simulated without this member since its command began, and others are now starting
 /// anew. A message may have lain here since the last turn.
 bool Agreement::is_overtaken_by(const MemberState& state) const {
-  if (callbacks_.brings_nothing) return false;
   if (own_.terms || state.terms || (own_.run != 0 && own_.run != state.run)) return false;
   return state.history.epoch > own_.history.epoch && state.epoch_began &&
          scheduler_.now() - *state.epoch_began < age_at_last_turn_;
@@ -308,6 +330,7 @@ void Agreement::consider(Machine from, const MemberState& state) {
     own_.history.is_in_doubt = true;
     missed_epoch_ = std::max(missed_epoch_, state.history.epoch);
   }
+  if (state.objection.empty() && is_overtaken_by(state)) is_overtaken_ = true;
   if (state.objection.empty()) dismissal_ = judge(from, state);
   if (dismissal_ == Dismissal::outdated && state.run == own_.run) pass_on_outdating(state);
   if (dismissal_ != Dismissal::none || own_.outdates(state)) return;
@@ -350,6 +373,11 @@ void Agreement::lead() {
   };
   if (!own_.missing.empty() && !std::ranges::all_of(present, answers)) return;
 
+  // One without a run may be a new machine that has waited. Its options count only if it drafts the terms.
+  if (settled == nullptr && is_overtaken_ && !callbacks_.brings_nothing) {
+    dismissal_ = Dismissal::outdated;
+    return;
+  }
   Terms terms = own_.terms ? *own_.terms : settled != nullptr ? *settled->terms : callbacks_.draft(present);
   if (settled == nullptr) {
     terms.drafted = scheduler_.now();
@@ -373,6 +401,7 @@ void Agreement::lead() {
     if (!present.contains(machine) && !is_silent(machine)) next.machines.push_back(machine);
   }
   std::ranges::sort(next.machines);
+  if (next.machines.size() < machine_count_ && !is_remembered(next, proposal.ran)) return;
   // One of all machines needs no votes, so no later doubt may keep a machine out of it.
   if (next.machines.size() == machine_count_) next.voters = next.doubted = {};
   const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
@@ -420,6 +449,10 @@ void Agreement::make_calls() {
   const bool is_active = this->is_active();
   const bool searches = is_active && led_by.value_or(self_) == self_;
   searches ? count_up(ticks_in_majority_) : void(ticks_in_majority_ = 0);
+  own_.long_missed.clear();
+  for (Machine machine = 0; machine < machine_count_ && own_.phase >= Phase::running; ++machine) {
+    if (is_last_moment(silences_[machine].since_leader_missed)) own_.long_missed.push_back(machine);
+  }
   search_width_ = searches ? std::min(next_search_width(), machine_count_) : 0;
   for (Machine machine = 0; machine < machine_count_; ++machine) {
     Silence& silence = silences_[machine];
@@ -437,6 +470,7 @@ void Agreement::make_calls() {
     count_up(silence.since_message);
     count_up(silence.since_call);
     count_up(silence.since_reading);
+    count_up(silence.since_long_missed);
     if (is_reading(machine)) count_up(silence.ticks_reading);
   }
 }
@@ -545,10 +579,12 @@ bool Agreement::is_overdue(Machine machine) const {
   return own_.phase >= Phase::running && is_last_moment(silences_[machine].calls_without_ranks);
 }
 
-/// The ranks began to wait under an earlier leader, and would give up before this one's own count is over.
+/// The ranks would give up before this leader's own count is over: it has taken over, or come back, late.
 bool Agreement::is_long_missed(Machine machine) const {
   const Silence& silence = silences_[machine];
-  return own_.phase >= Phase::running && is_last_moment(silence.since_leader_missed) &&
+  const bool is_time = is_last_moment(silence.since_leader_missed) ||
+                       (own_.evict_after && silence.since_long_missed <= ticks_present);
+  return own_.phase >= Phase::running && is_time &&
          std::min(silence.unanswered_calls, ticks_in_majority_) > ticks_present;
 }
 

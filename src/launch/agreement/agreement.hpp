@@ -60,6 +60,8 @@ class Agreement final : private Receiver {
     std::function<Duration()> time_slept = {};
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
+    /// Whether another member uses this one's folder now.
+    std::function<bool()> shares_folder = {};
     /// For how long the member's command has been going, with all its sleeps.
     std::function<Duration()> age = {};
     /// The member has no run and its command names no option, so it can take nothing back, however old.
@@ -105,6 +107,9 @@ class Agreement final : private Receiver {
   bool has_slept() const { return woke_at_interval_.has_value(); }
   /// The machines whose ranks wait for a core, as far as it knows. It asks while a stop is held up.
   MachineSet starved() const;
+  /// After which the first ranks give up on one that hangs, as far as it knows. It asks while any are held
+  /// up.
+  Duration shortest_progress_timeout() const;
   /// The longest --evict-after that this member or its leader goes by.
   Duration longest_evict_after() const;
 
@@ -123,6 +128,7 @@ class Agreement final : private Receiver {
     std::uint32_t unanswered_calls = 0;
     std::uint32_t calls_without_ranks = 0;  ///< Since it last said that its ranks work.
     std::uint32_t since_leader_missed = 0;  ///< 0 unless one has. It outlives that leader.
+    std::uint32_t since_long_missed = ~0U;  ///< Since any member last said so.
   };
 
   void on_message(Rank from, ByteView message) override;
@@ -142,6 +148,7 @@ class Agreement final : private Receiver {
   void tell(Machine machine, bool wants_answer = false);
   void tell_all_present();
 
+  Duration shortest(Duration MemberState::*progress_timeout) const;
   bool is_active() const;
   bool is_heard(Machine machine) const;
   bool is_reading(Machine machine) const;
@@ -170,6 +177,7 @@ class Agreement final : private Receiver {
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   bool is_held_up_ = false;
   bool is_starved_ = false;
+  bool is_overtaken_ = false;
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
   Epoch joined_epoch_ = 0;

@@ -6,13 +6,15 @@
 namespace spikemux::launch {
 namespace {
 
+std::size_t count_in(const Generation& generation, const MachineSet& among) {
+  return std::ranges::count_if(generation.machines,
+                               [&](Machine machine) { return contains(among, machine); });
+}
+
 bool may_replace(const Generation& next, const Generation& earlier) {
   if (std::ranges::includes(next.machines, earlier.machines)) return true;
-  const auto count = [&](const MachineSet& among) -> std::size_t {
-    return std::ranges::count_if(earlier.machines, [&](Machine machine) { return contains(among, machine); });
-  };
-  const std::size_t margin = count(next.doubted) > 0 ? 1 : 0;
-  return 2 * count(next.voters) > earlier.machines.size() + margin;
+  const std::size_t margin = count_in(earlier, next.doubted) > 0 ? 1 : 0;
+  return 2 * count_in(earlier, next.voters) > earlier.machines.size() + margin;
 }
 
 void put_generation(ByteWriter& writer, const Generation& generation, Machine count) {
@@ -31,6 +33,10 @@ Generation get_generation(ByteReader& reader, Machine count) {
 
 bool contains(const MachineSet& machines, Machine machine) {
   return std::ranges::binary_search(machines, machine);
+}
+
+bool is_remembered(const Generation& next, const Generation& earlier) {
+  return 2 * count_in(earlier, next.voters) >= earlier.machines.size();
 }
 
 History History::blank(Machine machine_count) {

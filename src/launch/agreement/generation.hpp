@@ -32,6 +32,10 @@ struct Generation {
   friend auto operator<=>(const Generation&, const Generation&) = default;
 };
 
+/// Whether any majority of `earlier` has one of `next`'s voters. If not, all of `earlier` may be there and
+/// yet know nothing of a later generation, since one disk may have held such a majority's histories.
+bool is_remembered(const Generation& next, const Generation& earlier);
+
 /// What one machine keeps on its disk.
 struct History {
   Generation ran;                        ///< The newest generation known to have run.

@@ -38,7 +38,8 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   writer.varint(revision);
   writer.put(evict_after.value_or(Duration()));
   put_machines(writer, starved, machine_count);
-  writer.put(timeout);
+  put_machines(writer, long_missed, machine_count);
+  for (const Duration limit : {timeout, progress_timeout, shortest_progress_timeout}) writer.put(limit);
   writer.put(epoch_began ? Duration(now - *epoch_began) : Duration());
   return message;
 }
@@ -63,7 +64,9 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   if (const auto evict_after = reader.get<Duration>(); evict_after > Duration())
     state.evict_after = evict_after;
   state.starved = get_machines(reader, machine_count);
-  state.timeout = reader.get<Duration>();
+  state.long_missed = get_machines(reader, machine_count);
+  for (Duration* limit : {&state.timeout, &state.progress_timeout, &state.shortest_progress_timeout})
+    *limit = reader.get<Duration>();
   if (const auto age = reader.get<Duration>(); age > Duration()) state.epoch_began = now - age;
   return state;
 } catch (const FormatError&) {

@@ -49,7 +49,12 @@ struct MemberState {
   bool missing_are_reading = false;  ///< The wait is for those of `missing` that answer, in that phase.
   /// The machines that the member knows to have a rank that waits for a core.
   MachineSet starved = {};
+  /// Those that its leaders have missed for so long that its ranks are about to give up.
+  MachineSet long_missed = {};
   Duration timeout = Duration::max();  ///< After which its ranks give up a wait.
+  /// Likewise, for ranks that answer. The second is the shortest of the members that it hears.
+  Duration progress_timeout = Duration::max();
+  Duration shortest_progress_timeout = Duration::max();
   /// Of its history at the start, by this machine's clock. A message has the age.
   std::optional<TimePoint> epoch_began = {};
 

@@ -90,7 +90,6 @@ struct Outline {
   Epoch epoch = 0;
   Duration epoch_began{};  ///< By the calendar; 0 if the file does not say.
   std::uint64_t commands_ended = 0;
-  bool votes = false;  ///< If so, the machine took part in `epoch` under the file's list.
 };
 
 std::optional<Outline> outline_of(const Path& file, const HostOptions& host_options, std::uint64_t run) try {
@@ -98,7 +97,7 @@ std::optional<Outline> outline_of(const Path& file, const HostOptions& host_opti
   if (json.at("run") != hex(run)) return {};
   return Outline{json.at("list") == digest_of_list(host_options), json.value("epoch", Epoch{0}),
                  Duration(json.value("epoch_began", Duration::rep{0})),
-                 json.value("commands_ended", std::uint64_t{0}), json.at("votes")};
+                 json.value("commands_ended", std::uint64_t{0})};
 } catch (const FormatError&) {  // as good as missing
   return {};
 } catch (const Json::exception&) {
@@ -140,31 +139,6 @@ Outline newest_outline(const Path& folder, const HostOptions& host_options, std:
   return newest;
 }
 
-enum class Sharers { none, some, all };
-
-/// Which of the other `machines` kept their histories in the same folder in `epoch`, or later.
-Sharers sharers_of(const Path& folder, const HostOptions& host_options, std::uint64_t run,
-                   MachineSet machines, Epoch epoch) {
-  std::erase(machines, host_options.index.value_or(0));
-  const std::size_t others = machines.size();
-  std::vector<std::string> names = make_system_disk()->list(folder);
-  std::ranges::sort(names);
-  std::erase_if(machines,
-                [&](Machine machine) { return !std::ranges::binary_search(names, history_name(machine)); });
-  // A machine that has moved to another disk leaves its file behind, and a leaver's may have been merged in.
-  const auto is_here = [&](Machine machine) {
-    const Path file = folder / history_name(machine);
-    const Outline outline = outline_of(file, host_options, run).value_or(Outline());
-    // An epoch has one list, however its machines spell it.
-    const bool took_part = epoch != 0 && outline.epoch == epoch && outline.votes;
-    return (took_part || (outline.is_of_list && outline.epoch >= epoch)) && is_original(file);
-  };
-  const MachineSet sample = sample_of(machines);
-  const auto here = std::ranges::count_if(sample, is_here);
-  if (here == 0) return Sharers::none;
-  return machines.size() == others && here == std::ssize(sample) ? Sharers::all : Sharers::some;
-}
-
 /// Whether a release that kept no note has run in the folder since the boot. Epochs begin as times.
 bool is_upgraded_since_boot(const Path& folder, const Path& file) {
   if (json_in(file).contains("epoch")) return false;
@@ -173,29 +147,20 @@ bool is_upgraded_since_boot(const Path& folder, const Path& file) {
   return ran > now - time_since_boot() && ran <= now;
 }
 
-/// An old disk has forgotten the votes that the machine has given since.
-void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run,
-                   Machine machine_count) {
+/// An old disk has forgotten the votes that the machine has given since, and the steps that it has saved.
+void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run) {
   const Path file = history_file(folder, host_options);
   history.votes &= is_original(file);
   const HistoryWitness witness = witness_of(host_options, run);
   const std::vector<Digest> newest = witness.recall();
   const Digest identity = identity_of(file);
-  if (std::ranges::find(newest, identity) != newest.end()) return witness.remember({&identity, 1});
-  if (newest.empty() && is_upgraded_since_boot(folder, file)) return;  // a later vote would have left one
-  const Sharers sharers = sharers_of(folder, host_options, run, history.ran.machines, history.epoch);
-  if (sharers == Sharers::all) {
-    const Generation whole = History::blank(machine_count).ran;
-    if (history.ran.machines == whole.machines ||
-        sharers_of(folder, host_options, run, whole.machines, 0) == Sharers::all)
-      return;  // no disk knows more
-    // An evicted machine may have been taken back since, and the generation would go on without any vote.
-    history.ran = whole;
-    history.entered.clear();
+  if (std::ranges::find(newest, identity) != newest.end()) {
+    history.is_in_doubt |= last_saved_step(*make_system_disk(), folder) < witness.recall_save();
+    return witness.remember({&identity, 1});
   }
+  if (newest.empty() && is_upgraded_since_boot(folder, file)) return;  // a later vote would have left one
   history.is_in_doubt = true;
-  // A majority allows for one forgetful voter, and this disk would make several.
-  if (!newest.empty() || sharers != Sharers::none) history.votes = false;
+  history.votes &= newest.empty();
 }
 
 }  // namespace
@@ -224,7 +189,7 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
   const Outline newest = newest_outline(folder, host_options, run);
   // A file that the machine has left behind under another list knows nothing of its votes there.
   if (auto history = read_history(folder, host_options, run); history && history->epoch >= newest.epoch) {
-    question_vote(*history, folder, host_options, run, machine_count);
+    question_vote(*history, folder, host_options, run);
     return *history;
   }
   History history = History::blank(machine_count);
@@ -237,7 +202,7 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
     return json.contains(key) && json.at(key) == value;
   };
   history.votes = run != 0 && has("format", 1) && has("hosts", host_options.hosts);
-  if (history.votes) question_vote(history, folder, host_options, run, machine_count);
+  if (history.votes) question_vote(history, folder, host_options, run);
   return history;
 }
 
@@ -245,6 +210,10 @@ std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host
   const Duration began = newest_outline(folder, host_options, run).epoch_began;
   const Duration age = calendar_time() - began;
   return began > Duration() && age > Duration() ? std::optional(age) : std::nullopt;
+}
+
+void note_save(const HostOptions& host_options, std::uint64_t run, Step step) {
+  witness_of(host_options, run).remember_save(step);
 }
 
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,

@@ -17,6 +17,9 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
 /// How long ago the machine's ranks began to simulate in the history's epoch, if its calendar can tell.
 std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
+/// A folder that has saved less is in doubt from now on. It touches no disk.
+void note_save(const HostOptions& host_options, std::uint64_t run, Step step);
+
 /// Durable on return. Does nothing without --hosts.
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history);

@@ -18,7 +18,7 @@ constexpr std::string_view prefix = "spikemux-vote-";
 /// Each takes a page of memory, and nothing tells that a run will never be resumed.
 constexpr std::size_t most_witnesses = 4096;
 
-/// 0 stands for no file.
+/// 0 stands for no file. The saved step follows.
 using Content = std::array<Digest, 2>;
 
 void remove_oldest(const Path& folder) {
@@ -57,6 +57,17 @@ void HistoryWitness::remember(std::span<const Digest> files) const {
   Content content{};
   std::ranges::copy(files.last(std::min(files.size(), content.size())), content.begin());
   if (pwrite(open_witness(file_, O_WRONLY).get(), content.data(), sizeof content, 0) != sizeof content)
+    unlink(file_.c_str());
+}
+
+Step HistoryWitness::recall_save() const {
+  Step step = 0;
+  const Descriptor file = open_witness(file_, O_RDONLY);
+  return pread(file.get(), &step, sizeof step, sizeof(Content)) == sizeof step ? step : 0;
+}
+
+void HistoryWitness::remember_save(Step step) const {
+  if (pwrite(open_witness(file_, O_WRONLY).get(), &step, sizeof step, sizeof(Content)) != sizeof step)
     unlink(file_.c_str());
 }
 

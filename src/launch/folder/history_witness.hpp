@@ -1,5 +1,5 @@
-// Remembers which history file a machine wrote last, in /dev/shm. A snapshot of a disk keeps every inode and
-// time, so only something that is on no disk can show that it was put back.
+// Remembers which history file a machine wrote last, and its last save, in /dev/shm. A snapshot of a disk
+// keeps every inode and time, so only something that is on no disk can show that it was put back.
 #pragma once
 
 #include <span>
@@ -7,6 +7,7 @@
 
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
+#include "spikemux/types.hpp"
 
 namespace spikemux::launch {
 
@@ -19,6 +20,10 @@ class HistoryWitness {
   std::vector<Digest> recall() const;
   /// Forgets everything if it cannot.
   void remember(std::span<const Digest> files) const;
+
+  /// 0 if it knows of none.
+  Step recall_save() const;
+  void remember_save(Step step) const;
 
  private:
   Path file_;

@@ -9,7 +9,6 @@
 #include "launch/status/console.hpp"
 #include "launch/system/signals.hpp"
 #include "launch/system/sleep_watch.hpp"
-#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -20,17 +19,16 @@ constexpr Duration time_to_name_again = std::chrono::seconds(4);
 constexpr Duration wait_for_joining = std::chrono::milliseconds(10);
 
 /// A rank that answers may be only slow, so it hangs just in time to be evicted before the others give up.
-Duration hangs_after(const Settings& settings) {
+Duration hangs_after(const Settings& settings, Duration progress_timeout) {
   if (!settings.evict_after) return Duration::max();
-  return settings.progress_timeout - time_to_evict(*settings.evict_after);
+  return progress_timeout - time_to_evict(*settings.evict_after);
 }
 
 class RankWatch {
  public:
-  RankWatch(std::span<const RankNotes> notes, Duration hangs_after)
-      : notes_(notes), hangs_after_(hangs_after) {}
+  explicit RankWatch(std::span<const RankNotes> notes) : notes_(notes) {}
 
-  Agreement::RankHealth look() {
+  Agreement::RankHealth look(Duration hangs_after) {
     const TimePoint now = std::chrono::steady_clock::now();
     TimePoint oldest_sign = TimePoint::max();
     for (const RankNotes& one : notes_) oldest_sign = std::min(oldest_sign, one.last_sign.load());
@@ -45,7 +43,7 @@ class RankWatch {
     if (any_in(notes_, &RankNotes::is_held_up)) held_up_until_ = now + time_to_name_again;
     const Epoch epoch = epoch_in(notes_, &RankNotes::started);
     const bool any_hangs = std::ranges::any_of(
-        notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after_; });
+        notes_, [&](const RankNotes& one) { return one.has_held_up.load() > hangs_after; });
     const bool any_starved = std::ranges::any_of(notes_, &RankNotes::is_starved);
     const Epoch joined = epoch_in(notes_, &RankNotes::joined);
     return {joined != 0,
@@ -59,7 +57,6 @@ class RankWatch {
 
  private:
   std::span<const RankNotes> notes_;
-  Duration hangs_after_;
   std::uint64_t intervals_ = 0;
   TimePoint held_up_until_;
   TimePoint looked_ = std::chrono::steady_clock::now();
@@ -98,19 +95,12 @@ class HistoryWriter {
   std::future<void> writing_;
 };
 
-/// The newest epoch is above the numbers of the launchers that have joined since the terms were drafted.
-void note_newest_epoch(const Path& folder, MemberState& own) try {
-  FolderState folder_state = FolderState::of(own);
-  folder_state.newest_epoch = newest_epoch(*make_system_disk(), folder);
-  own.folder_state = folder_state.encode();
-} catch (const DiskError&) {  // for the ranks to report
-}
-
 }  // namespace
 
 Dismissal AgreementProcess::serve(Transport& transport) const {
   MemberState own = state;
   own.history = stored_history();  // its predecessor may have died
+  own.progress_timeout = job.settings.progress_timeout;
   const auto scheduler = make_system_scheduler();
   ModelTransfer model_transfer(transport, job.folder, job.manifest.files);
   SleepWatch sleep_watch;
@@ -119,23 +109,27 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                       {.store = [&](const MemberState& changed) { writer.store(changed.history); },
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
-                       .refresh = std::bind_front(note_newest_epoch, std::cref(job.folder)),
+                       .refresh = std::bind_front(&AgreementProcess::note_newest_epoch, this),
                        .timeout = job.settings.timeout,
                        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
                        .is_displaced = is_displaced});
 
   SignalQueue signals;
-  RankWatch rank_watch(notes, hangs_after(job.settings));
+  RankWatch rank_watch(notes);
   bool has_joined = state.history.has_joined() || notes.front().noted != 0;
+  Step noted_save = 0;
   while (agreement.own().history.latest() == state.history.latest()) {
     const bool is_unnoted = notes.front().noted < std::max<Epoch>(epoch_in(notes, &RankNotes::joined), 1);
     agreement.wait(is_unnoted ? wait_for_joining : Agreement::tick);
-    Agreement::RankHealth ranks = rank_watch.look();
+    Agreement::RankHealth ranks =
+        rank_watch.look(hangs_after(job.settings, agreement.shortest_progress_timeout()));
     const std::optional<History> joined = agreement.history_after(ranks);
     if (joined && !writer.store_ahead(*joined)) ranks.have_joined = false;
     agreement.report(ranks);
     if (ranks.have_joined && !std::exchange(has_joined, true)) on_joining();
     for (RankNotes& one : notes) one.noted = ranks.have_joined ? ranks.epoch : one.noted.load();
+    const Step saved = notes.front().saved_step;
+    if (saved > 0 && saved != std::exchange(noted_save, saved)) note_save(host_options, state.run, saved);
     if (any_in(notes, &RankNotes::has_reported)) agreement.set_phase(Phase::ending);
     if (ranks.are_held_up || !ranks.are_working || ranks.are_starved) agreement.request_stop(stop_in(notes));
     // A machine that has left may already have begun the next command, which must not take this one's terms.
@@ -164,6 +158,13 @@ void AgreementProcess::close(bool in_order) const try {
   if (in_order) history.commands_ended = state.terms.value().commands_ended + 1;
   store(history);
 } catch (const DiskError&) {  // which must not hide the ranks' outcome
+}
+
+// The folder would tell it too, but a slow disk must not keep a call from being answered.
+void AgreementProcess::note_newest_epoch(MemberState& own) const {
+  FolderState folder_state = FolderState::of(own);
+  folder_state.newest_epoch = std::max(folder_state.newest_epoch, epoch_in(notes, &RankNotes::joined));
+  own.folder_state = folder_state.encode();
 }
 
 History AgreementProcess::stored_history() const {

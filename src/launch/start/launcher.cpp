@@ -157,7 +157,7 @@ class Launcher {
   }
 
   /// Gives no outcome if the agreement process has entered another generation.
-  std::optional<Outcome> run_generation(const MemberState& state) {
+  std::optional<Outcome> run_generation(MemberState& state) {
     const Generation& generation = state.history.latest();
     const MachineList members = list_.only(generation.machines);
     const auto machine =
@@ -200,6 +200,7 @@ class Launcher {
     session_.status().publish(State::running);
     std::optional<Outcome> outcome = supervise(children);
     stop_ = stop_in(starter.notes());
+    if (!outcome) agreement_process.note_newest_epoch(state);
     if (outcome && !alone()) agreement_process.close(outcome->in_order);
     return outcome;
   }

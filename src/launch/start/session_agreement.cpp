@@ -111,6 +111,7 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return terms.encode();
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
+  callbacks.shares_folder = [this] { return lock_->is_shared(); };
   callbacks.brings_nothing = !stored_ && !wanted_ && request_.options.empty();
   return callbacks;
 }

@@ -25,9 +25,8 @@ constexpr Duration patience_while_loading = 1s;
 
 const char* doubt_about(const MemberState& own) {
   if (own.terms || !own.history.is_in_doubt) return "";
-  return "; this machine's disk may be an old one, as after any reboot, so a bare majority does not go on. "
-         "If the "
-         "missing machines are lost for good, resume with a shorter --hosts";
+  return "; this machine's disk may be an old one, as after any reboot, so those that are here may make no "
+         "safe majority. If the missing machines are lost for good, resume with a shorter --hosts";
 }
 
 }  // namespace
