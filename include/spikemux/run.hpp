@@ -37,6 +37,11 @@ class ItemReader {
 /// Numbers that add up over processes and across resumes, such as counts and digests. Sums wrap.
 using Totals = std::vector<std::uint64_t>;
 
+class PortionedSimulation;
+namespace checkpoint {
+class SamplePacker;
+}
+
 /// What the host implements. All calls come from the thread that called run().
 class Simulation {
  public:
@@ -57,12 +62,11 @@ class Simulation {
   /// Appends this process's spikes for the record to `record`, in any order. Bits 16 to 31 of Ballot::any
   /// are the host's.
   virtual Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) = 0;
-  /// After each advance(): appends this process's samples of that interval, in any order. They are stored
-  /// with the spikes, and under the same promises.
+  /// Once after each advance(): appends all of this process's samples of that interval, in any order. They
+  /// are stored with the spikes, and under the same promises.
   virtual void take_samples(std::vector<Sample>& /*samples*/) {}
-  /// For an interval with millions: take_samples() is called again while this is true, so each call can give
-  /// a portion of some thousands. All of a portion must sort after those of the one before.
-  virtual bool has_more_samples() const { return false; }
+  /// Derive from PortionedSimulation instead. This keeps a host that would never be asked from compiling.
+  virtual bool has_more_samples() const final = delete;
   /// Collective: completes the last interval, and makes the exchange's closing round.
   virtual void close() = 0;
   /// This process's contribution since reset() or load(). Asked after save() and after close().
@@ -73,6 +77,30 @@ class Simulation {
   /// For a host with state that follows from the spikes: see replay.hpp. Asked after connect(), and null on
   /// all processes or on none.
   virtual Replayer* replayer() { return nullptr; }
+
+ private:
+  friend checkpoint::SamplePacker;
+  /// In place of a dynamic_cast, since hosts may be built without RTTI.
+  virtual PortionedSimulation* as_portioned() { return nullptr; }
+};
+
+/// A host with millions of samples in an interval. run() packs each portion while it is in the cache.
+class PortionedSimulation : public Simulation {
+ public:
+  /// After each advance(), until it returns false: appends the next few thousand samples, and tells whether
+  /// more may follow. All of a portion must sort after those of the one before.
+  [[nodiscard]] virtual bool take_portion(std::vector<Sample>& samples) = 0;
+  /// So a wrapper that knows nothing of portions gets them all.
+  void take_samples(std::vector<Sample>& samples) final {
+    for (bool has_more = true; has_more;) {
+      std::vector<Sample> portion;  // A host may assign to it, since run() gives an empty one.
+      has_more = take_portion(portion);
+      samples.insert(samples.end(), portion.begin(), portion.end());
+    }
+  }
+
+ private:
+  PortionedSimulation* as_portioned() final { return this; }
 };
 
 struct CheckpointPolicy {

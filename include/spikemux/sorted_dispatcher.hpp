@@ -32,7 +32,7 @@ class SortedDispatcher {
   /// Gets rows whose slots are places in this worker's array of the type. See for_each_prefetched().
   using Receive = std::function<void(SynapseType, std::span<const RowSpike>)>;
 
-  /// What you do after this interval. The saves and the end of run() do not count: nothing waits for those.
+  /// What you do after this interval. Under run(), nothing waits at a checkpoint or the end in either case.
   enum class Then {
     anything,      ///< Such as saving, or reading or sampling synapses. So nothing waits.
     next_interval  ///< And nothing before it that depends on this one's deliveries.

@@ -9,9 +9,11 @@
 namespace spikemux::checkpoint {
 
 void SamplePacker::take_from(Simulation& simulation, Interval interval) {
-  do {
+  PortionedSimulation* const portioned = simulation.as_portioned();
+  for (bool has_more = true; has_more;) {
     portion_.clear();
-    simulation.take_samples(portion_);
+    if (portioned == nullptr) simulation.take_samples(portion_);
+    has_more = portioned != nullptr && portioned->take_portion(portion_);
     if (portion_.empty()) continue;
     sort_samples(portion_);
     for (const Step step : {portion_.front().step, portion_.back().step}) {
@@ -25,7 +27,7 @@ void SamplePacker::take_from(Simulation& simulation, Interval interval) {
     count_ += portion_.size();
     encoder_.add(portion_);
     packed_.add(encoder_.take());
-  } while (simulation.has_more_samples());
+  }
 }
 
 PackedEntries SamplePacker::cut() {

@@ -1,6 +1,5 @@
 // A host that leaves a call out gets the right record or a UsageError.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "checkpoint/scratch.hpp"
 #include "checkpoint/toy.hpp"
@@ -181,7 +180,6 @@ TEST(ForgetfulHost, SamplesItsSynapsesRightlyUnlessItHasLetDeliveriesWait) {
   EXPECT_FALSE(samples_of({.then = SortedDispatcher::Then::next_interval}) == right);
 }
 
-// Expected to fail: bug 253.
 TEST(ForgetfulHost, LosesNoSamplesToAWrapperThatAsksForNoMore) {
   struct Wrapper final : Simulation {
     Digest connect() override { return toy.connect(); }
@@ -205,9 +203,7 @@ TEST(ForgetfulHost, LosesNoSamplesToAWrapperThatAsksForNoMore) {
     RunObserver silent;
     run(host, communicator, *make_system_disk(), {folder.path(), host.placement, 5, 10}, silent);
   });
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(read_samples(folder.path()).size(), simulate_plainly(host.model, 10).samples.size()),
-      "samples");
+  EXPECT_TRUE(read_samples(folder.path()) == simulate_plainly(host.model, 10).samples);
 }
 
 TEST(ForgetfulHost, IsToldIfARunOfAnotherSimulationDropsWhatWaitsInItsOwnLoop) {

@@ -12,7 +12,7 @@ namespace {
 using testing::HasSubstr;
 
 /// One source on each process, no state, and the same portions of samples in each interval.
-struct PlainHost final : Simulation {
+struct PlainHost final : PortionedSimulation {
   Digest connect() override { return 1; }
   void reset() override {}
   void load(Step /*step*/, ItemReader& /*items*/) override {}
@@ -27,11 +27,11 @@ struct PlainHost final : Simulation {
     // Of at most two processes.
     return returns_own_ballot ? ballot : Ballot{static_cast<std::uint32_t>(most | (any - most))};
   }
-  void take_samples(std::vector<Sample>& samples) override {
-    if (!has_more_samples()) return;
+  bool take_portion(std::vector<Sample>& samples) override {
+    if (given == portions.size()) return false;
     for (const SourceId source : portions[given++]) samples.push_back({.step = step, .source = source});
+    return given < portions.size();
   }
-  bool has_more_samples() const override { return given < portions.size(); }
 
   bool returns_own_ballot = false;
   std::vector<std::vector<SourceId>> portions;

@@ -21,7 +21,7 @@ struct ToyModel {
   Step disturbed_from = max_step;  ///< Like a kick, but from outside the model, so the digest stays.
 };
 
-class Toy final : public Simulation, Replayer {
+class Toy final : public PortionedSimulation, Replayer {
  public:
   /// Without a communicator it is the only process.
   Toy(const ToyModel& model, Placement placement, Communicator* communicator)
@@ -79,17 +79,15 @@ class Toy final : public Simulation, Replayer {
     return exchange(ballot);
   }
 
-  void take_samples(std::vector<Sample>& samples) override {
+  bool take_portion(std::vector<Sample>& samples) override {
     samples.insert(samples.end(), samples_.begin(), samples_.end());
-    if (!has_more_samples()) return;
+    if (crowding_ == states_.size()) return false;
     samples_.clear();
     for (std::uint32_t index = 0; index < 3000; ++index)
       samples.push_back({model_.crowded_step, ~0U, source(crowding_), index,
                          static_cast<double>(states_[crowding_] % (index + 1))});
-    ++crowding_;
+    return ++crowding_ < states_.size();
   }
-
-  bool has_more_samples() const override { return crowding_ < states_.size(); }
 
   void close() override { exchange({}); }
   Totals totals() const override { return totals_; }
@@ -159,8 +157,7 @@ inline Expected simulate_plainly(const ToyModel& model, Step last_step) {
   Expected expected;
   for (Step step = 0; step < last_step; step += model.interval_steps) {
     toy.advance({step + 1, std::min(step + model.interval_steps, last_step)}, {}, expected.record);
-    do toy.take_samples(expected.samples);
-    while (toy.has_more_samples());
+    while (toy.take_portion(expected.samples)) continue;
   }
   std::sort(expected.samples.begin(), expected.samples.end());
   std::sort(expected.record.begin(), expected.record.end());

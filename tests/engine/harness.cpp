@@ -15,7 +15,7 @@ void advance(Engine& engine, Step interval_steps, Step after, Step last, Outcome
   while (after < last) {
     const Interval interval{after + 1, std::min(last, (after / interval_steps + 1) * interval_steps)};
     engine.advance(interval, {}, outcome.record);
-    while (engine.has_more_samples()) engine.take_samples(outcome.samples);
+    engine.take_samples(outcome.samples);
     after = interval.last;
   }
 }

@@ -11,7 +11,7 @@
 
 namespace spikemux::launch {
 
-class BalancedEngine final : public Simulation {
+class BalancedEngine final : public PortionedSimulation {
  public:
   /// Builds nothing before connect(). Keeps all four references.
   BalancedEngine(const Job& job, Communicator& communicator, Workers& workers, Monitor& monitor);
@@ -22,8 +22,7 @@ class BalancedEngine final : public Simulation {
   void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override { engine_->save(items); }
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
-  void take_samples(std::vector<Sample>& into) override { engine_->take_samples(into); }
-  bool has_more_samples() const override { return engine_->has_more_samples(); }
+  bool take_portion(std::vector<Sample>& into) override { return engine_->take_portion(into); }
   void close() override { engine_->close(); }
   Totals totals() const override { return engine_->totals(); }
   std::uint64_t state_bytes() const override { return engine_->state_bytes(); }

@@ -37,7 +37,7 @@ std::span<const Spike> LoneRank::advance(Interval interval) {
   record_.clear();
   others_.release(interval.last);
   engine_.advance(interval, {}, record_);
-  for (; engine_.has_more_samples(); samples_.clear()) engine_.take_samples(samples_);
+  for (bool has_more = true; has_more; samples_.clear()) has_more = engine_.take_portion(samples_);
   return record_;
 }
 

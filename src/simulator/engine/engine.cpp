@@ -121,12 +121,12 @@ class Engine::Impl final : public Replayer {
     }
   }
 
-  void take_samples(std::vector<Sample>& into) {
-    if (!has_more_samples()) return;
+  bool take_portion(std::vector<Sample>& into) {
+    if (!neurons_.samples().has_more()) return false;
     const Stopwatch stopwatch(advance_time_), sampling(sample_time_);
     neurons_.samples().take(into);
+    return neurons_.samples().has_more();
   }
-  bool has_more_samples() { return neurons_.samples().has_more(); }
 
   void close() {
     deliver_all();
@@ -339,8 +339,7 @@ void Engine::save(ItemWriter& items) { impl_->save(items, false); }
 Ballot Engine::advance(Interval interval, Ballot ballot, std::vector<Spike>& record) {
   return impl_->advance(interval, ballot, record);
 }
-void Engine::take_samples(std::vector<Sample>& into) { impl_->take_samples(into); }
-bool Engine::has_more_samples() const { return impl_->has_more_samples(); }
+bool Engine::take_portion(std::vector<Sample>& into) { return impl_->take_portion(into); }
 void Engine::close() { impl_->close(); }
 Totals Engine::totals() const { return impl_->totals(); }
 std::uint64_t Engine::state_bytes() const { return impl_->state_bytes(); }

@@ -63,7 +63,7 @@ struct EngineStats {
   ExchangeStats exchange;
 };
 
-class Engine final : public Simulation {
+class Engine final : public PortionedSimulation {
  public:
   /// Builds the neurons and their incoming synapses, without communicating. Keeps all three references.
   Engine(const Model& model, Communicator& communicator, Workers& workers, const EngineOptions& options);
@@ -74,8 +74,7 @@ class Engine final : public Simulation {
   void load(Step step, ItemReader& items) override;
   void save(ItemWriter& items) override;
   Ballot advance(Interval interval, Ballot ballot, std::vector<Spike>& record) override;
-  void take_samples(std::vector<Sample>& into) override;
-  bool has_more_samples() const override;
+  bool take_portion(std::vector<Sample>& into) override;
   void close() override;
   Totals totals() const override;
   std::uint64_t state_bytes() const override;
