@@ -237,10 +237,9 @@ Origin origin_in(Disk& disk, const Path& folder) {
     const Path parts = checkpoints_in(folder) / id.name();
     for (const PartName& name : parse_all<PartName>(list_unless_broken(disk, parts))) {
       try {
-        return {.folder = folder,
-                .step = saved,
-                .model = PartReader(disk, parts / name.name()).header().model,
-                .unsaved_end = unsaved_end_in(disk, folder)};
+        Origin origin{folder, saved, PartReader(disk, parts / name.name()).header().model};
+        origin.unsaved_end = unsaved_end_in(disk, origin);
+        return origin;
       } catch (const Damage&) {  // another part will do
       }
     }

@@ -1,7 +1,6 @@
 #include "checkpoint/summary.hpp"
 
 #include "checkpoint/collectives.hpp"
-#include "checkpoint/mark.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -20,6 +19,14 @@ Bytes read_summary(const Context& context, const Path& folder, Step step) {
     }
   }
   return {};
+}
+
+/// One that cannot be read may be anyone's.
+bool may_be_of(Digest model, Disk& disk, const Path& summary) try {
+  const Bytes bytes = SealedFile(disk, summary, FileKind::summary).read_description();
+  return ByteReader(bytes).get<Digest>() == model;
+} catch (const FormatError&) {
+  return true;
 }
 
 }  // namespace
@@ -50,13 +57,11 @@ std::optional<Counts> find_summary(const Context& context, const SearchPath& fol
   return found.empty() ? std::nullopt : std::optional(Counts::from_bytes(found));
 }
 
-Step unsaved_end_in(Disk& disk, const Path& run_folder) {
-  const Mark mark = newest_mark(disk, run_folder).value_or(Mark());
-  for (const Path& folder : run_folders_in(disk, run_folder, {})) {
-    // A call that was killed has left a later mark, and no other end.
-    const bool was_killed = folder == run_folder && !mark.ended;
+Step unsaved_end_in(Disk& disk, const Origin& origin) {
+  for (const Path& folder : run_folders_in(disk, origin.folder, {})) {
     for (const SummaryId& id : parse_all<SummaryId>(disk.list(record_in(folder)))) {
-      if (id.step > mark.saved && (id.epoch == mark.epoch || was_killed)) return id.step;
+      if (id.step > origin.step && may_be_of(origin.model, disk, record_in(folder) / id.name()))
+        return id.step;
     }
   }
   return 0;

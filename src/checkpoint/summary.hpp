@@ -12,8 +12,8 @@ void put_summary(const Context& context, Step step, const Counts& counts);
 /// Collective. The counts up to `step`, if any of the sites' `folders` has them.
 std::optional<Counts> find_summary(const Context& context, const SearchPath& folders, Step step);
 
-/// The step at which the run last ended, if that was without a checkpoint. Else 0, and on a site that keeps
-/// no record and has no keeper's folder inside its own.
-Step unsaved_end_in(Disk& disk, const Path& run_folder);
+/// A step after the origin's at which its run has finished. Else 0, and on a site that keeps no record and
+/// has no keeper's folder inside its own.
+Step unsaved_end_in(Disk& disk, const Origin& origin);
 
 }  // namespace spikemux::checkpoint

@@ -130,6 +130,33 @@ TEST_F(FirstStep, IsNotBeforeAnEndAfterWhichACallWasKilled) {
   EXPECT_EQ(status_of_a_branch_from(folder()), 2);
 }
 
+TEST_F(FirstStep, IsNotBeforeAnEndThatALaterCallWasStoppedShortOf) {
+  finish_without_a_checkpoint(1);
+  wants_stop = [](Rank, Step step) { return step >= 55; };
+  EXPECT_EQ(run_all(1, 1, 200)[0].result.last_saved_step, 60U);
+  wants_stop = [](Rank, Step) { return false; };
+  EXPECT_EQ(status_of_a_branch_from(folder()), 2);
+}
+
+TEST_F(FirstStep, IsNotBeforeAnEndThatOnlyALeaverKnowsOfAfterAKilledCall) {
+  finish_without_a_checkpoint(3);
+  after_interval = [](Communicator&, Step) { throw Fault("killed"); };
+  run_all(3, 3, 200);
+  after_interval = [](Communicator&, Step) {};
+  for (const Machine machine : {0, 1}) fs::rename(folder(machine), folder(2) / std::to_string(machine));
+  EXPECT_EQ(status_of_a_branch_from(folder(2)), 2);
+}
+
+TEST_F(FirstStep, OwesNothingToTheEndOfAnotherRunInASubfolder) {
+  model.seed = 2;
+  finish_without_a_checkpoint(1);
+  move_into_a_subfolder();
+  model.seed = 1;
+  policy.when = When::periodic;
+  finish(1, 1, 60);
+  EXPECT_EQ(status_of_a_branch_from(folder()), 0);
+}
+
 TEST_F(FirstStep, IsNotBeforeAnEndWhoseSummaryIsLost) {
   finish_without_a_checkpoint(1);
   fs::remove(files_in(folder(), ".summary").at(0));
