@@ -14,7 +14,6 @@ unsaved segments was not chosen: a paused process might remove what its successo
 
 **Cost.** Once a disk has been replaced, or an earlier release's record has got its second series, each recovery decodes those steps twice, besides checking them.
 
-**What it cannot tell.** Readers use one series, so until the next recovery they give the old segment. And where saved state was lost, a copy that the recovery made
-may outrank the steps that such a host then computes otherwise.
+**What it left.** [Bug 371](bug-371-mended-segment-outranks-new-steps.md), and for readers [bug 372](bug-372-reader-gives-unsaved-segment.md).
 
 **Test.** `tests/checkpoint/unsaved_segment_test.cpp`.

@@ -110,7 +110,8 @@ std::uint64_t SeriesArchive::bytes_of(const SegmentId& segment) {
 }
 
 void SeriesArchive::merge(std::span<const SegmentId> segments, std::span<const SegmentPiece> pieces) const {
-  SegmentWriter merged = begin_segment({pieces.front().range.after, pieces.back().range.last});
+  SegmentWriter merged =
+      begin_segment({{pieces.front().range.after, pieces.back().range.last}, context_.epoch});
   for_each_kind([&]<class Entry>(Entry) {
     RecordEncoder<Entry> encoder;
     for (const SegmentPiece& piece : pieces) {

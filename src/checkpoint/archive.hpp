@@ -16,13 +16,13 @@ class SeriesArchive {
   SeriesArchive(const Context& context, Series series)
       : context_(context), folder_(record_in(context.folder)), series_(series) {}
 
-  SegmentWriter begin_segment(StepRange range) const {
-    return {context_.disk, folder_, {range, context_.epoch}, context_.model, std::array{series_}};
-  }
+  /// For steps that an earlier epoch has computed. It ranks just below this epoch's own segments, since the
+  /// host may compute the steps again, and otherwise. Epochs lie far apart.
+  SegmentWriter begin_copy(StepRange range) const { return begin_segment({range, context_.epoch - 1}); }
 
   /// Removes needless segments among the steps up to `through`. Throws Damage if it lacks one of those steps.
   void prune(Step through);
-  /// Merges small segments among those steps.
+  /// Merges small segments among those steps, which this epoch must not compute later.
   void compact(Step through);
   /// Reads the steps up to `through`. Throws Damage if one has no segment, or one that is not intact.
   void verify(Step through) const;
@@ -30,6 +30,9 @@ class SeriesArchive {
   void give_up(Step through) const;
 
  private:
+  SegmentWriter begin_segment(SegmentId id) const {
+    return {context_.disk, folder_, id, context_.model, std::array{series_}};
+  }
   std::vector<SegmentId> list_segments() const;
   std::vector<SegmentPiece> whole_cover(std::span<const SegmentId> segments, Step through) const;
   std::span<const SegmentPiece> worth_merging(std::span<const SegmentId> segments,

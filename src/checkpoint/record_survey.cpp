@@ -187,7 +187,7 @@ void RecordSurvey::copy_piece(const SeriesArchive& archive, const SegmentPiece& 
     if (reader) stream(context_.communicator, record_channel, Outflow{keeper, next_chunk}, {});
     return;
   }
-  SegmentWriter copy = archive.begin_segment(piece.range);
+  SegmentWriter copy = archive.begin_copy(piece.range);
   if (reader) {
     for (Bytes chunk; next_chunk(chunk), !chunk.empty();) copy.append(chunk);
   } else {

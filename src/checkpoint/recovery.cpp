@@ -103,7 +103,7 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   }
   if (!context.keeps_record()) return;
   archive.prune(step);
-  archive.compact(step);
+  archive.compact(choice.step());
 }
 
 Replayer& replayer_of(Simulation& simulation) {

@@ -1,4 +1,6 @@
 // A crash leaves segments of steps that were never saved, and a host may compute those otherwise next time.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "checkpoint/names.hpp"
@@ -57,6 +59,21 @@ TEST_P(UnsavedSegment, DoesNotStandInForALostOneThatHasACopy) {
   EXPECT_EQ(finish_at(80).result.first_step, 50U);
 }
 
+// Expected to fail: bug 372.
+TEST_P(UnsavedSegment, IsNotReadInPlaceOfALostOne) {
+  leave_unsaved_segments();
+  finish_at(50);
+  lose_the_segment_that_ends_at(50);
+  const auto is_right_or_refused = [&] {
+    try {
+      return read_record(folder()) == simulate_plainly(model, 50).record;
+    } catch (const FormatError&) {
+      return true;
+    }
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right_or_refused()), "is_right_or_refused");
+}
+
 TEST_P(UnsavedSegment, DoesNotStandInForStepsThatOnlyTheCheckpointHolds) {
   leave_unsaved_segments();
   const auto has_checkpoint = [&] {
@@ -73,6 +90,27 @@ TEST_P(UnsavedSegment, DoesNotStandInForStepsThatOnlyTheCheckpointHolds) {
   ASSERT_EQ(run_all(machines(), machines(), 50)[0].status, 1);
   before_disk = [](std::string_view, const Path&) {};
   EXPECT_EQ(finish_at(80).result.first_step, 50U);
+}
+
+TEST_P(UnsavedSegment, ThatARecoveryCopiesYieldsToTheStepsThatItsEpochComputes) {
+  finish_at(40);
+  policy.when = When::never;
+  finish_at(100);
+  lose_the_segment_that_ends_at(100);
+  policy.when = When::periodic;
+  model.disturbed_from = 41;
+  after_interval = [&](Communicator&, Step step) {  // so that the new segments are shorter than the copy
+    while (step == 65 && stored_steps(disk, folder()).saved < 60)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  };
+  EXPECT_EQ(finish_at(110).result.first_step, 40U);
+}
+
+TEST_P(UnsavedSegment, ThatARecoveryMergesYieldsToTheStepsThatItsEpochComputes) {
+  for (Step step = 5; step <= 40; step += 5) finish_at(step);  // the eighth makes them worth merging
+  for (Machine each = 0; each < machines(); ++each) fs::remove_all(checkpoints(each).back());
+  model.disturbed_from = 36;
+  EXPECT_EQ(finish_at(45).result.first_step, 35U);
 }
 
 // A mended segment has a later epoch than the one that it came from.
