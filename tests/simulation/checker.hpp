@@ -18,7 +18,8 @@ class Checker {
 
   // Same record, and exactly once.
   void check_state(Step step, SourceId id, std::uint64_t state);
-  void check_result(const RunResult& result, Step last_step);
+  /// `may_repeat` if the call only simulated a finished run's steps for the host's state, and stored nothing.
+  void check_result(const RunResult& result, Step last_step, bool may_repeat);
   /// Reads the record, which must be a prefix of the reference's. Returns its last step.
   Step check_record(Disk& disk);
   /// The whole record would survive a power loss at this instant.

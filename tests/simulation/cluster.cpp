@@ -76,7 +76,8 @@ Plan Cluster::draw_plan(Machines machines) {
           chance_.pick({Routing::direct, Routing::routed, Routing::automatic}),
           exchange,
           {when, some_steps(12), replayable, some_steps(50)},
-          when == When::automatic ? 700ms : chance_.spread(100us, 30ms)};
+          when == When::automatic ? 700ms : chance_.spread(100us, 30ms),
+          mix(around_.model.seed + plans_.size()) % 2 == 0};
 }
 
 Cluster::Place Cluster::new_place() {
@@ -130,7 +131,7 @@ void Cluster::evict(Machine machine) {
   for (Place& where : places_) where.launchers.erase(where.launchers.begin() + machine);
   const auto processes = static_cast<Rank>(machines().processes() - machines().ranks_on(machine).size());
   adopt(draw_plan(Machines::in_blocks(std::move(names), processes)));
-  if (!has_shared_disk_) has_lost_files_ = true;
+  if (!has_shared_disk_) has_lost_files_ = may_have_lost_state_ = true;
   start_ranks(0s);
 }
 
@@ -233,6 +234,11 @@ void Cluster::change_disk(Machine machine, Volume volume) {
 }
 
 void Cluster::note_loss_of_files(Machine machine) {
+  may_have_lost_state_ = true;
+  note_loss_of_segment(machine);
+}
+
+void Cluster::note_loss_of_segment(Machine machine) {
   unmended_.insert(machine);
   has_lost_files_ = true;
   note_change_of_disks();
@@ -326,7 +332,7 @@ void Cluster::on_start(const Process& process) {
       return check_loss_is_said(*sleeper, process.started_after);
   }
   around_.checker.check_start(process.started_after, process.resume_floor);
-  if (!has_lost_files_ && !had_sleepers_)
+  if (!may_have_lost_state_ && !had_sleepers_)
     around_.checker.check_room(*process.volume, process.epoch, process.started_after);
 
   // A process from before the change may be reporting a recovery from before it.
@@ -348,7 +354,7 @@ void Cluster::on_exit(Process& process) {
   if (std::all_of(current_.begin(), current_.end(),
                   [](const Process* other) { return other->exit_status == 0; })) {
     // A damaged checkpoint stays, beside an older one that is whole, until the next save.
-    if (process.has_saved_since_start || !has_lost_files_) {
+    if (process.has_saved_since_start || !may_have_lost_state_) {
       for (const Place& where : places_) around_.checker.check_disk_use(*where.volume, had_sleepers_);
     }
     if (last_step_ == around_.model.last_step) return timeline_.finish();
@@ -360,7 +366,7 @@ void Cluster::on_exit(Process& process) {
 }
 
 // It missed the others' end, which only a fault of that time explains. It may blame only those that have
-// left, and others beside them only while a silence lasts.
+// left.
 bool Cluster::is_stranded(const Process& process) const {
   std::set<Rank> gone;
   Duration first_left = timeline_.now();
@@ -372,28 +378,20 @@ bool Cluster::is_stranded(const Process& process) const {
   const bool came_late = process.epoch == 0 && has_seen_disk_error();
   if (gone.empty() || !(came_late || first_left <= news_lost_until_)) return false;
   if (process.timed_out_on.empty()) return process.failure.ends_with("have already left the run");
-  const auto is_gone = [&](Rank rank) { return gone.contains(rank); };
-  const auto lasts = [&](const auto& span) {  // and has for long enough that its rank can be named
-    return span.first - peer_timeout + 800ms <= process.timed_out_at && process.timed_out_at <= span.second;
-  };
-  return std::ranges::any_of(overdue_, lasts) ? std::ranges::any_of(process.timed_out_on, is_gone)
-                                              : std::ranges::all_of(process.timed_out_on, is_gone);
+  return std::ranges::all_of(process.timed_out_on, [&](Rank rank) { return gone.contains(rank); });
 }
 
 // The first to time out takes the others with it. One that was away meanwhile waits in vain once more.
 bool Cluster::follows_a_due_timeout(const Process& process) const {
   constexpr Duration farewell = 1s;  // in which it tells the others, before it throws
   const auto explains_it = [&](const Process& first) {
-    // One that is told that it was itself the missing one names nobody.
-    if (process.timed_out_on.empty() && std::ranges::count(first.timed_out_on, process.rank) == 0)
-      return false;
     return first.timed_out_at && std::ranges::any_of(overdue_, [&](const auto& span) {
              return span.first <= std::min(span.second, *first.timed_out_at) &&
                     *first.timed_out_at <= span.second + farewell &&
-                    *process.timed_out_at <= span.second + peer_timeout + 1s;
+                    *process.timed_out_at <= span.second + peer_timeout + 500ms;
            });
   };
-  return process.timed_out_at && std::ranges::any_of(all_processes_, explains_it);
+  return !process.timed_out_on.empty() && std::ranges::any_of(all_processes_, explains_it);
 }
 
 void Cluster::judge_exit(const Process& process) {

@@ -40,6 +40,8 @@ class Cluster {
   /// For a machine that is down.
   void change_disk(Machine machine, Volume volume);
   void note_loss_of_files(Machine machine);
+  /// Which has a copy, and so costs no checkpoint.
+  void note_loss_of_segment(Machine machine);
   bool has_lost_files() const { return has_lost_files_; }
   /// Starts the machine's ranks on a new computer, and leaves the old processes as they are.
   void replace_machine(Machine machine, Duration downtime);
@@ -95,6 +97,7 @@ class Cluster {
   std::vector<std::pair<Duration, Duration>> overdue_;
   Duration news_lost_until_{};
   bool has_lost_files_ = false;
+  bool may_have_lost_state_ = false;
   std::set<Machine> unmended_;  ///< Those whose disks have lost files since the last recovery.
   bool had_sleepers_ = false;   ///< That could write into the folder of those that went on.
   bool has_recovered_ = false;

@@ -106,7 +106,7 @@ std::optional<Duration> Faults::spoil_file_in_use(Process& victim) {
   const bool is_being_saved =
       state && (state->step > checker_.resume_floor() || file.extension() == checkpoint::unfinished_suffix);
   is_being_saved ? victim.volume->flip_a_bit(file, chance_) : victim.volume->spoil(file, chance_);
-  cluster_.note_loss_of_files(machine_of(victim));
+  state ? cluster_.note_loss_of_files(machine_of(victim)) : cluster_.note_loss_of_segment(machine_of(victim));
   return 0s;
 }
 

@@ -195,8 +195,12 @@ void Host::close() {
   exchange_->close();
 }
 
-void Host::arrive_at(Step step) {
+void Host::show_state(Step step) {
   for (std::uint32_t i = 0; i < ids_.size(); ++i) witness_.on_state(step, ids_[i], neurons_[i].digest());
+}
+
+void Host::arrive_at(Step step) {
+  show_state(step);
   witness_.on_received(step);
 }
 

@@ -30,6 +30,8 @@ class Host final : public Simulation, Replayer {
 
   /// Whether the run should stop, for the next connect() to move neurons.
   bool is_moving() const { return moves_ > moves_built_; }
+  /// To the witness, as that of `step`.
+  void show_state(Step step);
 
   Digest connect() override;
   std::optional<Placement> placement() const override { return options_.placement; }

@@ -1,5 +1,6 @@
 #include "simulation/process.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "checkpoint/mark.hpp"
@@ -73,12 +74,13 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
   host_ = &host;
   RunOptions options{run_folder, plan_.exchange.placement, around_.model.interval_steps, last_step_,
                      plan_.checkpoints};
-  options.needs_final_state = false;  // as for the program
+  options.needs_final_state = plan_.needs_final_state;
   while (true) {
     try {
       in_run_ = &communicator;
       const RunResult outcome = run(host, communicator, disk, options, *this);
-      around_.checker.check_result(outcome, last_step_);
+      around_.checker.check_result(outcome, last_step_, may_repeat());
+      if (plan_.needs_final_state) host.show_state(outcome.last_step);
       if (!outcome.finished && !has_any(communicator, is_asked_to_stop)) {
         timeline_.trace(Detail::events, "has stopped after step {} to move neurons", outcome.last_step);
         reach(Stage::move);
@@ -95,6 +97,15 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
     } catch (const EpochEnded&) {  // a successor starts with run(), so all must
     }
   }
+}
+
+// Only the record's keepers have the summary, so rank 0 judges for all.
+bool Process::may_repeat() const {
+  if (!plan_.needs_final_state || plan_.checkpoints.when != CheckpointPolicy::When::never) return false;
+  return rank != 0 || std::ranges::any_of(volume->files_in(run_folder), [&](const Path& file) {
+           const auto summary = checkpoint::SummaryId::parse(file.filename().string());
+           return summary && summary->step == last_step_;
+         });
 }
 
 void Process::kill(bool lost_power) {

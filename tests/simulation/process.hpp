@@ -39,6 +39,7 @@ struct Plan {
   ExchangeOptions exchange;
   CheckpointPolicy checkpoints;
   Duration longest_compute;
+  bool needs_final_state = true;
 };
 
 /// That of a launcher which starts at this time.
@@ -101,6 +102,7 @@ class Process final : public Actor, HostWitness, RunObserver {
 
  private:
   void main();
+  bool may_repeat() const;
   void simulate(Communicator& communicator, Disk& disk);
   bool on_disk_step(DiskStep step, const char* operation, const Path& path);
   void reach(Stage stage);
