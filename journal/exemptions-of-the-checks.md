@@ -29,11 +29,11 @@ A model that had not written these rules judged each reason, but for the first t
 
 | Exemption | Reason | Judgement |
 | --- | --- | --- |
-| After a timeout that was due, others pass until 11 s after the silence | A process that was away finds the others gone, and waits once more. | Sound. Whom they name is not judged. |
-| A process may miss the others' end until 1 s after a fault, and then time out on them, and beside them on any rank that is still silent | Promised: "Only some machines learn that the run has finished". | Sound. |
+| After a timeout that was due, others pass until 10.5 s after the silence | A process that was away finds the others gone, and waits once more. | Sound. Whom they name is not judged. |
+| A process may miss the others' end until 1 s after a fault, and then time out on them | Promised: "Only some machines learn that the run has finished". | Sound. |
 | A disk's error passes in every process of a job in which any saw one | All must stop. | Sound. The message must be the disk's. |
 | A third checkpoint, and an interrupted save that keeps its room, after a machine of a shared folder was replaced or evicted | A sleeper can write a folder after the clean-up. | Sound (4 and 2 seeds), but wider than its reason: it holds for the rest of the seed. |
-| An interrupted save may keep its room after any loss of files | A run removes nothing newer until it has saved past it. | Sound (39 of 1,000 seeds), and it too holds for the rest of the seed. `test_drawn_disks.py` has a real quota. |
+| An interrupted save may keep its room after any loss of files but a segment's rot | A run removes nothing newer until it has saved past it. | Sound (39 of 1,000 seeds), and it too holds for the rest of the seed. `test_drawn_disks.py` has a real quota. |
 | After a loss of files, checkpoints are counted only if a step was saved since the last start | The same; with `never`, the run ends without passing them. | Sound (5 seeds). |
 | Where learning can be replayed, an anchor and two bases pass under any policy | An earlier job of the seed may have had another. | Sound, and within the stated room. It does not check that the third is an anchor. |
 | The record at the end is not checked on a disk that was damaged since the last recovery, nor its length once a longer run has taken the folder over | Damage can come after the run's own last reading. | Sound (2 seeds). A blind spot for damage before it, which `test_drawn_endings.py` covers. |
@@ -70,5 +70,16 @@ A model that had not written these rules judged each reason, but for the first t
 | `test_syncs.py` runs on one machine, without faults | The order of syncs in recoveries and between disks is the library's, which the simulation runs on disks that lose power. | Sound for the library. The launcher's files on several machines are a blind spot, but for the votes in `generations/`. |
 | Tests that need NEST are skipped without it | The scripts of `tests/data/pynest` have NEST's output stored beside them, and are compared with that. | Sound for those scripts. The tests that call NEST itself do not run in CI. |
 
-A model that had not written them compared the rules for timeouts with those of 0.5.0. They are stricter in when a timeout may come, and looser in three places: a stranded process may name any rank
-beside one that has left while a silence lasts, the missing rank's own timeout may name nobody, and a later timeout has 0.5 s more. In 32,000 seeds, no exit passed by the new rules alone.
+## What had become looser since 0.5.0
+
+A model that had written none of these changes checked each, on 50,000 seeds.
+
+| Change | Verdict |
+| --- | --- |
+| A stranded process could name any rank beside one that had left; the missing rank's own timeout could name nobody; a later timeout had 0.5 s more | Needless. All three are taken back, and no seed fails by that. |
+| `needs_final_state` was cleared | That is what 0.5.0 did, but it left the default untested. Half of the jobs now set it, and the host's state is checked after each call. A stop while a finished run is repeated saves nothing, as the guide says (4 seeds). It passes only beside that run's summary. |
+| The room was not checked after rot on one disk | Needless, since a segment costs no checkpoint. It is now checked after rot in the record, on several disks too. |
+| The test of [bug 244](bug-244-collective-before-run.md) expects a `Fault` | Sound. The others have left that collective, so it has no right result. The test also demands the right record from a new start. |
+
+Seed 43041 fails with and without these changes: a cut of 9.47 s, with four shorter ones inside it, ends in a timeout of 10 s. That is 0.03 s beyond the rule's 0.5 s for a link's return, and within the 1 s that 0.5.0 allowed.
+Where the time goes was not traced, and the limit stays.
