@@ -8,4 +8,4 @@
 
 **Fix.** It judges the parsed address.
 
-**Test.** `Names.LoopbackIsKnownInEverySpelling`.
+**Test.** `Names.LoopbackIsKnownInEverySpelling`, which fails if the text is compared.

@@ -285,7 +285,8 @@ def test_a_tcp_rank_that_checks_the_model_is_waited_for_while_it_lives(lab, monk
         slow = start_task(lab, 1, 2, *RUN)
         reached()
         monkeypatch.delenv("LD_PRELOAD")
-        first = start_task(lab, 0, 2, *RUN, "--timeout", 4, *limit)
+        timeout = 1 if fate == "goes on" else 4  # which lasts until `status` has named a paused rank
+        first = start_task(lab, 0, 2, *RUN, "--timeout", timeout, *limit)
         first.when_logged("waiting for rank 1 to load the model")
         if fate == "is paused":
             send([slow.pid], signal.SIGSTOP)

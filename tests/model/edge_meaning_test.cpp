@@ -186,6 +186,8 @@ TEST_F(EdgeMeaningTest, TheWordsOfATitleAreNoColumns) {
   expect_refused("source target weight delay (s)\n1 3 4 5 1", "has no column delay", "1>3 4 50;");
   expect_refused("source target weight delay synapse model\n1 3 4 5 1 tired", "a title", "1>3 4 50;");
   EXPECT_EQ(read("source \ttarget weight\tdelay s\n3 4\t5 1 7\n3 5\t5 1 7"), "3>4 5 10;3>5 5 10;");
+  expect_newly_refused("source \ttarget weight\tdelay s\n3 4\t5 1 7", "'delay s' may be two titles",
+                       "3>4 5 10;");
 }
 
 TEST_F(EdgeMeaningTest, ACommentedHeaderInAnotherOrderIsRefused) {

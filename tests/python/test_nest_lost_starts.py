@@ -41,6 +41,16 @@ before(4, "branch", wait_longer)
         assert hosts.ends() == [FIRST, OTHER, DEAD, OTHER, OTHER]
 
 
+def test_a_majority_waits_for_its_host_that_gives_up_a_timeout_later(tmp_path):
+    fault = f"""{HOOK}
+delays = [8]
+before(1, "status", lambda _: delays and time.sleep(delays.pop()))  # Once its run has stopped.
+before(2, "branch", die)
+"""
+    with Hosts(tmp_path, START + fault + REST, 3, "--evict-after", "1", "--timeout", "6") as hosts:
+        assert hosts.ends() == [FIRST, OTHER, DEAD]
+
+
 def test_a_reading_is_begun_anew_if_its_origins_last_copy_goes_while_its_run_starts(tmp_path):
     """The host is there when the run starts, and neither it nor its disk when the run has been refused."""
     text = f"""{START}{HOOK}

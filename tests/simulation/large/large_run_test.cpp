@@ -123,7 +123,7 @@ TEST(LargeRuns, NameThePausedRankSoonAfterTheirOwnPauses) {
       run.start();
       const Phase phase = run.pause_beside_starved(machines - 1, 0);
       EXPECT_TRUE(phase.has_settled);
-      EXPECT_LE(to_seconds(phase.took), 2.3) << "it has been awake for 1 s at 1.9 s";
+      EXPECT_LE(to_seconds(phase.took), 2.2) << "it has been awake for 1 s at 1.9 s";
     });
   }
 }
