@@ -69,4 +69,4 @@ The code now calls the roll call `Agreement`, and a card `MemberState`: a rank's
 ## When a machine counts for a majority
 
 A machine counts once its ranks have joined all others, and they simulate nothing until that is on its disk. After the loss of its disk they must
-do so again.
+do so again. One whose folder lacks the last save counts only once they have loaded it (bug 385).

@@ -11,6 +11,13 @@ Suspicions that earlier tests had no time for, tried on the real programs before
 | A `generation-N.json` votes again when a run returns to an earlier list | A second list that moved the indices, an eviction there, and the first list again. | [Bug 337](bug-337-file-of-an-earlier-list-votes.md). |
 | A requeued job is refused while a cut-off node holds the lock | Two tasks with Slurm's variables. One was killed and one paused, and the job was started again. No network file system was tried. | Both exit with 2 and say that the folder is in use. That is the lock's purpose, since the old task could still write. The job must be submitted again once the lock is free. |
 | `going on without` is said just before the run ends | An eviction after which no disk had one rank's state. | It is said once the ranks have joined, and the next line says why they cannot load the checkpoint. All exit with 3, as promised, so the wording was left. |
+| A failed write of the history ends the agreement process | A failed sync in a recovery. | [Bug 380](bug-380-history-write-fails-in-silence.md). |
+| Machines differ in `--progress-timeout` | A hung disk on a patient machine. | [Bug 381](bug-381-progress-timeouts-differ.md). |
+
+## Not tried
+
+- Entering a generation syncs on the thread that answers calls. A machine on which two syncs take longer than `--evict-after` may so be evicted along with another.
+- A sleeper from an earlier generation may take in the machines of one lost disk that were that generation's majority. The rule of bug 378 holds only for a leader's proposal.
 
 ## Tests that nobody had seen fail
 

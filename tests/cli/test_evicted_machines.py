@@ -109,3 +109,51 @@ def test_one_that_hangs_in_its_start_does_not_show_in_a_shared_folder_after_the_
         runs[0].when_saved_again()
         cluster.stop(runs[:2])
         assert lab.status()["state"] == "stopped"
+
+
+def files_of(lab):
+    return [(lab.path / "run" / name).read_text() for name in ("run.json", "report.json")]
+
+
+@needs_gates
+def test_one_that_froze_in_loading_changes_no_file_of_a_shared_folder(lab, monkeypatch):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    assert [run.end() for run in [cluster.run(each, "--duration", 50) for each in cluster.all]] == [0] * 3
+    gates = Gates(lab, monkeypatch)
+    sleeper = cluster.resume(2, "--duration", 100, *EVICT, "--timeout", 10)
+    monkeypatch.delenv("LD_PRELOAD")
+    sleeper.when_logged("waiting for")
+    with gates.closed("read", "model/edges") as reached:
+        runs = [cluster.resume(each, "--duration", 100, *EVICT) for each in (0, 1)]
+        reached()
+        signal_all(sleeper, signal.SIGSTOP)
+    assert [run.end() for run in runs] == [0, 0]
+    assert [run.end() for run in [cluster.resume(each, "--duration", 150) for each in (0, 1)]] == [0, 0]
+    before = files_of(lab)
+    signal_all(sleeper, signal.SIGCONT)
+    assert sleeper.end() == 3 and files_of(lab) == before
+    lab.check()
+
+
+@needs_gates
+def test_one_that_froze_in_its_report_replaces_no_later_one(lab, monkeypatch):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    options = (*ENDLESS, "--checkpoint-every", 30, "--workers", 1)
+    runs = [cluster.run(each, *options) for each in (0, 1)]
+    gates = Gates(lab, monkeypatch)
+    sleeper = cluster.run(2, *options, "--timeout", 10)
+    monkeypatch.delenv("LD_PRELOAD")
+    runs[0].when_saved_again()
+    with gates.closed("sync", "report.json") as reached:
+        runs[0].process.send_signal(signal.SIGUSR1)
+        reached()
+        signal_all(sleeper, signal.SIGSTOP)
+    for run in runs:
+        signal_all(run, signal.SIGKILL)
+        run.end()
+    duration = lab.soon()
+    assert [run.end() for run in [cluster.resume(each, *duration, *EVICT) for each in (0, 1)]] == [0, 0]
+    before = files_of(lab)
+    signal_all(sleeper, signal.SIGCONT)
+    assert sleeper.end() in (0, 3) and files_of(lab) == before  # 0 for the end that its folder has
+    lab.check()

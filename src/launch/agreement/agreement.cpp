@@ -143,7 +143,7 @@ void Agreement::report(const RankHealth& ranks) {
 std::optional<History> Agreement::history_after(const RankHealth& ranks) const {
   History history = own_.history;
   const bool have_caught_up = std::max(ranks.epoch, ranks.joined_epoch) >= missed_epoch_;
-  if (!ranks.have_joined || !have_caught_up || !history.note_joining(ranks.epoch)) return {};
+  if (!ranks.have_joined || !have_caught_up || !history.note_joining(ranks.epoch, own_.is_behind)) return {};
   return history;
 }
 
@@ -488,6 +488,15 @@ Machine Agreement::next_search_width() const {
 void Agreement::enter(const History& history, const Terms& terms) {
   if (own_.terms && history == own_.history) return;
   own_.history = history;
+  if (!own_.terms) {
+    // A majority must have one that knows the last save, or it would go on from an earlier one.
+    const Step here = own_.saved;
+    for (const auto& [machine, state] : states_) {
+      if (state.run == terms.run || state.run == 0) own_.saved = std::max(own_.saved, state.saved);
+    }
+    own_.is_behind = here < own_.saved;
+    own_.history.votes &= !own_.is_behind;
+  }
   own_.run = terms.run;
   own_.terms = Terms(terms);
   callbacks_.store(own_);

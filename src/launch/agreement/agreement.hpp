@@ -52,7 +52,7 @@ class Agreement final : private Receiver {
     std::function<void(Machine from, const std::string& objection)> on_objection = {};
     /// Gets the messages that are no MemberState. It must not throw.
     std::function<void(Machine from, ByteView message)> on_other_message = {};
-    /// Brings `own.folder_state` up to date before a member without terms is sent it.
+    /// Brings `own.folder_state` and `own.saved` up to date before a member without terms is sent it.
     std::function<void(MemberState& own)> refresh = {};
     /// After which ranks that wait give up. A machine that still reads its model is evicted before that.
     Duration timeout = Duration::max();

@@ -51,10 +51,11 @@ void History::learn_that_it_ran(const Generation& generation) {
   std::erase_if(entered, [&](const Generation& one) { return one.number <= ran.number; });
 }
 
-bool History::note_joining(Epoch joined) {
-  if (has_joined() && !is_in_doubt && joined <= epoch) return false;
+bool History::note_joining(Epoch started, bool is_behind) {
+  if (has_joined() && !is_in_doubt && started <= epoch) return false;
+  if (is_behind && !votes && started == 0) return false;
   *this = {
-      .ran = latest(), .votes = true, .commands_ended = commands_ended, .epoch = std::max(epoch, joined)};
+      .ran = latest(), .votes = true, .commands_ended = commands_ended, .epoch = std::max(epoch, started)};
   return true;
 }
 

@@ -58,7 +58,8 @@ struct History {
   /// Whether the latest generation has run with this machine.
   bool has_joined() const { return votes && entered.empty(); }
   /// The machine's ranks have joined all others of the latest generation. False if that changes nothing.
-  bool note_joining(Epoch joined);
+  /// `started` is 0 until they have loaded their state. One that `is_behind` gets no vote before.
+  bool note_joining(Epoch started, bool is_behind = false);
   /// Takes `machine`, whose history this is, into another's latest generation. False if the rule above
   /// forbids it.
   bool follow(const History& other, Machine machine);

@@ -41,6 +41,7 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   put_machines(writer, long_missed, machine_count);
   for (const Duration limit : {timeout, progress_timeout, shortest_progress_timeout}) writer.put(limit);
   writer.put(epoch_began ? Duration(now - *epoch_began) : Duration());
+  writer.put(saved);
   return message;
 }
 
@@ -68,6 +69,7 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   for (Duration* limit : {&state.timeout, &state.progress_timeout, &state.shortest_progress_timeout})
     *limit = reader.get<Duration>();
   if (const auto age = reader.get<Duration>(); age > Duration()) state.epoch_began = now - age;
+  state.saved = reader.get<Step>();
   return state;
 } catch (const FormatError&) {
   return {};

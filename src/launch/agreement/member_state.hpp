@@ -57,6 +57,9 @@ struct MemberState {
   Duration shortest_progress_timeout = Duration::max();
   /// Of its history at the start, by this machine's clock. A message has the age.
   std::optional<TimePoint> epoch_began = {};
+  Step saved = 0;  ///< The last step that its folder has saved, and with terms any that it knows of.
+  /// Its folder knew less when it took the terms. It is not sent.
+  bool is_behind = false;
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

@@ -60,10 +60,13 @@ void Monitor::on_start(Step step) {
   notes_.joined = notes_.started = epoch;
   for (const auto end = Clock::now() + patience_with_launcher; notes_.noted < epoch && Clock::now() < end;)
     std::this_thread::sleep_for(1ms);
-  // Only ranks that have joined all others know that theirs is the newest generation.
-  if (!started_ && !notes_.has_reported &&
-      speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-    remove_report(folder_);
+  // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
+  // since.
+  if (!started_ && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}) &&
+      saved_step_in(folder_) <= step) {
+    remove_drafts_of_report(folder_);
+    if (!notes_.has_reported) remove_report(folder_);
+  }
   on_saved(step);
   simulates_in_ = epoch;
   if (started_.exchange(true) || step > 0) progress_.tell_of_start(step, outbox_);
@@ -117,7 +120,7 @@ Liveness Monitor::refresh_status() {
   status_.publish();
   notes_.last_sign = Clock::now();
   notes_.done_step = status.done_step;
-  notes_.saved_step = status.last_saved_step;
+  if (status.last_saved_step > 0) notes_.saved_step = status.last_saved_step;  // or a predecessor knew more
   notes_.has_held_up = liveness.has_held_up;
   notes_.is_held_up = !status.waiting_for.empty();
   if (status.epoch != 0) notes_.joined = status.epoch;

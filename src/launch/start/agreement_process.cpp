@@ -109,7 +109,7 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
                       {.store = [&](const MemberState& changed) { writer.store(changed.history); },
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
-                       .refresh = std::bind_front(&AgreementProcess::note_newest_epoch, this),
+                       .refresh = std::bind_front(&AgreementProcess::refresh, this),
                        .timeout = job.settings.timeout,
                        .time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch),
                        .is_displaced = is_displaced});
@@ -154,17 +154,18 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
 void AgreementProcess::close(bool in_order) const try {
   History history = stored_history();
   if (history.latest() == state.history.latest() && epoch_in(notes, &RankNotes::joined) != 0)
-    history.note_joining(epoch_in(notes, &RankNotes::started));
+    history.note_joining(epoch_in(notes, &RankNotes::started), state.is_behind);
   if (in_order) history.commands_ended = state.terms.value().commands_ended + 1;
   store(history);
 } catch (const DiskError&) {  // which must not hide the ranks' outcome
 }
 
 // The folder would tell it too, but a slow disk must not keep a call from being answered.
-void AgreementProcess::note_newest_epoch(MemberState& own) const {
+void AgreementProcess::refresh(MemberState& own) const {
   FolderState folder_state = FolderState::of(own);
   folder_state.newest_epoch = std::max(folder_state.newest_epoch, epoch_in(notes, &RankNotes::joined));
   own.folder_state = folder_state.encode();
+  for (const RankNotes& one : notes) own.saved = std::max(own.saved, one.saved_step.load());
 }
 
 History AgreementProcess::stored_history() const {

@@ -29,8 +29,8 @@ struct AgreementProcess {
   /// command has ended `in_order`, on all machines.
   void close(bool in_order) const;
 
-  /// Raises that of `own` to the ranks', which is above the numbers of all launchers that have joined them.
-  void note_newest_epoch(MemberState& own) const;
+  /// Gives `own` the ranks' last save, and their epoch, which is above the numbers of all that have joined.
+  void refresh(MemberState& own) const;
 
   History stored_history() const;
   void store(const History& history) const;

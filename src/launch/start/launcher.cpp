@@ -200,7 +200,7 @@ class Launcher {
     session_.status().publish(State::running);
     std::optional<Outcome> outcome = supervise(children);
     stop_ = stop_in(starter.notes());
-    if (!outcome) agreement_process.note_newest_epoch(state);
+    if (!outcome) agreement_process.refresh(state);
     if (outcome && !alone()) agreement_process.close(outcome->in_order);
     return outcome;
   }

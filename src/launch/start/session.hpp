@@ -62,6 +62,7 @@ class Session {
   bool yields_to(const Manifest& theirs) const;
   void check_agreement(const Manifest& theirs, const std::string& whose, bool settled) const;
   void fetch_model(Startup& startup, const Manifest& agreed);
+  bool has_gone_on(const Manifest& agreed) const;
   void adopt(Manifest agreed, Step saved_elsewhere);
   Startup::RanksOf ranks_of_members() const;
   Settings own_settings() const;
@@ -84,6 +85,7 @@ class Session {
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   Step saved_here_ = 0;               ///< Likewise.
+  std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.
   bool made_folder_ = false;

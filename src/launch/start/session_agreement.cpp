@@ -91,7 +91,8 @@ MemberState Session::first_state() const {
           .begins_run = wanted_ && found_no_run_,
           .evict_after = own_settings().evict_after,
           .names_evict_after = request_.options.contains("evict-after"),
-          .epoch_began = age ? std::optional(std::chrono::steady_clock::now() - *age) : std::nullopt};
+          .epoch_began = age ? std::optional(std::chrono::steady_clock::now() - *age) : std::nullopt,
+          .saved = saved_here_};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
@@ -125,7 +126,10 @@ void Session::take_terms(Startup& startup) {
                          : damage_ + ", and no other machine has an intact copy of the model" +
                                how_to_mend(job_.folder));
   }
-  if (group_.role == Role::launcher) job_.launchers = startup.launchers();
+  if (group_.role == Role::launcher) {
+    job_.launchers = startup.launchers();
+    epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
+  }
   if (yields_to(*terms.manifest)) {
     damage_ = "an earlier release began this run";
     wanted_.reset();
@@ -194,6 +198,17 @@ void Session::fetch_model(Startup& startup, const Manifest& agreed) {
   startup.hold(manifest);
 }
 
+/// Whether others that share the folder have gone on without this member, which may have slept since the
+/// terms.
+bool Session::has_gone_on(const Manifest& agreed) const {
+  if (!epoch_at_terms_) return false;
+  const std::optional<Manifest> held = readable_manifest(job_.folder);
+  if (!held || held->run != agreed.run || held->revision < agreed.revision) return false;
+  return held->revision > agreed.revision ||
+         (held->simulated_by.contains(sim::Release::current) &&
+          newest_epoch(*make_system_disk(), job_.folder) > *epoch_at_terms_);
+}
+
 void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   const Options own = changed(stored_->options, request_.options);
   agreed.options = changed(own, common_part(agreed.options));
@@ -230,6 +245,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   if (!reference_ && group_.members == 1 && !stored_->simulated_by.contains(sim::Release::current))
     require_room_for_record_copy(job_.folder);
   lock_->exclusively([&] {
+    if (has_gone_on(agreed)) return;
     // Of the members that share a folder, only the first sees it as it was.
     if (read_file(report_file(job_.folder))) earlier_.keep(report_file(job_.folder));
     if (read_file(manifest_file(job_.folder)) == found_manifest_) {

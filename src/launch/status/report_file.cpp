@@ -4,6 +4,7 @@
 
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/manifest.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/numerics/vector_targets.hpp"
 #include "spikemux/record.hpp"
@@ -67,7 +68,21 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
 Path report_file(const Path& folder) { return folder / "report.json"; }
 
 void write_report(const Path& folder, const Report& report) {
-  replace_file(report_file(folder), checked_text(report));
+  const Step known = std::max(report.at("last_step").get<Step>(), report.at("last_saved_step").get<Step>());
+  // The draft comes first: whoever saves after this look removes it before.
+  replace_file(report_file(folder), [&](const Path& /*draft*/) {
+    if (last_saved_step(*make_system_disk(), folder) > known)
+      throw DiskError(fmt::format("the run in {} has gone on without this machine", folder.string()));
+    return checked_text(report);
+  });
+}
+
+void remove_drafts_of_report(const Path& folder) {
+  std::error_code ignored;
+  for (const std::string& name : make_system_disk()->list(folder)) {
+    if (name.ends_with(".tmp") && final_name(name) == report_file({}).native())
+      std::filesystem::remove(folder / name, ignored);
+  }
 }
 
 void remove_report(const Path& folder) {

@@ -17,8 +17,11 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
                      Duration build);
 
 Path report_file(const Path& folder);
+/// Throws DiskError if the folder has saved later steps, as when this machine has slept and was evicted.
 void write_report(const Path& folder, const Report& report);
 void remove_report(const Path& folder);
+/// So that a sleeper that has begun one cannot finish it. Call it before saving.
+void remove_drafts_of_report(const Path& folder);
 
 struct Ending {
   State state = State::finished;
