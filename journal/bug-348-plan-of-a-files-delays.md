@@ -8,7 +8,10 @@
 
 **Fix.** The survey notes which delays 1, 2, 4 and more rows reach. The plan takes the one that over ten rows a process do, and likewise for a rule.
 
-**What remains,** as in earlier releases. A file whose many targets all lie on few processes, such as every eighth neuron on 8, is planned as if they were spread: 48 MB for 122.
-Dealing out the whole sample of bug 313 would show that, but its noise would raise the plans of even files on many processes. It was not built.
+Earlier releases also planned a file as if its targets were spread, when they all lay on few processes, such as every eighth neuron on 8: 48 MB for 122. The survey now keeps
+8,192 of the sampled targets. They are dealt out only if some process has five standard deviations too many, since their noise would raise the plans of even files.
+On 256 processes that shows from about twice the even share.
 
-**Test.** `test_an_edge_files_long_delays_are_planned_without_rings`, and the expected failure after it.
+**Cost.** 32 kB a process for each file of over 65,536 rows.
+
+**Test.** `test_an_edge_files_long_delays_are_planned_without_rings` and `test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets`.

@@ -176,7 +176,6 @@ def test_an_edge_files_long_delays_are_planned_without_rings(lab):
     assert plan["memory_bytes"]["peak_rss"] < 1.7 * taken["peak_rss"]
 
 
-@pytest.mark.xfail(reason="bug 348: only single targets of a file stand out", strict=True)
 def test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets(lab):
     write_edges(
         lab,

@@ -80,6 +80,7 @@ struct Bundle {
   std::size_t projection;
   NeuronRange targets;
   double synapses;
+  std::span<const SourceId> sample = {};  ///< Of a file's targets, which may show that they do not.
 };
 
 std::vector<Bundle> bundles_of(const Model& model) {
@@ -90,14 +91,43 @@ std::vector<Bundle> bundles_of(const Model& model) {
     double rest = synapses;
     for (const Hub& hub : projection.file.hubs)
       rest -= bundles.emplace_back(Bundle{index, {hub.target, 1}, synapses * hub.part}).synapses;
-    if (rest > 0) bundles.push_back({index, projection.targets, rest});
+    if (rest > 0) bundles.push_back({index, projection.targets, rest, projection.file.other_targets});
+  }
+  return bundles;
+}
+
+/// Whether some process has more of these targets than chance explains.
+bool is_lopsided(const Model& model, const Placement& placement, std::span<const SourceId> sample) {
+  std::map<Rank, double> hits;
+  for (const SourceId target : sample) ++hits[placement.rank_of(target)];
+  const double per_neuron = static_cast<double>(sample.size()) / static_cast<double>(model.neurons());
+  return std::ranges::any_of(hits, [&](const auto& hit) {
+    const double expected = per_neuron * placement.count_on(hit.first);
+    return hit.second > expected + 5 * (std::sqrt(expected) + 1);
+  });
+}
+
+/// A lopsided file goes by its sample. For others, that would only add noise.
+std::vector<Bundle> placed_bundles(const Model& model, const Placement& placement) {
+  std::vector<Bundle> bundles;
+  for (const Bundle& each : bundles_of(model)) {
+    if (!is_lopsided(model, placement, each.sample)) {
+      bundles.push_back(each);
+      continue;
+    }
+    std::map<Rank, Bundle> by_rank;  // One target stands for all of its process.
+    for (const SourceId target : each.sample) {
+      by_rank.try_emplace(placement.rank_of(target), Bundle{each.projection, {target, 1}, 0})
+          .first->second.synapses += each.synapses / static_cast<double>(each.sample.size());
+    }
+    for (const auto& [rank, bundle] : by_rank) bundles.push_back(bundle);
   }
   return bundles;
 }
 
 /// By projection, for the process with the most synapses. Few targets spread unevenly.
 std::vector<double> synapses_on_fullest(const Model& model, const Placement& placement, double parts) {
-  const std::vector<Bundle> bundles = bundles_of(model);
+  const std::vector<Bundle> bundles = placed_bundles(model, placement);
   const auto is_small = [&](NeuronRange targets) { return targets.size < 20.0 * placement.processes(); };
   std::map<std::pair<SourceId, std::uint32_t>, double> onto_small;
   double others = 0;

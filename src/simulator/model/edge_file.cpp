@@ -7,8 +7,8 @@
 #include "simulator/model/edge_columns.hpp"
 #include "simulator/model/edge_row_names.hpp"
 #include "simulator/model/given_weights.hpp"
-#include "simulator/model/hub_finder.hpp"
 #include "simulator/model/limits.hpp"
+#include "simulator/model/target_sample.hpp"
 
 namespace spikemux::sim {
 namespace {
@@ -114,7 +114,7 @@ void survey_edges(const Model& model, Projection& projection) {
   Extremes<SourceId> targets;
   Extremes<Step> delays;
   Extremes<float> weights;
-  HubFinder hubs;
+  TargetSample sample;
   std::vector<std::uint64_t> rows_by_delay;
   file.rows = 0;
   file.digest = stream_edges(model, projection, [&](std::span<const Edge> edges) {
@@ -122,7 +122,7 @@ void survey_edges(const Model& model, Projection& projection) {
     for (const Edge& edge : edges) {
       sources.add(edge.source);
       targets.add(edge.target);
-      hubs.add(edge.target);
+      sample.add(edge.target);
       delays.add(edge.delay);
       if (edge.delay >= rows_by_delay.size()) rows_by_delay.resize(edge.delay + 1);
       ++rows_by_delay[edge.delay];
@@ -132,7 +132,7 @@ void survey_edges(const Model& model, Projection& projection) {
   });
   projection.sources = neurons_within(sources);
   projection.targets = neurons_within(targets);
-  file.hubs = hubs.hubs();
+  sample.describe(file);
   file.long_delays = long_delays_of(rows_by_delay);
   file.min_delay = delays.least_or_zero();
   file.max_delay = delays.most;

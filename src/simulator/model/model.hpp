@@ -51,12 +51,12 @@ struct Population {
 
 enum class Rule { fixed_indegree, fixed_total_number, pairwise_bernoulli, one_to_one, all_to_all, from_file };
 
-/// What one pass over an edge file found. Its rows are not kept: see edge_file.hpp.
 struct Hub {
   SourceId target = 0;
   double part = 0;  ///< Of the rows, roughly.
 };
 
+/// What one pass over an edge file found. Its rows are not kept: see edge_file.hpp.
 struct EdgeFile {
   std::filesystem::path path;
   std::optional<ByteRange> part;  ///< If the file holds several tables.
@@ -67,7 +67,8 @@ struct EdgeFile {
   float largest_weight = 0;   ///< By magnitude ...
   float smallest_weight = 0;  ///< ... and the smallest but for zeros; 0 if there is none.
   std::vector<Hub> hubs;
-  std::vector<Step> long_delays;  ///< At position k, the longest that 2^k rows reach.
+  std::vector<SourceId> other_targets;  ///< Of a sample of the remaining rows.
+  std::vector<Step> long_delays;        ///< At position k, the longest that 2^k rows reach.
 };
 
 /// The magnitudes of some weights of one sign that were given as numbers.

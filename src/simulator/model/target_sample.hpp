@@ -1,6 +1,7 @@
-// Finds the few targets that have a good part of an edge file's rows, from a sample of bounded size.
+// Where an edge file's rows lead, from a sample of bounded size.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <vector>
 
@@ -8,7 +9,7 @@
 
 namespace spikemux::sim {
 
-class HubFinder {
+class TargetSample {
  public:
   void add(SourceId target) {
     const Digest lot = mix(++rows_);
@@ -18,20 +19,24 @@ class HubFinder {
     std::erase_if(sample_, [&](const Drawn& each) { return (each.lot & mask_) != 0; });
   }
 
-  /// None in a small file, which weighs little on any process.
-  std::vector<Hub> hubs() const {
-    if (mask_ == 0) return {};
+  /// Sets the file's hubs and other targets. A small file gets none, since it weighs little on any process.
+  void describe(EdgeFile& file) {
+    if (mask_ == 0) return;
     std::map<SourceId, double> hits;
     for (const Drawn& each : sample_) ++hits[each.target];
-    std::vector<Hub> found;
     for (const auto& [target, count] : hits) {
-      if (count >= fewest_hits) found.push_back({target, count / static_cast<double>(sample_.size())});
+      if (count >= fewest_hits) file.hubs.push_back({target, count / static_cast<double>(sample_.size())});
     }
-    return found;
+    std::ranges::sort(sample_, {}, &Drawn::lot);
+    for (const Drawn& each : sample_) {
+      if (file.other_targets.size() == most_kept) break;
+      if (hits[each.target] < fewest_hits) file.other_targets.push_back(each.target);
+    }
   }
 
  private:
   static constexpr std::size_t most_sampled = 1 << 16;
+  static constexpr std::size_t most_kept = 1 << 13;  // Every process holds them for every file.
   static constexpr double fewest_hits = 32;
 
   struct Drawn {
