@@ -9,4 +9,5 @@
 **Fix.** Where there are more than 125,000 lanes, chunks shrink, down to 320 bytes. The run now takes 284 and 127 MB, and `plan` says 293 and 125 MB. By source still takes twice
 as much here, since a lane for each worker is what spares appending an atomic instruction; `auto` does not choose it where that matters.
 
-**Test.** `test_long_delays_take_what_is_planned_under_either_sharing`. `Plan.SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues` now expects the smaller forecast.
+**Test.** `test_long_delays_take_what_is_planned_under_either_sharing`. By source, a run on few cores takes only 170 MB, so the test bounds that plan by the other sharing's run.
+`Plan.SharesNoRowsWhereVeryLongDelaysWouldScatterTheQueues` now expects the smaller forecast.

@@ -70,12 +70,14 @@ def test_long_delays_take_what_is_planned_under_either_sharing(lab):
         params = { tau_m = 100, I_e = 43.5, V_m = { distribution = "uniform", min = -70, max = -55 } }"""
     delay = 'delay = { distribution = "uniform", min = 1.5, max = 1000 }'
     write_model(lab, 1200, 20_000, neuron, f"indegree = 100\nweight = 0.125\n{delay}")
-    peaks = {}
+    peaks, plans = {}, {}
     for sharing in ("by-target", "by-source"):
         plan, taken = plan_and_run(lab, sharing, "--threads", 32, "--workers", 32, "--sharing", sharing)
-        peaks[sharing] = taken["peak_rss"]
-        assert 0.6 < peaks[sharing] / plan["memory_bytes"]["peak_rss"] < 1.2
-    assert peaks["by-source"] < 3 * peaks["by-target"]
+        peaks[sharing], plans[sharing] = taken["peak_rss"], plan["memory_bytes"]["peak_rss"]
+        assert peaks[sharing] < 1.2 * plans[sharing]
+    assert peaks["by-target"] > 0.6 * plans["by-target"]
+    # By source, only a worker that gets a core fills its lanes, so a run may stay far below a right plan.
+    assert max(peaks["by-source"], plans["by-source"]) < 3 * peaks["by-target"]
 
 
 def test_a_resume_of_plastic_synapses_with_long_delays_takes_what_the_run_took(lab):
