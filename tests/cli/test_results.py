@@ -14,8 +14,9 @@ CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/
 
 def check_nest_cases(lab, processes, threads, *options, compressions=("auto", "on", "off")):
     assert len(CASES) >= 17
-    for case in CASES:
-        for compression in compressions:
+    for turn, case in enumerate(CASES, processes + threads):
+        # All would take minutes under a sanitizer. Over the layouts, each case still gets each.
+        for compression in [compressions[turn % len(compressions)]] if SANITIZED else compressions:
             folder = f"{case.name}-{compression}"
             layout = ("--processes", processes, "--threads", threads, "--compression", compression)
             lab.call("run", case / "model.toml", "--out", folder, "--audit", *layout, *options)
