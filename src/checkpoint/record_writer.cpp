@@ -14,7 +14,9 @@ class RecordWriter::Impl {
  public:
   Impl(Disk& disk, const Path& folder, Digest model) : disk_(disk), folder_(folder), model_(model) {
     make_durable_folder(disk, record_in(folder));
-    if (!disk.list(record_in(folder)).empty()) {
+    const std::vector<std::string> names = disk.list(record_in(folder));
+    if (!parse_all<Mark>(names).empty() || !parse_all<SegmentId>(names).empty() ||
+        !parse_all<FolderProbe>(names).empty()) {
       throw InputError(fmt::format("{} already holds a record", folder.string()));
     }
     ensure_mark(disk, folder);

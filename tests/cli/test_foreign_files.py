@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from cluster import Cluster
-from lab import MODEL, PROGRAM, until
+from lab import MODEL, PROGRAM, ROOT, until
 from test_slurm import RUN, start_task
 from trees import are_intact, plant, snapshot
 
@@ -159,3 +159,15 @@ def test_a_colleague_resumes_where_a_private_rendezvous_was_left(lab):
         until(lambda tasks=tasks: all(task.poll() is not None for task in tasks))
         assert [task.returncode for task in tasks] == [0, 0]
     lab.check(shared / "run")
+
+
+@pytest.mark.parametrize("name", ["model.toml.spare", "run.json.spare"])
+def test_an_upgrade_overwrites_no_file_with_the_name_of_a_spare(lab, name):
+    run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    (file,) = plant(run / "model", name)
+    before = snapshot(run)
+    assert f"{name} is in the way" in lab.call("resume", "run", "--duration", 150, expect=2).stderr
+    assert snapshot(run) == before
+    file.rename(run / "model/notes.spare")
+    lab.call("resume", "run", "--duration", 150)
+    assert are_intact([run / "model/notes.spare"])

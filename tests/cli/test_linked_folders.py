@@ -1,6 +1,7 @@
 """checkpoints/ and record/ may be links to other disks."""
 
 import shutil
+import subprocess
 
 import pytest
 from cluster import Cluster
@@ -152,10 +153,54 @@ def test_a_copy_is_refused_although_the_model_folder_takes_no_files(lab):
     assert snapshot(lab.path / "checkpoints") == before
 
 
-@pytest.mark.xfail(reason="bug 334: a copy of a moved folder looks like the moved one", strict=True)
-def test_a_copy_never_writes_into_the_files_of_an_original_that_has_just_moved(lab):
-    link(lab, "run", "checkpoints", "large")
-    lab.call("run", MODEL, "--out", "run")
+@pytest.mark.parametrize("copy", ["shallow", "run"])
+@pytest.mark.parametrize("linked", ["before the run", "after it"])
+def test_a_copy_never_writes_into_the_files_of_an_original_that_has_just_moved(lab, copy, linked):
+    if linked == "before the run":
+        link(lab, "run", "checkpoints", "large")
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    if linked == "after it":
+        shutil.copytree(lab.path / "run/checkpoints", lab.path / "large")
+        shutil.rmtree(lab.path / "run/checkpoints")
+        link(lab, "run", "checkpoints", "large")
+    before = snapshot(lab.path / "large")
     (lab.path / "run").rename(lab.path / "moved")
-    shutil.copytree(lab.path / "moved", lab.path / "shallow", symlinks=True)
-    lab.call("resume", "shallow", "--duration", 210, expect=2)
+    shutil.copytree(lab.path / "moved", lab.path / copy, symlinks=True)
+    advice = lab.call("resume", copy, "--duration", 210, expect=2).stderr
+    assert snapshot(lab.path / "large") == before
+    shutil.rmtree(lab.path / "moved")  # Now it was a move to another file system.
+    subprocess.run(advice.rpartition("after: ")[2], shell=True, check=True, cwd=lab.path)
+    lab.call("resume", copy, "--duration", 210)
+    lab.check(copy)
+
+
+def test_a_copy_goes_on_with_a_link_to_files_of_its_own(lab):
+    link(lab, "run", "checkpoints", "large")
+    lab.call("run", MODEL, "--out", "run", "--audit")
+    shutil.copytree(lab.path / "run", lab.path / "copy")
+    (lab.path / "copy/checkpoints").rename(lab.path / "larger")
+    link(lab, "copy", "checkpoints", "larger")
+    lab.call("resume", "copy", "--duration", 210)
+    lab.check("copy")
+
+
+@needs_gates
+def test_a_run_and_a_reference_never_share_a_linked_record(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    for folder in ("run", "reference"):
+        link(lab, folder, "record", "large")
+    with gates.closed("sync", "run/run.json") as reached:
+        run = lab.start("run", MODEL, "--out", "run")
+        reached()  # It has found the linked folder empty.
+        lab.call("reference", MODEL, "--out", "reference")
+        before = snapshot(lab.path / "large")
+    assert run.end() == 2 and "another run" in run.log
+    assert snapshot(lab.path / "large") == before
+
+
+def test_a_reference_takes_a_link_to_a_fresh_disk(lab):
+    link(lab, "reference", "record", "large")
+    (lab.path / "large/lost+found").mkdir()
+    lab.call("reference", MODEL, "--out", "reference")
+    lab.call("run", MODEL, "--out", "run")
+    lab.call("compare", "reference", "run")

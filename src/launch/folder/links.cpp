@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "launch/folder/checked_json.hpp"
+#include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"
 
@@ -26,6 +27,41 @@ void refuse_other_claims(Disk& disk, const Path& link, std::uint64_t run) {
         "gone, remove {}",
         link.string(), (link / name).string()));
   }
+}
+
+struct Home {
+  Path path;
+  std::uint64_t inode = 0;
+  friend bool operator==(const Home&, const Home&) = default;
+};
+
+std::optional<Home> read_home(const Path& file) try {
+  const Json json = parse_checked(read_file(file).value_or(""), INT_MAX);
+  return Home{path_from(json.at("path")), json.at("inode")};
+} catch (const FormatError&) {
+  return {};
+} catch (const Json::exception&) {
+  return {};
+}
+
+void refuse_if_copy(const Path& link, const Path& folder, const Path& note) {
+  const std::optional<Home> home = read_home(note);
+  if (!home) return;
+  std::error_code ignored;
+  const Path theirs = home->path / link.filename();
+  if (!equivalent(home->path, folder, ignored) && equivalent(theirs, link, ignored)) {
+    throw InputError(
+        fmt::format("{} leads to the files of {}, of which this folder is a copy; copy it with cp -aL, or "
+                    "remove one of the two links",
+                    link.string(), home->path.string()));
+  }
+  // This is the original, or that is in its place and has other files.
+  if (Inode(folder).number == home->inode || Inode(home->path).number == home->inode) return;
+  throw InputError(
+      fmt::format("{} is a link, and its folder is a copy of what was {}, or was moved from another file "
+                  "system; copy with "
+                  "cp -aL, or if no other folder has a link to the same place, go on after: rm {}",
+                  link.string(), home->path.string(), shell_word(note)));
 }
 
 }  // namespace
@@ -56,10 +92,11 @@ void release_linked_folders(const Path& folder, std::uint64_t run) {
 Path home_file(const Path& folder, std::uint64_t run) { return folder / claim_of(run); }
 
 void note_home(const Path& folder, std::uint64_t run) {
-  if (links_in(folder).empty()) return;
   std::error_code ignored;
-  const std::string home = canonical(folder, ignored);
-  if (read_file(home_file(folder, run)) != home) replace_file(home_file(folder, run), home);
+  const Home home{canonical(folder, ignored), Inode(folder).number};
+  if (read_home(home_file(folder, run)) == home) return;
+  replace_file(home_file(folder, run),
+               checked_text({{"format", 2}, {"path", json_of_path(home.path)}, {"inode", home.inode}}));
 }
 
 void require_target(const Path& link) {
@@ -73,19 +110,10 @@ void require_target(const Path& link) {
 }
 
 void check_linked_folders(const Path& folder) {
-  std::error_code ignored;
   for (const Path& link : links_in(folder)) {
     require_target(link);
     for (const std::string& name : make_system_disk()->list(folder)) {
-      if (!is_claim(name)) continue;
-      const Path home = read_file(folder / name).value_or("");
-      if (home.empty() || equivalent(home, folder, ignored) ||
-          !equivalent(home / link.filename(), link, ignored))
-        continue;
-      throw InputError(
-          fmt::format("{} leads to the files of {}, of which this folder is a copy; copy it with cp -aL, or "
-                      "remove one of the two links",
-                      link.string(), home.string()));
+      if (is_claim(name)) refuse_if_copy(link, folder, folder / name);
     }
   }
 }

@@ -6,10 +6,11 @@
 
 namespace spikemux::launch {
 
-/// Holds the path of a folder with such a link. A copy takes it along, and so knows its original.
+/// Holds the folder's path and inode. A copy takes it along, and so knows that it is not the original.
 /// It lies in DIR itself: model/ may take no files, and machines with several paths may share a linked
 /// folder.
 Path home_file(const Path& folder, std::uint64_t run);
+/// Also without a link, which may be made before the next command.
 void note_home(const Path& folder, std::uint64_t run);
 
 /// A linked folder holds an empty file with its run's id, since the run may be long in saving anything there.
@@ -21,7 +22,8 @@ void release_linked_folders(const Path& folder, std::uint64_t run);
 /// Throws InputError if it is a link, and leads nowhere.
 void require_target(const Path& link);
 
-/// Throws InputError if a link leads nowhere, or to the files of the folder that this one is a copy of.
+/// Throws InputError if a link leads nowhere, or may lead to the files of a folder that this one is a copy
+/// of.
 void check_linked_folders(const Path& folder);
 
 }  // namespace spikemux::launch

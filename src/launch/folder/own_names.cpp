@@ -117,6 +117,7 @@ bool has_stored_files(const Path& folder) {
 void refuse_foreign_names(const Path& folder) try {
   refuse_links(folder);
   check_linked_folders(folder);
+  refuse_foreign_spares(folder);
   // The names first: another member may be filling the folder, and then its signs are there by now.
   const std::vector<std::string> names = make_system_disk()->list(folder);
   if (has_held_a_run(folder)) return;

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "launch/folder/model_copy.hpp"
+#include "launch/folder/own_names.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -45,6 +46,12 @@ bool has_room_for_spare(const Path& folder, const Path& file) {
                     2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room);
 }
 
+bool is_manifest_of(std::uint64_t run, const Path& file) try {
+  return manifest_from(read_file(file).value_or("")).run == run;
+} catch (const FormatError&) {
+  return false;
+}
+
 std::string command_to_copy(const Path& from, const Path& to) {
   return fmt::format("cp --remove-destination {} {}", shell_word(from), shell_word(to));
 }
@@ -60,6 +67,24 @@ void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
   const std::string text = to_text(manifest);
   if (can_add_to_model_folder(folder) && read_file(spare) != text) replace_file(spare, text);
 } catch (const BrokenFile&) {  // No run could go on otherwise.
+}
+
+void refuse_foreign_spares(const Path& folder) {
+  const std::optional<Manifest> manifest = readable_manifest(folder);
+  if (!manifest || manifest->simulated_by.contains(sim::Release::current)) return;
+  if (!can_add_to_model_folder(folder)) return;
+  const Path copy = model_folder(folder);
+  std::set<std::string> own;  // as when an old run.json was put back
+  for (const StoredFile& file : manifest->files) {
+    if (is_intact(copy, spare_of(file))) own.insert(spare_of(file).name);
+  }
+  for (const std::string& name : make_system_disk()->list(copy)) {
+    if (!name.ends_with(spare_suffix) || !belongs_to_model_copy(name) || own.contains(name)) continue;
+    std::error_code ignored;
+    if (is_empty(copy / name, ignored) || is_manifest_of(manifest->run, copy / name)) continue;
+    throw InputError(fmt::format("{} is in the way: the run now needs that name for a spare; move it",
+                                 (copy / name).string()));
+  }
 }
 
 // A spare is checked before it is used, so it is written in place, and a crash leaves no draft behind.

@@ -13,6 +13,9 @@ inline constexpr std::string_view spare_suffix = ".spare";
 void write_spare_manifest(const Path& folder, const Manifest& manifest);
 Path spare_manifest_file(const Path& folder);
 
+/// Throws InputError if the folder is an earlier release's, and a file of the user's has a spare's name.
+void refuse_foreign_spares(const Path& folder);
+
 /// Copies each of the model's `files`, which are intact, unless its spare is. It may take long, so one member
 /// does it for all. The run does without a spare that the disk has no room for.
 void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier);
