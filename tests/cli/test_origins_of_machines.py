@@ -33,6 +33,34 @@ def test_a_machine_with_a_new_disk_resumes_a_branch_by_its_own_path(lab, fate):
     assert branch(cluster, 1, "nowhere", *again).end() == 2
 
 
+def extend_without_the_last(cluster, warm, *options):
+    hosts = ",".join(f"127.0.0.1:{port}" for port in cluster.ports[:-1])
+    words = ("--hosts", hosts, "--duration", 80, *options)
+    runs = [
+        cluster.lab.start("resume", warm[each], *words, "--host-index", each) for each in cluster.all[:-1]
+    ]
+    assert ends(runs) == [0] * len(runs)
+
+
+def test_an_old_folder_does_not_hide_that_the_origin_ended_without_a_checkpoint(lab):
+    cluster = Cluster(lab, 3)
+    warm = warm_up(cluster)
+    extend_without_the_last(cluster, warm, "--checkpoint-every", "never")
+    refused = [branch(cluster, each, warm[each], "--duration", 100) for each in cluster.all]
+    assert ends(refused) == [2, 2, 2] and all("without a checkpoint" in each.log for each in refused)
+    assert not any((lab.path / folder).exists() for folder in cluster.folders)
+
+
+def test_a_rescale_is_judged_by_the_latest_folder_of_the_origin(lab):
+    cluster = Cluster(lab, 3)
+    warm = warm_up(cluster)
+    extend_without_the_last(cluster, warm)
+    for at, status in ((90, 2), (80, 0)):
+        words = ("--duration", 100, "--set", f"projection.0.rescale={{at={at},from=1,to=2}}")
+        assert ends([branch(cluster, each, warm[each], *words) for each in cluster.all]) == [status] * 3
+    assert lab.report()["first_step"] == 800
+
+
 @needs_gates
 @pytest.mark.xfail(reason="bug 318: only a mark tells a branch its first step", strict=True)
 def test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked(lab, monkeypatch):

@@ -6,6 +6,7 @@
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/status/console.hpp"
+#include "launch/status/report_file.hpp"
 #include "launch/status/run_status.hpp"
 #include "launch/system/files.hpp"
 #include "simulator/engine/state/branch_items.hpp"
@@ -22,12 +23,23 @@ namespace {
 
 /// Empty if `read` fails, and other members may be able to do it.
 template <class Read>
-auto unless_left_to_others(Rank members, const Read& read) -> std::optional<decltype(read())> try {
+auto unless_left_to_others(Rank members, const Read& read, std::string* why = nullptr)
+    -> std::optional<decltype(read())> try {
   return read();
 } catch (const Error& error) {
   if (members == 1) throw InputError(error.what());
   say(fmt::format("{}; relying on the other machines", error.what()));
+  if (why != nullptr) *why = error.what();
   return {};
+}
+
+/// The last step at which the run in `folder` is known to have saved or ended.
+Step step_reached_in(const Path& folder) try {
+  const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  return std::max(
+      {stored.saved, stored.ended ? stored.recorded : 0, read_ending(folder).value_or(Ending()).last_step});
+} catch (const Error&) {
+  return 0;
 }
 
 Manifest intact_manifest(const Path& folder) {
@@ -97,7 +109,7 @@ bool is_origin(const Path& folder, const Manifest& branch) {
 
 }  // namespace
 
-std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members) {
+std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members, Reservation& reservation) {
   const auto state = unless_left_to_others(members, [&] {
     if (!has_manifest(folder))
       throw InputError(folder.string() + " holds no run to branch from" + how_to_mend(folder));
@@ -117,7 +129,9 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members)
     point->find_last_step(members, leavers);
     return point;
   };
-  auto point = unless_left_to_others(members, read).value_or(nullptr);
+  std::string why;
+  auto point = unless_left_to_others(members, read, &why).value_or(nullptr);
+  if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
   if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
   return point;
 }
@@ -185,6 +199,12 @@ std::string BranchPoint::check(Request& request, const sim::Model& model) const 
   for (const sim::Change& change : changes) text += "\n  " + change.text;
   if (step == model.last_step) text += "\nthat is also its end; give a later --duration, which counts from 0";
   return text;
+}
+
+bool BranchPoint::is_behind(const sim::Model& model) const {
+  return std::ranges::any_of(model.projections, [&](const sim::Projection& each) {
+    return each.rescaling && each.rescaling->step > origin_.value_or(Origin()).step;
+  });
 }
 
 Digest BranchPoint::restarts(const Request& request) const {

@@ -4,6 +4,7 @@
 #include "launch/folder/identity.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/start/request.hpp"
+#include "launch/start/terms.hpp"
 
 namespace spikemux::launch {
 
@@ -15,8 +16,9 @@ struct OriginOutOfStep : InputError {
 class BranchPoint {
  public:
   /// Only reads the folder. Throws InputError if the run is alive, or its last step is not saved. Returns
-  /// null if the folder is missing or damaged, and other `members` of the command may make up for that.
-  static std::unique_ptr<BranchPoint> open(const Path& folder, Rank members);
+  /// null if the folder is missing or damaged, and other `members` of the command may make up for that. It
+  /// then notes how far the folder shows that the run has come.
+  static std::unique_ptr<BranchPoint> open(const Path& folder, Rank members, Reservation& reservation);
 
   BranchPoint(const Path& folder, Manifest manifest)
       : folder_(folder), manifest_(std::move(manifest)), stored_(folder, manifest_) {}
@@ -27,6 +29,8 @@ class BranchPoint {
   /// Throws InputError unless the request's `model` can go on from here. Notes its restarts in the request,
   /// and returns what differs, for the user.
   std::string check(Request& request, const sim::Model& model) const;
+  /// Whether `model` asks for a later step than this folder has saved.
+  bool is_behind(const sim::Model& model) const;
   /// Their digest, after check().
   Digest restarts(const Request& request) const;
   /// Empty for a run of no steps, whose branch is a plain run.

@@ -80,7 +80,7 @@ class Session {
   std::vector<sim::Projection> requested_projections_;  // so that their edge files are surveyed only once
   std::optional<Manifest> wanted_;                      ///< For a new run.
   std::optional<Request> unchecked_;  ///< A `run` or `branch` that is yet to be compared with a stored run.
-  std::string cannot_begin_;          ///< See FolderState.
+  Reservation cannot_begin_;          ///< See FolderState.
   std::string doubt_;                 ///< Likewise.
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.

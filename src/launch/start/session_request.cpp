@@ -43,13 +43,21 @@ sim::Model Session::load_requested_model(Request& request, const Options& defaul
 
 /// Without an origin that it can use, a member wants nothing, and joins like one that has lost its disk.
 void Session::check_new_run() try {
-  if (request_.origin) branch_point_ = BranchPoint::open(*request_.origin, group_.members);
+  if (request_.origin) branch_point_ = BranchPoint::open(*request_.origin, group_.members, cannot_begin_);
   if (!request_.resume_if_started || !holds_a_run()) refuse_if_taken(group_.members == 1);
   if (request_.origin && !branch_point_) return;
   Request request = request_;
   Options defaults = branch_point_ ? branch_point_->complete(request, group_.members) : Options();
   const sim::Model model = load_requested_model(request, defaults);
-  const std::string changes = branch_point_ ? branch_point_->check(request, model) : "";
+  std::string changes;
+  try {
+    if (branch_point_) changes = branch_point_->check(request, model);
+  } catch (const InputError& error) {
+    if (group_.members == 1 || !branch_point_->is_behind(model)) throw;
+    cannot_begin_ = {error.what(), branch_point_->origin().value_or(Origin()).step};
+    if (speaks()) say(cannot_begin_.reason + "; asking the other machines whether they have a later step");
+    return;
+  }
   if (!branch_point_) {
     defaults = completed(changed({{"processes", std::to_string(group_.members)}}, request.options));
     // With --resume, the other machines may hold the run, and options that an earlier command gave it.
@@ -76,8 +84,8 @@ void Session::check_new_run() try {
 } catch (const InputError& error) {
   if (group_.members == 1 || !request_.resume_if_started) throw;
   if (dynamic_cast<const OriginOutOfStep*>(&error) == nullptr && !only_earlier_releases_read(request_)) throw;
-  cannot_begin_ = error.what();
-  if (speaks()) say(cannot_begin_ + "; asking the other machines whether the run has begun");
+  cannot_begin_ = {error.what()};
+  if (speaks()) say(cannot_begin_.reason + "; asking the other machines whether the run has begun");
 }
 
 void Session::check_resumption() {

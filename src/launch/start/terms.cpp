@@ -45,15 +45,15 @@ Bytes FolderState::encode() const {
   writer.put(newest_epoch);
   writer.put(saved);
   writer.array(doubt);
-  writer.array(cannot_begin);
+  writer.array(cannot_begin.reason);
+  writer.put(cannot_begin.through);
   return bytes;
 }
 
 FolderState FolderState::of(const MemberState& state) {
   ByteReader reader(state.folder_state);
-  return {get_manifest(reader), reader.get<std::uint64_t>(),
-          reader.get<Epoch>(),  reader.get<Step>(),
-          reader.text(),        reader.text()};
+  return {get_manifest(reader), reader.get<std::uint64_t>(),        reader.get<Epoch>(), reader.get<Step>(),
+          reader.text(),        {reader.text(), reader.get<Step>()}};
 }
 
 RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,
@@ -74,9 +74,11 @@ RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Ma
     terms.origin = machine;
   }
   Manifest manifest = newest != nullptr ? newest->manifest.value() : Manifest();
+  const Step first_step = manifest.origin.value_or(Origin()).step;
   std::size_t witnesses = 0;
   for (const FolderState& folder : folders) {
-    if (manifest.run == 0 && terms.refusal.empty()) terms.refusal = folder.cannot_begin;
+    if (manifest.run == 0 && terms.refusal.empty() && first_step <= folder.cannot_begin.through)
+      terms.refusal = folder.cannot_begin.reason;
     if (manifest.run == 0 || (folder.manifest && folder.manifest->run != manifest.run)) continue;
     terms.saved = std::max(terms.saved, folder.saved);  // also beside a damaged copy of the model
     if (!folder.manifest) continue;

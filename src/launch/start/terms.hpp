@@ -7,13 +7,19 @@
 
 namespace spikemux::launch {
 
+/// Why a member begins no run, or no branch from a step up to `through`. Other disks may hold a later one.
+struct Reservation {
+  std::string reason = {};
+  Step through = max_step;
+};
+
 struct FolderState {
   std::optional<Manifest> manifest;  ///< Empty unless the folder has an intact copy of the model.
   std::uint64_t launcher = 0;        ///< See Launchers.
   Epoch newest_epoch = 0;            ///< In the folder.
   Step saved = 0;          ///< The last step that the folder, or a leaver's in it, has saved or recorded.
   std::string doubt = {};  ///< Why the manifest's duration needs a second witness, if it does.
-  std::string cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
+  Reservation cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
 
   Bytes encode() const;
   static FolderState of(const MemberState& state);
