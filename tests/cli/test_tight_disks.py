@@ -1,18 +1,22 @@
 """An earlier release's folder gets spares and a copy of its record, which its disk may have no room for."""
 
+import errno
 import resource
 import shutil
 import subprocess
 
 import pytest
+from cluster import Cluster
+from gates import Gates, needs_gates
 from lab import MODEL, PROGRAM, ROOT
+from trees import snapshot
 
 PRIVATE = ("unshare", "--map-root-user", "--mount", "sh", "-ec")
 
 
 def resume_with_room(lab, folder, room, *options):
     """Resumes while `folder` is on a disk with `room` bytes free."""
-    (lab.path / "disk").mkdir()
+    (lab.path / "disk").mkdir(exist_ok=True)
     mount = "mount -t tmpfs -o size=16m tmpfs disk"
     if subprocess.run([*PRIVATE, mount], cwd=lab.path, check=False).returncode != 0:
         pytest.skip("mount namespaces are not allowed")
@@ -65,10 +69,31 @@ def test_an_earlier_release_keeps_a_folder_without_room_for_the_records_copy(lab
     assert [(run / name).read_bytes() for name in ("run.json", "report.json")] == before
 
 
-@pytest.mark.xfail(reason="bug 353: a run on one disk needs room for its record twice", strict=True)
-def test_a_run_goes_on_without_room_for_the_records_copy(lab):
-    lab.call("run", MODEL, "--out", "run", "--duration", 5000, "--threads", 1)
-    for copy in lab.path.glob("run/record/*.copy"):
-        copy.unlink()
-    size = sum(file.stat().st_size for file in lab.path.glob("run/record/*.spikes"))
-    assert resume_with_room(lab, "run/record", size * 3 // 4, "--duration", 5001).returncode == 0
+def stored_files(lab):
+    return snapshot(lab.path / "run", leave_out=("lock", "status"))
+
+
+def test_an_earlier_releases_run_goes_on_or_is_refused_unchanged_whatever_the_room(lab):
+    shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    before = stored_files(lab)
+    for room in range(16 << 10, 1 << 20, 16 << 10):
+        done = resume_with_room(lab, "run", room, "--duration", 150)
+        if done.returncode != 2:
+            break
+        assert stored_files(lab) == before
+    assert done.returncode == 0, done.stderr
+
+
+@needs_gates
+@pytest.mark.parametrize("machines", [1, 3])
+def test_an_earlier_release_keeps_a_folder_whose_quota_is_too_small(lab, monkeypatch, machines):
+    cluster, gates = Cluster(lab, machines, shared_folder=True), Gates(lab, monkeypatch)
+    shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    before = stored_files(lab)
+    with gates.closed("write", "run/record/", error=errno.EDQUOT):
+        refused = [cluster.resume(each, "--duration", 150) for each in cluster.all]
+        assert [each.end() for each in refused] == [2] * machines
+    assert all("for its second copy" in each.log for each in refused)
+    assert stored_files(lab) == before
+    runs = [cluster.resume(each, "--duration", 150) for each in cluster.all]
+    assert [each.end() for each in runs] == [0] * machines

@@ -5,6 +5,7 @@
 
 #include "launch/folder/model_copy.hpp"
 #include "launch/folder/own_names.hpp"
+#include "launch/folder/room.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -16,26 +17,6 @@ StoredFile spare_of(StoredFile file) {
 }
 
 bool is_intact(const Path& copy, const StoredFile& file) { return find_damage(copy, {file}).empty(); }
-
-/// Of the files below `folder` whose names end so.
-std::uintmax_t bytes_in(const Path& folder, std::string_view ending = "") {
-  std::uintmax_t sum = 0;
-  std::error_code error;
-  for (std::filesystem::recursive_directory_iterator each(folder, error), end; !error && each != end;
-       each.increment(error)) {
-    std::error_code no_file;
-    const std::uintmax_t bytes = each->file_size(no_file);
-    if (!no_file && each->path().native().ends_with(ending)) sum += bytes;
-  }
-  return sum;
-}
-
-/// The largest number, if the file system does not tell.
-std::uintmax_t free_bytes(const Path& folder) {
-  std::error_code error;
-  const std::filesystem::space_info room = space(folder, error);
-  return error || room.capacity == 0 ? UINTMAX_MAX : room.available;
-}
 
 /// A spare of any weight must leave as much room as it takes, and as much again as the run has saved: the
 /// next checkpoint and the record's copy come first.
@@ -112,17 +93,6 @@ void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& fil
     if (error) disk->remove(spare);  // A quota shows only now.
   }
   disk->sync_folder(copy);
-}
-
-void require_room_for_record_copy(const Path& folder) {
-  const Path record = folder / "record";
-  const std::uintmax_t whole = bytes_in(record, ".spikes"), room = free_bytes(record);
-  const std::uintmax_t lacking = whole - std::min(whole, bytes_in(record, ".spikes.copy"));
-  if (lacking <= room) return;
-  throw InputError(fmt::format(
-      "{} needs {} bytes for its second copy, and its disk has {} free; make room, or move it to a larger "
-      "disk and leave a link",
-      record.string(), lacking, room));
 }
 
 std::string how_to_mend(const Path& folder) try {

@@ -20,10 +20,6 @@ void refuse_foreign_spares(const Path& folder);
 /// does it for all. The run does without a spare that the disk has no room for.
 void keep_spares_of_model(const Path& folder, const std::vector<StoredFile>& files, EarlierFiles& earlier);
 
-/// On one disk the record is kept twice. Throws InputError if an earlier release's has no room for that,
-/// while that release can still go on with the folder.
-void require_room_for_record_copy(const Path& folder);
-
 /// For the end of a message: the command that puts back what is damaged. Empty if there is none.
 std::string how_to_mend(const Path& folder);
 

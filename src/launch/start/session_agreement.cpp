@@ -6,6 +6,7 @@
 #include "launch/folder/history_file.hpp"
 #include "launch/folder/identity.hpp"
 #include "launch/folder/links.hpp"
+#include "launch/folder/room.hpp"
 #include "launch/folder/spares.hpp"
 #include "launch/start/fit.hpp"
 #include "launch/start/session.hpp"
@@ -15,6 +16,11 @@
 #include "spikemux/record.hpp"
 
 namespace spikemux::launch {
+namespace {
+
+bool is_upgrade(const Manifest& manifest) { return !manifest.simulated_by.contains(sim::Release::current); }
+
+}  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
   if (group_.members > 1) return start_with_others(*connect());
@@ -81,7 +87,8 @@ MemberState Session::first_state() const {
                                  epoch,
                                  saved_here_,
                                  doubt_,
-                                 cannot_begin_};
+                                 cannot_begin_,
+                                 record_identity(job_.folder)};
   const std::uint64_t run = stored_ ? stored_->run : 0;
   const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options, run);
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
@@ -107,6 +114,9 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   callbacks.draft = [this, check](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
+    if (terms.manifest && is_upgrade(*terms.manifest) && share_one_record(states))
+      terms.refusal = RoomForCopy(job_.folder).shortage();
+    if (!terms.refusal.empty()) terms.manifest.reset();
     if (terms.manifest) terms.manifest = decide(*terms.manifest);
     terms.origin = group_.member;
     return terms.encode();
@@ -242,8 +252,9 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
     throw InputError(fmt::format("--duration {} is less than the {:.10g} ms that are already saved",
                                  agreed.options.at("duration"), saved * job_.model.step_ms));
   }
-  if (!reference_ && group_.members == 1 && !stored_->simulated_by.contains(sim::Release::current))
-    require_room_for_record_copy(job_.folder);
+  std::optional<RoomForCopy> room;  // which the spares must not take
+  if (group_.member == 0 && is_upgrade(*stored_)) room.emplace(job_.folder);
+  if (room && group_.members == 1 && !room->shortage().empty()) throw InputError(room->shortage());
   lock_->exclusively([&] {
     if (has_gone_on(agreed)) return;
     // Of the members that share a folder, only the first sees it as it was.

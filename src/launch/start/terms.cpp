@@ -47,13 +47,20 @@ Bytes FolderState::encode() const {
   writer.array(doubt);
   writer.array(cannot_begin.reason);
   writer.put(cannot_begin.through);
+  writer.put(record);
   return bytes;
 }
 
 FolderState FolderState::of(const MemberState& state) {
   ByteReader reader(state.folder_state);
-  return {get_manifest(reader), reader.get<std::uint64_t>(),        reader.get<Epoch>(), reader.get<Step>(),
-          reader.text(),        {reader.text(), reader.get<Step>()}};
+  return {get_manifest(reader), reader.get<std::uint64_t>(),         reader.get<Epoch>(), reader.get<Step>(),
+          reader.text(),        {reader.text(), reader.get<Step>()}, reader.get<Digest>()};
+}
+
+bool share_one_record(const std::map<Machine, const MemberState*>& states) {
+  std::set<Digest> records;
+  for (const auto& [machine, state] : states) records.insert(FolderState::of(*state).record);
+  return records.size() == 1;
 }
 
 RunTerms RunTerms::draft(const std::map<Machine, const MemberState*>& states, Machine machine_count,

@@ -20,10 +20,13 @@ struct FolderState {
   Step saved = 0;          ///< The last step that the folder, or a leaver's in it, has saved or recorded.
   std::string doubt = {};  ///< Why the manifest's duration needs a second witness, if it does.
   Reservation cannot_begin = {};  ///< Why the member joins only a run that has already begun, if so.
+  Digest record = 0;              ///< See record_identity().
 
   Bytes encode() const;
   static FolderState of(const MemberState& state);
 };
+
+bool share_one_record(const std::map<Machine, const MemberState*>& states);
 
 struct RunTerms {
   std::optional<Manifest> manifest;  ///< Without files. Empty if no member has one.

@@ -54,6 +54,11 @@ extern "C" ssize_t pwrite(int fd, const void* buf, size_t n, off_t offset) {
   return pass("write", path_of(fd)) ? real(fd, buf, n, offset) : -1;
 }
 
+extern "C" int fallocate(int fd, int mode, off_t offset, off_t len) {
+  static const auto real = systems<int(int, int, off_t, off_t)>("fallocate");
+  return pass("write", path_of(fd)) ? real(fd, mode, offset, len) : -1;
+}
+
 extern "C" int remove(const char* filename) noexcept {
   pass("remove", filename);
   return systems<int(const char*)>("remove")(filename);
