@@ -310,3 +310,22 @@ def test_a_signal_to_a_launcher_that_checks_the_model_stops_the_other_hosts(lab,
         reached()
         second.stop(signal.SIGTERM)
     assert first.end() == 3 and "stopped on request" in first.log
+
+
+def test_a_requeued_job_waits_for_a_task_of_its_last_attempt(lab):
+    words = (*RUN[:-2], *ENDLESS, "--checkpoint-every", 30, "--resume")
+    old = [start_task(lab, task, 2, *words, **STEP) for task in range(2)]
+    old[0].when_saved_again()
+    old[1].process.send_signal(signal.SIGSTOP)
+    old[0].process.kill()
+    old[0].end()
+    again = STEP | {"SLURM_RESTART_COUNT": 1}
+    impatient = start_task(lab, 0, 1, *words, "--timeout", 1, **again)
+    assert impatient.end() == 3 and "an earlier command to leave run" in impatient.log
+    new = [start_task(lab, task, 2, *words, **again) for task in range(2)]
+    until(lambda: "waiting for an earlier command" in new[0].log or new[0].process.poll() is not None)
+    old[1].process.kill()
+    new[0].when_saved_again()
+    new[0].stop()
+    assert new[1].end() == 3
+    lab.finish()

@@ -99,7 +99,7 @@ FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
                        const std::function<void(bool)>& on_entry, const Patience& patience)
     : folder_(folder), member_(member), patience_(patience) {
   bool entered = false;
-  keep_trying(wait_for_dying, [&] {
+  const auto enter = [&] {
     bool is_current = false;
     for (int attempt = 0; attempt < 3 && !is_current; ++attempt) {  // the file may be replaced meanwhile
       file_ = open_lock_file(folder);
@@ -111,7 +111,13 @@ FolderLock::FolderLock(const Path& folder, Digest command, Rank member,
       });
     }
     return entered;
-  });
+  };
+  keep_trying(wait_for_dying, enter);
+  for (LimitedWait wait(patience.with_silent, patience.speaks); patience.outwaits_commands && !entered;
+       enter()) {
+    wait.go_on(fmt::format("an earlier command to leave {}", folder.string()));
+    std::this_thread::sleep_for(250ms);
+  }
   if (!entered) {
     throw InputError(fmt::format("{0} is in use by a run that is still going on; see: spikemux status {0}",
                                  folder.string()));

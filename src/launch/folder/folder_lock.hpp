@@ -18,6 +18,8 @@ class FolderLock {
     Duration with_busy = std::chrono::hours(1);
     const char* member_word = "member";
     bool speaks = true;
+    /// Whether another command gets `with_silent` to end, since it may be this one's last attempt.
+    bool outwaits_commands = false;
   };
 
   /// Makes the folder if it is missing. `command` is equal for all members, and `member` differs. `on_entry`

@@ -30,6 +30,12 @@ bool is_used(const Path& path) try {
   return true;
 }
 
+/// A lost node keeps its locks until the file server gives up on it, which may be after Slurm has.
+bool is_requeued_job() {
+  const char* restarts = std::getenv("SLURM_RESTART_COUNT");
+  return restarts != nullptr && std::atoi(restarts) > 0;
+}
+
 bool holds_unbegun_run(const Path& folder) {
   return readable_manifest(folder).value_or(Manifest{.run = 1}).run == 0;
 }
@@ -52,7 +58,8 @@ Session::Session(Request request, Group group, bool reference)
   made_folder_ = !is_there(job_.folder);
   const Settings timeouts = early_timeouts(request_);
   const FolderLock::Patience patience{timeouts.timeout, timeouts.progress_timeout,
-                                      group_.role == Role::rank ? "rank" : "host", group_.tells_of_waits()};
+                                      group_.role == Role::rank ? "rank" : "host", group_.tells_of_waits(),
+                                      is_requeued_job()};
   lock_.emplace(
       job_.folder, group_.command, group_.member, [this](bool alone) { enter(alone); }, patience);
   job_.check_folder = [this] { lock_->check_folder(); };
