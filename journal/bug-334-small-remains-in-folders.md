@@ -1,4 +1,4 @@
-# Bug 334: small remains of bugs 252, 280, 286, 288, 289 and 290 (one is open)
+# Bug 334: small remains of bugs 252, 280, 286, 288, 289 and 290
 
 **Found by.** A model that tested those fixes. That of 252 caused the first.
 
@@ -10,10 +10,11 @@
 | A flawed branch went on if an origin's `checkpoints/` or `record/` was removed. | The origin was recognised by its saved checkpoint. | Any segment or part will do. |
 | A link to a fresh disk "already holds a run". | It has `lost+found`. | That name does not count. |
 | `run --resume` did not say how to put a lost `run.json` back. | Its refusal came before that of `resume`. | It gives the command. |
+| A file of the user's with a spare's name was overwritten. | Nothing looked before an upgrade. | An earlier release's folder with such a file is refused unchanged. |
+| A run and a `reference` could share a linked `record/`, and a fresh disk "already holds a record". | A reference made no claim, and took any name for a record. | It claims too, and only a record's names count. |
+| A run with links was moved, and copied with `cp -a` before any command. Extending the copy removed the original's checkpoints. | Both have the same bytes, and the noted path names neither. | Every run notes its folder's inode too. A folder with a link and another inode is refused, unless the original is in its place and has other files. |
 
-A file of the user's with the name of a spare is overwritten; the changelog says so.
+**Cost.** A move to another file system, or a restored backup, looks like a copy. With links it is refused, and the message gives the `rm` after which it goes on.
+A copy of an earlier release's folder, on which no command of this one has run, has no note and cannot be told.
 
-**What remains.** A run with links is moved, and copied with `cp -a` before any command has run in the new place. Extending the copy then removes the original's checkpoints. Both folders have the same
-bytes, and the noted path names neither. An inode would tell them apart, but not a copy from a move to another file system, which must go on.
-
-**Test.** `tests/cli/test_folders_short_of_a_file.py`, the last of `test_flawed_origins.py`, and the last three of `test_linked_folders.py`, of which one is expected to fail.
+**Test.** `tests/cli/test_folders_short_of_a_file.py`, the last of `test_flawed_origins.py` and of `test_foreign_files.py`, and the last six of `test_linked_folders.py`.

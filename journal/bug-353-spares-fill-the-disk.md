@@ -1,4 +1,4 @@
-# Bug 353: the new spares and copies filled the disk of an earlier release's run (partly open)
+# Bug 353: the new spares and copies filled the disk of an earlier release's run
 
 **Found by.** A model that tested folders and saves. The fixes of 251 and 252 caused it.
 
@@ -9,8 +9,11 @@
 **Fix.** A spare that takes more than a hundredth of the free room is written only if it leaves its own size free, and as much again as the run has saved.
 One that fails, as under a quota, is removed, and the run goes on. Each `resume` tries again. Until then that file has no spare.
 
-**What remains.** The record's copy is not optional: recovery, merging and the final check all rely on both series, and making it so was not tried.
-One machine now refuses an earlier release's folder that lacks the room, before it changes anything, so that release can still go on. That check sees no quota,
-does not count the next checkpoint, and is not made by several machines with a shared folder; those runs exit with 3 until they have room.
+The record's copy is not optional: recovery, merging and the final check rely on both series. So an earlier release's folder without room is refused before anything
+changes, and that release can still go on. The first check asked only for the free bytes, left out the next checkpoint, and was made only by a single machine.
+Now the room for the copy, a checkpoint and a sixteenth more is allocated, which shows a quota, and is held while the spares are written.
+Where all machines see one record, the one that drafts the terms does that, so all refuse together.
 
-**Test.** `tests/cli/test_tight_disks.py`, whose last test is expected to fail.
+**Cost.** Such a run needs the room before 0.5.1 goes on with it. Without `fallocate`, as on NFS 3, only the free bytes count, and a quota still ends it with 3.
+
+**Test.** `tests/cli/test_tight_disks.py`.

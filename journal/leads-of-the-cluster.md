@@ -9,7 +9,7 @@ Suspicions that earlier tests had no time for, tried on the real programs before
 | MPICH hangs in its end, or gives status 9 | A build with MPICH 4.0 and 2 to 4 ranks on a loaded machine, 23 times each: a finish, SIGUSR1, SIGTERM in the start, a paused rank, and a refusal. | Not seen. Each ended with its documented status, and none waited in MPI's end. |
 | A rank's restart resets the wait for an eviction | One rank, or all, killed during the wait. | [Bug 307](bug-307-restart-puts-an-eviction-off.md). |
 | A `generation-N.json` votes again when a run returns to an earlier list | A second list that moved the indices, an eviction there, and the first list again. | [Bug 337](bug-337-file-of-an-earlier-list-votes.md). |
-| A requeued job is refused while a cut-off node holds the lock | Two tasks with Slurm's variables. One was killed and one paused, and the job was started again. No network file system was tried. | Both exit with 2 and say that the folder is in use. That is the lock's purpose, since the old task could still write. The job must be submitted again once the lock is free. |
+| A requeued job is refused while a cut-off node holds the lock | Two tasks with Slurm's variables. One was killed and one paused, and the job was started again. No network file system was tried. | Both exit with 2 and say that the folder is in use. That is [bug 386](bug-386-requeued-job-meets-lock.md). |
 | `going on without` is said just before the run ends | An eviction after which no disk had one rank's state. | It is said once the ranks have joined, and the next line says why they cannot load the checkpoint. All exit with 3, as promised, so the wording was left. |
 | A failed write of the history ends the agreement process | A failed sync in a recovery. | [Bug 380](bug-380-history-write-fails-in-silence.md). |
 | Machines differ in `--progress-timeout` | A hung disk on a patient machine. | [Bug 381](bug-381-progress-timeouts-differ.md). |
