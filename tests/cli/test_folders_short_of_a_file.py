@@ -44,3 +44,12 @@ def test_an_empty_mark_does_not_hide_that_the_record_is_another_runs(lab):
     shutil.rmtree(lab.path / "run/record")
     (lab.path / "other/record").rename(lab.path / "run/record")
     assert "different models" in lab.call("spikes", "run", expect=2).stderr
+
+
+def test_an_outdated_spare_of_run_json_is_not_offered(lab):
+    lab.call("run", MODEL, "--out", "run")
+    (lab.path / "run/model").rename(lab.path / "model")
+    (lab.path / "run/model").symlink_to(lab.path / "model")
+    lab.call("resume", "run", "--duration", 210)
+    (lab.path / "run/run.json").unlink()
+    assert "run.json.spare" not in lab.call("resume", "run", expect=2).stderr

@@ -5,6 +5,7 @@ import random
 import shutil
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -171,3 +172,22 @@ def test_an_upgrade_overwrites_no_file_with_the_name_of_a_spare(lab, name):
     file.rename(run / "model/notes.spare")
     lab.call("resume", "run", "--duration", 150)
     assert are_intact([run / "model/notes.spare"])
+
+
+def test_a_refused_machine_keeps_no_copy_of_an_edge_file_that_was_set(lab):
+    shutil.copy(MODEL.with_name("plastic_edges.csv"), lab.path / "other.csv")
+    projections = tomllib.loads(MODEL.read_text())["projection"]
+    number = next(nth for nth, each in enumerate(projections) if "file" in each)
+    cluster, edges = Cluster(lab, 2), ("--set", f"projection.{number}.file={lab.path}/other.csv")
+    first = cluster.run(0, *edges)
+    assert cluster.run(1, *edges, "--seed", 99).end() == 2
+    assert not (lab.path / "disk1").exists()
+    assert [cluster.run(1, *edges).end(), first.end()] == [0, 0]
+
+
+def test_a_rerun_takes_no_files_of_the_last_release(lab):
+    old = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "backup")
+    lab.call("run", old / "model/model.toml", "--out", "run", "--duration", 10)
+    assert lab.report()["model_digest"] == lab.report("backup")["model_digest"]
+    shutil.copytree(lab.path / "run", old, dirs_exist_ok=True)
+    lab.call("resume", "backup", "--duration", 150, expect=2)

@@ -51,6 +51,17 @@ def test_an_old_folder_does_not_hide_that_the_origin_ended_without_a_checkpoint(
     assert not any((lab.path / folder).exists() for folder in cluster.folders)
 
 
+def test_an_old_folder_gives_no_weights_beside_a_later_one(lab):
+    cluster = Cluster(lab, 3)
+    warm = warm_up(cluster)
+    shutil.copytree(lab.path / warm[0], lab.path / "old")
+    extend_without_the_last(cluster, warm)
+    for folder in warm[1:]:
+        shutil.copytree(lab.path / folder, lab.path / "old" / folder)
+    refusal = lab.call("weights", "old", "--synapse-type", "learning", expect=2).stderr
+    assert "old/warm1 has saved step 800" in refusal
+
+
 def test_a_rescale_is_judged_by_the_latest_folder_of_the_origin(lab):
     cluster = Cluster(lab, 3)
     warm = warm_up(cluster)

@@ -15,8 +15,8 @@ bool has_files_before_0_5(Disk& disk, const Path& folder) {
 }  // namespace
 
 Digest as_begun(const Manifest& manifest, Digest digest) {
-  constexpr Digest since_0_5 = 5;
-  return manifest.begun_by < sim::Release::v0_5 ? digest : mix(digest + since_0_5);
+  if (manifest.begun_by < sim::Release::v0_5) return digest;
+  return mix(digest + (manifest.begun_by == sim::Release::v0_5 ? 5 : 51));
 }
 
 Digest label_of(const Manifest& manifest) {

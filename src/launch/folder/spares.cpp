@@ -99,6 +99,7 @@ std::string how_to_mend(const Path& folder) try {
   std::vector<std::string> commands;
   std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest) {
+    if (!can_add_to_model_folder(folder)) return {};  // Its spare has missed the later commands' options.
     manifest = manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
     commands.push_back(command_to_copy(spare_manifest_file(folder), manifest_file(folder)));
   }

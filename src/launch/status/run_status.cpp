@@ -6,6 +6,7 @@
 #include <cmath>
 #include <set>
 
+#include "launch/folder/identity.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "launch/status/report_file.hpp"
 #include "launch/system/signals.hpp"
@@ -194,6 +195,14 @@ void require_saved_end(const Path& folder, const Manifest& manifest, Step last_s
     throw InputError(folder.string() + ": a reference keeps no state or learned weights");
   const Ending ending = read_ending(folder).value_or(Ending());
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
+  for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
+    const StoredSteps theirs = stored_steps(*make_system_disk(), leaver.folder);
+    // After a crash, the marks of up-to-date disks may differ by a save.
+    if (theirs.saved <= stored.saved || !(stored.ended || theirs.ended)) continue;
+    throw InputError(fmt::format(
+        "{} is an old folder of the run, since {} has saved step {}; copy the others into that one instead",
+        folder.string(), leaver.folder.string(), theirs.saved));
+  }
   if (stored.saved < ending.last_saved_step) {
     throw InputError(fmt::format(
         "{}: the file in record/ that says that step {} is saved is lost, which resume makes up for",

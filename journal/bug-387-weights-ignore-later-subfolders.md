@@ -1,0 +1,11 @@
+# Bug 387: `weights` gave an old folder's weights as the final ones
+
+**Found by.** A model that tested folders and saves.
+
+**How it showed.** The other machines' later folders had been copied into an old one, as the message advised.
+
+**Cause.** Only parts were taken from subfolders, and the step from the folder itself.
+
+**Fix.** `weights` refuses and names the later subfolder. `status` and `spikes` still describe the folder itself. If neither folder has ended, the weights come with their step, as before.
+
+**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` in `tests/cli/test_origins_of_machines.py`.
