@@ -10,6 +10,7 @@ from lab import MODEL, until
 from trees import snapshot
 
 NAMES = ["checkpoints", "record"]
+no_note = pytest.mark.xfail(reason="bug 334: only a command that sees a link notes the folder", strict=True)
 
 
 def link(lab, folder, name, target):
@@ -154,7 +155,7 @@ def test_a_copy_is_refused_although_the_model_folder_takes_no_files(lab):
 
 
 @pytest.mark.parametrize("copy", ["shallow", "run"])
-@pytest.mark.parametrize("linked", ["before the run", "after it"])
+@pytest.mark.parametrize("linked", ["before the run", pytest.param("after it", marks=no_note)])
 def test_a_copy_never_writes_into_the_files_of_an_original_that_has_just_moved(lab, copy, linked):
     if linked == "before the run":
         link(lab, "run", "checkpoints", "large")

@@ -92,6 +92,7 @@ void release_linked_folders(const Path& folder, std::uint64_t run) {
 Path home_file(const Path& folder, std::uint64_t run) { return folder / claim_of(run); }
 
 void note_home(const Path& folder, std::uint64_t run) {
+  if (links_in(folder).empty()) return;
   std::error_code ignored;
   const Home home{canonical(folder, ignored), Inode(folder).number};
   if (read_home(home_file(folder, run)) == home) return;

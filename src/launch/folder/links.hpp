@@ -6,11 +6,10 @@
 
 namespace spikemux::launch {
 
-/// Holds the folder's path and inode. A copy takes it along, and so knows that it is not the original.
+/// Holds the path and inode of a folder with such a link. By it, a copy knows that it is not the original.
 /// It lies in DIR itself: model/ may take no files, and machines with several paths may share a linked
 /// folder.
 Path home_file(const Path& folder, std::uint64_t run);
-/// Also without a link, which may be made before the next command.
 void note_home(const Path& folder, std::uint64_t run);
 
 /// A linked folder holds an empty file with its run's id, since the run may be long in saving anything there.

@@ -119,7 +119,12 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (!terms.refusal.empty()) terms.manifest.reset();
     if (terms.manifest) terms.manifest = decide(*terms.manifest);
     terms.origin = group_.member;
-    return terms.encode();
+    Terms encoded = terms.encode();
+    // A member would take a refusal of a lower revision for an earlier command's, and wait.
+    for (const auto& [machine, state] : states) {
+      if (!terms.manifest) encoded.revision = std::max(encoded.revision, state->revision);
+    }
+    return encoded;
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
   callbacks.shares_folder = [this] { return lock_->is_shared(); };
