@@ -117,7 +117,8 @@ void declare_saved(const Context& context, Mark mark) {
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     put_mark(context.disk, context.folder, mark,
-             {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context)});
+             {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context)},
+             context.keeps_record());
   }
   context.communicator.barrier(checkpoint_channel);
 }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checkpoint/sealed_file.hpp"
+#include "checkpoint/segment.hpp"
 #include "spikemux/record.hpp"
 
 namespace spikemux::checkpoint {
@@ -16,6 +17,7 @@ struct MarkFile {
   bool is_intact = false;
   MarkContent content = {};
   std::uint32_t format = 0;
+  RecordEpochs epochs = {};
 };
 
 void write_content(const MarkContent& content, ByteWriter output) {
@@ -34,6 +36,43 @@ MarkContent read_content(ByteReader& input) {
   return content;
 }
 
+RecordEpochs epochs_among(const std::vector<std::string>& names, const Mark& mark, bool is_keeper) {
+  const std::vector<SegmentId> segments = parse_all<SegmentId>(names);
+  RecordEpochs epochs;
+  for (const SegmentPiece& piece : cover(segments, {0, is_keeper ? mark.held : mark.reached()})) {
+    const Epoch epoch = segments[piece.segment].epoch;
+    if (!epochs.empty() && epochs.rbegin()->second == epoch) epochs.erase(std::prev(epochs.end()));
+    epochs[piece.range.last] = epoch;
+  }
+  if (is_keeper && mark.saved > mark.held) epochs[mark.saved] = mark.epoch;  // These are on their way.
+  return epochs;
+}
+
+Bytes body_of(const RecordEpochs& epochs) {
+  Bytes body;
+  for (const auto& [last, epoch] : epochs) {
+    ByteWriter(body).put(last);
+    ByteWriter(body).put(epoch);
+  }
+  if (!body.empty()) ByteWriter(body).put(checksum(body));
+  return body;
+}
+
+RecordEpochs read_body(const SealedFile& file) {
+  Bytes body;
+  file.read(body_offset, file.body_end() - body_offset, body);
+  if (body.empty()) return {};
+  const ByteView entries = ByteView(body).first(body.size() - std::min(body.size(), sizeof(Digest)));
+  if (ByteReader(ByteView(body).subspan(entries.size())).get<Digest>() != checksum(entries))
+    throw Damage(file.path(), "its body is damaged");
+  RecordEpochs epochs;
+  for (ByteReader input(entries); !input.empty();) {
+    const auto last = input.get<Step>();
+    epochs[last] = input.get<Epoch>();
+  }
+  return epochs;
+}
+
 /// Another machine may just be removing the file.
 MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
   try {
@@ -41,7 +80,7 @@ MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
     const Bytes description = file.read_description();
     ByteReader input(description);
     if (const auto mark = Mark::parse(input.text()))
-      return {path, *mark, true, read_content(input), file.version()};
+      return {path, *mark, true, read_content(input), file.version(), read_body(file)};
   } catch (const FormatError&) {
   } catch (const DiskError&) {
   }
@@ -115,19 +154,26 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::v
   return file ? std::optional(file->mark) : std::nullopt;
 }
 
+RecordEpochs record_epochs(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
+  return newest_file(disk, run_folder, names).value_or(MarkFile()).epochs;
+}
+
 std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch) {
   const std::optional<MarkFile> file = newest_file(disk, run_folder, list_record(disk, run_folder));
   return file && file->mark.epoch == epoch ? file->content.bridges : std::vector<Bridge>();
 }
 
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content,
+              bool is_keeper) {
   const Path folder = record_in(run_folder);
   const std::vector<std::string> earlier = disk.list(folder);
   Bytes description;
   ByteWriter(description).array(mark.name());
   write_content(content, ByteWriter(description));
   NewFile file(disk, folder / mark.name());
-  seal(file.file(), FileKind::mark, body_offset, description);
+  const Bytes body = body_of(epochs_among(earlier, mark, is_keeper));
+  if (!body.empty()) file.file().write(body_offset, body);
+  seal(file.file(), FileKind::mark, body_offset + body.size(), description);
   file.publish();
   disk.sync_folder(folder);
   for (const MarkFile& old : read_marks(disk, run_folder, earlier)) {

@@ -1,6 +1,4 @@
 // A crash leaves segments of steps that were never saved, and a host may compute those otherwise next time.
-#include <gtest/gtest-spi.h>
-
 #include <thread>
 
 #include "checkpoint/names.hpp"
@@ -59,19 +57,34 @@ TEST_P(UnsavedSegment, DoesNotStandInForALostOneThatHasACopy) {
   EXPECT_EQ(finish_at(80).result.first_step, 50U);
 }
 
-// Expected to fail: bug 372.
 TEST_P(UnsavedSegment, IsNotReadInPlaceOfALostOne) {
   leave_unsaved_segments();
   finish_at(50);
   lose_the_segment_that_ends_at(50);
-  const auto is_right_or_refused = [&] {
-    try {
-      return read_record(folder()) == simulate_plainly(model, 50).record;
-    } catch (const FormatError&) {
-      return true;
-    }
+  EXPECT_THROW(read_record(folder()), FormatError);
+  finish_at(50);
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 50).record);
+}
+
+TEST_P(UnsavedSegment, IsNotReadInPlaceOfALostOneAfterALaterCall) {
+  leave_unsaved_segments();
+  finish_at(50);
+  finish_at(55);
+  lose_the_segment_that_ends_at(50);
+  EXPECT_THROW(read_record(folder()), FormatError);
+}
+
+TEST_P(UnsavedSegment, IsNotReadInPlaceOfStepsThatAreStillOnTheirWay) {
+  if (machines() == 1) GTEST_SKIP() << "one machine's mark waits for the record";
+  leave_unsaved_segments();
+  before_disk = [&](std::string_view operation, const Path& path) {
+    if (operation != "create" || !path.filename().string().starts_with("steps0000000041")) return;
+    while (stored_steps(disk, folder()).saved == 40)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    throw Error("killed");
   };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right_or_refused()), "is_right_or_refused");
+  ASSERT_EQ(run_all(machines(), machines(), 100)[0].status, 1);
+  EXPECT_EQ(read_record(folder()), simulate_plainly(model, 40).record);
 }
 
 TEST_P(UnsavedSegment, DoesNotStandInForStepsThatOnlyTheCheckpointHolds) {
