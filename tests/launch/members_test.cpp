@@ -139,6 +139,25 @@ TEST(Agreement, AMachineThatHasMissedAnEpochMakesNoBareMajority) {
   }
 }
 
+// It may have gone on under another list. If it knows a later generation, it has been taken back.
+TEST(Agreement, AnEvictedMachinesLaterEpochCostsNoVoteAtAStart) {
+  for (const bool was_taken_back : {false, true}) {
+    Members members(4, 3s);
+    members.cut_off = {0};
+    for (const Machine machine : {1, 2})
+      members.start(
+          machine,
+          {.history = {.ran = {1, {0, 1, 2}}, .votes = true, .epoch = 5}, .run = 7, .evict_after = 3s});
+    History history = History::blank(4);
+    history.ran.number = was_taken_back ? 2 : 0;
+    history.epoch = 6;
+    members.start(3, {.history = history, .run = 7, .evict_after = 3s});
+    members.run_for(10s);
+    EXPECT_EQ(members[1].own().history.is_in_doubt, was_taken_back);
+    EXPECT_EQ(members[1].own().terms.has_value(), !was_taken_back);
+  }
+}
+
 TEST(Agreement, ASleeperThatHasMissedAnEpochMakesNoBareMajority) {
   for (const Epoch joined : {5, 6}) {
     Members members(3, 3s);

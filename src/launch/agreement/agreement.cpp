@@ -325,8 +325,10 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (dismissal_ != Dismissal::none) return;
   // A successor on another machine may have had this one's place, and voted there. An evicted machine's
   // epoch may be of another list.
-  if (state.run == own_.run && state.history.epoch > std::max(own_.history.epoch, joined_epoch_) &&
-      !evicts(own_, from, state)) {
+  const bool has_taken_part =
+      contains(own_.history.ran.machines, from) || state.history.ran.number > own_.history.ran.number;
+  if (state.run == own_.run && has_taken_part &&
+      state.history.epoch > std::max(own_.history.epoch, joined_epoch_)) {
     own_.history.is_in_doubt = true;
     missed_epoch_ = std::max(missed_epoch_, state.history.epoch);
   }
