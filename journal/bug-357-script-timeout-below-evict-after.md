@@ -6,6 +6,6 @@
 
 **Cause.** The scripts took `--timeout` as given, where the program raises it above `--evict-after`.
 
-**Fix.** They raise it likewise, for all their waits.
+**Fix.** They ask the program for its timeout, and take that for all their waits.
 
 **Test.** `tests/python/test_nest_regrouping.py`: `test_a_dead_first_host_is_evicted_beside_a_short_timeout`.

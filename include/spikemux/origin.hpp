@@ -20,6 +20,9 @@ struct Origin {
   friend bool operator==(const Origin&, const Origin&) = default;
 };
 
+/// In the message of the InputError that refuses a branch whose origin's state no machine has any more.
+inline constexpr const char* lost_origin_words = "this run is a branch, and cannot compute";
+
 /// What a run's files are written under. `model` is from Simulation::connect. Runs of one model with other
 /// pasts must not take each other's files.
 inline Digest stored_digest(Digest model, const std::optional<Origin>& origin) {

@@ -71,10 +71,9 @@ Findings search_folders(const Context& context, const RecoveryOptions& options, 
   Findings all = search(context, true, options, saved, observer);
   if ((all.summary && !options.needs_final_state) || all.choice.step() >= context.origin->step) return all;
   throw InputError(
-      fmt::format("the checkpoint of step {} cannot be loaded: {}; this run is a branch, and cannot compute "
-                  "the steps up to {} without {}",
-                  std::max(saved, context.origin->step), all.choice.loss, context.origin->step,
-                  context.origin->folder.string()));
+      fmt::format("the checkpoint of step {} cannot be loaded: {}; {} the steps up to {} without {}",
+                  std::max(saved, context.origin->step), all.choice.loss, lost_origin_words,
+                  context.origin->step, context.origin->folder.string()));
 }
 
 }  // namespace spikemux::checkpoint

@@ -36,5 +36,6 @@ int plan(const Arguments& arguments);
 int rehearse(const Arguments& arguments);
 int models(const Arguments& arguments);
 int census(const Arguments& arguments);
+int terms(const Arguments& arguments);
 
 }  // namespace spikemux::cli

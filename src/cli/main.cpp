@@ -73,6 +73,8 @@ class CommandLine {
     add_command("tasks", "For the Python package: how many tasks were started with this one", tasks)
         .group("");
     add_model(*add_command("census", "For the Python package: count the connections", census).group(""));
+    add_options(*add_command("terms", "For the Python package: how long runs wait", terms).group(""),
+                {"timeout", "evict-after"});
   }
 
   int run(int count, char** words) {

@@ -1,40 +1,50 @@
-"""A script's host that freezes, and keeps its files open."""
+"""A script's hosts that freeze, and keep their files open."""
 
 import os
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
-import pytest
 import spikemux
 from test_nest_host_faults import START
-from test_nest_hosts import Hosts
+from test_nest_hosts import PATIENCE_S, Hosts
+
+QUICK = ("--evict-after", "2", "--timeout", "7")
 
 
-def wait_until_it_simulates(folder):
-    deadline = time.monotonic() + 120
+def wait_until(condition):
+    deadline = time.monotonic() + PATIENCE_S
     while time.monotonic() < deadline:
-        try:
-            if spikemux.Run(folder).status().done_step > 1000:
+        with suppress(spikemux.SpikemuxError, OSError):  # The run has not begun.
+            if condition():
                 return
-        except spikemux.SpikemuxError:  # It has not begun.
-            time.sleep(0.01)
+        time.sleep(0.01)
+    raise TimeoutError
 
 
-@pytest.mark.xfail(reason="bug 364: the next Simulate finds the folder in use")
+def freeze(hosts, index):
+    """Gives its processes. They are thawed before the test's end."""
+    frozen = [hosts.processes[index].pid]
+    for pid in frozen:
+        os.kill(pid, signal.SIGSTOP)
+        for file in Path(f"/proc/{pid}/task").glob("*/children"):
+            frozen += map(int, file.read_text().split())
+    hosts.callback(thaw, frozen)
+    return frozen
+
+
+def thaw(frozen):
+    while frozen:
+        os.kill(frozen.pop(), signal.SIGCONT)
+
+
 def test_a_script_goes_on_in_a_shared_folder_after_a_frozen_host_was_evicted(tmp_path):
     out = tmp_path / "shared"
     text = START + "nest.Simulate(20000)\nnest.Simulate(20000)\n"
-    with Hosts(tmp_path, text, 3, "--evict-after", "2", "--timeout", "7", "--out", str(out)) as hosts:
-        wait_until_it_simulates(out / "run-1")
-        frozen = [hosts.processes[2].pid]
-        try:
-            for pid in frozen:
-                os.kill(pid, signal.SIGSTOP)
-                for file in Path(f"/proc/{pid}/task").glob("*/children"):
-                    frozen += map(int, file.read_text().split())
-            errors = [each.communicate(timeout=60)[1] for each in hosts.processes[:2]]
-        finally:
-            for pid in reversed(frozen):
-                os.kill(pid, signal.SIGKILL)
+    with Hosts(tmp_path, text, 3, *QUICK, "--out", str(out)) as hosts:
+        wait_until(lambda: spikemux.Run(out / "run-1").status().done_step > 1000)
+        freeze(hosts, 2)
+        errors = [each.communicate(timeout=PATIENCE_S)[1] for each in hosts.processes[:2]]
         assert [each.returncode for each in hosts.processes[:2]] == [0, 0], errors[0]
+        assert spikemux.Run(max(out.iterdir())).status().done_step == 400500

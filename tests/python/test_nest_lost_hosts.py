@@ -34,6 +34,25 @@ print(nest.Rank() == 0 and recorder.events["times"])
         assert hosts.ends() == [(0, expected), (9, ""), (9, ""), other, other]
 
 
+def test_the_past_is_repeated_with_the_spikes_that_a_longer_tau_plus_needs(tmp_path):
+    text = START.replace(
+        "nest.Simulate", 'nest.Connect(neuron, neuron, syn_spec="stdp_pl_synapse_hom")\nnest.Simulate'
+    )
+    text += """
+for current in (510.0, 520.0, 530.0):
+    neuron.I_e = current
+    nest.Simulate(10)
+nest.SetDefaults("stdp_pl_synapse_hom", {"tau_plus": 30.0})
+nest.Simulate(10)
+if HOST > 2:
+    os._exit(9)
+nest.Simulate(50)
+print(nest.Rank() == 0 and recorder.events["times"])
+"""
+    with Hosts(tmp_path, text, 5, *QUICK) as hosts:
+        assert hosts.ends() == [(0, alone(text, tmp_path)), *[(0, "False\n")] * 2, *[(9, "")] * 2]
+
+
 def test_a_new_first_host_writes_each_simulates_events_where_they_were_to_go(tmp_path):
     text = f"""{START}
 nest.overwrite_files = True

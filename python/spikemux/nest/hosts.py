@@ -11,19 +11,20 @@ import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import replace
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Protocol
 
 from numpy.typing import NDArray
 
-from ..errors import InputError, RunStopped
+from ..errors import InputError, RunStopped, SpikemuxError
 from ..model import Table
+from ..program import as_options, call
 from ..runs import Run
 from .errors import unsupported
 from .host_link import Message, Rows, address_of
 from .round import FAILED, RELINK_S, Caller, Desk, Round, is_gone
 
-DEFAULT_TIMEOUT_S = 300.0
 START_PHASES = 3  # Each may wait out the timeout, so the hosts' runs give up that far apart.
 END = ["end"]
 AGAIN = ["again"]
@@ -47,8 +48,6 @@ class Hosts:
         self._rounds = 0
         self._voters = 0  # While runs fail to start: how many hosts were there before the first of those.
         self._process = os.getpid()
-        self._timeout_s = DEFAULT_TIMEOUT_S
-        self._evict_after_s: float | None = None
         self._provided: set[str] = set()  # Since the last meeting.
         self._denied: set[str] = set()  # What the script was not given, since this host was not the first.
         self._has_failed = False
@@ -70,6 +69,19 @@ class Hosts:
     @property
     def members(self) -> list[int]:
         return list(self._members)
+
+    @cached_property
+    def _terms(self) -> Table:
+        waits = {key: self._options.get(key) for key in ("timeout", "evict_after")}
+        return dict(json.loads(call("terms", *as_options(waits))))
+
+    @property
+    def _timeout_s(self) -> float:
+        return float(self._terms["timeout_s"])
+
+    @property
+    def _evict_after_s(self) -> float | None:
+        return self._terms.get("evict_after_s")
 
     def have_lost_neighbours(self, earlier: list[int]) -> bool:
         """Then a checkpoint that those hosts have saved on their own disks has lost both copies of a part."""
@@ -99,9 +111,23 @@ class Hosts:
         """It may have evicted some."""
         self._voters = 0
         if len(self._members) > 1:
-            indices = list(self._members)
-            history = json.loads((run.folder / f"generation-{indices.index(self._index)}.json").read_bytes())
-            self._keep_only([indices[at] for at in history["ran"]["hosts"]])
+            self._keep_only(self._hosts_of(self._history_in(run.folder)["ran"]))
+
+    def _history_in(self, folder: Path) -> Table:
+        position = self.members.index(self._index)
+        return dict(json.loads((folder / f"generation-{position}.json").read_bytes()))
+
+    def _hosts_of(self, generation: Table) -> list[int]:
+        indices = self.members
+        return [indices[at] for at in generation["hosts"]]
+
+    def _not_evicted_in(self, folder: Path) -> list[int]:
+        """By a run that has stopped, as far as this host has heard."""
+        try:
+            history = self._history_in(folder)
+        except FileNotFoundError:
+            return self.members
+        return self._hosts_of([history["ran"], *history["entered"]][-1])
 
     def start(self) -> None:
         """Opens a round, in which this host's script shows that it lives."""
@@ -115,11 +141,6 @@ class Hosts:
             raise InputError(f"--hosts needs a --secret-file, and a --host-index below {self._listed}")
         try:
             secret = Path(self._options["secret_file"]).read_bytes().rstrip()
-            self._timeout_s = float(self._options.get("timeout") or DEFAULT_TIMEOUT_S)
-            evict_after = self._options.get("evict_after") or "never"
-            self._evict_after_s = None if evict_after == "never" else float(evict_after)
-            if (silence_s := self._evict_after_s) is not None:  # As the program raises it for the runs.
-                self._timeout_s = max(self._timeout_s, silence_s + max(5, silence_s / 50))
             address_of(self._members[min(self._members)])
         except (OSError, ValueError) as error:
             raise InputError(f"the options for several hosts cannot be used: {error}") from None
@@ -155,12 +176,19 @@ class Hosts:
         with self._carrying_out(order):
             yield
 
-    def regroup(self, is_final: Callable[[], bool]) -> bool:
+    def may_mend(self, error: SpikemuxError) -> bool:
+        """Whether a run may have failed for a lost host. With any other error, this one leaves at once."""
+        return isinstance(error, RunStopped) or (
+            self.are_several and self._terms["lost_origin"] in str(error)
+        )
+
+    def regroup(self, folder: Path, is_final: Callable[[], bool]) -> bool:
         """Within a meeting, after a run has stopped. Whether those that have come may retry.
 
         The program evicts no host that has never joined the run, so the scripts must. The lowest one
         that answers leads. Two may do so in a cut cluster, but only one can have a majority of the voters.
         If all come, one was away for a while, or the run cannot start at all: so they retry only once.
+        None joins a host that the run has evicted: those and a later one could outnumber the run's rest.
         """
         if self._evict_after_s is None or len(self._members) < 3:
             return False
@@ -168,10 +196,11 @@ class Hosts:
         own = replace(self._next_round(), timeout_s=START_PHASES * self._timeout_s)
         sign_of_life = Desk(replace(own, hosts={self._index: self._members[self._index]}))
         try:
-            if is_final():
+            peers = self._not_evicted_in(folder)
+            if self._index not in peers or is_final():
                 return False
             self._voters = self._voters or before
-            leader = self._lowest_that_answers()
+            leader = self._lowest_that_answers(peers)
         finally:
             sign_of_life.close(AGAIN, [], 0)
         own = replace(own, hosts={index: host for index, host in own.hosts.items() if index >= leader})
@@ -179,7 +208,7 @@ class Hosts:
             self._side = Caller(own, self._index)
             order = self._request(self._side, ["meet", AGAIN])[0]
         else:
-            self._side = Desk(own, self._failed)
+            self._side = Desk(own, self._failed, barred=own.hosts.keys() - peers)
             self._side.call_the_silent()
             requests = self._gather(lambda _: False)
             order = self._order("go", _agreed(AGAIN, requests), requests)
@@ -187,10 +216,10 @@ class Hosts:
         self._has_failed = False
         return order[1] == AGAIN and (is_first_failure or len(self._members) < before)
 
-    def _lowest_that_answers(self) -> int:
+    def _lowest_that_answers(self, peers: list[int]) -> int:
         deadline = time.monotonic() + START_PHASES * self._timeout_s
         for index, host in self._members.items():
-            if index == self._index or not is_gone(host, self._silence_s):
+            if index == self._index or (index in peers and not is_gone(host, self._silence_s)):
                 return index
             self._has_failed = True
             if time.monotonic() > deadline:
@@ -202,9 +231,7 @@ class Hosts:
         self._has_failed |= has_failed and self.is_first and self._index > 0
         side, self._side = self._side, None
         if isinstance(side, Desk):
-            # After a regrouping that failed, the lower hosts are members still, but not of its round.
-            waiting = [index for index in self._members if has_failed and index > self._index]
-            side.close(["go", END, list(self._members)], waiting, RELINK_S)
+            side.close(["go", END, self.members], self.members if has_failed else [], RELINK_S)
         elif side is not None:
             side.close(FAILED if has_failed and not self._has_failed else None)
 

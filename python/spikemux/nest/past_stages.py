@@ -4,7 +4,7 @@ import pickle
 from collections.abc import Iterator
 from pathlib import Path
 
-from .stages import Stage
+from .stages import Stage, keeping_spikes_like
 
 
 class PastStages:
@@ -23,7 +23,7 @@ class PastStages:
         self._files[stage.last_step] = file
 
     def before(self, following: Stage) -> Iterator[Stage]:
-        """All stages have the same edges, so this one gives them."""
+        """All stages have the same edges and keep the same spikes, so this one gives those."""
         for file in (file for step, file in self._files.items() if step < following.last_step):
             stage: Stage = pickle.loads(file.read_bytes())
             for own, other in zip(
@@ -31,4 +31,4 @@ class PastStages:
             ):
                 if "file" in own:
                     own["file"] = other["file"]
-            yield stage
+            yield keeping_spikes_like(following.document, stage)

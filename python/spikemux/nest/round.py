@@ -49,14 +49,14 @@ def is_gone(host: str, silence_s: float) -> bool:
 class Desk:
     """The first host's side. Threads answer the others, whatever its script does meanwhile."""
 
-    def __init__(self, own: Round, failed: Collection[int] = ()) -> None:
+    def __init__(self, own: Round, failed: Collection[int] = (), barred: Collection[int] = ()) -> None:
         self._round = own
         lock = threading.Lock()
         self._arrived = threading.Condition(lock)  # The script waits for it,
         self._changed = threading.Condition(lock)  # and the threads for this.
         self._returned = float("-inf")  # When a host last spoke again after a silence.
         self.failed = set(failed) & own.hosts.keys()  # Those whose scripts have said so.
-        self._heard = dict.fromkeys(list(own.hosts)[1:], time.monotonic())
+        self._heard = {index: time.monotonic() for index in list(own.hosts)[1:] if index not in barred}
         self._requests: dict[int, Message] = {}
         self._answers: dict[str, Rows] = {}
         self._order: Message | None = None
@@ -131,11 +131,11 @@ class Desk:
         suffice: Callable[[Collection[int]], bool] = lambda _: False,
         silence_s: float = 0,
     ) -> None:
-        """Gives the order to these hosts, or to enough if the rest are silent. Afterwards none can get it."""
+        """Gives the order to these of its hosts, or to enough if the rest are silent. Later none gets it."""
 
         def all_have_it() -> bool:
             have = {index for index in indices if self._requests.get(index) == DONE}
-            awaited = set(indices) - have - self.failed
+            awaited = (self._heard.keys() & indices) - have - self.failed
             return not awaited or (time.monotonic() > self._gone_at(awaited, silence_s) and suffice(have))
 
         with self._changed:

@@ -31,8 +31,6 @@ from .stages import Stage, carried_back, differ, keeping_spikes_like, keeps_othe
 from .state_samples import StateSamples, recorder_name
 from .windows import MOST_STEPS
 
-LOST_ORIGIN = "this run is a branch, and cannot compute"  # The program's refusal, also after an eviction.
-
 
 class _HostsLost(Exception):
     """A run could not start, and the scripts have agreed to go on without some hosts."""
@@ -44,6 +42,9 @@ class StageRun(Stage):
     run_step: int | None  # Its end, if that is known. Only the latest stage's can differ from `last_step`.
     sampled: range  # The steps at which the run has recorded the state.
     hosts: list[int]  # Those that have saved its end.
+    entered: list[
+        int
+    ]  # Those that began it. One that was evicted since may be frozen, with the folder's lock.
     ahead: Record | None = None  # If the run was made to go beyond the Simulate that began it.
 
     def can_go_on(self, with_changes: bool) -> bool:
@@ -191,13 +192,13 @@ class Runner:
         assert last.run_step is not None
         if stage.last_step <= last.run_step:
             last.last_step = stage.last_step
-        elif (ahead := self._simulated_ahead(stage)) or self._state_samples:  # A resume takes no recorders.
+        elif (ahead := self._simulated_ahead(stage)) or not self._may_resume(last):
             following = ahead or self._simulated(stage, len(self._stages))
             self._stages[-1:] = [replace(last, last_step=last.run_step, ahead=None), following]
         else:
             self._stages[-1] = replace(last, run_step=None, ahead=None)
             simulate = partial(resume, last.run, **self._run_options(stage))
-            self._timed(simulate, partial(_is_final, last.run.folder, last.run_step))
+            self._timed(simulate, last.run.folder, partial(int, last.run_step))
             self._stages[-1] = replace(
                 last,
                 last_step=stage.last_step,
@@ -205,6 +206,10 @@ class Runner:
                 hosts=self._options.hosts.members,
                 ahead=None,
             )
+
+    def _may_resume(self, stage: StageRun) -> bool:
+        """A resume takes no recorders, and no folder that another list of hosts has locked."""
+        return not self._state_samples and stage.entered == self._options.hosts.members
 
     def _simulated_ahead(self, stage: Stage) -> StageRun | None:
         """As a branch, so that a repetition begins no earlier than this run did."""
@@ -295,22 +300,23 @@ class Runner:
         scratch = self._scratch
         file = self._files.save(model, scratch.path / "model.toml")
         out = self._options.next_kept_folder() or scratch.path / f"run-{next(self._numbers)}"
+        entered = self._options.hosts.members
         with refusals_at_script_lines(file):
             simulate = partial(_start, file, out, origin, stage, self._run_options(stage))
-            done = self._timed(simulate, lambda: _is_final(out, origin.status().done_step if origin else 0))
+            done = self._timed(simulate, out, lambda: origin.status().done_step if origin else 0)
         scratch.claim(done.folder)
         hosts = self._options.hosts.members
         return StageRun(
-            stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled, hosts
+            stage.document, stage.restarts, stage.last_step, done, stage.last_step, sampled, hosts, entered
         )
 
-    def _timed(self, simulate: Callable[[], Run], is_final: Callable[[], bool]) -> Run:
+    def _timed(self, simulate: Callable[[], Run], folder: Path, first_step: Callable[[], int]) -> Run:
         began = time.monotonic()
         try:
             done = simulate()
         except SpikemuxError as error:
-            is_fault = isinstance(error, RunStopped) or LOST_ORIGIN in str(error)
-            if is_fault and self._options.hosts.regroup(is_final):
+            hosts = self._options.hosts
+            if hosts.may_mend(error) and hosts.regroup(folder, lambda: _is_final(folder, first_step())):
                 raise _HostsLost from error
             raise
         self._options.hosts.note_run(done)
