@@ -10,7 +10,7 @@
 
 **Fix.** Scripts and `from_nest` round the interval as NEST does. An array that NEST would shift is refused by name,
 since its result there depends on the threads and is hardly what the script means. The find also showed that NEST ignores
-some changes between two `Run`s. Its manual calls that undefined, and ours now lists the difference.
+some changes between two `Run`s. That is [bug 368](bug-368-change-between-runs.md).
 
 **Test.** `tests/data/pynest/defaults_and_delays.py`, beside what NEST prints for it, and
 `test_values_that_nest_would_shift_past_a_left_out_autapse_are_refused`.

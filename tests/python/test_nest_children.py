@@ -1,6 +1,7 @@
 """A PyNEST script's own child processes."""
 
 import pytest
+import spikemux
 from test_nest_scripts import run_text
 
 START = """
@@ -60,3 +61,37 @@ print(len(glob.glob(os.environ["TMPDIR"] + "/spikemux-*/run*")))
 """
     result = run_text(text, "--threads", "1", folder=tmp_path)
     assert result.stdout == "1\n", result.stderr
+
+
+SPAWNING = """
+import multiprocessing, sys
+import nest
+from nest import random
+
+def trial(current):
+    nest.ResetKernel()
+    neuron, recorder = nest.Create("iaf_psc_exp", params={"I_e": current}), nest.Create("spike_recorder")
+    nest.Connect(neuron, recorder)
+    nest.Simulate(100)
+    return nest.__name__, recorder.n_events
+
+if __name__ == "__main__":
+    nest.Create("iaf_psc_exp")
+    nest.Simulate(1)
+    with multiprocessing.get_context(sys.argv[1]).Pool(2) as pool:
+        print(pool.map_async(trial, [400.0, 500.0, 600.0], 1).get(100))
+"""
+
+
+@pytest.mark.parametrize("method", ["spawn", "forkserver"])
+def test_workers_that_import_the_script_anew_get_this_nest_and_its_options(method, tmp_path):
+    result = run_text(SPAWNING, "--threads", "3", "--out", "kept", arguments=[method], folder=tmp_path)
+    assert result.stdout == f"{[('spikemux.nest', each) for each in (3, 6, 8)]}\n", result.stderr
+    reports = [spikemux.Run(tmp_path / f"kept/run-{number}").report() for number in range(1, 5)]
+    assert [each["layout"]["threads"] for each in reports] == [3] * 4
+
+
+def test_such_a_worker_writes_no_model(tmp_path):
+    result = run_text(SPAWNING, "--write-model", "m.toml", arguments=["spawn"], folder=tmp_path)
+    assert result.returncode == 2
+    assert "simulating in a spawned worker" in result.stderr

@@ -111,3 +111,82 @@ class Millivolts(float):
 def test_no_unit_is_dropped_in_a_list_or_a_random_value(use):
     with pytest.raises(spikemux.InputError, match="plain number"):
         use(nest.Create("iaf_psc_exp", 2), Millivolts(3))
+
+
+def set_one_by_one(synapses):
+    for weight, each in enumerate(synapses):
+        each.weight = float(weight)
+
+
+@pytest.mark.parametrize(("threads", "size"), [(1, 6), (2, 2)])
+@pytest.mark.parametrize(
+    "by_position",
+    [
+        lambda synapses: synapses.set(weight=list(range(len(synapses)))),
+        lambda synapses: synapses.set([{"weight": 1.0 * at} for at in range(len(synapses))]),
+        lambda synapses: synapses[:1].set(weight=0.0),
+        set_one_by_one,
+    ],
+)
+def test_positions_that_nest_leaves_open_serve_only_after_a_reading(threads, size, by_position):
+    nest.local_num_threads = threads
+    neurons = nest.Create("iaf_psc_exp", size)
+    nest.Connect(neurons, neurons)
+    with pytest.raises(spikemux.errors.UnsupportedError, match="by their position alone"):
+        by_position(nest.GetConnections())
+    assert nest.GetConnections().weight == [1.0] * size**2
+    by_position(nest.GetConnections())
+    assert nest.GetConnections().weight[0] == 0
+
+
+def test_positions_serve_where_nests_order_is_sure_or_the_pairs_are_random():
+    first, second = nest.Create("iaf_psc_exp", 6), nest.Create("iaf_psc_exp", 6)
+    nest.Connect(first, first)
+    nest.Connect(second, second, {"rule": "fixed_indegree", "indegree": 6})
+    nest.GetConnections(first).weight = [source for source in range(6) for _ in range(6)]
+    nest.GetConnections(first, first[0]).weight = list(range(6))
+    nest.GetConnections(first)[6:].delay = 2.0
+    nest.GetConnections(second).weight = list(range(36))
+    assert nest.GetConnections(first[2]).weight == [2.0] * 6
+    assert nest.GetConnections(second).weight == list(range(36))
+
+
+def test_a_learning_delay_stays_within_what_connect_gave_its_target():
+    source, targets = nest.Create("parrot_neuron"), nest.Create("iaf_psc_exp", 2)
+    learning = {"synapse_model": "stdp_pl_synapse_hom"}
+    nest.Connect(source, targets, syn_spec=learning | {"delay": [[2.0], [5.0]]})
+    nest.Connect(targets[0], targets[1], syn_spec=learning)
+    nest.Connect(targets[1], targets[0])
+    for delay in (2.1, [5.0, 2.0], nest.random.uniform(3, 4)):
+        with pytest.raises(spikemux.errors.UnsupportedError, match="longer delay for a learning synapse"):
+            nest.GetConnections(source).delay = delay
+    nest.GetConnections(source).delay = 1.0
+    nest.GetConnections(source).delay = [2.0, 4.0]
+    nest.GetConnections(targets).delay = 5.0
+    assert nest.GetConnections().delay == [5.0, 2.0, 4.0, 5.0]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda neuron, _: neuron.set(I_e=9.0, tau_m=5.0),
+        lambda neuron, _: neuron.set(t_ref=5.0),
+        lambda _, generator: generator.set(rate=5.0),
+        lambda _, generator: generator.set(stop=5.0),
+        lambda *_: nest.Create("dc_generator"),
+        lambda neuron, generator: nest.Connect(generator, neuron),
+    ],
+)
+def test_a_change_that_nest_needs_a_prepare_for_is_refused_between_runs(change):
+    nodes = nest.Create("iaf_psc_exp"), nest.Create("poisson_generator")
+    with nest.RunManager():
+        nest.Run(1)
+        with pytest.raises(spikemux.errors.UnsupportedError, match="between Prepare and Cleanup"):
+            change(*nodes)
+    assert nodes[0].I_e == 0
+    change(*nodes)
+
+
+@pytest.mark.parametrize("stop", [1e20, 1e300])
+def test_a_stop_beyond_nests_clock_is_never(stop):
+    assert nest.Create("dc_generator", params={"stop": stop}).stop == sys.float_info.max

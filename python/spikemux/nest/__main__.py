@@ -13,8 +13,8 @@ from ..program import call
 from .errors import PACKAGE, ResultsNeeded, say
 from .kernel import current, start
 from .options import Options
+from .provision import provide
 
-SUBMODULES = ("logic", "math", "random", "raster_plot", "voltage_trace")
 RUN_OPTIONS = (
     "processes",
     "threads",
@@ -62,10 +62,8 @@ def parse_arguments() -> tuple[Options, list[str]]:
 
 
 def run_script(command: list[str]) -> None:
-    package = sys.modules[str(__package__)]
-    sys.modules |= {"nest": package} | {f"nest.{name}": getattr(package, name) for name in SUBMODULES}
+    provide(current().options, Path(command[0]))
     sys.argv = command
-    sys.path[0] = str(Path(command[0]).resolve().parent)
     runpy.run_path(command[0], run_name="__main__")
 
 

@@ -89,12 +89,17 @@ def _converted(key: str, value: Any, default: Any) -> Any:
 class Catalog:
     def __init__(self) -> None:
         rules = node_rules() | {name: each.values for name, each in synapse_rules().items()}
-        self._models = {name: NestModel(name, name, each, each.defaults()) for name, each in rules.items()}
+        names = sorted(rules, key=lambda name: (name.removesuffix("_hpc").removesuffix("_lbl"), name))
+        self._models = {name: NestModel(name, name, rules[name], rules[name].defaults()) for name in names}
 
     def __getitem__(self, name: str) -> NestModel:
         if name not in self._models:
             raise unsupported(f"the model {name}")
         return self._models[name]
+
+    def position(self, model: NestModel) -> int:
+        """In NEST's order: by name, each with its variants, and then the copies as they were made."""
+        return list(self._models).index(model.name)
 
     def names(self, of_synapses: bool) -> list[str]:
         return [

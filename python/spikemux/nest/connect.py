@@ -1,6 +1,6 @@
 """Makes links of each `Connect`: a rule where a model file can say it, and else a list."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import product
 from typing import Any
@@ -18,7 +18,7 @@ from .errors import NESTError, script_line, unsupported
 from .links import Link, Piece
 from .neurons import MOST_DRAWN_AT_ONCE
 from .nodes import Ids, Nodes
-from .pairs import RULES, draw_pairs, expected_count, shape_of
+from .pairs import RULES, draw_pairs, expected_count, pairing_of, shape_of
 from .parameters import Parameter
 from .pieces import cut_rule
 from .settings import Settings
@@ -33,19 +33,26 @@ CONNECTIONS_PER_PIECE = 100
 class Connector:
     def __init__(self, catalog: Catalog, nodes: Nodes, settings: Settings) -> None:
         self.links: list[Link] = []
+        self._calls = 0
         self._metered: set[int] = set()  # Each pair of a multimeter and a neuron, as one number.
         self._catalog = catalog
         self._nodes = nodes
         self._settings = settings
 
-    def connect(self, sources: Ids, targets: Ids, conn_spec: Any, syn_spec: Any) -> None:
+    def connect(self, sources: Ids, targets: Ids, conn_spec: Any, syn_specs: Iterable[Any]) -> None:
         """The ids ascend, but for one_to_one."""
+        self._calls += 1
+        for syn_spec in syn_specs:
+            self._connect(sources, targets, conn_spec, syn_spec)
+
+    def _connect(self, sources: Ids, targets: Ids, conn_spec: Any, syn_spec: Any) -> None:
         rule = read_rule(conn_spec)
         check_sizes(rule, len(sources), len(targets))
         synapse, values = self._read_synapse(syn_spec)
         if connects_nothing(rule, sources, targets):  # Its delay must not shorten the interval.
             return
-        link = Link(("neuron", "neuron"), sources, targets, synapse, values, script_line(), rule)
+        roles, line = ("neuron", "neuron"), script_line()
+        link = Link(roles, sources, targets, synapse, values, line, self._calls, pairing_of(rule), rule)
         links = [link] if self._cut_into_projections(link) else list(self._listed(link))
         for each in links:
             self._check(each)

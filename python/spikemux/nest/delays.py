@@ -1,10 +1,14 @@
 """NEST's min_delay and max_delay: the extremes of all delays that there have ever been."""
 
+from typing import Any
+
 import numpy as np
 
 from .connect import Connector
+from .errors import unsupported
 from .links import Link
 from .listing import Listing
+from .nodes import Nodes
 from .pairs import expected_count
 from .parameters import Parameter
 from .settings import Settings
@@ -17,11 +21,33 @@ SURE_COUNT = 100  # A rule that is expected to draw more connections all but sur
 
 
 class DelayRange:
-    def __init__(self, connector: Connector, listing: Listing, settings: Settings) -> None:
+    def __init__(self, connector: Connector, nodes: Nodes, listing: Listing, settings: Settings) -> None:
         self._connector = connector
+        self._nodes = nodes
         self._listing = listing
         self._settings = settings
         self.former: list[int] = []  # The extremes of delays that have been replaced.
+        self._kept_for = np.zeros(0)  # For each node, the longest learning delay that Connect gave.
+        self._noted_links = 0
+
+    def refuse_longer_learning(self, changed: Link) -> None:
+        """Before the link changes. NEST keeps a target's spikes for as long as its Connects asked."""
+        links = self._connector.links
+        if self._noted_links < len(links):
+            self._kept_for = np.pad(self._kept_for, (0, self._nodes.size + 1 - len(self._kept_for)))
+            for link in links[self._noted_links :]:
+                if link.learns:
+                    np.maximum.at(self._kept_for, link.targets, self._longest_by_target(link))
+            self._noted_links = len(links)
+        if (self._longest_by_target(changed) > self._kept_for[changed.targets]).any():
+            raise unsupported(
+                "a longer delay for a learning synapse than Connect gave any onto its target, with which "
+                "NEST forgets spikes that it still needs; give the delay to Connect"
+            )
+
+    def _longest_by_target(self, link: Link) -> Any:
+        delay = link.values["delay"]
+        return self._settings.delay_steps(link.delay_extremes()[LONGEST] if link.rule else delay)
 
     def keep(self, link: Link) -> None:
         """Before its delays change."""

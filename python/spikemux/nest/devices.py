@@ -16,6 +16,7 @@ from .parameters import Parameter
 from .settings import Settings, in_tics
 
 BACKENDS = ("memory", "ascii", "screen")
+LAST_TIME_MS = 2**60 / 1000  # NEST takes any later one for infinite.
 SCHEDULES = {"amplitude_times": "amplitude_values", "rate_times": "rate_values"}
 
 
@@ -64,6 +65,8 @@ class Devices:
 def changed(model: NestModel, before: Table, changes: Table, settings: Settings) -> Table:
     """A device's values after a `set`, with its times on the grid."""
     values = before | changes
+    if values["stop"] > LAST_TIME_MS:
+        values["stop"] = UNLIMITED
     for key in changes.keys() & {"origin", "start", "stop", "interval", "dt"}:
         values[key] = min(values[key], UNLIMITED)
         if values[key] < UNLIMITED:

@@ -38,9 +38,10 @@ class Kernel:
         self.connector = Connector(self.catalog, self.nodes, self.settings)
         self.listing = Listing(self.nodes, self.settings)
         self.recorders = Recorders(self.nodes, self.connector.links, self.settings)
-        self.delays = DelayRange(self.connector, self.listing, self.settings)
+        self.delays = DelayRange(self.connector, self.nodes, self.listing, self.settings)
         self.writer = ModelWriter(options.write_model, self.settings) if options.write_model else None
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
+        self.read_links: set[Link] = set()  # Of these, it may know which connection stands where.
         self.is_prepared = False
         self.simulate_s = 0.0
         self._description = Description(self.nodes, self.connector, self.settings)
@@ -66,6 +67,10 @@ class Kernel:
         elif self.writer is None and files_of(self.recorders.outlets()):  # Also if no step follows.
             self._owed.append(Harvest(Window(0, 0), Window(0, 0), 1, 0, {}, self.recorders.outlets()))
         self.is_prepared = True
+
+    def refuse_if_prepared(self, change: str) -> None:
+        if self.is_prepared:
+            raise unsupported(f"{change} between Prepare and Cleanup, where NEST does not heed it in full")
 
     def run(self, duration_ms: float) -> None:
         if not self.is_prepared:
@@ -143,6 +148,8 @@ class Kernel:
     def _advance(self, last_step: int) -> None:
         if self._simulating_process not in (None, os.getpid()):
             raise unsupported("going on with a simulation in a forked process")
+        if not self.options.may_simulate:
+            raise unsupported("simulating in a spawned worker, with --hosts or --write-model")
         self._simulating_process = os.getpid()
         first_step = self.writer.first_open_step(self.passed_step) if self.writer else self.settings.step
         model = self._description.model_for(first_step, last_step, self.passed_step)

@@ -86,6 +86,8 @@ def set_values(kernel: Kernel, link: Link, rows: Rows, key: str, value: Any) -> 
         )
         changed = replace(listed, values=listed.values | {key: column})
     kernel.connector.check_delays(*changed.delay_extremes())
+    if key == "delay" and link.learns and link.joins_neurons:
+        kernel.delays.refuse_longer_learning(changed)
     vars(link).update(vars(changed))
     kernel.listing.forget(link)
 

@@ -43,6 +43,8 @@ class Link:
     synapse: NestModel
     values: Table  # Each a number, a Parameter with a law, or an array beside the pairs.
     line: str
+    call: int  # Which Connect made it.
+    pairing: str  # "all_to_all", "one_to_one" or "random", also once it is listed.
     rule: Table | None = None  # The keys of a projection.
     pieces: list[Piece] = field(default_factory=list)
     gain: Ratio = field(default_factory=Ratio)

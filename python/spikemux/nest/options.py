@@ -1,10 +1,17 @@
 """What the command line says about how a script's Simulates are carried out."""
 
-import multiprocessing
+import json
+import os
+import tempfile
 from pathlib import Path
 from typing import Any
 
 from .hosts import Hosts
+
+
+def _nameless_file() -> int:
+    with tempfile.TemporaryFile() as file:
+        return os.dup(file.fileno())
 
 
 class Options:
@@ -25,11 +32,31 @@ class Options:
         self.avoids_checkpoints = given.get("checkpoint_every") == "never"
         # Kept runs end with the script, hosts must decide alike, and a branch needs a checkpoint.
         self.may_run_ahead = out is None and not given.get("hosts") and not self.avoids_checkpoints
-        self._kept_runs: Any = out and multiprocessing.Value("q")  # Forked workers count on together.
+        self.may_simulate = True
+        self._run_options = given
+        self._tally = _nameless_file() if out else None  # A byte for each, also the workers'.
 
     def next_kept_folder(self) -> Path | None:
-        if not (self.out and self._kept_runs):
+        if self.out is None:
             return None
-        with self._kept_runs.get_lock():
-            self._kept_runs.value += 1
-            return self.out / f"run-{self._kept_runs.value}"
+        with open(f"/proc/self/fd/{self._tally}", "ab", buffering=0) as tally:
+            tally.write(b".")
+            return self.out / f"run-{tally.tell()}"
+
+    def for_workers(self) -> str:
+        is_plain = not (self.write_model or self.hosts.are_several)
+        tally = self.out and f"/proc/{os.getpid()}/fd/{self._tally}"
+        given = {"out": self.out, "progress": self.progress, "run_options": self._run_options, "tally": tally}
+        return json.dumps(given if is_plain else None, default=str)
+
+    @classmethod
+    def of_worker(cls, text: str) -> "Options":
+        if (given := json.loads(text)) is None:
+            options = cls()
+            options.may_simulate = False
+            return options
+        options = cls(given["out"] and Path(given["out"]), None, given["progress"], given["run_options"])
+        if options._tally is not None:
+            os.close(options._tally)
+            options._tally = os.open(given["tally"], os.O_WRONLY)
+        return options

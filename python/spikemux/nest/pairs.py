@@ -21,6 +21,12 @@ RULES = {
 }
 
 
+def pairing_of(rule: Table) -> str:
+    if rule["rule"] == "pairwise_bernoulli" and rule["p"] == 1:
+        return "all_to_all"
+    return "random" if RULES[rule["rule"]] else str(rule["rule"])
+
+
 def shape_of(rule: Table, sources: int, targets: int) -> tuple[int, ...] | None:
     """Of an array with a value for each connection. None if their number is random."""
     return {

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from . import link_status
 from .catalog import by_position, is_sequence
 from .collection import as_output
+from .connection_order import Filters, Members, in_nests_order
 from .errors import NESTError, unknown_name, unsupported
 from .kernel import Kernel
 from .link_status import Rows
@@ -20,32 +21,25 @@ from .nodes import Ids
 
 
 class SynapseCollection:
-    """Some connections, ordered by source. A rule's connections are listed only when something needs them."""
+    """Some connections, in NEST's order. A rule's connections are listed only when something needs them."""
 
     _kernel: Kernel
     _parts: list[tuple[Link, Rows]]
+    _filters: Filters
+    _is_arbitrary: bool  # Whether it was taken by positions at which NEST may have other connections.
 
-    def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]]) -> None:
-        self.__dict__.update(_kernel=kernel, _parts=parts)
+    def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]], filters: Filters) -> None:
+        self.__dict__.update(_kernel=kernel, _parts=parts, _filters=filters, _is_arbitrary=False)
 
     @cached_property
-    def _members(self) -> tuple[NDArray[Any], NDArray[Any]]:
-        """For each connection, the number of its part and its row in the link."""
-        links = [self._kernel.listing.listed(link) for link, _ in self._parts]
-        rows = [
-            np.arange(len(link.sources)) if own is None else own
-            for link, (_, own) in zip(links, self._parts, strict=True)
-        ]
-        none = np.empty(0, int)
-        sources = np.concatenate([none, *(link.sources[own] for link, own in zip(links, rows, strict=True))])
-        parts = np.repeat(np.arange(len(rows)), [len(own) for own in rows])
-        is_devices = np.array([not link.joins_neurons for link in links], bool)
-        order = np.lexsort([sources, is_devices[parts]])
-        return parts[order], np.concatenate([none, *rows])[order]
+    def _members(self) -> Members:
+        listed = [(self._kernel.listing.listed(link), rows) for link, rows in self._parts]
+        parts = [(link, np.arange(len(link.sources)) if rows is None else rows) for link, rows in listed]
+        return in_nests_order(self._kernel, parts, self._filters)
 
     def _by_part(self) -> Iterator[tuple[Link, NDArray[Any], NDArray[Any]]]:
         """Each link, with its connections' positions here and their rows."""
-        parts, rows = self._members
+        parts, rows = self._members.parts, self._members.rows
         order = np.argsort(parts, kind="stable")
         ends = parts[order].searchsorted(np.arange(1, len(self._parts)))
         for (link, _), positions in zip(self._parts, np.split(order, ends), strict=False):
@@ -62,17 +56,20 @@ class SynapseCollection:
         return len(self) == len(other) and self._identities() == other._identities()
 
     def _identities(self) -> list[tuple[Link, int]]:
-        parts, rows = self._members
+        parts, rows = self._members.parts, self._members.rows
         return [(self._parts[part][0], row) for part, row in zip(parts.tolist(), rows.tolist(), strict=True)]
 
     def __iter__(self) -> Iterator[SynapseCollection]:
-        return (self[i] for i in range(len(self._members[0])))
+        return (self[i] for i in range(len(self._members.rows)))
 
     def __getitem__(self, key: int | slice | list[int]) -> SynapseCollection:
-        parts, rows = (np.atleast_1d(each[key]) for each in self._members)
+        members = self._members
+        parts, rows, ties = (np.atleast_1d(each[key]) for each in (members.parts, members.rows, members.ties))
         numbers, own_parts = np.unique(parts, return_inverse=True)
-        chosen = SynapseCollection(self._kernel, [(self._parts[n][0], rows[parts == n]) for n in numbers])
-        chosen.__dict__["_members"] = (own_parts, rows)
+        own = [(self._parts[n][0], rows[parts == n]) for n in numbers]
+        chosen = SynapseCollection(self._kernel, own, self._filters)
+        is_arbitrary = self._is_arbitrary or members.is_split_by(ties)
+        chosen.__dict__.update(_members=Members(own_parts, rows, ties), _is_arbitrary=is_arbitrary)
         return chosen
 
     def __getattr__(self, key: str) -> Any:
@@ -113,6 +110,8 @@ class SynapseCollection:
             self._set(params or kwargs)
 
     def _set(self, values: Any) -> None:
+        if self._is_arbitrary:
+            self._refuse_positions()
         if not isinstance(values, Mapping):
             if len(values) != len(self):
                 raise NESTError(f"there are {len(values)} dicts for {len(self)} connections")
@@ -128,15 +127,29 @@ class SynapseCollection:
                 continue
             if len(value) != len(self):
                 raise NESTError(f"{key} has {len(value)} values for {len(self)} connections")
+            if self._members.depend_on_order(np.asarray(value)):
+                self._refuse_positions()
             for link, positions, rows in self._by_part():
                 link_status.set_values(self._kernel, link, rows, key, np.asarray(value)[positions])
+
+    def _refuse_positions(self) -> None:
+        links = [link for link, _ in self._parts]
+        if self._kernel.settings.step > 0 and all(link.joins_neurons for link in links):
+            return  # Only a scaling is taken then, so each value shows whose it is.
+        if self._kernel.read_links.isdisjoint(links):
+            raise unsupported(
+                "setting these connections by their position alone, since NEST's order of them depends on "
+                "its build or its threads; give the values to Connect, or make them from the "
+                "connections' source and target"
+            )
 
     def _keys(self) -> frozenset[str]:
         return frozenset(key for link, _ in self._parts for key in link_status.keys_of(self._kernel, link))
 
     def _column(self, key: str) -> list[Any]:
-        values = np.full(len(self._members[0]), None, object)
+        values = np.full(len(self._members.rows), None, object)
         for link, positions, rows in self._by_part():
+            self._kernel.read_links.add(link)
             if key in link_status.keys_of(self._kernel, link):
                 values[positions] = link_status.get_values(self._kernel, link, rows, key).tolist()
         return list(values.tolist())
@@ -164,4 +177,4 @@ def find_connections(
         elif all(mask.any() for mask in masks):
             rows = np.flatnonzero(np.logical_and(*inside(kernel.listing.listed(link))))
             parts += [(link, rows)] if len(rows) > 0 else []
-    return SynapseCollection(kernel, parts)
+    return SynapseCollection(kernel, parts, Filters(sources is not None, targets is not None))

@@ -1,0 +1,29 @@
+"""Makes `import nest` give this package, in a script and in the workers that it spawns."""
+
+import os
+import sys
+from pathlib import Path
+
+from .errors import PACKAGE
+from .kernel import start
+from .options import Options
+
+SUBMODULES = ("logic", "math", "random", "raster_plot", "voltage_trace")
+VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"
+
+
+def provide(options: Options, script: Path) -> None:
+    _take_the_name()
+    sys.path[:1] = [str(script.resolve().parent), str(Path(__file__).with_name("on_path"))]
+    sys.path.append(str(Path(PACKAGE).parent))  # It may have been found in the working folder.
+    os.environ[VARIABLE] = options.for_workers()
+
+
+def provide_in_worker() -> None:
+    _take_the_name()
+    start(Options.of_worker(os.environ[VARIABLE]))
+
+
+def _take_the_name() -> None:
+    package = sys.modules[str(__package__)]
+    sys.modules |= {"nest": package} | {f"nest.{name}": getattr(package, name) for name in SUBMODULES}

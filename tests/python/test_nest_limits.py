@@ -1,0 +1,32 @@
+"""Where a script still parts from NEST 3.10. The expected values are NEST's."""
+
+import numpy as np
+import pytest
+import spikemux.nest as nest
+from spikemux.nest import kernel
+from spikemux.nest.options import Options
+
+
+@pytest.fixture(autouse=True)
+def fresh_kernel():
+    kernel.start(Options(run_options={"threads": 1}))
+
+
+@pytest.mark.xfail(reason="bug 366: NEST's sort, if built with Boost, scrambles one source's connections")
+def test_a_sources_connections_come_in_the_order_of_nests_usual_build():
+    neurons = nest.Create("iaf_psc_exp", 6)
+    nest.Connect(neurons, neurons)
+    assert nest.GetConnections(neurons[0]).target == [1, 4, 6, 2, 3, 5]
+
+
+@pytest.mark.xfail(reason="bug 392: a delivery has no digits below 1.2e-38")
+def test_a_tiny_jump_that_equals_the_threshold_fires():
+    weights = 1.1e-27 * np.linspace(1, 2, 8)
+    parrot, recorder = nest.Create("parrot_neuron"), nest.Create("spike_recorder")
+    still = {"E_L": 0.0, "V_m": 0.0, "V_reset": 0.0, "tau_m": 1e100}
+    neurons = nest.Create("iaf_psc_delta", 8, still | {"V_th": weights.tolist()})
+    nest.Connect(nest.Create("spike_generator", params={"spike_times": [2.0]}), parrot)
+    nest.Connect(parrot, neurons, syn_spec={"weight": weights[:, None]})
+    nest.Connect(neurons, recorder)
+    nest.Simulate(10)
+    assert recorder.n_events == 8
