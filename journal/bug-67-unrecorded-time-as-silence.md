@@ -8,7 +8,7 @@ tenth of them.
 **Cause.** All steps were divided by the branch's number of recorded neurons.
 
 **Fix.** Rates are divided by the neurons that were recorded in each step, from the same past as in bug 65 and with its
-limit for old branches. The plot says up to when there were fewer. The binary export names these stretches, and each
+limit for old branches, but [one origin further back](bug-393-facts-of-two-branches-back.md). The plot says up to when there were fewer. The binary export names these stretches, and each
 train of `to_neo` starts where its neuron's record does.
 
 **Test.** `tests/cli/test_sampled_records.py`: `test_the_plot_counts_no_unrecorded_time_as_silence`, and

@@ -38,9 +38,6 @@ class ItemReader {
 using Totals = std::vector<std::uint64_t>;
 
 class PortionedSimulation;
-namespace checkpoint {
-class SamplePacker;
-}
 
 /// What the host implements. All calls come from the thread that called run().
 class Simulation {
@@ -79,7 +76,7 @@ class Simulation {
   virtual Replayer* replayer() { return nullptr; }
 
  private:
-  friend checkpoint::SamplePacker;
+  friend PortionedSimulation;
   /// In place of a dynamic_cast, since hosts may be built without RTTI.
   virtual PortionedSimulation* as_portioned() { return nullptr; }
 };
@@ -98,6 +95,8 @@ class PortionedSimulation : public Simulation {
       samples.insert(samples.end(), portion.begin(), portion.end());
     }
   }
+  /// Null for any other host.
+  static PortionedSimulation* of(Simulation& host) { return host.as_portioned(); }
 
  private:
   PortionedSimulation* as_portioned() final { return this; }

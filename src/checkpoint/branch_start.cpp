@@ -89,8 +89,8 @@ std::optional<Origin> origin_as_begun(Communicator& communicator, Disk& disk, co
   if (const std::uint64_t unsaved_end = highest[2]; unsaved_end > 0 && !has_begun) {
     throw InputError(
         fmt::format("the run in {} has finished at step {} without a checkpoint, so a branch would begin at "
-                    "step {}; run it "
-                    "again with checkpoints",
+                    "step {}; run it again with checkpoints, or if that was another run of its model in a "
+                    "subfolder, move that out",
                     origin.folder.string(), unsaved_end, origin.step));
   }
   if (first_step > 0) origin.step = static_cast<Step>(first_step);

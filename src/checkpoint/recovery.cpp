@@ -88,12 +88,13 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
                     const CheckpointChoice& choice) {
   remove_unfinished_files(context);
   if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
-  StepRange only_in_tails = {step, step};
-  // An earlier epoch's segment of the tails' steps was never saved, and need not fit the state.
-  if (choice.id && choice.step() == step)
-    only_in_tails.after = record.stored_since(choice.id->epoch, {choice.parts.needs_record_through, step});
+  StepRange only_in_tails = {choice.step(), choice.step()};
+  // An earlier epoch's segment of the tails' steps need not fit the state.
+  if (choice.id)
+    only_in_tails.after =
+        record.stored_since(choice.id->epoch, {choice.parts.needs_record_through, choice.step()});
   Archive archive(context);
-  record.restore(only_in_tails.after);
+  record.restore(step > choice.step() ? step : only_in_tails.after);
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());

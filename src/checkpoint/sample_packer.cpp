@@ -9,7 +9,7 @@
 namespace spikemux::checkpoint {
 
 void SamplePacker::take_from(Simulation& simulation, Interval interval) {
-  PortionedSimulation* const portioned = simulation.as_portioned();
+  PortionedSimulation* const portioned = PortionedSimulation::of(simulation);
   for (bool has_more = true; has_more;) {
     portion_.clear();
     if (portioned == nullptr) simulation.take_samples(portion_);

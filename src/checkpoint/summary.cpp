@@ -1,6 +1,7 @@
 #include "checkpoint/summary.hpp"
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/one_model.hpp"
 #include "checkpoint/sealed_file.hpp"
 
 namespace spikemux::checkpoint {
@@ -21,12 +22,13 @@ Bytes read_summary(const Context& context, const Path& folder, Step step) {
   return {};
 }
 
-/// One that cannot be read may be anyone's.
-bool may_be_of(Digest model, Disk& disk, const Path& summary) try {
-  const Bytes bytes = SealedFile(disk, summary, FileKind::summary).read_description();
+/// One that cannot be read belongs with the other files of its folder.
+bool may_be_of(Digest model, Disk& disk, const Path& run_folder, const SummaryId& id) try {
+  const Bytes bytes =
+      SealedFile(disk, record_in(run_folder) / id.name(), FileKind::summary).read_description();
   return ByteReader(bytes).get<Digest>() == model;
 } catch (const FormatError&) {
-  return true;
+  return digest_of_files(disk, run_folder).value_or(model) == model;
 }
 
 }  // namespace
@@ -60,8 +62,7 @@ std::optional<Counts> find_summary(const Context& context, const SearchPath& fol
 Step unsaved_end_in(Disk& disk, const Origin& origin) {
   for (const Path& folder : run_folders_in(disk, origin.folder, {})) {
     for (const SummaryId& id : parse_all<SummaryId>(disk.list(record_in(folder)))) {
-      if (id.step > origin.step && may_be_of(origin.model, disk, record_in(folder) / id.name()))
-        return id.step;
+      if (id.step > origin.step && may_be_of(origin.model, disk, folder, id)) return id.step;
     }
   }
   return 0;

@@ -147,6 +147,17 @@ TEST_F(FirstStep, IsNotBeforeAnEndThatOnlyALeaverKnowsOfAfterAKilledCall) {
   EXPECT_EQ(status_of_a_branch_from(folder(2)), 2);
 }
 
+TEST_F(FirstStep, OwesNothingToADamagedSummaryOfAnotherRunInASubfolder) {
+  model.seed = 2;
+  finish_without_a_checkpoint(1);
+  fs::resize_file(files_in(folder() / "record", ".summary").at(0), 10);
+  move_into_a_subfolder();
+  model.seed = 1;
+  policy.when = When::periodic;
+  finish(1, 1, 60);
+  EXPECT_EQ(status_of_a_branch_from(folder()), 0);
+}
+
 TEST_F(FirstStep, OwesNothingToTheEndOfAnotherRunInASubfolder) {
   model.seed = 2;
   finish_without_a_checkpoint(1);

@@ -29,6 +29,24 @@ class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine
     model.disturbed_from = 41;
   }
 
+  /// That of step 50.
+  void crash_with_steps_only_in_the_checkpoint(Step last_step) {
+    const auto has_checkpoint = [&] {
+      const Path parts = checkpoints().back();
+      return parts.filename().string().starts_with("step0000000050") &&
+             disk.list(parts).size() == machines() &&
+             std::ranges::all_of(disk.list(parts),
+                                 [](const std::string& name) { return name.ends_with(".state"); });
+    };
+    before_disk = [&](std::string_view operation, const Path& path) {
+      if (operation != "create" || !path.filename().string().starts_with("steps0000000041")) return;
+      while (!has_checkpoint()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      throw Error("killed");
+    };
+    ASSERT_EQ(run_all(machines(), machines(), last_step)[0].status, 1);
+    before_disk = [](std::string_view, const Path&) {};
+  }
+
   /// Of both series.
   std::vector<Path> segments(Machine machine) const {
     std::vector<Path> files = files_in(folder(machine) / "record", ".spikes");
@@ -89,20 +107,18 @@ TEST_P(UnsavedSegment, IsNotReadInPlaceOfStepsThatAreStillOnTheirWay) {
 
 TEST_P(UnsavedSegment, DoesNotStandInForStepsThatOnlyTheCheckpointHolds) {
   leave_unsaved_segments();
-  const auto has_checkpoint = [&] {
-    const Path parts = checkpoints().back();
-    return parts.filename().string().starts_with("step0000000050") && disk.list(parts).size() == machines() &&
-           std::ranges::all_of(disk.list(parts),
-                               [](const std::string& name) { return name.ends_with(".state"); });
-  };
-  before_disk = [&](std::string_view operation, const Path& path) {
-    if (operation != "create" || path.string().find("-0000000050-") == std::string::npos) return;
-    while (!has_checkpoint()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-    throw Error("killed");
-  };
-  ASSERT_EQ(run_all(machines(), machines(), 50)[0].status, 1);
-  before_disk = [](std::string_view, const Path&) {};
+  crash_with_steps_only_in_the_checkpoint(50);
   EXPECT_EQ(finish_at(80).result.first_step, 50U);
+}
+
+TEST_P(UnsavedSegment, OfALongerCallDoesNotStandInForStepsThatOnlyTheCheckpointHolds) {
+  finish_at(40);
+  policy.when = When::never;
+  finish_at(100);
+  policy = {When::periodic, 50};
+  model.disturbed_from = 41;
+  crash_with_steps_only_in_the_checkpoint(110);
+  EXPECT_EQ(finish_at(110).result.first_step, 50U);
 }
 
 TEST_P(UnsavedSegment, ThatARecoveryCopiesYieldsToTheStepsThatItsEpochComputes) {

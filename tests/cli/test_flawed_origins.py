@@ -16,10 +16,15 @@ def test_a_flaw_two_branches_back_is_found_in_the_origins_folder(lab):
     assert lab.call("spikes", "last").stdout
 
 
-@pytest.mark.xfail(reason="bug 288: no file has the parameters of two branches back", strict=True)
 def test_a_flaw_two_branches_back_is_found_without_the_origins_folder(lab):
     shutil.copytree(BRANCHES / "last", lab.path / "last")
-    lab.call("resume", "last", "--duration", 60, expect=2)
+    assert FLAW in lab.call("resume", "last", "--duration", 60, expect=2).stderr
+
+
+@pytest.mark.xfail(reason="bug 288: no file need have the parameters of three branches back", strict=True)
+def test_a_flaw_three_branches_back_is_found_without_the_origins_folder(lab):
+    shutil.copytree(BRANCHES / "third", lab.path / "third")
+    lab.call("resume", "third", "--duration", 70, expect=2)
 
 
 @pytest.mark.parametrize("name", ["checkpoints", "record"])

@@ -130,7 +130,7 @@ def test_a_new_branch_keeps_what_the_models_of_its_old_origins_told(lab):
     assert samples(lab, "new", "--to", 200) == whole
 
 
-@pytest.mark.parametrize("origin", ["kept", lost(67)])
+@pytest.mark.parametrize("origin", ["kept", "lost"])
 def test_a_branch_of_a_branch_of_release_0_4_0_counts_no_unrecorded_time(lab, origin):
     store_nested_branch(lab, origin)
     lab.call("plot", "last", "--output", "p.svg")

@@ -7,6 +7,10 @@ set(host_tools ${CMAKE_COMMAND} ${CMAKE_CXX_COMPILER} ${PROJECT_SOURCE_DIR})
 add_test(NAME embedding.subdirectory COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/subdirectory.sh ${host_tools})
 set_tests_properties(embedding.subdirectory PROPERTIES LABELS embedding TIMEOUT 600 COST 100)
 
+add_executable(own_names own_names.cpp)
+spikemux_set_flags(own_names)
+target_link_libraries(own_names PRIVATE spikemux::checkpoint)
+
 if(SPIKEMUX_MPI)
   add_test(NAME embedding.parallel_hdf5 COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/parallel_hdf5.sh ${host_tools})
   set_tests_properties(embedding.parallel_hdf5 PROPERTIES LABELS embedding TIMEOUT 600)

@@ -22,7 +22,7 @@ void add_work(Manifest& manifest, Release release, Step step) {
   manifest.earlier_step = std::max(manifest.earlier_step, step);
 }
 
-/// A branch knows the parameters of one origin at most, and earlier releases judged none. So the origins'
+/// A branch knows the parameters of two origins at most, and earlier releases judged none. So the origins'
 /// folders are asked, as far as they are still there. Only flaws of the arithmetic depend on what a branch
 /// can change.
 std::string flaw_of_origins(const Manifest& branch, const sim::Model& model) try {

@@ -36,12 +36,14 @@ bool may_have_refined(const Model& model, Step saved) {
 }
 
 /// What is known of the models that a run has gone through, earliest first: each set of gains, and the
-/// origin's parameters.
+/// parameters of two origins.
 std::vector<Model> line_of(const Model& model) {
   std::vector<Model> line;
   if (model.origin) {
     for (const auto& [until, gains] : model.origin->gains_until)
       line.push_back(with_gains_of(until, model).value());
+    if (const auto earlier = load_earlier_model(model.origin->model.file.parent_path(), model))
+      line.insert(std::ranges::upper_bound(line, earlier->step, {}, &Model::last_step), earlier->model);
     line.push_back(model.origin->model);
   }
   line.push_back(model);

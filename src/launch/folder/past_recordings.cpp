@@ -33,6 +33,8 @@ Recordings past_recordings_of(const Path& folder) {
   const auto manifest = sim::inheritance_of(copy) ? read_manifest(folder) : readable_manifest(folder);
   if (!manifest || !manifest->origin) return {};
   require_intact(folder, manifest->files, {sim::origin_name, sim::recorded_before_name});
+  if (manifest->begun_by < sim::Release::v0_5)
+    require_intact(folder, manifest->files, {sim::saved_with_name});
   Recordings own = sim::load_past_recordings(copy, manifest->origin->step);
   if (own.empty() || manifest->edition >= sim::Release::v0_5) return own;
   // An earlier release did not hand them all on, so the origins may know more.

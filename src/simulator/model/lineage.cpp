@@ -173,6 +173,12 @@ std::shared_ptr<const OriginModel> load_origin_model(const Path& copy, const Mod
                                                    read_scalings(document, branch, step)});
 }
 
+std::shared_ptr<const OriginModel> load_earlier_model(const Path& copy, const Model& branch) {
+  if (!if_there(copy / saved_with_name)) return nullptr;
+  const Step step = load_document(copy / saved_with_name, {})["earlier_step"].value_or(Step());
+  return step == 0 ? nullptr : load_origin_model(copy, branch, step);
+}
+
 std::optional<Model> with_gains_of(Step step, const Model& model) {
   if (!model.origin || step > model.origin->step) return {};
   const auto& [until, gains] = *model.origin->gains_until.lower_bound(step);

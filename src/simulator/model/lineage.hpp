@@ -51,6 +51,9 @@ std::vector<std::string> copy_lineage(const std::filesystem::path& file, const M
 std::shared_ptr<const OriginModel> load_origin_model(const std::filesystem::path& copy, const Model& branch,
                                                      Step step);
 
+/// The same for the origin's origin, if the origin was a branch that began after step 0.
+std::shared_ptr<const OriginModel> load_earlier_model(const std::filesystem::path& copy, const Model& branch);
+
 /// The model with the gains that held in `step`, and with the last step in which they did. Empty for one of
 /// its own steps.
 std::optional<Model> with_gains_of(Step step, const Model& model);

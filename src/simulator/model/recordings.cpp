@@ -80,10 +80,15 @@ std::vector<Recording> load_past_recordings(const Path& copy, Step first_step) {
   };
   std::vector<Recording> past;
   if (has(recorded_before_name)) past = read_recordings(copy / recorded_before_name);
-  if (past.empty() || past.back().until < first_step) {  // or else the origin has made no step
-    const Model origin = load_populations(copy / (has(origin_name) ? origin_name : "model.toml"));
-    past.push_back(recording_of(origin, first_step));
+  const auto is_whole = [&] { return !past.empty() && past.back().until >= first_step; };
+  if (is_whole()) return past;  // The origin has made no step.
+  const Model origin = load_populations(copy / (has(origin_name) ? origin_name : "model.toml"));
+  // Release 0.4.0 kept the populations of the origin's origin, but not its recorders.
+  if (const auto earlier = past.empty() ? load_earlier_model(copy, origin) : nullptr) {
+    past.push_back(recording_of(origin, earlier->step));
+    past.back().recorded = recording_of(earlier->model, earlier->step).recorded;
   }
+  if (!is_whole()) past.push_back(recording_of(origin, first_step));
   return past;
 }
 
