@@ -39,15 +39,20 @@ Mark agree_on_mark(const Context& context, const Mark& own) {
   return parse(context.communicator.all_reduce(Channel::main, encode(own), merge));
 }
 
-/// This site's mark for its leader, or else one that is below all that a run writes.
+/// It is below all that a run writes.
+constexpr Mark no_mark{.ended = true};
+
+/// This site's mark, for its leader.
 Mark stored_mark(const Context& context) {
-  const Mark none{.ended = true};
-  return context.leads() ? newest_mark(context.disk, context.folder).value_or(none) : none;
+  return context.leads() ? newest_mark(context.disk, context.folder).value_or(no_mark) : no_mark;
 }
 
-/// Collective. The last step that any leaver's folder of this run has reached.
-Step reached_by_leavers(const Context& context) {
-  Step reached = 0;
+/// Collective. The last step that the run has reached, here or in any leaver's folder. If no mark tells it
+/// because the site's own is lost, its files do.
+Step last_reached(const Context& context, const Mark& stored, const Mark& agreed) {
+  Step reached = agreed.reached();
+  if (context.leads() && reached == 0 && (stored == no_mark || stored == mark_after_loss))
+    reached = last_step_with_a_file(context.disk, context.folder, list_record(context.disk, context.folder));
   for (const SearchedFolder& each : search_path(context, false)) {
     if (each.is_own()) continue;
     const Path folder = each.path(context);
@@ -234,7 +239,7 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
                       RunObserver& observer) {
   const Mark stored = stored_mark(context);
   const Mark mark = agree_on_mark(context, stored);
-  const Step reached = std::max(mark.reached(), reached_by_leavers(context));
+  const Step reached = last_reached(context, stored, mark);
   if (options.last_step < reached) {
     // The host may go on as if this step were done, so it must be this run's.
     if (context.leads() &&

@@ -5,6 +5,7 @@ import shutil
 
 import pytest
 from lab import MODEL
+from trees import snapshot
 
 
 @pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can write anything")
@@ -53,3 +54,14 @@ def test_an_outdated_spare_of_run_json_is_not_offered(lab):
     lab.call("resume", "run", "--duration", 210)
     (lab.path / "run/run.json").unlink()
     assert "run.json.spare" not in lab.call("resume", "run", expect=2).stderr
+
+
+def test_a_run_without_its_mark_cannot_end_before_its_saved_step(lab):
+    lab.call("run", MODEL, "--out", "run", "--audit", "--duration", 90, "--checkpoint-every", 10)
+    next(lab.path.glob("run/record/saved*")).unlink()
+    before = snapshot(lab.path / "run", leave_out=("status", "lock"))
+    assert "saved up to step 900" in lab.call("resume", "run", "--duration", 30, expect=2).stderr
+    assert snapshot(lab.path / "run", leave_out=("status", "lock")) == before
+    lab.call("resume", "run")
+    assert lab.report()["first_step"] == 900
+    lab.check()
