@@ -8,4 +8,6 @@
 
 **Fix.** It is offered only while `model/` takes files.
 
+**What remains.** If `model/` is made writable again, and `run.json` is lost before the next `resume` has renewed the spare, the old one is offered.
+
 **Test.** `test_an_outdated_spare_of_run_json_is_not_offered` in `tests/cli/test_folders_short_of_a_file.py`.

@@ -51,15 +51,17 @@ def test_an_old_folder_does_not_hide_that_the_origin_ended_without_a_checkpoint(
     assert not any((lab.path / folder).exists() for folder in cluster.folders)
 
 
-def test_an_old_folder_gives_no_weights_beside_a_later_one(lab):
+@pytest.mark.parametrize("every", ["auto", "never"])
+def test_an_old_folder_gives_no_weights_beside_a_later_one(lab, every):
     cluster = Cluster(lab, 3)
     warm = warm_up(cluster)
     shutil.copytree(lab.path / warm[0], lab.path / "old")
-    extend_without_the_last(cluster, warm)
+    extend_without_the_last(cluster, warm, "--checkpoint-every", every)
     for folder in warm[1:]:
         shutil.copytree(lab.path / folder, lab.path / "old" / folder)
     refusal = lab.call("weights", "old", "--synapse-type", "learning", expect=2).stderr
-    assert "old/warm1 has saved step 800" in refusal
+    assert "has gone on in old/warm1" in refusal
+    assert "gone on in old/warm1; this is the record up to step 500" in lab.call("spikes", "old").stderr
 
 
 def test_a_rescale_is_judged_by_the_latest_folder_of_the_origin(lab):

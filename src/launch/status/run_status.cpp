@@ -190,18 +190,26 @@ RunStatus read_run_status(const Path& folder) {
   return run;
 }
 
+std::optional<Path> later_subfolder(const Path& folder, const Manifest& manifest, Step last_step) {
+  const auto disk = make_system_disk();
+  for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
+    const StoredSteps theirs = stored_steps(*disk, leaver.folder), own = stored_steps(*disk, folder);
+    // After a crash, the marks of up-to-date disks may differ by a save.
+    if ((theirs.saved > own.saved && (own.ended || theirs.ended)) || theirs.recorded > last_step)
+      return leaver.folder;
+  }
+  return {};
+}
+
 void require_saved_end(const Path& folder, const Manifest& manifest, Step last_step) {
   if (manifest.reference)
     throw InputError(folder.string() + ": a reference keeps no state or learned weights");
   const Ending ending = read_ending(folder).value_or(Ending());
   const StoredSteps stored = stored_steps(*make_system_disk(), folder);
-  for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
-    const StoredSteps theirs = stored_steps(*make_system_disk(), leaver.folder);
-    // After a crash, the marks of up-to-date disks may differ by a save.
-    if (theirs.saved <= stored.saved || !(stored.ended || theirs.ended)) continue;
+  if (const std::optional<Path> later = later_subfolder(folder, manifest, last_step)) {
     throw InputError(fmt::format(
-        "{} is an old folder of the run, since {} has saved step {}; copy the others into that one instead",
-        folder.string(), leaver.folder.string(), theirs.saved));
+        "{} is an old folder of the run, which has gone on in {}; copy the others into that one instead",
+        folder.string(), later->string()));
   }
   if (stored.saved < ending.last_saved_step) {
     throw InputError(fmt::format(
