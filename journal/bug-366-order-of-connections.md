@@ -8,11 +8,10 @@
 
 **Fix.** `nest/connection_order.py` gives that order. NEST leaves two things open. Its threads answer in any order: with two, 77 of 100 calls gave one and 23 the other.
 And its sort scrambles one source's connections: from 24 of one model if it was built with Boost, and by `rand()` from 11 if not.
-Values that depend on either are refused by name, unless the pairs are random, or the script has read those connections and so may have made the values from them. After a `Simulate` only a scaling is taken between neurons, which is not refused either.
 
-**Cost.** A list that NumPy drew is refused there too, since it looks like any other.
+**What failed.** Refusing values that depend on either. That also refused every list that NumPy drew, for which any order is right, and so broke ordinary scripts that the manual offers.
 
-**What remains.** A script that reads its connections, or scales them, and goes by position all the same, gets them in the order of their making. Following the usual build would take Boost as a dependency, or a
+**What remains.** A script that goes by position gets one source's connections in the order of their making. Following the usual build would take Boost as a dependency, or a
 copy of two of its sorts swap for swap, and a replay of every sort that NEST has made. That was weighed and not tried.
 
-**Tests.** `tests/data/pynest/order_of_connections.py`, beside what NEST prints for it, and `test_positions_*` in `tests/python/test_nest_refusals.py`. `test_nest_limits.py` has the rest, as expected to fail.
+**Tests.** `tests/data/pynest/order_of_connections.py`, beside what NEST prints for it, and the two tests of positions and lists in `tests/python/test_nest_refusals.py`. `test_nest_limits.py` has the rest, as expected to fail.

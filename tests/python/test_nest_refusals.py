@@ -128,18 +128,15 @@ def set_one_by_one(synapses):
         set_one_by_one,
     ],
 )
-def test_positions_that_nest_leaves_open_serve_only_after_a_reading(threads, size, by_position):
+def test_positions_that_nest_leaves_open_can_be_set_too(threads, size, by_position):
     nest.local_num_threads = threads
     neurons = nest.Create("iaf_psc_exp", size)
     nest.Connect(neurons, neurons)
-    with pytest.raises(spikemux.errors.UnsupportedError, match="by their position alone"):
-        by_position(nest.GetConnections())
-    assert nest.GetConnections().weight == [1.0] * size**2
     by_position(nest.GetConnections())
     assert nest.GetConnections().weight[0] == 0
 
 
-def test_positions_serve_where_nests_order_is_sure_or_the_pairs_are_random():
+def test_a_list_is_set_in_the_order_in_which_it_is_read():
     first, second = nest.Create("iaf_psc_exp", 6), nest.Create("iaf_psc_exp", 6)
     nest.Connect(first, first)
     nest.Connect(second, second, {"rule": "fixed_indegree", "indegree": 6})

@@ -41,7 +41,6 @@ class Kernel:
         self.delays = DelayRange(self.connector, self.nodes, self.listing, self.settings)
         self.writer = ModelWriter(options.write_model, self.settings) if options.write_model else None
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
-        self.read_links: set[Link] = set()  # Of these, it may know which connection stands where.
         self.is_prepared = False
         self.simulate_s = 0.0
         self._description = Description(self.nodes, self.connector, self.settings)

@@ -26,10 +26,9 @@ class SynapseCollection:
     _kernel: Kernel
     _parts: list[tuple[Link, Rows]]
     _filters: Filters
-    _is_arbitrary: bool  # Whether it was taken by positions at which NEST may have other connections.
 
     def __init__(self, kernel: Kernel, parts: list[tuple[Link, Rows]], filters: Filters) -> None:
-        self.__dict__.update(_kernel=kernel, _parts=parts, _filters=filters, _is_arbitrary=False)
+        self.__dict__.update(_kernel=kernel, _parts=parts, _filters=filters)
 
     @cached_property
     def _members(self) -> Members:
@@ -64,12 +63,11 @@ class SynapseCollection:
 
     def __getitem__(self, key: int | slice | list[int]) -> SynapseCollection:
         members = self._members
-        parts, rows, ties = (np.atleast_1d(each[key]) for each in (members.parts, members.rows, members.ties))
+        parts, rows = np.atleast_1d(members.parts[key]), np.atleast_1d(members.rows[key])
         numbers, own_parts = np.unique(parts, return_inverse=True)
         own = [(self._parts[n][0], rows[parts == n]) for n in numbers]
         chosen = SynapseCollection(self._kernel, own, self._filters)
-        is_arbitrary = self._is_arbitrary or members.is_split_by(ties)
-        chosen.__dict__.update(_members=Members(own_parts, rows, ties), _is_arbitrary=is_arbitrary)
+        chosen.__dict__.update(_members=Members(own_parts, rows))
         return chosen
 
     def __getattr__(self, key: str) -> Any:
@@ -110,8 +108,6 @@ class SynapseCollection:
             self._set(params or kwargs)
 
     def _set(self, values: Any) -> None:
-        if self._is_arbitrary:
-            self._refuse_positions()
         if not isinstance(values, Mapping):
             if len(values) != len(self):
                 raise NESTError(f"there are {len(values)} dicts for {len(self)} connections")
@@ -127,21 +123,8 @@ class SynapseCollection:
                 continue
             if len(value) != len(self):
                 raise NESTError(f"{key} has {len(value)} values for {len(self)} connections")
-            if self._members.depend_on_order(np.asarray(value)):
-                self._refuse_positions()
             for link, positions, rows in self._by_part():
                 link_status.set_values(self._kernel, link, rows, key, np.asarray(value)[positions])
-
-    def _refuse_positions(self) -> None:
-        links = [link for link, _ in self._parts]
-        if self._kernel.settings.step > 0 and all(link.joins_neurons for link in links):
-            return  # Only a scaling is taken then, so each value shows whose it is.
-        if self._kernel.read_links.isdisjoint(links):
-            raise unsupported(
-                "setting these connections by their position alone, since NEST's order of them depends on "
-                "its build or its threads; give the values to Connect, or make them from the "
-                "connections' source and target"
-            )
 
     def _keys(self) -> frozenset[str]:
         return frozenset(key for link, _ in self._parts for key in link_status.keys_of(self._kernel, link))
@@ -149,7 +132,6 @@ class SynapseCollection:
     def _column(self, key: str) -> list[Any]:
         values = np.full(len(self._members.rows), None, object)
         for link, positions, rows in self._by_part():
-            self._kernel.read_links.add(link)
             if key in link_status.keys_of(self._kernel, link):
                 values[positions] = link_status.get_values(self._kernel, link, rows, key).tolist()
         return list(values.tolist())
