@@ -154,9 +154,11 @@ void Session::inspect_folder() {
   }
   const std::vector<MachinesFolder> leavers = leavers_in(folder, stored_.value_or(Manifest()));
   saved_here_ = std::max(found_steps_.saved, found_steps_.recorded);
+  marked_here_ = found_steps_.saved;
   for (const MachinesFolder& leaver : leavers) {
     const StoredSteps steps = stored_steps(*make_system_disk(), leaver.folder);
     saved_here_ = std::max({saved_here_, steps.saved, steps.recorded});
+    marked_here_ = std::max(marked_here_, steps.saved);
   }
   if (!damage_.empty()) return;
   if (!request_.options.contains("duration")) doubt_ = doubt_about_duration(folder, *stored_);

@@ -85,6 +85,7 @@ class Session {
   std::optional<Manifest> stored_;    ///< The folder's manifest.
   std::string damage_;                ///< Why the folder cannot give the model, if it cannot.
   Step saved_here_ = 0;               ///< Likewise.
+  Step marked_here_ = 0;              ///< Without the record, which only some disks hold.
   std::optional<Epoch> epoch_at_terms_;  ///< The newest that any folder had, for a launcher of several.
 
   // What a refusal goes back to.

@@ -99,7 +99,7 @@ MemberState Session::first_state() const {
           .evict_after = own_settings().evict_after,
           .names_evict_after = request_.options.contains("evict-after"),
           .epoch_began = age ? std::optional(std::chrono::steady_clock::now() - *age) : std::nullopt,
-          .saved = saved_here_};
+          .saved = marked_here_};
 }
 
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
