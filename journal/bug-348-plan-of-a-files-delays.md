@@ -12,6 +12,6 @@ Earlier releases also planned a file as if its targets were spread, when they al
 8,192 of the sampled targets. They are dealt out only if some process has five standard deviations too many, since their noise would raise the plans of even files.
 On 256 processes that shows from about twice the even share.
 
-**Cost.** 32 kB a process for each file of over 65,536 rows.
+**Cost.** Four bytes a row on each process, up to 32 kB a file.
 
 **Test.** `test_an_edge_files_long_delays_are_planned_without_rings` and `test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets`.

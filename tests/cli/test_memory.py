@@ -178,13 +178,14 @@ def test_an_edge_files_long_delays_are_planned_without_rings(lab):
     assert plan["memory_bytes"]["peak_rss"] < 1.7 * taken["peak_rss"]
 
 
-def test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets(lab):
+@pytest.mark.parametrize("rows", [5_000, 60_000, 200_000])
+def test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets(lab, rows):
     write_edges(
         lab,
         40_000,
         "iaf_psc_exp",
         "static_synapse",
-        (f"1,{each % 10_000 * 4 + 1},1,1\n" for each in range(200_000)),
+        (f"1,{each % 10_000 * 4 + 1},1,1\n" for each in range(rows)),
     )
     plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
     assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.2)

@@ -107,11 +107,13 @@ bool is_lopsided(const Model& model, const Placement& placement, std::span<const
   });
 }
 
-/// A lopsided file goes by its sample. For others, that would only add noise.
+/// A file goes by its sample if that is whole or lopsided. For others, it would only add noise.
 std::vector<Bundle> placed_bundles(const Model& model, const Placement& placement) {
   std::vector<Bundle> bundles;
   for (const Bundle& each : bundles_of(model)) {
-    if (!is_lopsided(model, placement, each.sample)) {
+    const bool is_whole =
+        !each.sample.empty() && static_cast<double>(each.sample.size()) + 0.5 > each.synapses;
+    if (!is_whole && !is_lopsided(model, placement, each.sample)) {
       bundles.push_back(each);
       continue;
     }

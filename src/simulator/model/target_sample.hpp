@@ -19,9 +19,8 @@ class TargetSample {
     std::erase_if(sample_, [&](const Drawn& each) { return (each.lot & mask_) != 0; });
   }
 
-  /// Sets the file's hubs and other targets. A small file gets none, since it weighs little on any process.
+  /// Sets the file's hubs and other targets.
   void describe(EdgeFile& file) {
-    if (mask_ == 0) return;
     std::map<SourceId, double> hits;
     for (const Drawn& each : sample_) ++hits[each.target];
     for (const auto& [target, count] : hits) {
