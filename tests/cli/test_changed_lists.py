@@ -104,6 +104,18 @@ def test_a_new_machine_that_waits_for_the_longer_list_is_not_dismissed(lab, opti
     lab.check()
 
 
+def test_a_new_first_machine_that_waits_with_the_others_options_is_not_dismissed(lab):
+    cluster = Cluster(lab, 4)
+    first = shorter_list(cluster, [1, 2, 3])
+    assert ends([first.run(each, "--duration", 50) for each in first.all]) == [0, 0, 0]
+    newcomer = cluster.resume(0, "--duration", 100)
+    newcomer.when_logged("waiting for")
+    go_on(first, first.all, 100)
+    runs = [cluster.resume(each, "--duration", 100) for each in (1, 2, 3)]
+    assert newcomer.end() == 0 and ends(runs) == [0] * 3
+    lab.check()
+
+
 def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
     cluster = Cluster(lab, 5)
     first, pair = shorter_list(cluster, [0, 1, 2, 3]), shorter_list(cluster, [3, 4])
@@ -117,3 +129,15 @@ def test_an_evicted_machine_with_a_later_epoch_costs_the_others_no_vote(lab):
     runs[0].when_saved_again()
     signal_all(runs[1], signal.SIGKILL)
     until(lambda: runs[0].log.count("going on from") > 1, "a second eviction")
+
+
+@pytest.mark.parametrize("other_list", [[0], [0, 1]])
+def test_a_snapshot_from_before_another_list_makes_no_majority(lab, other_list):
+    cluster = Cluster(lab, 3)
+    if other_list == [0]:
+        cluster.folders[1] = "run"  # so that one machine has every part
+    assert ends([cluster.run(each, "--duration", 50) for each in cluster.all]) == [0, 0, 0]
+    take_snapshot(lab, "run")
+    go_on(shorter_list(cluster, other_list), other_list, 100)
+    put_back(lab, "run")
+    assert_no_majority(cluster, [0, 2])

@@ -1,5 +1,6 @@
 """What an evicted machine does afterwards is nothing to the run."""
 
+import json
 import shutil
 import signal
 import time
@@ -156,4 +157,24 @@ def test_one_that_froze_in_its_report_replaces_no_later_one(lab, monkeypatch):
     before = files_of(lab)
     signal_all(sleeper, signal.SIGCONT)
     assert sleeper.end() in (0, 3) and files_of(lab) == before  # 0 for the end that its folder has
+    lab.check()
+
+
+@needs_gates
+def test_one_that_froze_at_its_start_leaves_the_report_of_a_run_without_saves(lab, monkeypatch):
+    cluster = Cluster(lab, 3, shared_folder=True)
+    options = ("--duration", 50, "--checkpoint-every", "never", *EVICT)
+    runs = [cluster.run(each, *options) for each in (0, 1)]
+    history = lab.path / "run/generation-0.json"
+    gates = Gates(lab, monkeypatch)
+    with gates.closed("sync", "generation-2.json", passes=1):  # for which its rank waits
+        sleeper = cluster.run(2, *options, "--timeout", 10)
+        monkeypatch.delenv("LD_PRELOAD")
+        until(lambda: history.exists() and json.loads(history.read_text())["epoch"], "the start")
+        signal_all(sleeper, signal.SIGSTOP)
+    assert [run.end() for run in runs] == [0, 0]
+    before = files_of(lab)
+    signal_all(sleeper, signal.SIGCONT)
+    sleeper.end()
+    assert files_of(lab) == before
     lab.check()

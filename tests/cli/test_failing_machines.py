@@ -34,3 +34,14 @@ def test_a_hung_disk_is_evicted_before_the_least_patient_machine_gives_up(lab, m
         reached()
         until(lambda: first.process.poll() or "going on without" in first.log, "an outcome")
         assert first.process.poll() is None
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 405: the others evict the machine that stops", strict=True)
+def test_a_history_that_cannot_be_stored_in_an_eviction_stops_all(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3)
+    with gates.closed("sync", "/disk2/generation-", error=errno.EIO):
+        runs[4].crash()
+        until(lambda: runs[0].process.poll() or "going on without" in runs[0].log, "an outcome")
+        assert runs[0].process.poll() == 3 and "generation-2.json" in runs[2].log

@@ -21,6 +21,13 @@ def begin(lab, *folders):
     return cluster
 
 
+def kill_all(runs):
+    pids = [pid for run in runs for pid in run.children()]
+    for run in runs:
+        signal_all(run, signal.SIGKILL)
+    until(lambda: all(map(is_gone, pids)), "all to die")
+
+
 def is_paused(thread):
     try:
         return (thread / "stat").read_text().rpartition(") ")[2].startswith("T")
@@ -121,12 +128,58 @@ def test_a_snapshot_from_the_last_epoch_makes_no_majority(lab, is_noted):
     until(lambda: lab.status()["last_saved_step"] > old + 600, "later saves")
     for each in (0, 2) * is_noted:
         until(lambda each=each: noted_save(lab, cluster, each) > old, "a note of them")
-    pids = [pid for run in runs for pid in run.children()]
-    for run in runs:
-        signal_all(run, signal.SIGKILL)
-    until(lambda: all(map(is_gone, pids)), "all to die")
+    kill_all(runs)
     put_back(lab, "run")
     runs = [cluster.resume(each, *EVICT, "--timeout", 1) for each in (0, 2)]
     until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3 and runs[1].end() == 3
     cluster.finish(*NEVER, "--timeout", 300, at_least=old + 600)
+
+
+def test_a_sleeper_takes_in_no_lost_disk_that_held_its_generations_majority(lab):
+    cluster = Cluster(lab, 4)
+    cluster.folders[2] = "run"
+    runs = cluster.start_endless(4, "--evict-after", 5)
+    runs[3].crash()
+    runs[0].when_logged("going on without")
+    for run in runs[:3]:
+        run.when_saved_again()
+    sleeper = runs[1]
+    signal_all(sleeper, signal.SIGSTOP)
+    until(lambda: runs[0].log.count("going on without") > 1, "a second eviction")
+    runs[0].when_saved_again()
+    cluster.stop([runs[0], runs[2]])
+    runs = [cluster.resume(3)]
+    runs[0].when_logged("waiting for")
+    runs += [cluster.resume(each) for each in (0, 2)]
+    runs[0].when_saved_again()
+    saved = runs[0].status()["last_saved_step"]
+    kill_all(runs)
+    shutil.rmtree(lab.path / "run")
+    signal_all(sleeper, signal.SIGCONT)
+    runs = [cluster.resume(each, "--timeout", 6) for each in (0, 2)]
+    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
+    assert runs[0].process.poll() == 3 and runs[1].end() == 3
+    kill_all([sleeper])
+    cluster.finish(*NEVER, "--timeout", 300, at_least=saved)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_machines_that_link_to_one_lost_disk_make_no_majority(lab, is_rebooted):
+    cluster = Cluster(lab, 4)
+    sharers = [0, 2, 3]
+    for name in ("checkpoints", "record"):
+        (lab.path / "big" / name).mkdir(parents=True)
+        for each in sharers:
+            (lab.path / cluster.folders[each]).mkdir(exist_ok=True)
+            (lab.path / cluster.folders[each] / name).symlink_to(lab.path / "big" / name)
+    runs = cluster.start_endless(4)
+    until(lambda: all(noted_save(lab, cluster, each) for each in sharers), "a note of a save")
+    cluster.stop(runs)
+    reboot(lab, cluster, sharers * is_rebooted)
+    for name in ("checkpoints", "record"):
+        shutil.rmtree(lab.path / "big" / name)
+        (lab.path / "big" / name).mkdir()
+    runs = [cluster.resume(each, *EVICT, "--timeout", 1) for each in sharers]
+    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
+    assert runs[0].process.poll() == 3 and ends(runs) == [3, 3, 3]

@@ -3,6 +3,7 @@
 import signal
 import time
 
+import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
 from lab import send
@@ -44,3 +45,18 @@ def test_a_hung_disk_is_evicted_though_the_progress_timeout_is_shorter(lab, monk
     runs = Cluster(lab, 3).start_endless(3, "--evict-after", 6, "--progress-timeout", 5)
     with gates.closed("sync", "/disk2/"):
         runs[0].when(lambda status: "spikemux: going on without" in runs[0].log, "an eviction")
+
+
+@needs_gates
+@pytest.mark.xfail(reason="bug 399: a machine answers no call while it stores a new generation", strict=True)
+def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3)
+    with gates.closed("sync", "disk2/generation-") as reached:
+        runs[4].crash()
+        reached()
+        deadline = time.monotonic() + 120
+        while "without" not in runs[0].log and runs[0].process.poll() is None and time.monotonic() < deadline:
+            time.sleep(0.1)
+        assert "without" not in runs[0].log and runs[0].process.poll() is None
+    runs[2].when_saved_again()

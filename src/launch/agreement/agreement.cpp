@@ -341,9 +341,27 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (own_.terms ? own_.terms->digest != state.terms->digest : state.terms->body.empty()) return;
   History history = history_in(state.run, own_, machine_count_);
   if (!history.follow(state.history, self_)) return;
+  if (!own_.terms && !history.votes && history.entered.empty() && !finds_remembered(history.ran, state.run))
+    return;
   if (!own_.terms && callbacks_.check) callbacks_.check(*state.terms);
   if (!own_.terms) own_.evict_after = state.evict_after;
   enter(history, own_.terms ? *own_.terms : *state.terms);
+}
+
+/// One that offers a generation may have slept through a later one, whose majority was on this member's lost
+/// disk. So this member asks the other machines itself.
+bool Agreement::finds_remembered(const Generation& ran, std::uint64_t run) {
+  if (ran.machines.size() == machine_count_) return true;
+  Generation heard;
+  for (const auto& [machine, state] : states_) {
+    if (is_heard(machine) && state.run == run && state.history.votes) heard.voters.push_back(machine);
+  }
+  if (is_remembered(heard, ran)) return true;
+  if (std::exchange(has_asked_in_tick_, true)) return false;
+  for (const Machine machine : ran.machines) {
+    if (machine != self_) call(machine);
+  }
+  return false;
 }
 
 void Agreement::lead() {
@@ -376,7 +394,8 @@ void Agreement::lead() {
   if (!own_.missing.empty() && !std::ranges::all_of(present, answers)) return;
 
   // One without a run may be a new machine that has waited. Its options count only if it drafts the terms.
-  if (settled == nullptr && is_overtaken_ && !callbacks_.brings_nothing) {
+  if (settled == nullptr && is_overtaken_ &&
+      !(callbacks_.changes_nothing && callbacks_.changes_nothing(present))) {
     dismissal_ = Dismissal::outdated;
     return;
   }
@@ -451,6 +470,7 @@ void Agreement::make_calls() {
   const bool is_active = this->is_active();
   const bool searches = is_active && led_by.value_or(self_) == self_;
   searches ? count_up(ticks_in_majority_) : void(ticks_in_majority_ = 0);
+  has_asked_in_tick_ = false;
   own_.long_missed.clear();
   for (Machine machine = 0; machine < machine_count_ && own_.phase >= Phase::running; ++machine) {
     if (is_last_moment(silences_[machine].since_leader_missed)) own_.long_missed.push_back(machine);

@@ -60,12 +60,13 @@ class Agreement final : private Receiver {
     std::function<Duration()> time_slept = {};
     /// Whether a peer has answered that another process has this one's place in its list.
     std::function<bool()> is_displaced = {};
-    /// Whether another member uses this one's folder now.
+    /// Whether another member may keep its marks in this one's folder now.
     std::function<bool()> shares_folder = {};
     /// For how long the member's command has been going, with all its sleeps.
     std::function<Duration()> age = {};
-    /// The member has no run and its command names no option, so it can take nothing back, however old.
-    bool brings_nothing = false;
+    /// The member has no run and names only options that `states` have, so it takes nothing back, however
+    /// old.
+    std::function<bool(const std::map<Machine, const MemberState*>& states)> changes_nothing = {};
   };
 
   /// The condition of the ranks that a settled member has started.
@@ -139,6 +140,7 @@ class Agreement final : private Receiver {
   bool is_overtaken_by(const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
   void pass_on_outdating(const MemberState& later);
+  bool finds_remembered(const Generation& ran, std::uint64_t run);
   void lead();
   void take_newest_evict_after(const std::map<Machine, const MemberState*>& present);
   void keep_start_together();
@@ -178,6 +180,7 @@ class Agreement final : private Receiver {
   bool is_held_up_ = false;
   bool is_starved_ = false;
   bool is_overtaken_ = false;
+  bool has_asked_in_tick_ = false;
   std::uint32_t ticks_in_majority_ = 0;  // for which this member has led one
   std::uint64_t intervals_ = 0;
   Epoch joined_epoch_ = 0;

@@ -44,10 +44,10 @@ std::string digest_of_list(const HostOptions& host_options) {
   return hex(checksum(text_bytes(host_options.hosts)));
 }
 
-/// Differs for any copy of the file or of its folder, by their inodes and times of birth.
-Digest identity_of(const Path& file) {
+/// Differs for any copy of them, by their inodes and times of birth.
+Digest identity_of_all(std::initializer_list<Path> paths) {
   Digest digest = 0;
-  for (const Path& path : {file, file.parent_path()}) {
+  for (const Path& path : paths) {
     struct statx status {};
     statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status);
     if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
@@ -57,6 +57,8 @@ Digest identity_of(const Path& file) {
   }
   return digest;
 }
+
+Digest identity_of(const Path& file) { return identity_of_all({file, file.parent_path()}); }
 
 Json json_in(const Path& file) { return Json::parse(read_file(file).value_or(""), nullptr, false); }
 
@@ -82,6 +84,19 @@ void retire_links_to(const Path& file) {
 
 HistoryWitness witness_of(const HostOptions& host_options, std::uint64_t run) {
   return HistoryWitness(checksum(text_bytes(host_options.hosts), mix(run) + host_options.index.value_or(0)));
+}
+
+/// Has the list and the epoch of the machine's last start in the folder, which a snapshot of it shares.
+HistoryWitness witness_of_starts(const Path& folder, std::uint64_t run) {
+  return HistoryWitness(mix(run) + identity_of_all({folder}));
+}
+
+Digest name_of_list(const HostOptions& host_options) { return checksum(text_bytes(host_options.hosts)) | 1; }
+
+bool has_run_with_another_list(const Path& folder, const HostOptions& host_options, std::uint64_t run,
+                               Epoch since) {
+  const std::vector<Digest> start = witness_of_starts(folder, run).recall();
+  return start.size() == 2 && start[0] != name_of_list(host_options) && start[1] > since;
 }
 
 /// What any history file of the run tells, whichever list and index it is of.
@@ -150,7 +165,7 @@ bool is_upgraded_since_boot(const Path& folder, const Path& file) {
 /// An old disk has forgotten the votes that the machine has given since, and the steps that it has saved.
 void question_vote(History& history, const Path& folder, const HostOptions& host_options, std::uint64_t run) {
   const Path file = history_file(folder, host_options);
-  history.votes &= is_original(file);
+  history.votes &= is_original(file) && !has_run_with_another_list(folder, host_options, run, history.epoch);
   const HistoryWitness witness = witness_of(host_options, run);
   const std::vector<Digest> newest = witness.recall();
   const Digest identity = identity_of(file);
@@ -210,6 +225,13 @@ std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host
   const Duration began = newest_outline(folder, host_options, run).epoch_began;
   const Duration age = calendar_time() - began;
   return began > Duration() && age > Duration() ? std::optional(age) : std::nullopt;
+}
+
+void note_start(const Path& folder, const HostOptions& host_options, std::uint64_t run, Epoch epoch) {
+  const HistoryWitness witness = witness_of_starts(folder, run);
+  // Without a list since the boot, there is no note of a vote to correct.
+  if (host_options.hosts.empty() && witness.recall().empty()) return;
+  witness.remember(std::array<Digest, 2>{name_of_list(host_options), epoch});
 }
 
 void note_save(const HostOptions& host_options, std::uint64_t run, Step step) {

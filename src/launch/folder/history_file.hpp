@@ -17,6 +17,9 @@ History first_history(const Path& folder, const HostOptions& host_options, std::
 /// How long ago the machine's ranks began to simulate in the history's epoch, if its calendar can tell.
 std::optional<Duration> age_of_epoch(const Path& folder, const HostOptions& host_options, std::uint64_t run);
 
+/// An earlier history of another list has no vote in this folder from now on. It is noted on no disk.
+void note_start(const Path& folder, const HostOptions& host_options, std::uint64_t run, Epoch epoch);
+
 /// A folder that has saved less is in doubt from now on. It touches no disk.
 void note_save(const HostOptions& host_options, std::uint64_t run, Step step);
 

@@ -13,7 +13,7 @@ namespace spikemux::launch {
 
 class HistoryWitness {
  public:
-  /// `place` names the run, the list of hosts and the machine's index.
+  /// `place` names the run, and its folder or else the list of hosts and the machine's index.
   explicit HistoryWitness(Digest place);
 
   /// The files that may be the newest: two while one replaces the other. None after a reboot.

@@ -20,6 +20,10 @@ struct Job {
   std::string misfit = {};                ///< Why the ranks do not fit into this machine without those.
   /// Throws DiskError if `folder` no longer names the run's. Call it before changing anything there.
   std::function<void()> check_folder = [] {};
+  /// One rank of the machine calls it before it simulates in an epoch.
+  std::function<void(Epoch)> note_start = [](Epoch) {};
+  /// Whether others that share the folder have begun a later epoch there, as when this machine has slept.
+  std::function<bool(Epoch)> has_gone_on_since = [](Epoch) { return false; };
 };
 
 }  // namespace spikemux::launch

@@ -27,10 +27,10 @@ Step saved_step_in(const Path& folder) {
 
 }  // namespace
 
-Monitor::Monitor(Communicator& communicator, Path folder, StatusFile& status, RankNotes& notes,
+Monitor::Monitor(Communicator& communicator, const Job& job, StatusFile& status, RankNotes& notes,
                  Binding& binding, Progress progress, EndNow end_now, MissingRanks::IsStarved is_starved)
     : communicator_(communicator),
-      folder_(std::move(folder)),
+      job_(job),
       status_(status),
       notes_(notes),
       binding_(binding),
@@ -60,12 +60,13 @@ void Monitor::on_start(Step step) {
   notes_.joined = notes_.started = epoch;
   for (const auto end = Clock::now() + patience_with_launcher; notes_.noted < epoch && Clock::now() < end;)
     std::this_thread::sleep_for(1ms);
+  const bool speaks = speaks_for_machine(communicator_.rank(), communicator_.machines(), {});
+  if (speaks) job_.note_start(epoch);
   // Only ranks that have joined all others know that theirs is the newest generation, unless they have slept
   // since.
-  if (!started_ && speaks_for_machine(communicator_.rank(), communicator_.machines(), {}) &&
-      saved_step_in(folder_) <= step) {
-    remove_drafts_of_report(folder_);
-    if (!notes_.has_reported) remove_report(folder_);
+  if (!started_ && speaks && saved_step_in(job_.folder) <= step && !job_.has_gone_on_since(epoch)) {
+    remove_drafts_of_report(job_.folder);
+    if (!notes_.has_reported) remove_report(job_.folder);
   }
   on_saved(step);
   simulates_in_ = epoch;
@@ -133,7 +134,7 @@ Step Monitor::step_while_held_up(const Liveness& liveness) {
   Step saved = status_.status().last_saved_step;
   if (speaks_for_machine(communicator_.rank(), communicator_.machines(), liveness.waiting_for)) {
     // The look may sync, which must not hold up the signs of life.
-    if (!folders_step_.valid()) folders_step_ = std::async(saved_step_in, folder_);
+    if (!folders_step_.valid()) folders_step_ = std::async(saved_step_in, job_.folder);
     if (folders_step_.wait_for(refresh_period) != std::future_status::timeout)
       saved = std::max(saved, folders_step_.get());
   }

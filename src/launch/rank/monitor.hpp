@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "launch/rank/histogram.hpp"
+#include "launch/rank/job.hpp"
 #include "launch/rank/missing_ranks.hpp"
 #include "launch/rank/rank_notes.hpp"
 #include "launch/status/outcome.hpp"
@@ -22,7 +23,7 @@ class Monitor final : public RunObserver {
   using EndNow = std::function<void(const Outcome&)>;
 
   /// Nobody else may use `status` until finish().
-  Monitor(Communicator& communicator, Path folder, StatusFile& status, RankNotes& notes, Binding& binding,
+  Monitor(Communicator& communicator, const Job& job, StatusFile& status, RankNotes& notes, Binding& binding,
           Progress progress, EndNow end_now, MissingRanks::IsStarved is_starved);
   ~Monitor() override;
 
@@ -66,7 +67,7 @@ class Monitor final : public RunObserver {
   void end_with(const Outcome& outcome);
 
   Communicator& communicator_;
-  Path folder_;
+  const Job& job_;
   StatusFile& status_;
   RankNotes& notes_;
   Binding& binding_;

@@ -42,7 +42,7 @@ class RankRun {
                       {agreement_digest(job.manifest), job.settings.routing, job.settings.timeout,
                        job.settings.progress_timeout, job.launchers,
                        job.settings.traced_intervals > 0 ? &trace_ : nullptr}),
-        monitor_(communicator_, job.folder, context.status, context.notes, binding_,
+        monitor_(communicator_, job, context.status, context.notes, binding_,
                  Progress(job.model, communicator_.machines(), communicator_.rank(), context.shows_progress),
                  context.end_now, context.is_starved) {}
 
@@ -95,7 +95,8 @@ class RankRun {
     if (job_.settings.traced_intervals > 0) write_trace();
     job_.check_folder();
     if (speaks_for_machine(communicator_.rank(), communicator_.machines(), {}))
-      write_report(job_.folder, report);
+      write_report(job_.folder, report,
+                   std::bind_front(job_.has_gone_on_since, communicator_.liveness().epoch));
     context_.notes.has_reported = true;
     communicator_.barrier(Channel::main);  // so that a failed write fails the run everywhere
     ending_ = ending_of(report);

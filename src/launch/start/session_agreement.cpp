@@ -1,5 +1,6 @@
 // Session::agree(): settles the run's manifest with the other members, and makes the job from it.
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "launch/folder/earlier_releases.hpp"
 #include "launch/folder/finish.hpp"
@@ -19,6 +20,14 @@ namespace spikemux::launch {
 namespace {
 
 bool is_upgrade(const Manifest& manifest) { return !manifest.simulated_by.contains(sim::Release::current); }
+
+/// The folder's lock does not show who else uses such a record/.
+bool keeps_marks_apart(const Path& folder) {
+  struct stat own {};
+  struct stat record {};
+  return stat(folder.c_str(), &own) == 0 && lstat((folder / "record").c_str(), &record) == 0 &&
+         (S_ISLNK(record.st_mode) || record.st_dev != own.st_dev);
+}
 
 }  // namespace
 
@@ -127,8 +136,14 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     return encoded;
   };
   callbacks.check = [check](const Terms& terms) { check(RunTerms::of(terms), true); };
-  callbacks.shares_folder = [this] { return lock_->is_shared(); };
-  callbacks.brings_nothing = !stored_ && !wanted_ && request_.options.empty();
+  callbacks.shares_folder = [this, is_apart = keeps_marks_apart(job_.folder)] {
+    return is_apart || lock_->is_shared();
+  };
+  callbacks.changes_nothing = [this](const auto& states) {
+    if (stored_ || wanted_) return false;
+    const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
+    return newest ? disagreement(request_.options, newest->options).empty() : request_.options.empty();
+  };
   return callbacks;
 }
 
@@ -144,6 +159,9 @@ void Session::take_terms(Startup& startup) {
   if (group_.role == Role::launcher) {
     job_.launchers = startup.launchers();
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
+    job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
+      return newest_epoch(*make_system_disk(), folder) > std::max(epoch, at_terms);
+    };
   }
   if (yields_to(*terms.manifest)) {
     damage_ = "an earlier release began this run";
@@ -250,6 +268,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   refuse_flawed_run(job_.folder, agreed, job_.model);
   agreed.simulated_by.insert(sim::Release::current);
   job_.manifest = agreed;
+  job_.note_start = std::bind_front(note_start, job_.folder, request_.host_options, agreed.run);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});

@@ -67,11 +67,11 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
 
 Path report_file(const Path& folder) { return folder / "report.json"; }
 
-void write_report(const Path& folder, const Report& report) {
+void write_report(const Path& folder, const Report& report, const std::function<bool()>& has_gone_on) {
   const Step known = std::max(report.at("last_step").get<Step>(), report.at("last_saved_step").get<Step>());
   // The draft comes first: whoever saves after this look removes it before.
   replace_file(report_file(folder), [&](const Path& /*draft*/) {
-    if (last_saved_step(*make_system_disk(), folder) > known)
+    if (last_saved_step(*make_system_disk(), folder) > known || (has_gone_on && has_gone_on()))
       throw DiskError(fmt::format("the run in {} has gone on without this machine", folder.string()));
     return checked_text(report);
   });

@@ -1,6 +1,8 @@
 // DIR/report.json. It exists only while the folder's latest command has ended in order.
 #pragma once
 
+#include <functional>
+
 #include <nlohmann/json.hpp>
 #include <optional>
 
@@ -17,8 +19,9 @@ Report common_report(const sim::Model& model, const RunResult& result, std::uint
                      Duration build);
 
 Path report_file(const Path& folder);
-/// Throws DiskError if the folder has saved later steps, as when this machine has slept and was evicted.
-void write_report(const Path& folder, const Report& report);
+/// Throws DiskError if the folder has saved later steps, or `has_gone_on` otherwise, as when this machine has
+/// slept and was evicted.
+void write_report(const Path& folder, const Report& report, const std::function<bool()>& has_gone_on = {});
 void remove_report(const Path& folder);
 /// So that a sleeper that has begun one cannot finish it. Call it before saving.
 void remove_drafts_of_report(const Path& folder);
