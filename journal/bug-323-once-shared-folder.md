@@ -14,8 +14,9 @@ folder its votes (bug 358).
 
 > A machine without its note is in doubt. One in doubt has no vote while another member holds the lock of its folder.
 
-**Why it is safe.** Take one disk that is old. A machine on it whose note names its file has forgotten no vote, and one whose note names another has none.
-The rest are in doubt. If two members of a generation use that disk, each sees the other's lock before it enters, so no machine in doubt votes from there.
+**Why it is safe.** Take one disk that is old. A machine on it whose note names its file has forgotten no vote under that list, and one whose note names another has none.
+That says nothing of other lists, so a machine that has since started in the folder with another has no vote either, by [a second note](bug-395-snapshot-from-before-another-list-votes.md).
+The rest are in doubt. If two members of a generation use that disk, each sees the other's lock before it enters, or [links to it](bug-404-linked-sharers-outvote-the-only-holder.md), so no machine in doubt votes from there.
 Otherwise at most one does, and [the margin of bug 151](bug-151-restored-folder-votes-again.md) allows for one. A generation that leaves none of the last one out needs
 no majority, and has [a rule of its own](bug-378-whole-generation-on-one-disk.md).
 

@@ -8,7 +8,7 @@ One that froze while it wrote a report replaced a later one.
 **Cause.** Checkpoints and the record are fenced by their epochs, but these two files were not.
 
 **Fix.** Under the folder's lock, a launcher changes nothing if the folder has a later revision, or has seen an epoch since the terms. A rank makes its report's draft, and
-then looks whether the folder has saved past it. New ranks remove all drafts before they save, so a sleeper either sees their save or has no draft left.
+then looks whether the folder has saved past it. New ranks remove all drafts before they save, so a sleeper either sees their save or has no draft left. A run without saves needs [the epoch too](bug-398-sleeper-removes-report-without-saves.md).
 
 **Left as it is.** `trace.json` has no such fence, since no command reads it.
 
