@@ -21,6 +21,6 @@ Stopping at any lost bit was tried first: it ended a network with the default le
 seven small plastic networks and `lognormal_learning` went on for 5 to 20 s without a stop.
 
 **What remains.** A branch or a large run may have had such a delivery before, and none since. A checkpoint holds only the present weights and
-traces, so only simulating all of it again could tell, and a branch does not even have its origin's state. Refusing all of them would lock out every right one.
+traces, so only going through all of it again could tell. A replay of the synapses would do for a run that recorded every spike; that was not tried. Refusing all of them would lock out every right one.
 
 **Tests.** `PlasticWeights.*`, `GivenWeights.ThatAFloat32HoldsAreSummedExactlyToo`, and `small-releases`, `cancelling`, `fallen` and `depleted` in `test_earlier_releases.py`.

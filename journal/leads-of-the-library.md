@@ -10,3 +10,9 @@
 | A wrapper that forgets `has_more_samples()` | [Bug 253](bug-253-wrapper-loses-samples.md) |
 | `origin_in` of a branch that ended without a checkpoint gives its first step | [Bug 255](bug-255-branch-begins-before-its-origins-end.md) |
 | Samples of synapses with deadlines depend on the checkpoints | [Bug 254](bug-254-samples-of-synapses-depend-on-checkpoints.md) |
+
+## Not yet tried
+
+- A host that catches `StepPassed` and then fails otherwise may make its peers report the old `StepPassed`. Seen once.
+- With a mark lost on one of two machines, `origin_in` throws there, although the other machine has the origin.
+- MPICH's `mpirun` sometimes exits with 0 after a signal, also for a plain C program (3 of 25), and may outstay a timeout while a rank is paused.

@@ -58,7 +58,8 @@ Findings search(const Context& context, bool with_origin, const RecoveryOptions&
       summary_would_do ? find_summary(context, folders, options.last_step) : std::nullopt;
   CheckpointChoice choice =
       choose_checkpoint(context, folders, options, saved, record.whole_through(), observer);
-  if (options.needs_final_state && choice.step() == options.last_step) summary.reset();
+  // A checkpoint of that step is the newer one.
+  if ((choice.id || options.needs_final_state) && choice.step() == options.last_step) summary.reset();
   return {std::move(record), std::move(summary), std::move(choice)};
 }
 

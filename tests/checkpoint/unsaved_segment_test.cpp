@@ -1,4 +1,6 @@
 // A crash leaves segments of steps that were never saved, and a host may compute those otherwise next time.
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "checkpoint/names.hpp"
@@ -152,7 +154,43 @@ TEST_P(UnsavedSegment, IsNoReasonToCopyEqualStepsToAndFro) {
   EXPECT_EQ(segments(machines() - 1), mended);
 }
 
+TEST_P(UnsavedSegment, LeavesNoSummaryThatOutranksALaterCheckpoint) {
+  policy.when = When::never;
+  finish_at(60);
+  policy.when = When::periodic;
+  model.disturbed_from = 41;
+  finish_at(60);
+  policy.when = When::never;
+  finish_at(60);
+}
+
+// Expected to fail: bug 411.
+TEST_P(UnsavedSegment, DoesNotStandInForOneThatIsLostDuringACall) {
+  leave_unsaved_segments();
+  finish_at(50);
+  after_interval = [&](Communicator& communicator, Step step) {
+    if (step == 55 && communicator.rank() == 0) lose_the_segment_that_ends_at(50);
+  };
+  run_all(machines(), machines(), 55);
+  const bool is_right = read_record(folder()) == simulate_plainly(model, 55).record;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+}
+
 INSTANTIATE_TEST_SUITE_P(Machines, UnsavedSegment, testing::Values(1, 2));
+
+class FormerKeeper : public UnsavedSegment {};
+
+// Expected to fail: bug 412.
+TEST_P(FormerKeeper, GivesNoUnsavedSegment) {
+  leave_unsaved_segments();
+  folder_of = [](Machine machine) { return 2 - machine; };
+  finish_at(50);
+  const bool is_right =
+      read_record(folder(2)) == simulate_plainly(model, RecordReader(disk, folder(2)).last_step()).record;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+}
+
+INSTANTIATE_TEST_SUITE_P(Machines, FormerKeeper, testing::Values(3));
 
 }  // namespace
 }  // namespace spikemux::test
