@@ -4,6 +4,7 @@ import os
 import shutil
 
 import pytest
+from cluster import Cluster
 from lab import MODEL
 from trees import snapshot
 
@@ -65,3 +66,27 @@ def test_a_run_without_its_mark_cannot_end_before_its_saved_step(lab):
     lab.call("resume", "run")
     assert lab.report()["first_step"] == 900
     lab.check()
+
+
+@pytest.mark.xfail(reason="bug 384: nothing shows that the spare has missed a command", strict=True)
+def test_an_outdated_spare_is_not_offered_once_the_model_folder_takes_files_again(lab):
+    lab.call("run", MODEL, "--out", "run")
+    (lab.path / "run/model").rename(lab.path / "model")
+    (lab.path / "run/model").symlink_to(lab.path / "model")
+    lab.call("resume", "run", "--duration", 210)
+    (lab.path / "run/model").unlink()
+    (lab.path / "model").rename(lab.path / "run/model")
+    (lab.path / "run/run.json").unlink()
+    assert "run.json.spare" not in lab.call("resume", "run", expect=2).stderr
+
+
+@pytest.mark.xfail(reason="bug 414: too few signs of a run are left", strict=True)
+def test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model(lab):
+    cluster = Cluster(lab, 2)
+    assert [each.end() for each in [cluster.run(machine) for machine in cluster.all]] == [0, 0]
+    shutil.rmtree(lab.path / "disk1/model")
+    for name in ("run.json", "lock"):
+        (lab.path / "disk1" / name).unlink()
+    first, second = (cluster.resume(machine, "--duration", 210) for machine in cluster.all)
+    assert second.end() == 0, second.log
+    assert first.end() == 0

@@ -1,12 +1,13 @@
 """checkpoints/ and record/ may be links to other disks."""
 
+import json
 import shutil
 import subprocess
 
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import MODEL, until
+from lab import MODEL, PROGRAM, until
 from trees import snapshot
 
 NAMES = ["checkpoints", "record"]
@@ -15,7 +16,7 @@ no_note = pytest.mark.xfail(reason="bug 334: only a command that sees a link not
 
 def link(lab, folder, name, target):
     for each in (folder, target):
-        (lab.path / each).mkdir(exist_ok=True)
+        (lab.path / each).mkdir(parents=True, exist_ok=True)
     (lab.path / folder / name).symlink_to(lab.path / target)
 
 
@@ -205,3 +206,33 @@ def test_a_reference_takes_a_link_to_a_fresh_disk(lab):
     lab.call("reference", MODEL, "--out", "reference")
     lab.call("run", MODEL, "--out", "run")
     lab.call("compare", "reference", "run")
+
+
+def test_a_copy_is_refused_although_it_got_the_inode_of_its_original(lab):
+    link(lab, "run", "checkpoints", "large")
+    if subprocess.check_output(["stat", "-c", "%W", lab.path / "run"]).strip() == b"0":
+        pytest.skip("the file system does not tell when a folder was made")
+    lab.call("run", MODEL, "--out", "run")
+    before = snapshot(lab.path / "large")
+    (lab.path / "run").rename(lab.path / "moved")
+    copy = shutil.copytree(lab.path / "moved", lab.path / "copy", symlinks=True)
+    (file,) = copy.glob("*.claim")  # No test can choose an inode, so the note is given the copy's.
+    note = json.loads(file.read_text()) | {"format": 1, "inode": copy.stat().st_ino, "checksum": None}
+    file.write_text(json.dumps(note))
+    assert "is a copy" in lab.call("resume", "copy", "--duration", 210, expect=2).stderr
+    assert snapshot(lab.path / "large") == before
+
+
+@pytest.mark.xfail(reason="bug 413: another mount of a folder looks like a clone of it", strict=True)
+def test_a_linked_folder_goes_on_under_a_second_mount(lab):
+    link(lab, "first/run", "checkpoints", "large")
+    lab.call("run", MODEL, "--out", "first/run")
+    (lab.path / "second").mkdir()
+    # The mount and its server end with the namespaces.
+    private = ["unshare", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-ec"]
+    script = 'bindfs first second; touch mounted; "$@"'
+    words = [*private, script, "sh", PROGRAM, "resume", "second/run", "--duration", "210"]
+    done = subprocess.run(words, cwd=lab.path, capture_output=True, text=True, timeout=600, check=False)
+    if not (lab.path / "mounted").exists():
+        pytest.skip("bindfs cannot mount here")
+    assert done.returncode == 0, done.stderr

@@ -93,3 +93,35 @@ def test_a_branch_begins_at_a_step_that_only_a_lost_disk_had_marked(lab, monkeyp
     cluster.folders = ["run", "disk1"]
     assert ends([branch(cluster, each, f"warm{each}", *end) for each in cluster.all]) == [0, 0]
     assert json.loads((lab.path / "run/run.json").read_text())["origin"]["step"] == saved
+
+
+def gather_in_an_old_folder(cluster, every):
+    warm = warm_up(cluster)
+    cluster.lab.call("resume", warm[1], "--hosts", "localhost", "--duration", 80, "--checkpoint-every", every)
+    shutil.move(cluster.lab.path / warm[1], cluster.lab.path / warm[0] / "leaver")
+    return warm
+
+
+@pytest.mark.parametrize("other", ["no", "an old"])
+def test_a_branch_does_not_begin_before_the_unsaved_end_of_a_subfolder(lab, other):
+    cluster = Cluster(lab, 2)
+    warm = gather_in_an_old_folder(cluster, "never")
+    if other == "an old":
+        shutil.copytree(lab.path / warm[0], lab.path / warm[1], ignore=shutil.ignore_patterns("leaver"))
+    refused = [branch(cluster, each, warm[each], "--duration", 100) for each in cluster.all]
+    assert ends(refused) == [2, 2] and "without a checkpoint" in refused[0].log
+
+
+def test_a_lost_run_json_does_not_hide_the_origins_later_step(lab):
+    cluster = Cluster(lab, 2)
+    warm = warm_up(cluster)
+    lab.call("resume", warm[0], "--hosts", "localhost", "--duration", 80)
+    (lab.path / warm[0] / "run.json").unlink()
+    refused = [branch(cluster, each, warm[each], "--duration", 100) for each in cluster.all]
+    assert ends(refused) == [2, 2] and all("run.json.spare" in each.log for each in refused)
+
+
+@pytest.mark.xfail(reason="bug 387: status reads no subfolder", strict=True)
+def test_status_gives_the_saved_step_of_a_later_subfolder(lab):
+    warm = gather_in_an_old_folder(Cluster(lab, 2), "auto")
+    assert lab.status(warm[0])["last_saved_step"] == 800

@@ -1,6 +1,7 @@
 """An earlier release's folder gets spares and a copy of its record, which its disk may have no room for."""
 
 import errno
+import os
 import resource
 import shutil
 import subprocess
@@ -97,3 +98,11 @@ def test_an_earlier_release_keeps_a_folder_whose_quota_is_too_small(lab, monkeyp
     assert stored_files(lab) == before
     runs = [cluster.resume(each, "--duration", 150) for each in cluster.all]
     assert [each.end() for each in runs] == [0] * machines
+
+
+def test_the_room_for_an_upgrade_counts_both_copies_of_the_next_segment(lab):
+    run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    (segment,) = run.glob("record/*.spikes")
+    os.truncate(segment, 1_000_000)  # The refusal goes by sizes alone.
+    done = resume_with_room(lab, "run", 2_500_000, "--duration", 150)
+    assert done.returncode == 2 and "for its second copy" in done.stderr, done.stderr

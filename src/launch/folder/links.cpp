@@ -1,5 +1,6 @@
 #include "launch/folder/links.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include "launch/folder/checked_json.hpp"
@@ -29,15 +30,29 @@ void refuse_other_claims(Disk& disk, const Path& link, std::uint64_t run) {
   }
 }
 
+/// In nanoseconds. 0 if the file system does not tell.
+std::uint64_t birth_of(const Path& folder) {
+  struct statx status {};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &status) != 0 || (status.stx_mask & STATX_BTIME) == 0)
+    return 0;
+  return static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
+}
+
 struct Home {
   Path path;
   std::uint64_t inode = 0;
+  std::uint64_t birth = 0;  ///< A removed folder's inode is given to a new one.
+
+  bool is_at(const Path& folder) const {
+    const std::uint64_t born = birth_of(folder);
+    return Inode(folder).number == inode && (born == birth || born == 0 || birth == 0);
+  }
   friend bool operator==(const Home&, const Home&) = default;
 };
 
 std::optional<Home> read_home(const Path& file) try {
   const Json json = parse_checked(read_file(file).value_or(""), INT_MAX);
-  return Home{path_from(json.at("path")), json.at("inode")};
+  return Home{path_from(json.at("path")), json.at("inode"), json.value("birth", std::uint64_t{0})};
 } catch (const FormatError&) {
   return {};
 } catch (const Json::exception&) {
@@ -56,7 +71,7 @@ void refuse_if_copy(const Path& link, const Path& folder, const Path& note) {
                     link.string(), home->path.string()));
   }
   // This is the original, or that is in its place and has other files.
-  if (Inode(folder).number == home->inode || Inode(home->path).number == home->inode) return;
+  if (home->is_at(folder) || home->is_at(home->path)) return;
   throw InputError(
       fmt::format("{} is a link, and its folder is a copy of what was {}, or was moved from another file "
                   "system; copy with "
@@ -94,10 +109,12 @@ Path home_file(const Path& folder, std::uint64_t run) { return folder / claim_of
 void note_home(const Path& folder, std::uint64_t run) {
   if (links_in(folder).empty()) return;
   std::error_code ignored;
-  const Home home{canonical(folder, ignored), Inode(folder).number};
+  const Home home{canonical(folder, ignored), Inode(folder).number, birth_of(folder)};
   if (read_home(home_file(folder, run)) == home) return;
-  replace_file(home_file(folder, run),
-               checked_text({{"format", 2}, {"path", json_of_path(home.path)}, {"inode", home.inode}}));
+  replace_file(
+      home_file(folder, run),
+      checked_text(
+          {{"format", 2}, {"path", json_of_path(home.path)}, {"inode", home.inode}, {"birth", home.birth}}));
 }
 
 void require_target(const Path& link) {

@@ -24,12 +24,23 @@ std::uintmax_t largest_checkpoint(const Path& checkpoints) try {
   return 0;
 }
 
-/// 0 if the copy is there.
+std::uintmax_t newest_segment(const Path& record) try {
+  std::vector<std::string> names = make_system_disk()->list(record);
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".spikes"); });
+  std::error_code error;
+  const std::uintmax_t bytes = names.empty() ? 0 : file_size(record / std::ranges::max(names), error);
+  return error ? 0 : bytes;
+} catch (const DiskError&) {  // for the ranks to report
+  return 0;
+}
+
+/// 0 if the copy is there. The next save is taken to be like the last, and stores its steps twice.
 std::uintmax_t needed_bytes(const Path& record, const Path& checkpoints) {
   const std::uintmax_t whole = bytes_in(record, ".spikes"), copied = bytes_in(record, ".spikes.copy");
   if (copied >= whole) return 0;
   const bool are_on_one_disk = Inode(record).device == Inode(checkpoints).device;
-  const std::uintmax_t large = whole - copied + (are_on_one_disk ? largest_checkpoint(checkpoints) : 0);
+  const std::uintmax_t large =
+      whole - copied + 2 * newest_segment(record) + (are_on_one_disk ? largest_checkpoint(checkpoints) : 0);
   return large + large / 16 + small_files_bytes;
 }
 

@@ -42,6 +42,19 @@ Step step_reached_in(const Path& folder) try {
   return 0;
 }
 
+/// The same, with the other machines' folders that were put into it.
+Step step_reached_below(const Path& folder) {
+  Step reached = step_reached_in(folder);
+  try {
+    if (const std::optional<Manifest> manifest = readable_manifest(folder)) {
+      for (const MachinesFolder& leaver : leavers_in(folder, *manifest))
+        reached = std::max(reached, step_reached_in(leaver.folder));
+    }
+  } catch (const Error&) {  // which the caller has met and said
+  }
+  return reached;
+}
+
 Manifest intact_manifest(const Path& folder) {
   std::string damage;
   try {
@@ -110,13 +123,14 @@ bool is_origin(const Path& folder, const Manifest& branch) {
 }  // namespace
 
 std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members, Reservation& reservation) {
-  const auto state = unless_left_to_others(members, [&] {
+  const auto read_state = [&] {
     if (!has_manifest(folder))
       throw InputError(folder.string() + " holds no run to branch from" + how_to_mend(folder));
     return read_run_status(folder).state;
-  });
-  if (!state) return nullptr;
-  if (!has_ended(*state)) {
+  };
+  std::string why;
+  const auto state = unless_left_to_others(members, read_state, &why);
+  if (state && !has_ended(*state)) {
     throw OriginOutOfStep(folder.string() +
                           " is in use; stop its run, or let it finish, before you branch from it");
   }
@@ -129,9 +143,9 @@ std::unique_ptr<BranchPoint> BranchPoint::open(const Path& folder, Rank members,
     point->find_last_step(members, leavers);
     return point;
   };
-  std::string why;
-  auto point = unless_left_to_others(members, read, &why).value_or(nullptr);
-  if (const Step reached = point ? 0 : step_reached_in(folder); reached > 0) reservation = {why, reached - 1};
+  auto point = state ? unless_left_to_others(members, read, &why).value_or(nullptr) : nullptr;
+  if (const Step reached = point ? 0 : step_reached_below(folder); reached > 0)
+    reservation = {why, reached - 1};
   if (point) refuse_flawed_run(folder, point->manifest_, point->stored_.model());
   return point;
 }
@@ -141,8 +155,11 @@ void BranchPoint::find_last_step(Rank members, const std::vector<MachinesFolder>
   if (last_step == 0) return;
   const auto disk = make_system_disk();
   Path latest = folder_;  // This machine's disk may be an old one.
+  const auto progress = [&](const Path& each) {
+    return std::pair(last_saved_step(*disk, each), step_reached_in(each));
+  };
   for (const MachinesFolder& leaver : leavers) {
-    if (last_saved_step(*disk, leaver.folder) > last_saved_step(*disk, latest)) latest = leaver.folder;
+    if (progress(leaver.folder) > progress(latest)) latest = leaver.folder;
   }
   require_own_label(latest);
   require_saved_end(latest, manifest_, last_step);
