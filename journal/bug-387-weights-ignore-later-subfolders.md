@@ -6,6 +6,8 @@
 
 **Cause.** Only parts were taken from subfolders, and the step from the folder itself.
 
-**Fix.** `weights` refuses and names the later subfolder. That includes one whose record passes this folder's end without a checkpoint. Readers of the record say that the run has gone on there, and `status` describes the folder itself. If neither folder has ended, the weights come with their step, as before.
+**Fix.** `weights` refuses and names the later subfolder. That includes one whose record passes this folder's end without a checkpoint. Readers of the record say that the run has gone on there. If neither folder has ended, the weights come with their step, as before.
 
-**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` in `tests/cli/test_origins_of_machines.py`.
+**What remains.** `status` reads no subfolder, so it gives the old folder's state and steps, although `resume` goes on from the later ones. No fix for that was tried.
+
+**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` in `tests/cli/test_origins_of_machines.py`. `test_status_gives_the_saved_step_of_a_later_subfolder` is expected to fail.

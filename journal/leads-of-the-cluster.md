@@ -14,7 +14,7 @@ Suspicions that earlier tests had no time for, tried on the real programs before
 | A failed write of the history ends the agreement process | A failed sync in a recovery. | [Bug 380](bug-380-history-write-fails-in-silence.md). |
 | Machines differ in `--progress-timeout` | A hung disk on a patient machine. | [Bug 381](bug-381-progress-timeouts-differ.md). |
 | Gathered folders wait for hosts after an eviction | Two of three went on, all folders were copied into the first, and that got a plain `resume`. | It waits and exits with 3, since the evicted machine's folder is behind. That is the safe side of [bug 265](bug-265-leftover-subfolder.md), and the manual's `--hosts localhost` goes on from the last save. |
-| One folder under two mount paths is refused as a copy | A folder with a linked `checkpoints/`, under a bind mount and under `bindfs`. | The bind mount works. `bindfs` gives it another device number, and if one machine sees both paths, the second is refused with 2. Nothing is lost, and the first path goes on. |
+| One folder under two mount paths is refused as a copy | A folder with a linked `checkpoints/`, under a bind mount and under `bindfs`. | The bind mount works. `bindfs` gives it another device number, and if one machine sees both paths, the second is refused with 2. Nothing is lost, and the first path goes on. That is [bug 413](bug-413-linked-folder-under-two-mounts.md). |
 | Entering a generation syncs on the thread that answers calls | Syncs of 3 s on one of five hosts, and another killed. | [Bug 399](bug-399-slow-sync-in-an-eviction-evicts.md). |
 | A sleeper takes in the machines of one lost disk | The case of bug 378 with a paused machine. | [Bug 396](bug-396-sleeper-takes-in-a-lost-disks-machines.md). |
 
