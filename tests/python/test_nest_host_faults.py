@@ -116,3 +116,14 @@ if HOST == 1:
         if not is_shared:
             assert [each.read_text() for each in hosts.folders[1].glob("*.dat")] == ["precious"]
             assert any(str(folder) in hosts.errors[1] for folder in hosts.runs_left(1))
+
+
+def test_a_script_that_avoids_checkpoints_goes_on_after_an_eviction(tmp_path):
+    text = f"""{START}
+if HOST == 2:
+    os._exit(9)
+nest.Simulate(50)
+print(nest.biological_time, recorder.n_events)
+"""
+    with Hosts(tmp_path, text, 3, *EVICTING, "--checkpoint-every", "never") as hosts:
+        assert hosts.ends()[:2] == [(0, "100.0 6\n"), (0, "100.0 0\n")], hosts.errors[0]

@@ -96,7 +96,7 @@ class Runner:
         last = self._stages[-1].document if self._stages else None
         changes = last is None or bool(stage.restarts) or differ(last, stage.document, NETWORK + DEVICES)
         self._lookahead.note_call(changes)
-        if changes and last:
+        if last and (changes or not self._may_resume(self._stages[-1])):
             self._require_checkpoints()
         if last and keeps_other_spikes(stage.document, last):
             self._require_checkpoints()
