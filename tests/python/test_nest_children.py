@@ -95,3 +95,22 @@ def test_such_a_worker_writes_no_model(tmp_path):
     result = run_text(SPAWNING, "--write-model", "m.toml", arguments=["spawn"], folder=tmp_path)
     assert result.returncode == 2
     assert "simulating in a spawned worker" in result.stderr
+
+
+@pytest.mark.xfail(reason="bug 418: the worker goes by the script's sys.path")
+def test_a_spawned_worker_gets_this_nest_although_the_script_names_nests_folder(tmp_path):
+    (tmp_path / "installed").mkdir()
+    (tmp_path / "installed/nest.py").touch()
+    text = """
+import multiprocessing, os, sys
+sys.path.insert(0, os.path.abspath("installed"))
+import nest
+
+def name():
+    return nest.__name__
+
+if __name__ == "__main__":
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        print(pool.apply_async(name).get(100))
+"""
+    assert run_text(text, folder=tmp_path).stdout == "spikemux.nest\n"

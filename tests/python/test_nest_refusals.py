@@ -178,10 +178,26 @@ def test_a_change_that_nest_needs_a_prepare_for_is_refused_between_runs(change):
     nodes = nest.Create("iaf_psc_exp"), nest.Create("poisson_generator")
     with nest.RunManager():
         nest.Run(1)
+        change(*nodes)
+        for _ in range(2):
+            with pytest.raises(spikemux.errors.UnsupportedError, match="between Prepare and Cleanup"):
+                nest.Run(1)
+    assert nest.biological_time == 1
+    nest.Simulate(1)
+
+
+@pytest.mark.parametrize(
+    "before, after",
+    [({"stop": 5.0}, {"origin": 10.0}), ({"origin": 20.0}, {"origin": 10.0}), ({}, {"stop": 11.0})],
+)
+def test_the_run_is_refused_in_which_nest_would_use_a_spike_generators_old_window(before, after):
+    generator = nest.Create("spike_generator", params=before)
+    with nest.RunManager():
+        generator.set(after)
+        generator.spike_times = [12.0 - generator.origin]
+        nest.Run(11.9)
         with pytest.raises(spikemux.errors.UnsupportedError, match="between Prepare and Cleanup"):
-            change(*nodes)
-    assert nodes[0].I_e == 0
-    change(*nodes)
+            nest.Run(0.1)
 
 
 @pytest.mark.parametrize("stop", [1e20, 1e300])

@@ -124,7 +124,7 @@ def Create(model: str, n: Any = 1, params: Any = None, positions: Any = None) ->
         raise NESTError(f"{model} is a synapse model")
     if found.rules.role == "neuron" and kernel.settings.step > 0:
         raise unsupported("new neurons after Simulate")
-    kernel.refuse_if_prepared("Create")
+    kernel.note_addition("Create")
     nodes = collection_of(kernel.nodes.create(found, int(n), kernel.settings), kernel)
     if isinstance(creation := kernel.nodes.creations[-1], Devices) and found.rules.role != "generator":
         kernel.recorders.add(creation)
@@ -187,7 +187,7 @@ def Connect(
     syn_specs = syn_spec.syn_specs if isinstance(syn_spec, CollocatedSynapses) else [syn_spec]
     if len(syn_specs) > 1 and rule not in (None, "all_to_all", "one_to_one"):
         raise unsupported(f"CollocatedSynapses with the rule {rule}")
-    current().refuse_if_prepared("Connect")
+    current().note_addition("Connect")
     current().connector.connect(ids(pre), ids(post), conn_spec, syn_specs)
     return GetConnections(pre, post) if return_synapsecollection else None
 
@@ -213,7 +213,7 @@ def Run(t: float) -> None:
 
 
 def Cleanup() -> None:
-    current().is_prepared = False
+    current().preparation = None
 
 
 @contextmanager

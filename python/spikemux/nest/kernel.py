@@ -20,6 +20,7 @@ from .model_writer import ModelWriter
 from .neurons import Neurons
 from .nodes import Nodes
 from .options import Options
+from .preparation import Preparation
 from .readings import Readings
 from .recorders import Harvest, Recorders, files_of
 from .recording import Events
@@ -41,7 +42,7 @@ class Kernel:
         self.delays = DelayRange(self.connector, self.nodes, self.listing, self.settings)
         self.writer = ModelWriter(options.write_model, self.settings) if options.write_model else None
         self.new_state: set[tuple[Neurons, str]] = set()  # What the script has set since the last Simulate.
-        self.is_prepared = False
+        self.preparation: Preparation | None = None  # Between Prepare and Cleanup.
         self.simulate_s = 0.0
         self._description = Description(self.nodes, self.connector, self.settings)
         self._runner = Runner(options, self.settings)
@@ -54,7 +55,7 @@ class Kernel:
         self._owed: list[Harvest] = []  # A host that is not the first keeps them, in case it becomes that.
 
     def prepare(self) -> None:
-        if self.is_prepared:
+        if self.preparation:
             raise NESTError("Prepare was called twice without Cleanup")
         self._catch_up()
         for recording in self.recorders.of_node.values():
@@ -65,19 +66,21 @@ class Kernel:
                 files.begin()
         elif self.writer is None and files_of(self.recorders.outlets()):  # Also if no step follows.
             self._owed.append(Harvest(Window(0, 0), Window(0, 0), 1, 0, {}, self.recorders.outlets()))
-        self.is_prepared = True
+        self.preparation = Preparation(self.settings)
 
-    def refuse_if_prepared(self, change: str) -> None:
-        if self.is_prepared:
-            raise unsupported(f"{change} between Prepare and Cleanup, where NEST does not heed it in full")
+    def note_addition(self, call: str) -> None:
+        if self.preparation:
+            self.preparation.note_addition(call)
 
     def run(self, duration_ms: float) -> None:
-        if not self.is_prepared:
+        if not self.preparation:
             raise NESTError("Run needs a Prepare before it")
         if not 0 <= duration_ms < np.inf:
             raise NESTError(f"the time to simulate must be finite and at least 0, not {duration_ms}")
         settings, began = self.settings, time.monotonic()
         steps = Window(settings.step, settings.step + settings.steps_in(duration_ms, "the time to simulate"))
+        if steps:
+            self.preparation.check(steps)
         self._slice_steps = self.slice_steps
         harvest = self.recorders.harvest(
             steps, Window(self.passed_step, self._passed_at(steps.stop)), self._slice_steps

@@ -13,12 +13,9 @@ from .errors import NESTError, script_line, unsupported
 from .kernel import Kernel
 from .neurons import STATE, Neurons
 from .nodes import Creation, Ids
-from .parameters import Parameter
 
 ELEMENT_TYPES = {"neuron": "neuron", "generator": "stimulator", "synapse": "synapse"}
 FILE_KEYS = ("file_extension", "precision", "filenames")
-# NEST computes what it needs of these in Prepare, unless it solves the neuron's equation numerically.
-PREPARED_KEYS = ("C_m", "tau_m", "tau_syn_ex", "tau_syn_in", "t_ref", "rate", "dt", "origin", "start", "stop")
 
 
 def facts_of(model: NestModel) -> Table:
@@ -118,22 +115,13 @@ def set_values(kernel: Kernel, ids: Ids, values: Mapping[str, Any]) -> None:
                 )
 
 
-def _refuse_unheeded(kernel: Kernel, creation: Creation, ids: Ids, values: Table) -> None:
-    keys = ("t_ref",) if creation.model.original == "iaf_cond_exp" else PREPARED_KEYS
-    for key in keys if kernel.is_prepared else ():
-        if key not in values:
-            continue
-        old = creation.get(ids - creation.first_node, key, kernel.settings)
-        if isinstance(values[key], Parameter) or np.not_equal(values[key], old).any():
-            kernel.refuse_if_prepared(f"a new {key}")
-
-
 def _set_neurons(kernel: Kernel, population: Neurons, ids: Ids, values: Table) -> None:
     values = population.model.checked(values)
     for key, value in values.items():
         if np.ndim(value) > 1:
             raise NESTError(f"{key} must be a number, or a list with one for each node")
-    _refuse_unheeded(kernel, population, ids, values)
+    if kernel.preparation:
+        kernel.preparation.note_set(population, values)
     restarted = [key for key in values if _is_in_run(kernel, population, key)]
     # A branch sets the state of a whole population.
     others = {key: kernel.state(population, key) for key in restarted if len(ids) < population.size}
@@ -152,9 +140,10 @@ def _set_devices(kernel: Kernel, devices: Devices, ids: Ids, values: Table) -> N
     values = devices.model.checked(
         {key: value for key, value in values.items() if not (clears and key == "n_events")}
     )
-    if is_recorder and kernel.is_prepared:
+    if is_recorder and kernel.preparation:
         raise NESTError("a recorder cannot be changed between Prepare and Cleanup")
-    _refuse_unheeded(kernel, devices, ids, values)
+    if kernel.preparation:
+        kernel.preparation.note_set(devices, values)
     meters = (link.sources for link in kernel.connector.links if link.roles[0] == "multimeter")
     if values.keys() & {"interval", "record_from"} and any(np.isin(ids, each).any() for each in meters):
         raise NESTError("a multimeter's interval and record_from cannot change once it is connected")

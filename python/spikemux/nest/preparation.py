@@ -1,0 +1,71 @@
+"""NEST goes on with what it computed in Prepare. A Run in which that would show is refused."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..model import Table
+from ..nest_rules.nodes import UNLIMITED
+from .devices import Devices
+from .errors import script_line, unsupported
+from .nodes import Creation
+from .settings import Settings
+from .windows import NEVER, Window
+
+WINDOW_KEYS = ("origin", "start", "stop")
+# NEST computes what it needs of these in Prepare, unless it solves the neuron's equation numerically.
+PREPARED_KEYS = ("C_m", "tau_m", "tau_syn_ex", "tau_syn_in", "t_ref", "rate", "dt", *WINDOW_KEYS)
+
+
+class Preparation:
+    """What a script has changed since Prepare."""
+
+    def __init__(self, settings: Settings) -> None:
+        self._settings = settings
+        self._addition: str | None = None
+        self._old: dict[Creation, dict[str, list[Any]]] = {}
+
+    def note_addition(self, call: str) -> None:
+        self._addition = self._addition or f"the {call} at {script_line()}"
+
+    def note_set(self, creation: Creation, values: Table) -> None:
+        """Before the values change."""
+        for key in ("t_ref",) if creation.model.original == "iaf_cond_exp" else PREPARED_KEYS:
+            if key in values and key not in self._old.setdefault(creation, {}):
+                self._old[creation][key] = self._column(creation, key)
+
+    def check(self, steps: Window) -> None:
+        if change := self._addition or self._unheeded_set(steps):
+            raise unsupported(f"a Run after {change}, which NEST does not heed between Prepare and Cleanup")
+
+    def _unheeded_set(self, steps: Window) -> str | None:
+        for creation, old in self._old.items():
+            keys = [key for key in old if old[key] != self._column(creation, key)]
+            if keys and not self._sends_the_same_spikes(creation, steps):
+                return f"a new {' and '.join(keys)} of {creation.model.name}"
+        return None
+
+    def _column(self, creation: Creation, key: str) -> list[Any]:
+        return creation.get(np.arange(creation.size), key, self._settings)
+
+    def _sends_the_same_spikes(self, creation: Creation, steps: Window) -> bool:
+        """A spike_generator adds its present origin to its times. Only its window dates from Prepare."""
+        if not isinstance(creation, Devices) or creation.model.original != "spike_generator":
+            return False
+        for offset in range(creation.size):
+            new = creation.values_of(creation.first_node + offset)
+            old = new | {key: column[offset] for key, column in self._old[creation].items()}
+            spikes = np.rint(np.asarray(new["spike_times"]) / self._settings.file_ms(1))
+            spikes += self._steps(new, "origin")
+            spikes = spikes[(steps.start < spikes) & (spikes <= steps.stop)]
+            if (self._is_active(old, spikes) != self._is_active(new, spikes)).any():
+                return False
+        return True
+
+    def _is_active(self, values: Table, steps: NDArray[Any]) -> NDArray[Any]:
+        origin, start, stop = (self._steps(values, key) for key in WINDOW_KEYS)
+        return np.asarray((origin + start < steps) & (steps <= origin + stop))
+
+    def _steps(self, values: Table, key: str) -> float:
+        return float(self._settings.steps_in(values[key], key) if values[key] < UNLIMITED else NEVER)
