@@ -80,6 +80,6 @@ std::optional<Digest> model_of_files(Disk& disk, const Path& folder);
 std::map<std::uint32_t, Step> last_steps_by_format(Disk& disk, const Path& run_folder,
                                                    const SubfolderFilter& counts);
 /// No less than the number of any launcher that has worked on the folder; see Launchers.
-std::uint64_t newest_epoch(Disk& disk, const Path& folder);
+std::uint64_t newest_epoch(Disk& disk, const Path& folder, const SubfolderFilter& counts = {});
 
 }  // namespace spikemux

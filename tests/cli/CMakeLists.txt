@@ -29,7 +29,7 @@ endmacro()
 # test_hosts.py, test_members.py and test_evictions.py.
 if(SPIKEMUX_SANITIZE)
   leave_out(changed_lists cut_off_witness evicted_machines identity job_script leftover_folders majorities old_disks
-            one_disk reboots restarted_leader shared_votes starved_ranks upgraded_clusters)
+            last_save one_disk reboots rejoining restarted_leader shared_votes starved_ranks upgraded_clusters)
 endif()
 # These are about input and folders, which one thread reads.
 if(SPIKEMUX_SANITIZE MATCHES thread)

@@ -152,6 +152,8 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
 }
 
 void AgreementProcess::close(bool in_order) const try {
+  // The last save may have come after the agreement process last looked.
+  if (const Step saved = notes.front().saved_step; saved > 0) note_save(host_options, state.run, saved);
   History history = stored_history();
   if (history.latest() == state.history.latest() && epoch_in(notes, &RankNotes::joined) != 0)
     history.note_joining(epoch_in(notes, &RankNotes::started), state.is_behind);

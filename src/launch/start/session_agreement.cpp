@@ -29,6 +29,11 @@ bool keeps_marks_apart(const Path& folder) {
          (S_ISLNK(record.st_mode) || record.st_dev != own.st_dev);
 }
 
+/// Those that go on in the folder write there, and a subfolder may be another run's.
+Epoch own_epoch(const Path& folder) {
+  return newest_epoch(*make_system_disk(), folder, [](const Path&, const Path&) { return false; });
+}
+
 }  // namespace
 
 std::optional<Ending> Session::agree(const std::function<std::shared_ptr<Transport>()>& connect) try {
@@ -160,7 +165,7 @@ void Session::take_terms(Startup& startup) {
     job_.launchers = startup.launchers();
     epoch_at_terms_ = std::max(terms.newest_epoch, FolderState::of(startup.state()).newest_epoch);
     job_.has_gone_on_since = [folder = job_.folder, at_terms = *epoch_at_terms_](Epoch epoch) {
-      return newest_epoch(*make_system_disk(), folder) > std::max(epoch, at_terms);
+      return own_epoch(folder) > std::max(epoch, at_terms);
     };
   }
   if (yields_to(*terms.manifest)) {
@@ -238,8 +243,7 @@ bool Session::has_gone_on(const Manifest& agreed) const {
   const std::optional<Manifest> held = readable_manifest(job_.folder);
   if (!held || held->run != agreed.run || held->revision < agreed.revision) return false;
   return held->revision > agreed.revision ||
-         (held->simulated_by.contains(sim::Release::current) &&
-          newest_epoch(*make_system_disk(), job_.folder) > *epoch_at_terms_);
+         (held->simulated_by.contains(sim::Release::current) && own_epoch(job_.folder) > *epoch_at_terms_);
 }
 
 void Session::adopt(Manifest agreed, Step saved_elsewhere) {

@@ -1,0 +1,26 @@
+"""The save at an orderly end counts like any other against a disk that lacks it."""
+
+import shutil
+
+from cluster import Cluster
+from test_identity import ends
+from test_old_disks import EVICT, noted_save
+
+SHARERS = [0, 2, 3]
+
+
+def test_a_backup_from_before_the_last_command_makes_no_majority(lab):
+    cluster = Cluster(lab, 4)
+    for name in "checkpoints", "record":
+        (lab.path / "big" / name).mkdir(parents=True)
+        for each in SHARERS:
+            (lab.path / cluster.folders[each]).mkdir(exist_ok=True)
+            (lab.path / cluster.folders[each] / name).symlink_to(lab.path / "big" / name)
+    assert ends([cluster.run(each, "--duration", 50) for each in cluster.all]) == [0] * 4
+    shutil.copytree(lab.path / "big", lab.path / "backup")
+    assert ends([cluster.resume(each, "--duration", 100) for each in cluster.all]) == [0] * 4
+    assert [noted_save(lab, cluster, each) for each in cluster.all] == [1000] * 4
+    shutil.rmtree(lab.path / "big")
+    (lab.path / "backup").rename(lab.path / "big")
+    runs = [cluster.resume(each, *EVICT, "--timeout", 1, "--duration", 110) for each in SHARERS]
+    assert ends(runs) == [3, 3, 3]
