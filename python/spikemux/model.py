@@ -61,6 +61,7 @@ def save_edges(lists: Iterable[EdgeArrays], model_file: Path, number: int) -> tu
                 edges.write(out)
                 parts.append({"offset": offset, "bytes": out.tell() - offset})
 
+    model_file = Path(os.path.realpath(model_file))
     names = (f"{model_file.stem}_edges_{n}.csv" for n in itertools.count(number))
     return write_new(model_file.parent, names, write), parts
 
@@ -131,12 +132,13 @@ class Model:
         document = dict(self.document)
         if _projections_with_files(document):
             document["projection"] = [dict(projection) for projection in document["projection"]]
-        folder = path.parent.resolve()
+        # Edges are looked for beside the name that is given, so a link from another folder needs whole paths.
+        real = Path(os.path.realpath(path))
+        is_linked = real.parent != path.parent.resolve()
         for number, projection in enumerate(_projections_with_files(document)):
             if isinstance(edges := projection["file"], EdgeArrays):
-                projection["file"] = save_edges([edges], path, number)[0].name
-            else:
-                projection["file"] = os.path.relpath(edges, folder)
+                edges = save_edges([edges], path, number)[0]
+            projection["file"] = os.path.abspath(edges) if is_linked else os.path.relpath(edges, real.parent)
         replace_text(path, format_document(document))
         return path
 

@@ -58,6 +58,19 @@ def test_a_save_spares_the_edges_that_another_model_file_names(tmp_path):
     assert len(list(tmp_path.iterdir())) == 4  # Equal edges are stored once.
 
 
+@pytest.mark.parametrize("has_arrays", [True, False])
+def test_a_model_that_is_saved_through_a_link_has_its_edges_under_both_names(has_arrays, tmp_path):
+    file, link = pair(1).save(tmp_path / "models/model.toml"), tmp_path / "work/model.toml"
+    link.parent.mkdir()
+    link.symlink_to(file)
+    model = pair(2) if has_arrays else spikemux.Model.load(pair(2).save(link.with_name("model.txt")))
+    model.save(link)
+    assert link.is_symlink()
+    for name in (file, link):
+        run = spikemux.run(name, name.with_name("run"))
+        assert run.weights("static_synapse")["weight"].tolist() == [2, 2]
+
+
 def test_a_refused_save_leaves_the_earlier_model(tmp_path):
     file = pair(1).save(tmp_path / "model.toml")
     faulty = pair(9)
