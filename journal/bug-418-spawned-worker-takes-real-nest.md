@@ -1,11 +1,14 @@
-# Bug 418: a spawned worker can import a real NEST (open)
+# Bug 418: a spawned worker could import a real NEST
 
 **Found by.** A model that tested the fix of bug 376.
 
-**How it shows.** A script puts NEST's folder at the front of `sys.path`. It gets spikemux, but its spawned workers get NEST, without `--out` or the layout. So too if a fork server preloads `nest` from `PYTHONPATH`.
+**How it showed.** A script put NEST's folder at the front of `sys.path`. It got spikemux, but its spawned workers got NEST, without `--out` or the layout. So too if a fork server preloaded `nest` from `PYTHONPATH`.
 
-**Cause.** The script finds `nest` in `sys.modules`. A worker finds it by `sys.path`, where `provision.provide` counts on `on_path` standing before NEST.
+**Cause.** The script finds `nest` in `sys.modules`. A worker found it by `sys.path`, which the script changes again when the worker imports it, and which a fork server does not get.
 
-**Why it is open.** No fix was tried. One must run code in the worker before it imports the script, through a `sitecustomize` or a hook in `multiprocessing`, which would touch every script's children.
+**Fix.** `nest/workers.py` wraps the one function through which `multiprocessing` starts a Python. That Python first installs a finder for the name `nest`, and the same wrapper for its own workers.
+Nothing is imported until the worker asks for `nest`. Other children of the script are untouched, which a `sitecustomize` on `PYTHONPATH` would not have left them.
 
-**Test.** `test_a_spawned_worker_gets_this_nest_although_the_script_names_nests_folder`, expected to fail.
+**Cost.** It relies on `multiprocessing.util.spawnv_passfds`, which Python does not document. Pools that start Python in another way still go by `sys.path`.
+
+**Test.** `test_only_workers_get_this_nest_where_another_comes_first_on_the_path` in `tests/python/test_nest_children.py`.

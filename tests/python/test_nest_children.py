@@ -97,20 +97,40 @@ def test_such_a_worker_writes_no_model(tmp_path):
     assert "simulating in a spawned worker" in result.stderr
 
 
-@pytest.mark.xfail(reason="bug 418: the worker goes by the script's sys.path")
-def test_a_spawned_worker_gets_this_nest_although_the_script_names_nests_folder(tmp_path):
-    (tmp_path / "installed").mkdir()
-    (tmp_path / "installed/nest.py").touch()
-    text = """
-import multiprocessing, os, sys
+BESIDE_NEST = """
+import concurrent.futures, multiprocessing, os, subprocess, sys
 sys.path.insert(0, os.path.abspath("installed"))
-import nest
+import trial
 
-def name():
-    return nest.__name__
+def in_worker(depth):
+    if depth == 0:
+        return trial.simulate()
+    context = multiprocessing.get_context(sys.argv[1])
+    context.set_forkserver_preload(sys.argv[2:])
+    with concurrent.futures.ProcessPoolExecutor(1, context) as pool:
+        return pool.submit(in_worker, depth - 1).result()
 
 if __name__ == "__main__":
-    with multiprocessing.get_context("spawn").Pool(1) as pool:
-        print(pool.apply_async(name).get(100))
+    print(in_worker(1), in_worker(2), flush=True)
+    subprocess.run([sys.executable, "-c", "import nest; print(nest.__name__)"])
 """
-    assert run_text(text, folder=tmp_path).stdout == "spikemux.nest\n"
+TRIAL = """
+import nest
+
+def simulate():
+    nest.Create("iaf_psc_exp")
+    nest.Simulate(1)
+    return nest.__name__
+"""
+
+
+@pytest.mark.parametrize("start", ["spawn", "forkserver", "forkserver nest", "forkserver trial"])
+def test_only_workers_get_this_nest_where_another_comes_first_on_the_path(start, tmp_path, monkeypatch):
+    (tmp_path / "installed").mkdir()
+    (tmp_path / "installed/nest.py").touch()
+    (tmp_path / "trial.py").write_text(TRIAL)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "installed"), prepend=":")
+    options = ("--threads", "1", "--out", "kept")
+    result = run_text(BESIDE_NEST, *options, arguments=start.split(), folder=tmp_path)
+    assert result.stdout == "spikemux.nest spikemux.nest\nnest\n", result.stderr
+    assert len(list(tmp_path.glob("kept/run-*/report.json"))) == 2

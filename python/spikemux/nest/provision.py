@@ -7,6 +7,7 @@ from pathlib import Path
 from .errors import PACKAGE
 from .kernel import start
 from .options import Options
+from .workers import ON_PATH, prepare_workers
 
 SUBMODULES = ("logic", "math", "random", "raster_plot", "voltage_trace")
 VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"
@@ -14,9 +15,10 @@ VARIABLE = "SPIKEMUX_SCRIPT_OPTIONS"
 
 def provide(options: Options, script: Path) -> None:
     _take_the_name()
-    sys.path[:1] = [str(script.resolve().parent), str(Path(__file__).with_name("on_path"))]
+    sys.path[:1] = [str(script.resolve().parent), ON_PATH]  # Other pools only hand this list on.
     sys.path.append(str(Path(PACKAGE).parent))  # It may have been found in the working folder.
     os.environ[VARIABLE] = options.for_workers()
+    prepare_workers()
 
 
 def provide_in_worker() -> None:
