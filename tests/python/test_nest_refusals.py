@@ -168,14 +168,15 @@ def test_a_learning_delay_stays_within_what_connect_gave_its_target():
     [
         lambda neuron, _: neuron.set(I_e=9.0, tau_m=5.0),
         lambda neuron, _: neuron.set(t_ref=5.0),
-        lambda _, generator: generator.set(rate=5.0),
-        lambda _, generator: generator.set(stop=5.0),
+        lambda _, generators: generators[0].set(rate=5.0),
+        lambda _, generators: generators.set(rate=[0.0, 5.0]),
+        lambda _, generators: generators.set(stop=5.0),
         lambda *_: nest.Create("dc_generator"),
-        lambda neuron, generator: nest.Connect(generator, neuron),
+        lambda neuron, generators: nest.Connect(generators, neuron),
     ],
 )
 def test_a_change_that_nest_needs_a_prepare_for_is_refused_between_runs(change):
-    nodes = nest.Create("iaf_psc_exp"), nest.Create("poisson_generator")
+    nodes = nest.Create("iaf_psc_exp"), nest.Create("poisson_generator", 2, {"rate": [0.0, 9.0]})
     with nest.RunManager():
         nest.Run(1)
         change(*nodes)

@@ -50,18 +50,26 @@ class Preparation:
         return creation.get(np.arange(creation.size), key, self._settings)
 
     def _sends_the_same_spikes(self, creation: Creation, steps: Window) -> bool:
-        """A spike_generator adds its present origin to its times. Only its window dates from Prepare."""
-        if not isinstance(creation, Devices) or creation.model.original != "spike_generator":
+        if not isinstance(creation, Devices):
             return False
         for offset in range(creation.size):
             new = creation.values_of(creation.first_node + offset)
-            old = new | {key: column[offset] for key, column in self._old[creation].items()}
-            spikes = np.rint(np.asarray(new["spike_times"]) / self._settings.file_ms(1))
-            spikes += self._steps(new, "origin")
-            spikes = spikes[(steps.start < spikes) & (spikes <= steps.stop)]
-            if (self._is_active(old, spikes) != self._is_active(new, spikes)).any():
+            old = {key: column[offset] for key, column in self._old[creation].items()}
+            is_changed = any(new[key] != value for key, value in old.items())
+            if is_changed and not self._is_heeded(creation.model.original, new | old, new, steps):
                 return False
         return True
+
+    def _is_heeded(self, model: str, old: Table, new: Table, steps: Window) -> bool:
+        if model == "poisson_generator":  # It looks at its present rate before it draws with the old one.
+            return bool(new["rate"] == 0)
+        if model != "spike_generator":
+            return False
+        # It adds its present origin to its times. Only its window dates from Prepare.
+        spikes = np.rint(np.asarray(new["spike_times"]) / self._settings.file_ms(1))
+        spikes += self._steps(new, "origin")
+        spikes = spikes[(steps.start < spikes) & (spikes <= steps.stop)]
+        return bool((self._is_active(old, spikes) == self._is_active(new, spikes)).all())
 
     def _is_active(self, values: Table, steps: NDArray[Any]) -> NDArray[Any]:
         origin, start, stop = (self._steps(values, key) for key in WINDOW_KEYS)
