@@ -1,11 +1,14 @@
-# Bug 411: a crashed call's segment stands in for one that is lost during a call (open)
+# Bug 411: a crashed call's segment stood in for one that was lost during a call
 
-**Found by.** A model that tested the fix of bug 372.
+**Found by.** A model that tested the fix of [bug 372](bug-372-reader-gives-unsaved-segment.md).
 
-**How it shows.** A host computes steps otherwise after a crash than before it. If their segment is lost while a call runs, that call finishes, and the record has the crashed call's spikes. The simulator is not affected.
+**How it showed.** A host computed steps otherwise after a crash than before it. If their segment was lost while a later call ran, that call finished, and the record had the crashed call's spikes. The simulator was not affected.
 
-**Cause.** Each mark lists the epochs that the folder has then, and the final check and merging take any segment of a step.
+**Cause.** Each mark listed the epochs that the folder had then, and pruning, merging and the final check took any segment of a step. So the loss became the rule.
 
-**Fix.** None was tried. The archive would have to remember each step's epoch during a call, and take a fall for damage.
+**Fix.** No listing decides any more. The recovery, which has read and compared the segments, gives the epoch that it chose for each step and series (`RecordEpochs`), and all later steps are its own epoch's.
+The archive, the marks and the readers share that one rule. An earlier segment is a gap, and so damage that the next recovery mends from the copy.
 
-**Test.** `UnsavedSegment.DoesNotStandInForOneThatIsLostDuringACall`, which is expected to fail.
+**Cost.** A lost segment causes a recovery even if its unsaved twin is equal.
+
+**Test.** `UnsavedSegment.DoesNotStandInForOne*`, `IsNotMergedInPlaceOf*` and `IsNotReadInPlaceOfOneThatWasLostBeforeAMark`.

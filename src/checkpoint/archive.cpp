@@ -80,7 +80,7 @@ std::vector<SegmentId> SeriesArchive::list_segments() const {
 
 std::vector<SegmentPiece> SeriesArchive::whole_cover(std::span<const SegmentId> segments,
                                                      Step through) const {
-  std::vector<SegmentPiece> pieces = cover(segments, {0, through});
+  std::vector<SegmentPiece> pieces = epochs_.cover(segments, {0, through});
   const Step end = pieces.empty() ? 0 : pieces.back().range.last;
   if (end < through) {
     throw Damage(folder_, fmt::format("the {} after step {} are missing",
@@ -145,8 +145,12 @@ void SeriesArchive::remove_damaged(Step through) const {
   }
 }
 
-Archive::Archive(const Context& context) : context_(context) {
-  for (const Series series : context.kept_series()) series_.emplace_back(context, series);
+Archive::Archive(const Context& context, const SeriesEpochs& epochs, StepRange own) : context_(context) {
+  for (const Series series : context.kept_series()) {
+    RecordEpochs counted = epochs.at(series_.size());
+    counted.set(own, context.epoch);
+    series_.emplace_back(context, series, std::move(counted));
+  }
 }
 
 SegmentWriter Archive::begin_segment(StepRange range) const {

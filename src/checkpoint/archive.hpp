@@ -4,21 +4,27 @@
 #include <map>
 
 #include "checkpoint/context.hpp"
-#include "checkpoint/segment.hpp"
+#include "checkpoint/record_epochs.hpp"
 
 namespace spikemux::checkpoint {
 
 inline constexpr std::string_view damaged_suffix = ".damaged";
 
+/// For each series that the epoch keeps.
+using SeriesEpochs = std::vector<RecordEpochs>;
+
 /// One series of it.
 class SeriesArchive {
  public:
-  SeriesArchive(const Context& context, Series series)
-      : context_(context), folder_(record_in(context.folder)), series_(series) {}
+  SeriesArchive(const Context& context, Series series, RecordEpochs epochs = {})
+      : context_(context), folder_(record_in(context.folder)), series_(series), epochs_(std::move(epochs)) {}
 
   /// For steps that an earlier epoch has computed. It ranks just below this epoch's own segments, since the
   /// host may compute the steps again, and otherwise. Epochs lie far apart.
-  SegmentWriter begin_copy(StepRange range) const { return begin_segment({range, context_.epoch - 1}); }
+  static Epoch epoch_of_copies(const Context& context) { return context.epoch - 1; }
+  SegmentWriter begin_copy(StepRange range) const {
+    return begin_segment({range, epoch_of_copies(context_)});
+  }
 
   /// Removes needless segments among the steps up to `through`. Throws Damage if it lacks one of those steps.
   void prune(Step through);
@@ -45,13 +51,15 @@ class SeriesArchive {
   const Context& context_;
   Path folder_;
   Series series_;
+  RecordEpochs epochs_;
   std::map<SegmentId, std::uint64_t> sizes_;
 };
 
 /// Does the same for all series that the epoch keeps.
 class Archive {
  public:
-  explicit Archive(const Context& context);
+  /// For the steps of `own`, only this epoch's segments count.
+  Archive(const Context& context, const SeriesEpochs& epochs, StepRange own = {});
 
   SegmentWriter begin_segment(StepRange range) const;
   void prune(Step through);

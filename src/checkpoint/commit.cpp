@@ -112,13 +112,14 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
   return Counts::from_bytes(context.communicator.all_reduce(checkpoint_channel, own.to_bytes(), add));
 }
 
-void declare_saved(const Context& context, Mark mark) {
+void declare_saved(const Context& context, Mark mark, RecordEpochs epochs) {
+  epochs.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     put_mark(context.disk, context.folder, mark,
-             {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context)},
-             context.keeps_record());
+             {is_alone ? Bytes() : context.communicator.attendance(), context.label, bridges_of(context),
+              std::move(epochs)});
   }
   context.communicator.barrier(checkpoint_channel);
 }

@@ -238,7 +238,7 @@ Counts IntervalLoop::end() {
 /// Damage ends the epoch before any process has left it, and the recovery mends it.
 void IntervalLoop::verify_record() const {
   if (context_.keeps_record()) {
-    Archive(context_).verify(step_);
+    saver_.verify_record(step_);
     if (newest_mark(context_.disk, context_.folder).value_or(Mark()).held < step_)
       throw Damage(record_in(context_.folder), "the file that says how far it is saved is missing");
   }

@@ -17,7 +17,6 @@ struct MarkFile {
   bool is_intact = false;
   MarkContent content = {};
   std::uint32_t format = 0;
-  RecordEpochs epochs = {};
 };
 
 void write_content(const MarkContent& content, ByteWriter output) {
@@ -36,21 +35,9 @@ MarkContent read_content(ByteReader& input) {
   return content;
 }
 
-RecordEpochs epochs_among(const std::vector<std::string>& names, const Mark& mark, bool is_keeper) {
-  const std::vector<SegmentId> segments = parse_all<SegmentId>(names);
-  RecordEpochs epochs;
-  for (const SegmentPiece& piece : cover(segments, {0, is_keeper ? mark.held : mark.reached()})) {
-    const Epoch epoch = segments[piece.segment].epoch;
-    if (!epochs.empty() && epochs.rbegin()->second == epoch) epochs.erase(std::prev(epochs.end()));
-    epochs[piece.range.last] = epoch;
-  }
-  if (is_keeper && mark.saved > mark.held) epochs[mark.saved] = mark.epoch;  // These are on their way.
-  return epochs;
-}
-
 Bytes body_of(const RecordEpochs& epochs) {
   Bytes body;
-  for (const auto& [last, epoch] : epochs) {
+  for (const auto& [last, epoch] : epochs.stretches()) {
     ByteWriter(body).put(last);
     ByteWriter(body).put(epoch);
   }
@@ -66,9 +53,10 @@ RecordEpochs read_body(const SealedFile& file) {
   if (ByteReader(ByteView(body).subspan(entries.size())).get<Digest>() != checksum(entries))
     throw Damage(file.path(), "its body is damaged");
   RecordEpochs epochs;
+  Step after = 0;
   for (ByteReader input(entries); !input.empty();) {
     const auto last = input.get<Step>();
-    epochs[last] = input.get<Epoch>();
+    epochs.set({std::exchange(after, last), last}, input.get<Epoch>());
   }
   return epochs;
 }
@@ -79,8 +67,11 @@ MarkFile read_mark(Disk& disk, const Path& path, const Mark& named) {
     const SealedFile file(disk, path, FileKind::mark);
     const Bytes description = file.read_description();
     ByteReader input(description);
-    if (const auto mark = Mark::parse(input.text()))
-      return {path, *mark, true, read_content(input), file.version(), read_body(file)};
+    if (const auto mark = Mark::parse(input.text())) {
+      MarkContent content = read_content(input);
+      content.epochs = read_body(file);
+      return {path, *mark, true, std::move(content), file.version()};
+    }
   } catch (const FormatError&) {
   } catch (const DiskError&) {
   }
@@ -155,7 +146,7 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::v
 }
 
 RecordEpochs record_epochs(Disk& disk, const Path& run_folder, const std::vector<std::string>& names) {
-  return newest_file(disk, run_folder, names).value_or(MarkFile()).epochs;
+  return newest_file(disk, run_folder, names).value_or(MarkFile()).content.epochs;
 }
 
 std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch) {
@@ -163,15 +154,14 @@ std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch) 
   return file && file->mark.epoch == epoch ? file->content.bridges : std::vector<Bridge>();
 }
 
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content,
-              bool is_keeper) {
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content) {
   const Path folder = record_in(run_folder);
   const std::vector<std::string> earlier = disk.list(folder);
   Bytes description;
   ByteWriter(description).array(mark.name());
   write_content(content, ByteWriter(description));
   NewFile file(disk, folder / mark.name());
-  const Bytes body = body_of(epochs_among(earlier, mark, is_keeper));
+  const Bytes body = body_of(content.epochs);
   if (!body.empty()) file.file().write(body_offset, body);
   seal(file.file(), FileKind::mark, body_offset + body.size(), description);
   file.publish();

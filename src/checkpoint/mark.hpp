@@ -5,9 +5,8 @@
 #pragma once
 
 #include <array>
-#include <map>
 
-#include "checkpoint/names.hpp"
+#include "checkpoint/record_epochs.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -22,11 +21,8 @@ struct MarkContent {
   Bytes attendance = {};
   Digest label = 0;
   std::vector<Bridge> bridges = {};
+  RecordEpochs epochs = {};
 };
-
-/// The epochs of the segments that made up the folder's record, by the last step of each stretch. A segment
-/// of an earlier one was never saved, and need not fit what followed.
-using RecordEpochs = std::map<Step, Epoch>;
 
 /// The names in the record's folder. A long listing can miss a mark that is replaced meanwhile; this does
 /// not.
@@ -43,9 +39,8 @@ std::optional<Mark> newest_mark(Disk& disk, const Path& run_folder, const std::v
 /// Of that mark. Empty if it is damaged, or of 0.5.0 or earlier.
 RecordEpochs record_epochs(Disk& disk, const Path& run_folder, const std::vector<std::string>& names);
 
-/// Durable on return. Removes the marks that it outdates. A keeper's folder gets all further steps.
-void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {},
-              bool is_keeper = false);
+/// Durable on return. Removes the marks that it outdates.
+void put_mark(Disk& disk, const Path& run_folder, const Mark& mark, const MarkContent& content = {});
 
 /// Of the mark that counts, if that is of `epoch`.
 std::vector<Bridge> bridges_in(Disk& disk, const Path& run_folder, Epoch epoch);

@@ -27,7 +27,7 @@ class RecordReader::Impl {
       if (!mark && segments.empty() && !has_checkpoints) return;
       if (!mark) throw Damage(folder_, "the file that says how far it is saved is missing");
       epochs_ = record_epochs(disk, folder, names_);
-      const std::vector<SegmentPiece> pieces = saved_cover(segments, {0, mark->reached()});
+      const std::vector<SegmentPiece> pieces = epochs_.cover(segments, {0, mark->reached()});
       const Step covered = pieces.empty() ? 0 : pieces.back().range.last;
       if (covered < mark->held) throw_gap(covered);
       last_step_ = covered;
@@ -104,24 +104,9 @@ class RecordReader::Impl {
     });
   }
 
-  /// Ends where a crashed call's segment would stand in for a lost one.
-  std::vector<SegmentPiece> saved_cover(std::span<const SegmentId> segments, StepRange range) const {
-    std::vector<SegmentPiece> saved;
-    for (const SegmentPiece& piece : cover(segments, range)) {
-      Step through = piece.range.after;
-      auto stretch = epochs_.upper_bound(through);
-      for (; stretch != epochs_.end() && stretch->second <= segments[piece.segment].epoch; ++stretch)
-        through = std::min(stretch->first, piece.range.last);
-      if (stretch == epochs_.end()) through = piece.range.last;
-      if (through > piece.range.after) saved.push_back({piece.segment, {piece.range.after, through}});
-      if (through < piece.range.last) break;
-    }
-    return saved;
-  }
-
   SegmentReader open_piece(ReadPosition& position) {
     const std::vector<SegmentId> segments = parse_all<SegmentId>(names_);
-    const std::vector<SegmentPiece> pieces = saved_cover(segments, {position.given, last_step_});
+    const std::vector<SegmentPiece> pieces = epochs_.cover(segments, {position.given, last_step_});
     if (pieces.empty()) throw_gap(position.given);
     position.piece_end = pieces.front().range.last;
     SegmentReader segment(disk_, folder_, segments[pieces.front().segment]);

@@ -76,7 +76,7 @@ Step RecordSurvey::stored_since(Epoch epoch, StepRange range) const {
   return covered_through(ids, range);
 }
 
-void RecordSurvey::restore(Step through) const {
+SeriesEpochs RecordSurvey::restore(Step through) const {
   for (const Found& damaged : damaged_) {
     if (damaged.lister != context_.rank()) continue;
     const Path file = record_folder(0) / damaged.id.name(damaged.series);
@@ -86,15 +86,23 @@ void RecordSurvey::restore(Step through) const {
     }
   }
   if (context_.leads()) context_.disk.sync_folder(record_in(context_.folder));
+  const Machine nearest = context_.site() < context_.keeper_sites() ? context_.site() : 0;
+  SeriesEpochs restored;
   for (Machine site = 0; site < context_.keeper_sites(); ++site) {
     const Rank keeper = context_.leader_of(site);
     for (const Series series : context_.kept_series()) {
       const SeriesArchive archive(context_, series);
-      for (const StepRange gap : gaps_of(keeper, series, through)) {
+      const std::vector<SegmentPiece> pieces = pieces_of(keeper, series, through);
+      RecordEpochs epochs;
+      for (const SegmentPiece& piece : pieces) epochs.set(piece.range, ids_[piece.segment].epoch);
+      for (const StepRange gap : gaps_of(keeper, series, pieces, through)) {
         for (const SegmentPiece& piece : cover(ids_, gap)) copy_piece(archive, piece, keeper);
+        epochs.set(gap, SeriesArchive::epoch_of_copies(context_));
       }
+      if (site == nearest) restored.push_back(std::move(epochs));
     }
   }
+  return restored;
 }
 
 /// Those that count in one series, in order, with whatever gaps it has.
@@ -118,8 +126,8 @@ std::vector<SegmentPiece> RecordSurvey::pieces_of(Rank keeper, Series series, St
 }
 
 /// Collective.
-std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, Step through) const {
-  const std::vector<SegmentPiece> pieces = pieces_of(keeper, series, through);
+std::vector<StepRange> RecordSurvey::gaps_of(Rank keeper, Series series, std::span<const SegmentPiece> pieces,
+                                             Step through) const {
   std::vector<StepRange> gaps = outdated_among(pieces, through);
   Step held = 0;
   for (const SegmentPiece& piece : pieces) {

@@ -19,8 +19,9 @@ class RecordSurvey {
   Step stored_since(Epoch epoch, StepRange range) const;
 
   /// Collective. Afterwards each keeper holds the steps up to `through` in each of its series, as the latest
-  /// epoch has them, and no damaged segment counts.
-  void restore(Step through) const;
+  /// epoch has them, and no damaged segment counts. Returns the epochs of those segments: of this site if it
+  /// is a keeper, or else of the first.
+  SeriesEpochs restore(Step through) const;
 
  private:
   struct Found {
@@ -40,7 +41,8 @@ class RecordSurvey {
   void examine_folder(std::uint32_t run_folder, Series series, RunObserver& observer);
   void examine(const Found& segment);
   std::vector<SegmentPiece> pieces_of(Rank keeper, Series series, Step through) const;
-  std::vector<StepRange> gaps_of(Rank keeper, Series series, Step through) const;
+  std::vector<StepRange> gaps_of(Rank keeper, Series series, std::span<const SegmentPiece> pieces,
+                                 Step through) const;
   std::vector<StepRange> outdated_among(std::span<const SegmentPiece> pieces, Step through) const;
   Digest digest_if_listed_here(const Found& segment, StepRange range) const;
   void copy_piece(const SeriesArchive& archive, const SegmentPiece& piece, Rank keeper) const;

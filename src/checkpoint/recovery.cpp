@@ -89,8 +89,8 @@ std::string describe_loss(const CheckpointChoice& choice, Step saved, bool has_f
 }
 
 /// Gets the record up to `step` to both keepers: first from segments, then from the tails of the parts.
-void restore_record(const Context& context, const RecordSurvey& record, Step step,
-                    const CheckpointChoice& choice) {
+SeriesEpochs restore_record(const Context& context, const RecordSurvey& record, Step step,
+                            const CheckpointChoice& choice) {
   remove_unfinished_files(context);
   if (step > 0 && context.leads()) ensure_mark(context.disk, context.folder);
   StepRange only_in_tails = {choice.step(), choice.step()};
@@ -98,8 +98,9 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
   if (choice.id)
     only_in_tails.after =
         record.stored_since(choice.id->epoch, {choice.parts.needs_record_through, choice.step()});
-  Archive archive(context);
-  record.restore(step > choice.step() ? step : only_in_tails.after);
+  SeriesEpochs epochs = record.restore(step > choice.step() ? step : only_in_tails.after);
+  for (RecordEpochs& series : epochs) series.set(only_in_tails, context.epoch);
+  Archive archive(context, epochs);
   if (!only_in_tails.empty()) {
     std::vector<Bytes> tails;
     for (const Path& file : choice.parts.supplied) tails.push_back(PartReader(context.disk, file).tail());
@@ -107,9 +108,11 @@ void restore_record(const Context& context, const RecordSurvey& record, Step ste
     std::ranges::transform(tails, sequences.begin(), [](ByteView tail) { return RecordBlocks{tail}; });
     collect_record(context, archive, only_in_tails, sequences);
   }
-  if (!context.keeps_record()) return;
-  archive.prune(step);
-  archive.compact(choice.step());
+  if (context.keeps_record()) {
+    archive.prune(step);
+    archive.compact(choice.step());
+  }
+  return epochs;
 }
 
 Replayer& replayer_of(Simulation& simulation) {
@@ -211,7 +214,7 @@ FoundStart find_start(const Context& context, Simulation& simulation, const Reco
             .value_or(first);
   }
   clean_up.make_room(choice, first.id, mark);
-  restore_record(context, record, start.held, choice);
+  start.epochs = restore_record(context, record, start.held, choice);
   clean_up.note_loss(choice, mark);
   if (choice.id) restore_checkpoint(context, simulation, choice, start);
   start.reserve.first =
@@ -258,7 +261,8 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];
   declare_saved(
       context,
-      {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries});
+      {.epoch = context.epoch, .saved = start.saved, .held = start.held, .recoveries = start.recoveries},
+      start.epochs.front());
   remove_probe(context);
   const CleanUp clean_up(context, simulation, options, observer);
   clean_up.remove_outdated(start);

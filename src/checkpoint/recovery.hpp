@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "checkpoint/archive.hpp"
 #include "checkpoint/counts.hpp"
 #include "checkpoint/retention.hpp"
 #include "checkpoint/spike_log.hpp"
@@ -21,8 +22,9 @@ struct RecoveryOptions {
 
 struct StartingPoint {
   Step step = 0;
-  Step saved = 0;  ///< Below `step` only for a run that has finished without a checkpoint.
-  Step held = 0;   ///< Of the record. Above `step` if intact spikes are to be simulated again.
+  Step saved = 0;            ///< Below `step` only for a run that has finished without a checkpoint.
+  Step held = 0;             ///< Of the record. Above `step` if intact spikes are to be simulated again.
+  SeriesEpochs epochs = {};  ///< Of the record up to `held`.
   std::optional<SavedCheckpoint> checkpoint = {};
   Reserve reserve = {};
   Counts counts = {};  ///< This process's share.

@@ -63,11 +63,14 @@ T Saver::pop(std::deque<T>& queue) {
 Saver::Saver(const Context& context, const StartingPoint& start)
     : context_(context),
       recoveries_(start.recoveries),
+      first_step_(start.step),
       held_at_start_(start.held),
+      epochs_at_start_(start.epochs.front()),
       saved_step_(start.saved),
       submitted_step_(start.step),
       packed_counts_(start.counts),
       packed_step_(start.step),
+      archive_(context, start.epochs, {start.step, max_step}),
       retention_(context, start.checkpoint, start.reserve),
       collected_step_(start.step),
       settled_step_(start.saved) {
@@ -196,13 +199,12 @@ Saver::Backlog Saver::backlog_through(Step last, std::size_t enough_bytes) const
 }
 
 void Saver::collect_backlog() {
-  Archive archive(context_);
   Backlog backlog;
   while (
       await(collector, [&] { return !(backlog = backlog_through(max_step, offer_bytes)).batches.empty(); })) {
-    const Step collected = collect_record(context_, archive, backlog.range, std::array{backlog.blocks()});
+    const Step collected = collect_record(context_, archive_, backlog.range, std::array{backlog.blocks()});
     backlog = {};
-    if (context_.keeps_record()) archive.prune(collected);
+    if (context_.keeps_record()) archive_.prune(collected);
     bool is_ending = false;
     update([&] {
       collected_step_ = collected;
@@ -211,7 +213,7 @@ void Saver::collect_backlog() {
         backlog_bytes_ -= backlog_.front().entries->bytes;
       }
     });
-    if (context_.keeps_record() && !is_ending) archive.compact(collected);
+    if (context_.keeps_record() && !is_ending) archive_.compact(collected);
   }
 }
 
@@ -249,16 +251,20 @@ void Saver::commit(Commit commit) {
             .recoveries = recoveries_};
   // On one machine the wait is short, and lets a reader of the record see every saved step.
   const bool needs_record = job.ends_run || context_.communicator.machines().count() == 1;
+  Step collected = 0;
   const auto has_record = [&] {
-    mark.held = std::max(std::min(collected_step_, job.step), held_at_start_);
-    return !needs_record || collected_step_ >= job.step;
+    collected = std::min(collected_step_, job.step);
+    return !needs_record || collected == job.step;
   };
   if (!await(committer, has_record)) return;
+  mark.held = std::max(collected, held_at_start_);
+  RecordEpochs epochs = epochs_at_start_;
+  epochs.set({first_step_, collected}, context_.epoch);
 
   const Counts counts = sum_over_processes(context_, commit.counts);
   if (job.ends_run && mark.saved < job.step && context_.keeps_record())
     put_summary(context_, job.step, counts);
-  declare_saved(context_, mark);
+  declare_saved(context_, mark, std::move(epochs));
   update([&] {
     saved_step_.store(mark.saved, std::memory_order_release);
     if (job.ends_run) final_counts_ = counts;

@@ -52,6 +52,8 @@ class Saver {
   void await_commit(Step step);
   /// Waits for the job that ends the run, and returns the whole run's counts.
   Counts finish();
+  /// After finish(), on a keeper. Throws Damage unless it has the record up to that step.
+  void verify_record(Step through) const { archive_.verify(through); }
   /// Makes all processes and tasks stop. Returns the first error, which may have caused this one.
   std::exception_ptr fail(const std::exception_ptr& cause);
 
@@ -100,13 +102,16 @@ class Saver {
 
   const Context& context_;
   const std::uint64_t recoveries_;
+  const Step first_step_;
   const Step held_at_start_;
+  const RecordEpochs epochs_at_start_;
   std::atomic<Step> saved_step_;
   std::array<std::unique_ptr<Signal>, task_count> signals_;
 
   Step submitted_step_;           // the simulation's
   Counts packed_counts_;          // the packer's; without this epoch's totals
   Step packed_step_;              // the packer's
+  Archive archive_;               // the collector's
   std::uint64_t part_bytes_ = 0;  // the committer's
   Retention retention_;           // the committer's
 

@@ -1,6 +1,4 @@
 // A crash leaves segments of steps that were never saved, and a host may compute those otherwise next time.
-#include <gtest/gtest-spi.h>
-
 #include <thread>
 
 #include "checkpoint/names.hpp"
@@ -66,7 +64,23 @@ class UnsavedSegment : public ToyRun, public testing::WithParamInterface<Machine
               1);
   }
 
+  /// Once, and when the first machine has that segment.
+  void lose_after(Step interval_end, Step segment_end) {
+    after_interval = [=, this](Communicator& communicator, Step step) {
+      if (step != interval_end || communicator.rank() != 0 || std::exchange(has_lost_, true)) return;
+      const auto is_there = [&] {
+        return std::ranges::any_of(
+            checkpoint::parse_all<checkpoint::SegmentId>(disk.list(folder() / "record")),
+            [&](const checkpoint::SegmentId& id) { return id.range.last == segment_end; });
+      };
+      while (!is_there()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      lose_the_segment_that_ends_at(segment_end);
+    };
+  }
+
  private:
+  bool has_lost_ = false;
+
   Path saved(Machine machine) const { return folder(machine) += "-saved"; }
 };
 
@@ -164,30 +178,60 @@ TEST_P(UnsavedSegment, LeavesNoSummaryThatOutranksALaterCheckpoint) {
   finish_at(60);
 }
 
-// Expected to fail: bug 411.
 TEST_P(UnsavedSegment, DoesNotStandInForOneThatIsLostDuringACall) {
   leave_unsaved_segments();
   finish_at(50);
-  after_interval = [&](Communicator& communicator, Step step) {
-    if (step == 55 && communicator.rank() == 0) lose_the_segment_that_ends_at(50);
+  lose_after(55, 50);
+  EXPECT_EQ(finish_at(55).result.first_step, 50U);
+}
+
+TEST_P(UnsavedSegment, DoesNotStandInForOneOfTheSameCall) {
+  leave_unsaved_segments();
+  policy.period = 10;
+  lose_after(55, 50);
+  EXPECT_THAT(finish_at(55).notices, testing::HasSubstr("missing"));
+}
+
+TEST_P(UnsavedSegment, IsNotMergedInPlaceOfOneThatIsLostDuringACall) {
+  leave_unsaved_segments();
+  finish_at(50);
+  policy.period = 5;
+  lose_after(55, 50);
+  finish_at(200);
+}
+
+TEST_P(UnsavedSegment, IsNotReadInPlaceOfOneThatWasLostBeforeAMark) {
+  leave_unsaved_segments();
+  finish_at(50);
+  before_load = [&](Rank rank) {
+    if (rank == 0) lose_the_segment_that_ends_at(50);
   };
-  run_all(machines(), machines(), 55);
-  const bool is_right = read_record(folder()) == simulate_plainly(model, 55).record;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+  after_interval = [](Communicator&, Step) { throw Error("killed"); };
+  ASSERT_EQ(run_all(machines(), machines(), 55)[0].status, 1);
+  EXPECT_THROW(read_record(folder()), FormatError);
 }
 
 INSTANTIATE_TEST_SUITE_P(Machines, UnsavedSegment, testing::Values(1, 2));
 
 class FormerKeeper : public UnsavedSegment {};
 
-// Expected to fail: bug 412.
 TEST_P(FormerKeeper, GivesNoUnsavedSegment) {
   leave_unsaved_segments();
   folder_of = [](Machine machine) { return 2 - machine; };
+  for (const Step step : {50U, 55U}) {
+    finish_at(step);
+    EXPECT_EQ(read_record(folder(2)),
+              simulate_plainly(model, RecordReader(disk, folder(2)).last_step()).record);
+  }
+}
+
+TEST_P(FormerKeeper, HidesNoSavedSegmentThatIsPutIntoItsFolder) {
+  leave_unsaved_segments();
+  folder_of = [](Machine machine) { return 2 - machine; };
   finish_at(50);
-  const bool is_right =
-      read_record(folder(2)) == simulate_plainly(model, RecordReader(disk, folder(2)).last_step()).record;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+  finish_at(55);
+  for (const Path& file : segments(0)) fs::copy(file, folder(2) / "record", fs::copy_options::skip_existing);
+  EXPECT_EQ(read_record(folder(2)), simulate_plainly(model, 55).record);
 }
 
 INSTANTIATE_TEST_SUITE_P(Machines, FormerKeeper, testing::Values(3));
