@@ -7,6 +7,6 @@ had been refused before.
 
 **Cause.** The stop saved a checkpoint and a mark of a later epoch, which outdated the summary of step 600.
 
-**Fix.** That of bug 352: the call restores the summary and the final mark before it simulates, and then stores nothing, even at a stop.
+**Fix.** That of bug 352: the call restores the summary and the final mark before it simulates, and then records nothing. A stop [saves only the state](bug-425-stop-in-a-repeated-call-saves-nothing.md).
 
 **Test.** `FinalState.CanBeStoppedAndTheRunStaysFinished` in `tests/checkpoint/final_state_test.cpp`.

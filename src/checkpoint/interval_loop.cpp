@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "checkpoint/commit.hpp"
+#include "checkpoint/entry_digest.hpp"
 #include "checkpoint/mark.hpp"
 #include "exchange/group/member.hpp"
 
@@ -61,16 +62,15 @@ IntervalLoop::IntervalLoop(const Context& context, StartingPoint& start, Simulat
       observer_(observer),
       so_far_(so_far),
       scheduler_(context.communicator.scheduler()),
-      first_step_(start.step),
-      repeats_from_(start.repeats_from),
+      start_(start),
       period_steps_(period_steps_of(options)),
       spill_spikes_(spill_spikes_of(context.communicator.size())),
       cadence_({scheduler_.now(), start.step}, usual_state_bytes(simulation, start.log.has_value())),
-      step_(first_step_),
-      cut_step_(first_step_),
+      step_(start.step),
+      cut_step_(start.step),
       checkpoint_step_(start.saved),
       log_(std::move(start.log)),
-      saver_(context, start) {
+      saver_(std::make_unique<Saver>(context, start)) {
   if (log_) forms_.emplace(context, options.checkpoints, *simulation.replayer(), start);
 }
 
@@ -82,11 +82,11 @@ Counts IntervalLoop::run() {
     while (step_ < options_.last_step && advance()) {
     }
     const Counts counts = end();
-    return repeats_from_ ? repeat(*repeats_from_, counts) : counts;
+    return start_.repeats_from ? repeat(*start_.repeats_from, counts) : counts;
   } catch (...) {
     error = std::current_exception();
   }
-  error = saver_.fail(error);
+  error = saver_->fail(error);
   report_saved();
   std::rethrow_exception(error);
 }
@@ -129,35 +129,51 @@ bool IntervalLoop::advance() {
   if (saves) {
     checkpoint();
   } else {
-    saver_.submit(cut_record());
+    saver_->submit(cut_record());
   }
   so_far_.result.checkpoint += scheduler_.now() - began;
   return true;
 }
 
-/// Simulates a finished run's unsaved steps for the host's state. It stores nothing, so the folder stays
-/// finished, with its record, however this ends.
+/// Simulates a finished run's unsaved steps for the host's state. It records nothing, so the folder stays
+/// finished however this ends. A stop saves the state, if that fits the record.
 Counts IntervalLoop::repeat(Counts own, const Counts& finished) {
   log_.reset();
-  step_ = cut_step_ = checkpoint_step_;
+  forms_.reset();
+  step_ = cut_step_ = start_.saved;
+  Digest entries = 0;
   for (bool is_over = false; !is_over;) {
     is_over = is_last(simulate_interval());
-    own.add_spikes(cut_record().spikes);
+    const SaveJob cut = cut_record();
+    own.add_spikes(cut.spikes);
+    entries += digest_of_entries<Spike>(cut.spikes) + digest_of_samples(cut.samples);
   }
-  simulation_.close();
-  own.add({.totals = simulation_.totals()});
-  RunResult& result = so_far_.result;
-  result.simulate = scheduler_.now() - *so_far_.first_interval;
-  result.last_step = step_;
-  result.finished = step_ == options_.last_step;
-  Counts counts = sum_over_processes(context_, own);
-  if (result.finished && counts.record_digest != finished.record_digest) {
-    throw InputError(fmt::format(
-        "the run in {} has finished at step {} with other spikes than this program now gives, so its state "
-        "cannot be had again; its record is kept, and needs_final_state = false gives its result",
-        context_.folder.string(), step_));
+  const TimePoint closed = close(true);
+  if (so_far_.result.finished) {
+    own.add({.totals = simulation_.totals()});
+    Counts counts = sum_over_processes(context_, own);
+    require_repeated(counts.record_digest == finished.record_digest);
+    return counts;
   }
-  return counts;
+  if (context_.keeps_record() && context_.site() == 0)
+    entries -= digest_of_record(context_.disk, context_.folder, {start_.saved, step_});
+  require_repeated(all_reduce(context_.communicator, Channel::main, {entries}, Reduction::sum)[0] == 0);
+
+  StartingPoint stop = start_;
+  stop.step = step_;
+  stop.counts = std::move(own);
+  saver_ = std::make_unique<Saver>(context_, stop);
+  SaveJob job{.step = step_, .ends_run = true};
+  add_state(job);
+  return save_end(std::move(job), closed);
+}
+
+void IntervalLoop::require_repeated(bool is_equal) const {
+  if (is_equal) return;
+  throw InputError(fmt::format(
+      "the run in {} has finished at step {} with another record than this program now gives, so its state "
+      "cannot be had again; its record is kept, and needs_final_state = false gives its result",
+      context_.folder.string(), options_.last_step));
 }
 
 Ballot IntervalLoop::cast_ballot() {
@@ -188,9 +204,9 @@ void IntervalLoop::checkpoint() {
   const bool is_anchor = log_ && form_ == Form::whole;  // which the final checkpoint may need
   job.yields_to_end = options_.checkpoints.when == When::automatic && !is_anchor;
   cadence_.on_begun({checkpoint_time_, step_}, scheduler_.now() - checkpoint_time_);
-  saver_.submit(std::move(job));
+  saver_->submit(std::move(job));
   if (form_ != Form::brief_and_base) return;
-  if (has_two_bases) saver_.await_commit(step_);  // which removes the earlier one
+  if (has_two_bases) saver_->await_commit(step_);  // which removes the earlier one
   write_base();
 }
 
@@ -198,35 +214,44 @@ void IntervalLoop::write_base() {
   const TimePoint began = scheduler_.now();
   std::unique_ptr<PartWriter> part = begin_part(context_, step_, {}, StateKind::base);
   simulation_.save(*part);
-  saver_.submit_base(step_, std::move(part));
+  saver_->submit_base(step_, std::move(part));
   const Duration held = scheduler_.now() - began;
   forms_->on_base(held);
   cadence_.skip(held);
   ++so_far_.result.bases;
 }
 
-Counts IntervalLoop::end() {
-  RunResult& result = so_far_.result;
-  const bool advanced = step_ > first_step_;
-  if (advanced) simulation_.close();
+TimePoint IntervalLoop::close(bool has_advanced) {
+  if (has_advanced) simulation_.close();
   const TimePoint closed = scheduler_.now();
+  RunResult& result = so_far_.result;
   result.simulate = closed - *so_far_.first_interval;
   result.last_step = step_;
   result.finished = step_ == options_.last_step;
+  return closed;
+}
 
-  saver_.expect_end();
-  saver_.submit(cut_record());  // to be collected while the state is written
+Counts IntervalLoop::end() {
+  const bool advanced = step_ > start_.step;
+  const TimePoint closed = close(advanced);
+  saver_->expect_end();
+  saver_->submit(cut_record());  // to be collected while the state is written
   SaveJob job{.step = step_, .ends_run = true};
-  if (advanced && (options_.checkpoints.when != When::never || !result.finished)) {
+  if (advanced && (options_.checkpoints.when != When::never || !so_far_.result.finished)) {
     add_state(job);
   } else if (advanced) {
     job.totals = simulation_.totals();
   }
-  saver_.submit(std::move(job));
-  Counts counts = saver_.finish();
+  return save_end(std::move(job), closed);
+}
+
+Counts IntervalLoop::save_end(SaveJob job, TimePoint closed) {
+  RunResult& result = so_far_.result;
+  saver_->submit(std::move(job));
+  Counts counts = saver_->finish();
   report_saved();
   if (result.finished) verify_record();
-  result.part_bytes = saver_.part_bytes();
+  result.part_bytes = saver_->part_bytes();
   const TimePoint now = scheduler_.now();
   result.final_save = now - closed;
   if (result.last_saved_step < step_) {
@@ -238,7 +263,7 @@ Counts IntervalLoop::end() {
 /// Damage ends the epoch before any process has left it, and the recovery mends it.
 void IntervalLoop::verify_record() const {
   if (context_.keeps_record()) {
-    saver_.verify_record(step_);
+    saver_->verify_record(step_);
     if (newest_mark(context_.disk, context_.folder).value_or(Mark()).held < step_)
       throw Damage(record_in(context_.folder), "the file that says how far it is saved is missing");
   }
@@ -254,10 +279,10 @@ SaveJob IntervalLoop::cut_record() {
 
 /// One checkpoint at a time is under way, which bounds the disk space.
 void IntervalLoop::add_state(SaveJob& job) {
-  saver_.await_commit(checkpoint_step_);
+  saver_->await_commit(checkpoint_step_);
   report_saved();
   if (forms_) {
-    form_ = forms_->choose(step_, *log_, job.ends_run, saver_.is_storing_base());
+    form_ = forms_->choose(step_, *log_, job.ends_run, saver_->is_storing_base());
     job.base = forms_->base();
   }
   checkpoint_step_ = step_;
@@ -277,7 +302,7 @@ void IntervalLoop::add_state(SaveJob& job) {
 
 void IntervalLoop::report_saved() {
   RunResult& result = so_far_.result;
-  const Step saved = saver_.saved_step();
+  const Step saved = saver_->saved_step();
   if (saved == result.last_saved_step) return;
   result.last_saved_step = saved;
   result.longest_unsaved = std::max(result.longest_unsaved, scheduler_.now() - so_far_.unsaved_since);

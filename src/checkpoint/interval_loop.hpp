@@ -17,7 +17,7 @@ struct RunSoFar {
 
 class IntervalLoop {
  public:
-  /// Takes the log out of `start`.
+  /// Takes the log out of `start`, which must outlive it.
   IntervalLoop(const Context& context, StartingPoint& start, Simulation& simulation,
                const RunOptions& options, RunObserver& observer, RunSoFar& so_far);
   ~IntervalLoop();
@@ -32,10 +32,14 @@ class IntervalLoop {
   Ballot simulate_interval();
   bool is_last(const Ballot& tally) const;
   Counts repeat(Counts own, const Counts& finished);
+  void require_repeated(bool is_equal) const;
   Ballot cast_ballot();
   bool is_spill_due() const;
   void checkpoint();
+  /// Notes where the run ends, and returns when.
+  TimePoint close(bool has_advanced);
   Counts end();
+  Counts save_end(SaveJob job, TimePoint closed);
   void verify_record() const;
   SaveJob cut_record();
   void add_state(SaveJob& job);
@@ -48,8 +52,7 @@ class IntervalLoop {
   RunObserver& observer_;
   RunSoFar& so_far_;
   Scheduler& scheduler_;
-  const Step first_step_;
-  const std::optional<Counts> repeats_from_;
+  const StartingPoint& start_;
   const std::uint64_t period_steps_;
   const std::size_t spill_spikes_;
   Cadence cadence_;
@@ -62,7 +65,7 @@ class IntervalLoop {
   std::optional<SpikeLog> log_;                      // unless all checkpoints are whole
   std::optional<FormChoice> forms_;                  // likewise
   FormChoice::Form form_ = FormChoice::Form::whole;  // of the latest one begun
-  Saver saver_;
+  std::unique_ptr<Saver> saver_;
 };
 
 }  // namespace spikemux::checkpoint

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "checkpoint/collectives.hpp"
+#include "checkpoint/entry_digest.hpp"
 #include "checkpoint/streaming.hpp"
 
 namespace spikemux::checkpoint {
@@ -176,9 +177,8 @@ Digest RecordSurvey::digest_if_listed_here(const Found& segment, StepRange range
   Digest sum = 0;
   for_each_kind([&]<class Entry>(Entry) {
     SegmentReader reader(context_.disk, record_folder(segment.run_folder), segment.id, segment.series);
-    for (std::span<const Entry> entries; entries = reader.next<Entry>(range), !entries.empty();) {
-      for (const Entry& entry : entries) sum += checksum(bytes_of(entry));
-    }
+    for (std::span<const Entry> entries; entries = reader.next<Entry>(range), !entries.empty();)
+      sum += digest_of_entries(entries);
   });
   return sum;
 }

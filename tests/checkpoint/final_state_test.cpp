@@ -40,7 +40,8 @@ TEST_F(FinalState, ThatComesOutOtherwiseIsRefusedAndTheRecordStays) {
   model.disturbed_from = 10;
   for (const Outcome& outcome : run_all(4, 2, 60)) EXPECT_EQ(outcome.status, 2);
   wants_stop = [](Rank, Step step) { return step == 25; };
-  EXPECT_FALSE(run_all(4, 2, 60)[0].result.finished);
+  for (const Outcome& outcome : run_all(4, 2, 60)) EXPECT_EQ(outcome.status, 2);
+  EXPECT_EQ(last_saved_step(disk, folder()), 0U);
   model.disturbed_from = max_step;
   needs_final_state = false;
   EXPECT_THAT(finish(4, 2, 60).intervals, testing::IsEmpty());
@@ -55,6 +56,48 @@ TEST_F(FinalState, CanBeStoppedAndTheRunStaysFinished) {
   EXPECT_FALSE(result.finished);
   EXPECT_EQ(result.record_digest, simulate_plainly(model, result.last_step).record_digest);
   EXPECT_EQ(origin_in(disk, folder()).unsaved_end, 60U);
+}
+
+TEST_F(FinalState, IsSavedAtAStopAndSimulatedFromThere) {
+  for (const Machine machines : {1U, 3U}) {
+    folder_of = [machines](Machine machine) { return machines + machine; };
+    policy.when = When::never;
+    finish(3, machines, 60);
+    Step saved = 0;
+    for (const Step stop : {10U, 25U, 40U}) {
+      wants_stop = [stop](Rank rank, Step step) { return rank == 1 && step == stop; };
+      const Outcome stopped = run_all(3, machines, 60)[0];
+      EXPECT_EQ(stopped.result.first_step, std::exchange(saved, stop + 5));
+      EXPECT_EQ(stopped.result.last_saved_step, saved);
+      EXPECT_EQ(read_record(folder()), simulate_plainly(model, 60).record);
+    }
+    EXPECT_EQ(checkpoints().size(), 2U);
+    wants_stop = [](Rank, Step) { return false; };
+    EXPECT_EQ(finish(4, machines, 60).result.first_step, 45U);
+    EXPECT_EQ(finish(3, machines, 80).result.first_step, 45U);
+  }
+}
+
+TEST_F(FinalState, WithOtherSamplesIsNotSavedAtAStop) {
+  policy.when = When::never;
+  finish(4, 2, 60);
+  model.first_sampled_step = 10;
+  wants_stop = [](Rank, Step step) { return step == 25; };
+  EXPECT_THAT(run_all(4, 2, 60)[0].error, testing::HasSubstr("with another record"));
+  EXPECT_EQ(last_saved_step(disk, folder()), 0U);
+}
+
+TEST_F(FinalState, IsSavedAtAStopAfterABriefCheckpoint) {
+  model.replays = true;
+  policy.replayable = CheckpointPolicy::Replayable::replayed;
+  finish(4, 2, 20);
+  policy.when = When::never;
+  finish(4, 2, 60);
+  wants_stop = [](Rank, Step step) { return step == 25; };
+  EXPECT_EQ(run_all(4, 2, 60)[0].result.last_saved_step, 30U);
+  policy.when = When::periodic;
+  EXPECT_EQ(finish(3, 2, 100).result.first_step, 30U);
+  EXPECT_EQ(finish(4, 2, 120).result.first_step, 100U);
 }
 
 TEST_F(FinalState, IsSimulatedFromABriefCheckpoint) {
