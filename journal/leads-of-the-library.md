@@ -10,9 +10,10 @@
 | A wrapper that forgets `has_more_samples()` | [Bug 253](bug-253-wrapper-loses-samples.md) |
 | `origin_in` of a branch that ended without a checkpoint gives its first step | [Bug 255](bug-255-branch-begins-before-its-origins-end.md) |
 | Samples of synapses with deadlines depend on the checkpoints | [Bug 254](bug-254-samples-of-synapses-depend-on-checkpoints.md) |
+| MPICH's `mpirun` sometimes exits with 0 after a signal to it | That of MPICH 4.0.2 does, although every rank saves and exits with 3: 12 of 75 stops over TCP, and 27 of 120 for a plain C program, with or without MPI. Once it has passed on a signal, its proxy gives 0 for the ranks that it reaps last. Those of 4.1.2 and 5.0.2 gave 3 in 150 of 150 each, and so did 4.0.2 when a rank was signalled (25 of 25). In the C program, closing `PMI_FD` first did not help (6 of 60). `MPI_Abort` did (0 of 60), but needs MPI, and would end the job while a rank's script may still copy its files. So nothing was changed. |
 
 ## Not yet tried
 
 - A host that catches `StepPassed` and then fails otherwise may make its peers report the old `StepPassed`. Seen once.
 - With a mark lost on one of two machines, `origin_in` throws there, although the other machine has the origin.
-- MPICH's `mpirun` sometimes exits with 0 after a signal, also for a plain C program (3 of 25), and may outstay a timeout while a rank is paused.
+- MPICH's `mpirun` may outstay a timeout while a rank is paused.

@@ -74,9 +74,13 @@ Recorded::Recorded(const Path& folder) : folder_(folder) {
 void Recorded::note_if_unfinished(Step last_read) const {
   if (const Step end = ending_.value_or(launch::Ending()).last_step; has_finished() && last_read <= end) {
     const launch::Manifest manifest = launch::readable_manifest(folder_.path).value_or(launch::Manifest());
-    if (const std::optional<Path> later = launch::later_subfolder(folder_.path, manifest, end)) {
-      launch::say(fmt::format("the run has gone on in {}; this is the record up to step {}", later->string(),
-                              last_read));
+    try {
+      if (const std::optional<Path> later = launch::later_subfolder(folder_.path, manifest, end)) {
+        launch::say(fmt::format("the run has gone on in {}; this is the record up to step {}",
+                                later->string(), last_read));
+      }
+    } catch (const DiskError& error) {  // What was read needs no subfolder.
+      launch::say(fmt::format("{}; this is the record up to step {}", error.what(), last_read));
     }
     return;
   }

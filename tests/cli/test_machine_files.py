@@ -46,6 +46,17 @@ def test_a_subfolder_that_cannot_be_listed_is_passed_over(lab, name):
     ]
 
 
+@pytest.mark.skipif(os.geteuid() == 0 and not shutil.which("setpriv"), reason="root can list anything")
+def test_the_record_is_read_beside_a_leavers_that_cannot_be_listed(lab):
+    first, second = (lab.path / folder for folder in warm_up(Cluster(lab, 2)))
+    record = second.rename(first / "leaver") / "record"
+    record.chmod(0)
+    lab.callback(record.chmod, 0o700)
+    plain = ("setpriv", "--bounding-set=-dac_override,-dac_read_search") if os.geteuid() == 0 else ()
+    reader = lab.start("spikes", first, through=plain)
+    assert reader.end() == 0 and "leaver/record" in reader.log and "up to step 500" in reader.log
+
+
 def test_each_machine_of_a_shared_folder_keeps_its_own_options(lab):
     cluster = Cluster(lab, 2, shared_folder=True)
     runs = [cluster.run(each, "--threads", 2, "--workers", 1 + each) for each in cluster.all]
