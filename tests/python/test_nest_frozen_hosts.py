@@ -45,6 +45,5 @@ def test_a_script_goes_on_in_a_shared_folder_after_a_frozen_host_was_evicted(tmp
     with Hosts(tmp_path, text, 3, *QUICK, "--out", str(out)) as hosts:
         wait_until(lambda: spikemux.Run(out / "run-1").status().done_step > 1000)
         freeze(hosts, 2)
-        errors = [each.communicate(timeout=PATIENCE_S)[1] for each in hosts.processes[:2]]
-        assert [each.returncode for each in hosts.processes[:2]] == [0, 0], errors[0]
+        assert hosts.ends(2) == [(0, "")] * 2
         assert spikemux.Run(max(out.iterdir())).status().done_step == 400500

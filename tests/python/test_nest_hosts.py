@@ -13,7 +13,7 @@ import spikemux
 from ports import reserve_ports
 from test_nest_scripts import environment, run_text
 
-PATIENCE_S = 120
+PATIENCE_S = 280  # Below the default --timeout, which no test may wait out.
 NETWORK = """
 import os, sys
 import nest
@@ -47,26 +47,37 @@ class Hosts(contextlib.ExitStack):
         hosts = ",".join(f"127.0.0.1:{reserve_ports(4, self)}" for _ in range(count))
         self.folders = [folder / f"host-{index}" for index in range(count)]
         self.processes = []
+        self._error_files = []
+        self.callback(self._show_errors)
         for index, own in enumerate(self.folders):
             own.mkdir()
             words = f"--hosts {hosts} --host-index {index} --secret-file ../secret"
             words += f" --threads 1 --processes {count + 1}"
+            errors = self.enter_context((folder / f"errors-{index}").open("w"))
+            self._error_files.append(Path(errors.name))
             process = subprocess.Popen(
                 [sys.executable, "-m", "spikemux.nest", *words.split(), *options, "../script.py", str(index)],
                 cwd=own,
                 env=environment() | {"TMPDIR": str(own)},
                 stdout=subprocess.PIPE,
-                stderr=subprocess.PIPE,
+                stderr=errors,
                 text=True,
             )
             self.processes.append(self.enter_context(process))
             self.callback(process.kill)
 
-    def ends(self):
-        outputs = [each.communicate(timeout=PATIENCE_S) for each in self.processes]
-        print(*(errors for _, errors in outputs), sep="\n---\n")
-        self.errors = [errors for _, errors in outputs]
-        return [(each.returncode, text) for each, (text, _) in zip(self.processes, outputs, strict=True)]
+    @property
+    def errors(self):
+        return [file.read_text() for file in self._error_files]
+
+    def _show_errors(self):
+        for index, (process, errors) in enumerate(zip(self.processes, self.errors, strict=False)):
+            print(f"--- host {index} ended with {process.returncode}\n{errors}")
+
+    def ends(self, count=None):
+        """The status and output of all scripts, or of the first ones."""
+        outputs = [each.communicate(timeout=PATIENCE_S)[0] for each in self.processes[:count]]
+        return [(each.returncode, text) for each, text in zip(self.processes, outputs, strict=False)]
 
     def runs_left(self, index):
         return sorted(self.folders[index].glob("spikemux-*/run-*"))

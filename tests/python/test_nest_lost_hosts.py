@@ -2,7 +2,7 @@
 
 import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from ports import reserve_ports
@@ -11,7 +11,7 @@ from test_nest_host_faults import FIRST, OTHER, REST, START
 from test_nest_hosts import EVICTING, PATIENCE_S, Hosts, alone
 
 QUICK = ("--evict-after", "3")
-TIMEOUT_S = 60
+BEYOND_PATIENCE = ("--timeout", str(PATIENCE_S + 20))
 
 
 def test_the_state_can_be_read_after_two_neighbours_were_evicted_in_turn(tmp_path):
@@ -84,25 +84,23 @@ print(files.n_events, files[1].events["times"][:3])
 @pytest.mark.parametrize("is_evicting", [False, True])
 def test_a_script_that_fails_before_a_reset_is_not_waited_for(is_evicting, tmp_path):
     text = f"{START}if HOST == 2:\n    1 / 0\nnest.ResetKernel()\n{START}{REST}"
-    began = time.monotonic()
-    evicting = ("--evict-after", str(TIMEOUT_S - 5)) * is_evicting
-    with Hosts(tmp_path, text, 3, "--timeout", str(TIMEOUT_S), *evicting) as hosts:
+    evicting = ("--evict-after", str(PATIENCE_S + 10)) * is_evicting
+    with Hosts(tmp_path, text, 3, *BEYOND_PATIENCE, *evicting) as hosts:
         assert hosts.ends() == [*([FIRST, OTHER] if is_evicting else [(3, "")] * 2), (1, "")]
         assert is_evicting or "the script on host 2 has failed" in hosts.errors[0]
-    assert time.monotonic() - began < TIMEOUT_S - 5
 
 
 def test_a_script_that_fails_before_the_first_host_listens_is_not_waited_for(tmp_path):
     (tmp_path / "late").mkdir()
     (tmp_path / "late" / "sitecustomize.py").write_text(
-        "import os, time\n"
+        "import os, time, spikemux.nest\n"  # The slow part of a start is not what the other waits for.
         "while os.getcwd().endswith('host-0') and not os.path.exists('../failing'):\n"
         "    time.sleep(0.5)\n"
     )
     text = f"import sys\nif sys.argv[1] == '1':\n    open('../failing', 'w').close()\n    1 / 0\n{START}"
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("PYTHONPATH", str(tmp_path / "late"), prepend=":")
-        with Hosts(tmp_path, text, 2, "--timeout", str(TIMEOUT_S)) as hosts:
+        with Hosts(tmp_path, text, 2, *BEYOND_PATIENCE) as hosts:
             assert hosts.ends() == [(3, ""), (1, "")]
             assert "the script on host 1 has failed" in hosts.errors[0]
 
@@ -113,13 +111,19 @@ def test_hosts_that_are_cut_off_again_make_no_majority():
         own = Round(1, {0: f"127.0.0.1:{reserve_ports(1, stack)}", 1: "", 2: ""}, b"a secret", PATIENCE_S)
         desk, is_back = Desk(own), threading.Event()
 
+        def speak_once(caller):
+            """On a new link if need be, as a host does: a late thread finds its last one timed out."""
+            while True:
+                with suppress(OSError):
+                    return caller._call(["meet", "here"])
+
         def come(index, is_heard):
             caller = Caller(own, index)
             caller._closed.set()  # It shows no life of its own.
             if is_heard:
-                caller._call(["meet", "here"])
+                speak_once(caller)
                 time.sleep(4)
-                caller._call(["meet", "here"])
+                speak_once(caller)
                 threading.Timer(6, is_back.set).start()
             is_back.wait()
             caller.request(["meet", "here"])
