@@ -49,9 +49,11 @@ requeue_if_worthwhile() {
   # A job that saved nothing new, as on a full disk, would only fail again.
   (($(saved_step) > saved_before)) || return
   local job state reason
+  # Those of a job that has not been ended. The warning makes it SIGNALING until every node has answered.
+  local live='^(RUNNING|SIGNALING|RESIZING|SUSPENDED|STOPPED)$'
   read -r _ job state reason < <(own_row_of_queue)
   # Slurm would requeue a cancelled job too. After `scancel --signal=TERM`, it even counts as running.
-  if [[ $reason == TimeLimit || ($state == RUNNING && -z $terminated) ]]; then
+  if [[ $reason == TimeLimit || ($state =~ $live && -z $terminated) ]]; then
     scontrol requeue "$job" && saved_before=$(saved_step)
   fi
 }

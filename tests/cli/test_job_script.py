@@ -73,6 +73,14 @@ def test_a_requeue_depends_neither_on_the_users_squeue_nor_on_one_answer(lab: La
     assert job.end() == 3 and job.requeues() == ["requeue 7"]
 
 
+@pytest.mark.parametrize("state", ["SIGNALING", "RESIZING", "SUSPENDED", "STOPPED"])
+def test_a_warned_job_is_requeued_whatever_else_slurm_is_doing_with_it(lab: Lab, state: str) -> None:
+    job = Job(lab)
+    job.set_state(f"{state} None")
+    job.signal_step(signal.SIGUSR1)
+    assert job.end() == 3 and job.requeues() == ["requeue 7"]
+
+
 def test_a_job_whose_script_is_told_to_end_saves_and_ends(lab: Lab) -> None:
     job = Job(lab)
     job.script.terminate()
