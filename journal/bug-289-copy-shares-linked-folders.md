@@ -10,6 +10,6 @@ record. The original then showed as failed, and could not be branched from.
 **Fix.** A run with such a link notes its path in a file of its folder (see bug 360). A folder that finds another one at that path, with a link to the same place, is refused.
 A moved folder finds none there. The note is not in the linked folder, which several machines' DIRs may share.
 
-**What it cannot tell.** A copy that was made before any command of this release had run with the links. Bug 334 has the copy of a moved folder.
+[Bug 334](bug-334-small-remains-in-folders.md) has the copies that this did not tell.
 
 **Test.** `test_a_copy_never_writes_into_its_originals_files` in `tests/cli/test_linked_folders.py`.

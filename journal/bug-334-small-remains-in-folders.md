@@ -12,11 +12,14 @@
 | `run --resume` did not say how to put a lost `run.json` back. | Its refusal came before that of `resume`. | It gives the command. |
 | A file of the user's with a spare's name was overwritten. | Nothing looked before an upgrade. | An earlier release's folder with such a file is refused unchanged. |
 | A run and a `reference` could share a linked `record/`, and a fresh disk "already holds a record". | A reference made no claim, and took any name for a record. | It claims too, and only a record's names count. |
-| A run with links was moved, and copied with `cp -a` before any command. Extending the copy removed the original's checkpoints. | Both have the same bytes, and the noted path names neither. | The note has the folder's inode too. A folder with a link and another inode is refused, unless the original is in its place and has other files. |
+| A run with links was moved, and copied with `cp -a` before any command. Extending the copy removed the original's checkpoints. | Both have the same bytes, and the noted path names neither. | The note has the folder's inode and time of birth too. A folder with a link is refused unless they are its own. |
+| A run got a link, and was copied before any command. | Only folders with links were noted. | Every folder is. An earlier release's has no note, so with a link it is refused until the user makes an empty one. |
+| A copy got a link to files of its own, and was copied in turn. | A copy passed if its original had other files. | That exception is gone. |
+| Where files have no time of birth, a copy got its original's inode. | Nothing else was compared. | The last change of `lock` stands in: no copy keeps it, and nothing writes there. |
 
-**Cost.** A move to another file system, or a restored backup, looks like a copy. With links it is refused, and the message gives the `rm` after which it goes on.
+**Cost.** Each folder has one more small file. With links, a move to another file system, a restored backup and an upgrade are refused once, and the message gives the command after which
+the folder goes on. Without times of birth, so is a folder after a `chmod -R`.
 
-**What remains.** A copy that is made before any command has run with the link has no note. Noting every folder, linked or not, mended that for folders of 0.5.1, and was undone:
-the new file changes what the drawn tests remove, and one such draw (`run.json` and three more names) left a folder that was refused as foreign. An earlier release's folder has no note in any case.
+**What lost.** Comparing a folder's birth with its files' times would spare most upgrades the refusal. But `cp -r` gives a copy new times, and once the original has gone on, the linked files are newer than both.
 
-**Test.** `tests/cli/test_folders_short_of_a_file.py`, the last of `test_flawed_origins.py` and of `test_foreign_files.py`, and the last six of `test_linked_folders.py`.
+**Test.** `tests/cli/test_folders_short_of_a_file.py`, the last of `test_flawed_origins.py` and of `test_foreign_files.py`, and the tests of copies in `test_linked_folders.py`.

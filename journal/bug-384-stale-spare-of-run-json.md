@@ -6,8 +6,6 @@
 
 **Cause.** The spare is not renewed there, but was offered all the same.
 
-**Fix.** It is offered only while `model/` takes files.
+**Fix.** The spare lies beside `run.json`, so whatever can write one can write the other. Offering it only while `model/` took files was tried first, and failed once that took files again ([bug 415](bug-415-deep-copy-offers-outdated-spare.md)).
 
-**What remains.** If `model/` is made writable again, and `run.json` is lost before the next `resume` has renewed the spare, the old one is offered. No fix for that was tried: nothing in the folder shows that the spare has missed a command.
-
-**Test.** `test_an_outdated_spare_of_run_json_is_not_offered` in `tests/cli/test_folders_short_of_a_file.py`. `test_an_outdated_spare_is_not_offered_once_the_model_folder_takes_files_again` is expected to fail.
+**Test.** `test_the_spare_of_run_json_is_renewed_although_the_model_folder_takes_no_files` in `tests/cli/test_folders_short_of_a_file.py`.

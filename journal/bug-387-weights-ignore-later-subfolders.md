@@ -8,6 +8,6 @@
 
 **Fix.** `weights` refuses and names the later subfolder. That includes one whose record passes this folder's end without a checkpoint. Readers of the record say that the run has gone on there. If neither folder has ended, the weights come with their step, as before.
 
-**What remains.** `status` reads no subfolder, so it gives the old folder's state and steps, although `resume` goes on from the later ones. No fix for that was tried.
+`status` gave the old folder's state and steps too. It now gives the highest saved step of all the run's folders, and once they have ended, the state of the one with the latest options, and among those the most saved.
 
-**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` in `tests/cli/test_origins_of_machines.py`. `test_status_gives_the_saved_step_of_a_later_subfolder` is expected to fail.
+**Test.** `test_an_old_folder_gives_no_weights_beside_a_later_one` and `test_status_gives_the_saved_step_of_a_later_subfolder` in `tests/cli/test_origins_of_machines.py`.

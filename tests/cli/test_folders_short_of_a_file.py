@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 from cluster import Cluster
@@ -48,13 +49,18 @@ def test_an_empty_mark_does_not_hide_that_the_record_is_another_runs(lab):
     assert "different models" in lab.call("spikes", "run", expect=2).stderr
 
 
-def test_an_outdated_spare_of_run_json_is_not_offered(lab):
+@pytest.mark.parametrize("is_link_still", [False, True])
+def test_the_spare_of_run_json_is_renewed_although_the_model_folder_takes_no_files(lab, is_link_still):
     lab.call("run", MODEL, "--out", "run")
     (lab.path / "run/model").rename(lab.path / "model")
     (lab.path / "run/model").symlink_to(lab.path / "model")
     lab.call("resume", "run", "--duration", 210)
-    (lab.path / "run/run.json").unlink()
-    assert "run.json.spare" not in lab.call("resume", "run", expect=2).stderr
+    copy = shutil.copytree(lab.path / "run", lab.path / "copy", symlinks=is_link_still)
+    (copy / "run.json").unlink()
+    _, command = lab.call("resume", "copy", expect=2).stderr.split("put it back with: ")
+    subprocess.run(command, shell=True, check=True, cwd=lab.path)
+    lab.call("resume", "copy")
+    assert lab.report("copy")["last_step"] == 2100
 
 
 def test_a_run_without_its_mark_cannot_end_before_its_saved_step(lab):
@@ -68,19 +74,6 @@ def test_a_run_without_its_mark_cannot_end_before_its_saved_step(lab):
     lab.check()
 
 
-@pytest.mark.xfail(reason="bug 384: nothing shows that the spare has missed a command", strict=True)
-def test_an_outdated_spare_is_not_offered_once_the_model_folder_takes_files_again(lab):
-    lab.call("run", MODEL, "--out", "run")
-    (lab.path / "run/model").rename(lab.path / "model")
-    (lab.path / "run/model").symlink_to(lab.path / "model")
-    lab.call("resume", "run", "--duration", 210)
-    (lab.path / "run/model").unlink()
-    (lab.path / "model").rename(lab.path / "run/model")
-    (lab.path / "run/run.json").unlink()
-    assert "run.json.spare" not in lab.call("resume", "run", expect=2).stderr
-
-
-@pytest.mark.xfail(reason="bug 414: too few signs of a run are left", strict=True)
 def test_a_machine_rejoins_although_it_lost_run_json_the_lock_and_the_model(lab):
     cluster = Cluster(lab, 2)
     assert [each.end() for each in [cluster.run(machine) for machine in cluster.all]] == [0, 0]

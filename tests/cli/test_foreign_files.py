@@ -162,10 +162,10 @@ def test_a_colleague_resumes_where_a_private_rendezvous_was_left(lab):
     lab.check(shared / "run")
 
 
-@pytest.mark.parametrize("name", ["model.toml.spare", "run.json.spare"])
+@pytest.mark.parametrize("name", ["model/model.toml.spare", "run.json.spare"])
 def test_an_upgrade_overwrites_no_file_with_the_name_of_a_spare(lab, name):
     run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
-    (file,) = plant(run / "model", name)
+    (file,) = plant(run, name)
     before = snapshot(run)
     assert f"{name} is in the way" in lab.call("resume", "run", "--duration", 150, expect=2).stderr
     assert snapshot(run) == before

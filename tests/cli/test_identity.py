@@ -172,8 +172,11 @@ def test_a_machine_never_fetches_the_model_from_one_that_was_turned_away(lab):
     assert mistaken.end() == 2
     assert ends([cluster.resume(0), *runs]) == [0] * 3
     assert spikes(lab, "run") == spikes(lab, "right")
-    models = [snapshot(lab.path / folder / "model") for folder in ("disk1", "disk2")]
-    fetched, kept = (json.loads(model.pop("run.json.spare")) | {"checksum": None} for model in models)
+    folders = [lab.path / folder for folder in ("disk1", "disk2")]
+    models = [snapshot(folder / "model") for folder in folders]
+    fetched, kept = (
+        json.loads((each / "run.json.spare").read_text()) | {"checksum": None} for each in folders
+    )
     assert fetched["origin"].pop("fetched")
     assert (fetched, models[0]) == (kept, models[1])
 

@@ -7,17 +7,25 @@ import subprocess
 import pytest
 from cluster import Cluster
 from gates import Gates, needs_gates
-from lab import MODEL, PROGRAM, until
+from lab import MODEL, PROGRAM, ROOT, until
 from trees import snapshot
 
 NAMES = ["checkpoints", "record"]
-no_note = pytest.mark.xfail(reason="bug 334: only a command that sees a link notes the folder", strict=True)
 
 
 def link(lab, folder, name, target):
     for each in (folder, target):
         (lab.path / each).mkdir(parents=True, exist_ok=True)
     (lab.path / folder / name).symlink_to(lab.path / target)
+
+
+def move_behind_a_link(lab, folder, name, target):
+    (lab.path / folder / name).rename(lab.path / target)
+    link(lab, folder, name, target)
+
+
+def follow(lab, advice):
+    subprocess.run(advice.rpartition("after: ")[2], shell=True, check=True, cwd=lab.path)
 
 
 def ends(commands):
@@ -156,34 +164,49 @@ def test_a_copy_is_refused_although_the_model_folder_takes_no_files(lab):
 
 
 @pytest.mark.parametrize("copy", ["shallow", "run"])
-@pytest.mark.parametrize("linked", ["before the run", pytest.param("after it", marks=no_note)])
+@pytest.mark.parametrize("linked", ["before the run", "after it"])
 def test_a_copy_never_writes_into_the_files_of_an_original_that_has_just_moved(lab, copy, linked):
     if linked == "before the run":
         link(lab, "run", "checkpoints", "large")
     lab.call("run", MODEL, "--out", "run", "--audit")
     if linked == "after it":
-        shutil.copytree(lab.path / "run/checkpoints", lab.path / "large")
-        shutil.rmtree(lab.path / "run/checkpoints")
-        link(lab, "run", "checkpoints", "large")
+        move_behind_a_link(lab, "run", "checkpoints", "large")
     before = snapshot(lab.path / "large")
     (lab.path / "run").rename(lab.path / "moved")
     shutil.copytree(lab.path / "moved", lab.path / copy, symlinks=True)
     advice = lab.call("resume", copy, "--duration", 210, expect=2).stderr
     assert snapshot(lab.path / "large") == before
     shutil.rmtree(lab.path / "moved")  # Now it was a move to another file system.
-    subprocess.run(advice.rpartition("after: ")[2], shell=True, check=True, cwd=lab.path)
+    follow(lab, advice)
     lab.call("resume", copy, "--duration", 210)
     lab.check(copy)
 
 
-def test_a_copy_goes_on_with_a_link_to_files_of_its_own(lab):
-    link(lab, "run", "checkpoints", "large")
+def test_a_copy_of_a_copy_never_writes_into_the_files_of_that_one(lab):
     lab.call("run", MODEL, "--out", "run", "--audit")
     shutil.copytree(lab.path / "run", lab.path / "copy")
-    (lab.path / "copy/checkpoints").rename(lab.path / "larger")
-    link(lab, "copy", "checkpoints", "larger")
+    move_behind_a_link(lab, "copy", "checkpoints", "large")
+    shutil.copytree(lab.path / "copy", lab.path / "shallow", symlinks=True)
+    before = snapshot(lab.path / "large")
+    assert "is a copy" in lab.call("resume", "shallow", "--duration", 210, expect=2).stderr
+    assert snapshot(lab.path / "large") == before
+    follow(lab, lab.call("resume", "copy", "--duration", 210, expect=2).stderr)  # The two are alike.
     lab.call("resume", "copy", "--duration", 210)
     lab.check("copy")
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_a_copy_of_an_earlier_releases_folder_never_writes_into_its_files(lab, name):
+    run = shutil.copytree(ROOT / "tests/data/release-0.5.0/static", lab.path / "run")
+    move_behind_a_link(lab, "run", name, "large")
+    shutil.copytree(run, lab.path / "shallow", symlinks=True)
+    for duration in (150, 160):  # before the original has gone on, and after
+        before = snapshot(lab.path / "large")
+        assert "cp -aL" in lab.call("resume", "shallow", "--duration", 200, expect=2).stderr
+        assert snapshot(lab.path / "large") == before
+        if duration == 150:
+            follow(lab, lab.call("resume", "run", "--duration", duration, expect=2).stderr)
+        lab.call("resume", "run", "--duration", duration)
 
 
 @needs_gates
@@ -208,22 +231,22 @@ def test_a_reference_takes_a_link_to_a_fresh_disk(lab):
     lab.call("compare", "reference", "run")
 
 
-def test_a_copy_is_refused_although_it_got_the_inode_of_its_original(lab):
+@pytest.mark.parametrize("unknown", [{}, {"birth": 0}])
+def test_a_copy_is_refused_although_it_got_the_inode_of_its_original(lab, unknown):
     link(lab, "run", "checkpoints", "large")
-    if subprocess.check_output(["stat", "-c", "%W", lab.path / "run"]).strip() == b"0":
-        pytest.skip("the file system does not tell when a folder was made")
     lab.call("run", MODEL, "--out", "run")
     before = snapshot(lab.path / "large")
     (lab.path / "run").rename(lab.path / "moved")
     copy = shutil.copytree(lab.path / "moved", lab.path / "copy", symlinks=True)
-    (file,) = copy.glob("*.claim")  # No test can choose an inode, so the note is given the copy's.
-    note = json.loads(file.read_text()) | {"format": 1, "inode": copy.stat().st_ino, "checksum": None}
-    file.write_text(json.dumps(note))
+    for folder in (copy, lab.path / "moved"):
+        (file,) = folder.glob("*.claim")  # No test can choose an inode, so the note is given the folder's.
+        note = json.loads(file.read_text()) | {"format": 1, "inode": folder.stat().st_ino, "checksum": None}
+        file.write_text(json.dumps(note | unknown))
     assert "is a copy" in lab.call("resume", "copy", "--duration", 210, expect=2).stderr
     assert snapshot(lab.path / "large") == before
+    lab.call("resume", "moved", "--duration", 210)
 
 
-@pytest.mark.xfail(reason="bug 413: another mount of a folder looks like a clone of it", strict=True)
 def test_a_linked_folder_goes_on_under_a_second_mount(lab):
     link(lab, "first/run", "checkpoints", "large")
     lab.call("run", MODEL, "--out", "first/run")

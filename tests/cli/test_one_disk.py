@@ -93,7 +93,7 @@ def test_any_file_of_an_earlier_releases_run_once_it_was_resumed(lab):
 def test_a_resume_renews_a_damaged_spare(lab, name):
     plastic_run(lab)
     file = lab.path / "run" / name
-    flip_a_bit(lab.path / "run/model" / f"{file.name}.spare")
+    flip_a_bit(file.with_name(f"{file.name}.spare"))
     lab.call("resume", "run")
     flip_a_bit(file)
     assert "put it back with: " in lab.call("branch", "run", "--out", "branch", expect=2).stderr

@@ -121,7 +121,8 @@ def test_a_lost_run_json_does_not_hide_the_origins_later_step(lab):
     assert ends(refused) == [2, 2] and all("run.json.spare" in each.log for each in refused)
 
 
-@pytest.mark.xfail(reason="bug 387: status reads no subfolder", strict=True)
 def test_status_gives_the_saved_step_of_a_later_subfolder(lab):
     warm = gather_in_an_old_folder(Cluster(lab, 2), "auto")
-    assert lab.status(warm[0])["last_saved_step"] == 800
+    (lab.path / warm[0] / "report.json").unlink()  # as after a kill
+    status = lab.status(warm[0])
+    assert (status["state"], status["done_step"], status["last_saved_step"]) == ("finished", 800, 800)

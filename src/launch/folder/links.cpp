@@ -7,6 +7,7 @@
 #include "launch/folder/inode.hpp"
 #include "launch/folder/manifest.hpp"
 #include "launch/system/files.hpp"
+#include "launch/system/secret.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -38,45 +39,81 @@ std::uint64_t birth_of(const Path& folder) {
   return static_cast<std::uint64_t>(status.stx_btime.tv_sec) * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
+/// In nanoseconds. No copy keeps it. 0 if there is no such file.
+std::uint64_t last_change_of(const Path& file) {
+  struct stat status {};
+  if (stat(file.c_str(), &status) != 0) return 0;
+  return static_cast<std::uint64_t>(status.st_ctim.tv_sec) * 1'000'000'000 + status.st_ctim.tv_nsec;
+}
+
+/// A removed folder's inode is given to a new one, so a time tells the two apart.
 struct Home {
   Path path;
   std::uint64_t inode = 0;
-  std::uint64_t birth = 0;  ///< A removed folder's inode is given to a new one.
+  std::uint64_t birth = 0;
+  std::uint64_t lock = 0;  ///< Nothing is written into that file, so its last change stands in for a birth.
 
-  bool is_at(const Path& folder) const {
-    const std::uint64_t born = birth_of(folder);
-    return Inode(folder).number == inode && (born == birth || born == 0 || birth == 0);
+  static Home of(const Path& folder) {
+    std::error_code ignored;
+    return {canonical(folder, ignored), Inode(folder).number, birth_of(folder),
+            last_change_of(folder / "lock")};
+  }
+  bool has_moved_to(const Home& now) const {
+    if (inode != now.inode) return false;
+    return birth != 0 && now.birth != 0 ? birth == now.birth : now.lock == 0 || lock == now.lock;
   }
   friend bool operator==(const Home&, const Home&) = default;
 };
 
 std::optional<Home> read_home(const Path& file) try {
   const Json json = parse_checked(read_file(file).value_or(""), INT_MAX);
-  return Home{path_from(json.at("path")), json.at("inode"), json.value("birth", std::uint64_t{0})};
+  return Home{path_from(json.at("path")), json.at("inode"), json.at("birth"), json.at("lock")};
 } catch (const FormatError&) {
   return {};
 } catch (const Json::exception&) {
   return {};
 }
 
+/// No number tells a second mount from a cloned disk, but a new file shows under both mounts.
+bool are_one_folder(const Path& folder, const Path& other) {
+  std::error_code ignored;
+  const auto disk = make_system_disk();
+  const std::string probe = fmt::format("mount.{}.tmp", hex(random_id()));
+  disk->create(folder / probe);
+  const bool shows = exists(other / probe, ignored);
+  disk->remove(folder / probe);
+  return shows;
+}
+
 void refuse_if_copy(const Path& link, const Path& folder, const Path& note) {
   const std::optional<Home> home = read_home(note);
   if (!home) return;
   std::error_code ignored;
-  const Path theirs = home->path / link.filename();
-  if (!equivalent(home->path, folder, ignored) && equivalent(theirs, link, ignored)) {
+  if (!equivalent(home->path, folder, ignored) && equivalent(home->path / link.filename(), link, ignored) &&
+      !are_one_folder(folder, home->path)) {
     throw InputError(
         fmt::format("{} leads to the files of {}, of which this folder is a copy; copy it with cp -aL, or "
                     "remove one of the two links",
                     link.string(), home->path.string()));
   }
-  // This is the original, or that is in its place and has other files.
-  if (home->is_at(folder) || home->is_at(home->path)) return;
+  if (home->has_moved_to(Home::of(folder))) return;
+  throw InputError(fmt::format(
+      "{} is a link, and its folder is a copy of what was {}, or was moved from another file "
+      "system; copy with cp -aL, or if no other folder has a link to the same place, go on after: rm {}",
+      link.string(), home->path.string(), shell_word(note)));
+}
+
+/// An earlier release left no note, so its folder and a copy of that are alike. An empty note is the user's
+/// word.
+void refuse_if_unnoted(const Path& link, const Path& folder) {
+  const std::optional<Manifest> manifest = readable_manifest(folder);
+  if (!manifest || manifest->run == 0 || manifest->simulated_by.contains(sim::Release::current)) return;
+  const Path note = home_file(folder, manifest->run);
+  if (read_file(note)) return;
   throw InputError(
-      fmt::format("{} is a link, and its folder is a copy of what was {}, or was moved from another file "
-                  "system; copy with "
-                  "cp -aL, or if no other folder has a link to the same place, go on after: rm {}",
-                  link.string(), home->path.string(), shell_word(note)));
+      fmt::format("{} is a link, and an earlier release's folder cannot be told from a copy of it; copy with "
+                  "cp -aL, or if no other folder has a link to the same place, go on after: touch {}",
+                  link.string(), shell_word(note)));
 }
 
 }  // namespace
@@ -107,14 +144,13 @@ void release_linked_folders(const Path& folder, std::uint64_t run) {
 Path home_file(const Path& folder, std::uint64_t run) { return folder / claim_of(run); }
 
 void note_home(const Path& folder, std::uint64_t run) {
-  if (links_in(folder).empty()) return;
-  std::error_code ignored;
-  const Home home{canonical(folder, ignored), Inode(folder).number, birth_of(folder)};
+  const Home home = Home::of(folder);
   if (read_home(home_file(folder, run)) == home) return;
-  replace_file(
-      home_file(folder, run),
-      checked_text(
-          {{"format", 2}, {"path", json_of_path(home.path)}, {"inode", home.inode}, {"birth", home.birth}}));
+  replace_file(home_file(folder, run), checked_text({{"format", 2},
+                                                     {"path", json_of_path(home.path)},
+                                                     {"inode", home.inode},
+                                                     {"birth", home.birth},
+                                                     {"lock", home.lock}}));
 }
 
 void require_target(const Path& link) {
@@ -130,9 +166,12 @@ void require_target(const Path& link) {
 void check_linked_folders(const Path& folder) {
   for (const Path& link : links_in(folder)) {
     require_target(link);
+    const std::uint64_t run = readable_manifest(folder).value_or(Manifest()).run;
     for (const std::string& name : make_system_disk()->list(folder)) {
-      if (is_claim(name)) refuse_if_copy(link, folder, folder / name);
+      // A folder that was emptied for another run may have kept the earlier one's note.
+      if (run == 0 ? is_claim(name) : name == claim_of(run)) refuse_if_copy(link, folder, folder / name);
     }
+    refuse_if_unnoted(link, folder);
   }
 }
 

@@ -6,7 +6,7 @@
 
 namespace spikemux::launch {
 
-/// Holds the path and inode of a folder with such a link. By it, a copy knows that it is not the original.
+/// Holds the path and inode of the folder, which may yet get such a link. By it, a copy knows that it is one.
 /// It lies in DIR itself: model/ may take no files, and machines with several paths may share a linked
 /// folder.
 Path home_file(const Path& folder, std::uint64_t run);

@@ -128,9 +128,8 @@ void remove_model_copy(const Path& folder) {
   std::error_code ignored;
   std::vector<std::string> names = is_symlink(copy, ignored) ? std::vector<std::string>() : disk->list(copy);
   // To the last, these files show whose the folder is.
-  std::partition(names.begin(), names.end(), [](const std::string& name) {
-    return name != sim::given_name && name != spare_manifest_file({}).filename();
-  });
+  std::partition(names.begin(), names.end(),
+                 [](const std::string& name) { return name != sim::given_name && name != spare_model_name; });
   for (const std::string& name : names) {
     if (belongs_to_model_copy(name)) remove_tree(copy / name);
   }
@@ -203,7 +202,7 @@ std::vector<StoredFile> ModelCopyDraft::copy_from(const Path& model_file,
 void ModelCopyDraft::install() {
   const auto disk = make_system_disk();
   // A copy from before 0.4.0 has no file that shows whose it is until run.json is written.
-  if (!disk->open(path_ / sim::given_name)) disk->create(path_ / spare_manifest_file({}).filename());
+  if (!disk->open(path_ / sim::given_name)) disk->create(path_ / spare_model_name);
   sync_files(path_);
   const Path copy = model_folder(folder_);
   remove_model_copy(folder_);

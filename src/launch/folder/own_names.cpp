@@ -43,9 +43,9 @@ bool has_held_a_run(const Path& folder) {
   const auto copy_has = [&](const char* name) {
     return type_of(folder / "model" / name) == file_type::regular;
   };
-  const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name) ||
-                        copy_has(spare_manifest_file({}).filename().c_str());
-  if (has_stored_files(folder)) return is_locked_folder(folder) || has_copy || has_manifest(folder);
+  const bool has_copy = copy_has(sim::given_name) || copy_has(sim::origin_name) || copy_has(spare_model_name);
+  if (has_stored_files(folder))
+    return is_locked_folder(folder) || has_copy || has_manifest(folder) || has_spare_manifest(folder);
   return is_locked_folder(folder) && has_copy;
 }
 
@@ -53,6 +53,7 @@ bool has_held_a_run(const Path& folder) {
 bool is_foreign(const Path& folder, const std::string& name) {
   const Path path = folder / name;
   if (name == "run.json" || name == "trace.json") return true;
+  if (path == spare_manifest_file(folder)) return !has_spare_manifest(folder);
   std::error_code ignored;
   if (name == "model")
     return !is_locked_folder(folder) || !is_directory(path, ignored) || !is_empty(path, ignored);
@@ -93,7 +94,6 @@ std::string_view final_name(std::string_view name) {
 }
 
 bool belongs_to_model_copy(std::string_view name) {
-  if (final_name(name) == spare_manifest_file({}).filename()) return true;
   if (name.ends_with(spare_suffix)) name.remove_suffix(spare_suffix.size());
   constexpr std::string_view migrated = "migrated-";
   if (name.starts_with(migrated)) return name.size() == migrated.size() + hex(0).size();

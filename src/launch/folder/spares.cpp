@@ -27,10 +27,17 @@ bool has_room_for_spare(const Path& folder, const Path& file) {
                     2 * bytes + bytes_in(folder / "checkpoints") + bytes_in(folder / "record") <= room);
 }
 
-bool is_manifest_of(std::uint64_t run, const Path& file) try {
-  return manifest_from(read_file(file).value_or("")).run == run;
-} catch (const FormatError&) {
-  return false;
+std::optional<Manifest> spare_manifest(const Path& folder) try {
+  return manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
+} catch (const Error&) {
+  return {};
+}
+
+void refuse_unless_empty(const Path& file) {
+  std::error_code ignored;
+  if (!exists(symlink_status(file, ignored)) || is_empty(file, ignored)) return;
+  throw InputError(
+      fmt::format("{} is in the way: the run now needs that name for a spare; move it", file.string()));
 }
 
 std::string command_to_copy(const Path& from, const Path& to) {
@@ -39,20 +46,22 @@ std::string command_to_copy(const Path& from, const Path& to) {
 
 }  // namespace
 
-Path spare_manifest_file(const Path& folder) {
-  return (model_folder(folder) / manifest_file(folder).filename()) += spare_suffix;
-}
+Path spare_manifest_file(const Path& folder) { return manifest_file(folder) += spare_suffix; }
+
+bool has_spare_manifest(const Path& folder) { return spare_manifest(folder).has_value(); }
 
 void write_spare_manifest(const Path& folder, const Manifest& manifest) try {
   const Path spare = spare_manifest_file(folder);
   const std::string text = to_text(manifest);
-  if (can_add_to_model_folder(folder) && read_file(spare) != text) replace_file(spare, text);
+  if (read_file(spare) != text) replace_file(spare, text);
 } catch (const BrokenFile&) {  // No run could go on otherwise.
 }
 
 void refuse_foreign_spares(const Path& folder) {
   const std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest || manifest->simulated_by.contains(sim::Release::current)) return;
+  if (const auto spare = spare_manifest(folder); !spare || spare->run != manifest->run)
+    refuse_unless_empty(spare_manifest_file(folder));
   if (!can_add_to_model_folder(folder)) return;
   const Path copy = model_folder(folder);
   std::set<std::string> own;  // as when an old run.json was put back
@@ -60,11 +69,8 @@ void refuse_foreign_spares(const Path& folder) {
     if (is_intact(copy, spare_of(file))) own.insert(spare_of(file).name);
   }
   for (const std::string& name : make_system_disk()->list(copy)) {
-    if (!name.ends_with(spare_suffix) || !belongs_to_model_copy(name) || own.contains(name)) continue;
-    std::error_code ignored;
-    if (is_empty(copy / name, ignored) || is_manifest_of(manifest->run, copy / name)) continue;
-    throw InputError(fmt::format("{} is in the way: the run now needs that name for a spare; move it",
-                                 (copy / name).string()));
+    if (name.ends_with(spare_suffix) && belongs_to_model_copy(name) && !own.contains(name))
+      refuse_unless_empty(copy / name);
   }
 }
 
@@ -99,8 +105,8 @@ std::string how_to_mend(const Path& folder) try {
   std::vector<std::string> commands;
   std::optional<Manifest> manifest = readable_manifest(folder);
   if (!manifest) {
-    if (!can_add_to_model_folder(folder)) return {};  // Its spare has missed the later commands' options.
-    manifest = manifest_from(read_file(spare_manifest_file(folder)).value_or(""));
+    manifest = spare_manifest(folder);
+    if (!manifest) return {};
     commands.push_back(command_to_copy(spare_manifest_file(folder), manifest_file(folder)));
   }
   const Path copy = model_folder(folder);

@@ -1,5 +1,5 @@
 // No checkpoint can be loaded without run.json and the model's files, and on one disk nothing else has them.
-// So each has a spare in DIR/model. The user puts it back, since damage cannot be told from an edit.
+// So each has a spare beside it. The user puts it back, since damage cannot be told from an edit.
 #pragma once
 
 #include "launch/folder/manifest.hpp"
@@ -8,10 +8,14 @@
 namespace spikemux::launch {
 
 inline constexpr std::string_view spare_suffix = ".spare";
+/// Even an empty one shows that a run has made the copy of the model.
+inline constexpr const char* spare_model_name = "model.toml.spare";
 
 /// Whenever the run's options are settled.
 void write_spare_manifest(const Path& folder, const Manifest& manifest);
 Path spare_manifest_file(const Path& folder);
+/// Whether that file is an intact run.json.
+bool has_spare_manifest(const Path& folder);
 
 /// Throws InputError if the folder is an earlier release's, and a file of the user's has a spare's name.
 void refuse_foreign_spares(const Path& folder);

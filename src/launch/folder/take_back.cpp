@@ -2,6 +2,7 @@
 
 #include "launch/folder/model_copy.hpp"
 #include "launch/folder/own_names.hpp"
+#include "launch/folder/spares.hpp"
 #include "launch/system/files.hpp"
 
 namespace spikemux::launch {
@@ -41,6 +42,7 @@ void remove_probes(const Path& folder, const std::set<Path>& but) {
 void remove_unbegun_run(const Path& folder) {
   const auto disk = make_system_disk();
   remove_manifest(folder);
+  disk->remove(spare_manifest_file(folder));
   remove_model_copy(folder);
   remove_probes(folder, {});
   bool is_clear = true;

@@ -128,6 +128,7 @@ void Session::create_run() {
   Manifest manifest = wanted_.value();
   manifest.files = draft.copy_from(request_.model_file.value(), request_.overrides);
   remove_manifest(job_.folder);
+  make_system_disk()->remove(spare_manifest_file(job_.folder));
   draft.install();
   write_manifest(job_.folder, manifest);
 }

@@ -167,9 +167,7 @@ void describe_live_run(const Statuses& current, RunStatus& run) {
   run.state = waiting ? State::waiting : started ? State::running : State::building;
 }
 
-}  // namespace
-
-RunStatus read_run_status(const Path& folder) {
+RunStatus read_own_status(const Path& folder) {
   const Statuses all = observe_processes(folder);
   if (all.empty() && !has_manifest(folder)) throw InputError(fmt::format("{} holds no run", folder.string()));
   const std::optional<Ending> ending = read_ending(folder);
@@ -186,6 +184,29 @@ RunStatus read_run_status(const Path& folder) {
     run.done_step = std::max(run.done_step, ending->last_step);
   } else {
     run.state = any_in(all, State::stopped) ? State::stopped : State::failed;
+  }
+  return run;
+}
+
+}  // namespace
+
+RunStatus read_run_status(const Path& folder) {
+  RunStatus run = read_own_status(folder);
+  try {
+    const Manifest manifest = readable_manifest(folder).value_or(Manifest());
+    std::pair latest(manifest.revision, run.last_saved_step);
+    Step saved = run.last_saved_step;
+    for (const MachinesFolder& leaver : leavers_in(folder, manifest)) {
+      const RunStatus theirs = read_own_status(leaver.folder);
+      const std::pair progress(leaver.manifest.revision, theirs.last_saved_step);
+      if (progress > latest && has_ended(run.state) && has_ended(theirs.state)) {
+        latest = progress;
+        run = theirs;
+      }
+      run.last_saved_step = saved = std::max(saved, theirs.last_saved_step);
+      run.done_step = std::max(run.done_step, saved);
+    }
+  } catch (const Error&) {  // A subfolder that cannot be read tells nothing.
   }
   return run;
 }

@@ -14,7 +14,7 @@ struct RunStatus {
   std::vector<int> pids;  ///< Of this machine's ranks, in rank order.
 };
 
-/// Throws InputError if the folder holds no run.
+/// Other machines' folders inside this one count, as for `resume`. Throws InputError if it holds no run.
 RunStatus read_run_status(const Path& folder);
 
 /// Another machine's folder inside this one, in which the run has saved more or has passed `last_step`.
