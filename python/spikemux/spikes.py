@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .binary import extend, read_header, read_portions
+from .errors import InputError
 
 ROW = np.dtype([("step", "<u4"), ("id", "<u4")])
 
@@ -33,6 +34,7 @@ class Spikes:
     populations: tuple[Population, ...]
     # Where a branch's origins recorded fewer neurons: up to which step, and how many of each population.
     recorded_earlier: tuple[tuple[int, tuple[int, ...]], ...] = ()
+    recorded_unknown_until: int = 0  # In an earlier release's branch whose origins are gone.
 
     def __len__(self) -> int:
         return len(self.ids)
@@ -46,6 +48,12 @@ class Spikes:
 
         It starts where the neuron's record does, which in a branch may be later than that of the others.
         """
+        if self.recorded_unknown_until >= self.first_step:
+            from_ms = (self.recorded_unknown_until + 1) * self.step_us / 1000
+            raise InputError(
+                f"only this branch's origins tell which neurons were recorded before {from_ms} ms; "
+                f"put their folders back in their place, or read the spikes from then on"
+            )
         import neo
 
         order = np.argsort(self.ids, kind="stable")
@@ -79,10 +87,10 @@ def read_spikes(export: IO[bytes], batch_size: int | None) -> Iterator[Spikes]:
     earlier = tuple(
         (each["last_step"], tuple(each["recorded"])) for each in header.get("recorded_earlier", ())
     )
-    first_step = header["first_step"]
+    first_step, unknown = header["first_step"], header.get("recorded_unknown_until", 0)
     for ids, steps, until in _read_batches(export, batch_size or math.inf):
         last_step = header["last_step"] if until is None else until
-        yield Spikes(ids, steps, header["step_us"], first_step, last_step, populations, earlier)
+        yield Spikes(ids, steps, header["step_us"], first_step, last_step, populations, earlier, unknown)
         first_step = last_step + 1
 
 

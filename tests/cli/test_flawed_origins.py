@@ -21,10 +21,33 @@ def test_a_flaw_two_branches_back_is_found_without_the_origins_folder(lab):
     assert FLAW in lab.call("resume", "last", "--duration", 60, expect=2).stderr
 
 
-@pytest.mark.xfail(reason="bug 288: no file need have the parameters of three branches back", strict=True)
-def test_a_flaw_three_branches_back_is_found_without_the_origins_folder(lab):
+def test_a_branch_that_may_hide_a_flaw_asks_for_its_origins_folder(lab):
     shutil.copytree(BRANCHES / "third", lab.path / "third")
-    lab.call("resume", "third", "--duration", 70, expect=2)
+    for words in ("resume", "third"), ("branch", "third", "--out", "next"):
+        assert "must be back at /proc/self/cwd/last" in lab.call(*words, "--duration", 70, expect=2).stderr
+    shutil.copytree(BRANCHES / "last", lab.path / "last")
+    assert FLAW in lab.call("resume", "third", "--duration", 70, expect=2).stderr
+
+
+def test_a_right_branch_needs_its_origins_only_until_it_has_gone_on(lab):
+    shutil.copytree(BRANCHES.with_name("right-branches"), lab.path, dirs_exist_ok=True)
+    lab.call("branch", "third", "--out", "next", "--duration", 70)
+    lab.call("resume", "third", "--duration", 70)
+    shutil.rmtree(lab.path / "last")
+    for folder in "third", "next":
+        lab.call("resume", folder, "--duration", 80)
+    lab.call("compare", "third", "next")
+
+
+@pytest.mark.xfail(reason="bug 288: no file need have the parameters of three branches back", strict=True)
+def test_a_right_branch_goes_on_without_its_origins(lab):
+    shutil.copytree(BRANCHES.with_name("right-branches") / "third", lab.path / "third")
+    lab.call("resume", "third", "--duration", 70)
+
+
+def test_a_branch_with_static_synapses_needs_no_origin(lab):
+    shutil.copytree(BRANCHES.with_name("nested") / "third", lab.path / "third")
+    lab.call("resume", "third", "--duration", 400)
 
 
 @pytest.mark.parametrize("name", ["checkpoints", "record"])

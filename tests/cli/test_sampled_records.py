@@ -137,6 +137,23 @@ def test_a_branch_of_a_branch_of_release_0_4_0_counts_no_unrecorded_time(lab, or
     assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
 
 
+def test_the_plot_refuses_steps_of_which_only_lost_origins_tell_what_was_recorded(lab):
+    shutil.copytree(ROOT / "tests/data/release-0.4.0/nested/third", lab.path / "third")
+    lab.call("branch", "third", "--out", "new")
+    for folder in "third", "new":
+        advice = lab.call("plot", folder, "--output", "p.svg", expect=2).stderr
+        lab.call("plot", folder, "--output", "p.svg", "--from", advice.split()[-1])
+        assert lab.call("spikes", folder).stdout
+    store_nested_branch(lab, "lost")
+    lab.call("branch", "third", "--out", "later")
+    for folder in "third", "new":
+        lab.call("plot", folder, "--output", "p.svg")
+        assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
+    shutil.rmtree(lab.path / "last")
+    lab.call("plot", "later", "--output", "p.svg")
+    assert "fewer were recorded up to 100 ms" in (lab.path / "p.svg").read_text()
+
+
 @pytest.mark.parametrize("now", ["another run", "the branch itself", "damaged"])
 def test_an_old_branch_asks_only_its_own_intact_origin(lab, now):
     store_nested_branch(lab, "lost")

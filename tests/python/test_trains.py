@@ -1,5 +1,7 @@
 """A Neo train spans the time in which its spikes were looked for."""
 
+from pathlib import Path
+
 import pytest
 import spikemux
 
@@ -17,6 +19,13 @@ def test_a_train_starts_where_its_neurons_record_does(network, tmp_path):
 
     assert starts() == [0] * 85 + [50, 100]
     assert starts("I", 60.1, 80) == [60] * 6 + [80]
+
+
+def test_no_train_spans_steps_of_which_only_lost_origins_tell_what_was_recorded():
+    run = spikemux.Run(Path(__file__).parents[1] / "data/release-0.4.0/nested/third")
+    with pytest.raises(spikemux.InputError, match=r"before 200\.1 ms"):
+        run.spikes().to_neo()
+    assert {float(train.t_start) for train in run.spikes(from_ms=200.1).to_neo()} == {200}
 
 
 def test_batches_tile_the_window(network, tmp_path):

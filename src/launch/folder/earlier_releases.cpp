@@ -22,21 +22,47 @@ void add_work(Manifest& manifest, Release release, Step step) {
   manifest.earlier_step = std::max(manifest.earlier_step, step);
 }
 
+struct JudgedOrigin {
+  JudgedOrigin(const Path& folder, Manifest found)
+      : manifest(std::move(found)),
+        stored(folder, manifest),
+        flaw(sim::past_flaw(stored.model(), {Release::current}, 0)) {}
+  Manifest manifest;
+  StoredModel stored;
+  std::string flaw;
+};
+
+/// Null unless the origin's folder holds that run, with an intact model.
+std::unique_ptr<JudgedOrigin> judge_origin(const Origin& origin) try {
+  const std::optional<Manifest> manifest = manifest_of(origin);
+  if (!manifest || !find_damage(model_folder(origin.folder), manifest->files).empty()) return nullptr;
+  return std::make_unique<JudgedOrigin>(origin.folder, *manifest);
+} catch (const Error&) {
+  return nullptr;
+}
+
+/// Whether a branch's own files show that it has an origin whose parameters they lack.
+bool lacks_an_origin(const sim::Model& model) {
+  if (!model.origin) return true;
+  const auto earlier = sim::load_earlier_model(model.origin->model.file.parent_path(), model);
+  return earlier && earlier->is_branch;
+}
+
 /// A branch knows the parameters of two origins at most, and earlier releases judged none. So the origins'
-/// folders are asked, as far as they are still there. Only flaws of the arithmetic depend on what a branch
-/// can change.
-std::string flaw_of_origins(const Manifest& branch, const sim::Model& model) try {
+/// folders are asked. Only flaws of the arithmetic depend on what a branch can change.
+std::string flaw_of_origins(const Manifest& branch, const sim::Model& model, bool is_judged) {
   const Origin origin = branch.origin.value_or(Origin());
   if (origin.step == 0 || branch.edition >= Release::v0_5 || (model.origin && !model.origin->is_branch))
     return {};
-  const std::optional<Manifest> manifest = manifest_of(origin);
-  if (!manifest) return {};
-  if (!find_damage(model_folder(origin.folder), manifest->files).empty()) return {};
-  const StoredModel stored(origin.folder, *manifest);
-  const std::string flaw = sim::past_flaw(stored.model(), {Release::current}, 0);
-  return flaw.empty() ? flaw_of_origins(*manifest, stored.model()) : flaw;
-} catch (const Error&) {
-  return {};
+  is_judged = is_judged || branch.simulated_by.lower_bound(Release::v0_5_1) != branch.simulated_by.end();
+  if (const auto found = judge_origin(origin))
+    return found->flaw.empty() ? flaw_of_origins(found->manifest, found->stored.model(), is_judged)
+                               : found->flaw;
+  if (is_judged || !lacks_an_origin(model) || !sim::may_be_flawed_by_parameters(model)) return {};
+  return fmt::format(
+      "releases up to 0.4.0 lost digits under some parameters of plastic synapses, and to rule those out, "
+      "the origin must be back at {}",
+      origin.folder.string());
 }
 
 }  // namespace
@@ -80,7 +106,7 @@ void refuse_flawed_run(const Path& folder, const Manifest& manifest, const sim::
   if (manifest.simulated_by.contains(Release::v0_5))
     saved = std::max(saved, last_saved_step(*make_system_disk(), folder));
   std::string flaw = sim::past_flaw(model, manifest.simulated_by, saved);
-  if (flaw.empty()) flaw = flaw_of_origins(manifest, model);
+  if (flaw.empty()) flaw = flaw_of_origins(manifest, model, false);
   if (flaw.empty()) return;
   throw InputError(
       fmt::format("{} holds a run whose results may be wrong: {}. It can be read, but neither resumed nor "

@@ -157,6 +157,18 @@ std::string flaw_of_arithmetic(const Model& model, const InputGrid& grid, double
 
 }  // namespace
 
+bool may_be_flawed_by_parameters(const Model& model) {
+  return std::ranges::any_of(model.projections, [&](const Projection& each) {
+    const auto& synapse = model.synapse_types[each.type].model;
+    if (std::holds_alternative<Tsodyks2Synapse>(synapse)) return true;
+    // Only weights of 0 make the flaws of learning depend on mu and lambda.
+    const bool may_have_zeros =
+        (each.rule == Rule::from_file && std::ranges::any_of(model.populations, jumps)) ||
+        bounds_of(model, each).largest_weight == 0;
+    return std::holds_alternative<StdpSynapse>(synapse) && may_have_zeros;
+  });
+}
+
 std::string past_flaw(const Model& model, const std::set<Release>& releases, Step saved) {
   // The earlier steps were judged before a later release first went on.
   const bool is_judged = releases.lower_bound(Release::v0_5) != releases.end();

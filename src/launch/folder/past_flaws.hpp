@@ -12,4 +12,8 @@ namespace spikemux::sim {
 /// Empty if nothing.
 std::string past_flaw(const Model& model, const std::set<Release>& releases, Step saved);
 
+/// Whether a run of this wiring may have met a flaw of the releases up to 0.4.0 under other synapse
+/// parameters.
+bool may_be_flawed_by_parameters(const Model& model);
+
 }  // namespace spikemux::sim

@@ -37,6 +37,7 @@ Recordings past_recordings_of(const Path& folder) {
     require_intact(folder, manifest->files, {sim::saved_with_name});
   Recordings own = sim::load_past_recordings(copy, manifest->origin->step);
   if (own.empty() || manifest->edition >= sim::Release::v0_5) return own;
+  if (manifest->begun_by >= sim::Release::v0_5_1 && own.front().is_known) return own;
   // An earlier release did not hand them all on, so the origins may know more.
   Recordings known = recordings_in(*manifest->origin);
   return known.size() >= own.size() ? known : own;

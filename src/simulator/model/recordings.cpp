@@ -51,6 +51,7 @@ std::vector<Recording> read_recordings(const Path& file) {
   const toml::table document = load_document(file, {});
   for (const Table& table : Table(document, "the recordings").tables("recording")) {
     recordings.push_back({read_count(table.get("until")), read_counts(table.get("recorded")), {}});
+    recordings.back().is_known = !table.find("unknown");
     for (const Field& sampler : table.get("samplers").elements())
       recordings.back().samplers.push_back(read_sampler(sampler.table()));
   }
@@ -87,8 +88,12 @@ std::vector<Recording> load_past_recordings(const Path& copy, Step first_step) {
   if (const auto earlier = past.empty() ? load_earlier_model(copy, origin) : nullptr) {
     past.push_back(recording_of(origin, earlier->step));
     past.back().recorded = recording_of(earlier->model, earlier->step).recorded;
+    past.back().is_known = !earlier->is_branch;
   }
-  if (!is_whole()) past.push_back(recording_of(origin, first_step));
+  if (!is_whole()) {
+    past.push_back(recording_of(origin, first_step));
+    past.back().is_known = has(origin_name);
+  }
   return past;
 }
 
@@ -100,6 +105,7 @@ void write_recordings(std::span<const Recording> recordings, const Path& file) {
     toml::table table{{"until", recording.until},
                       {"recorded", array_of(recording.recorded)},
                       {"samplers", std::move(samplers)}};
+    if (!recording.is_known) table.insert("unknown", true);
     if (!tables.empty()) {
       toml::table before = *tables.back().as_table();
       before.insert_or_assign("until", recording.until);

@@ -16,6 +16,7 @@ struct Recording {
   Step until = 0;
   std::vector<std::uint32_t> recorded;  ///< By population.
   std::vector<Recorder> samplers;       ///< Those of weights that do not learn, which leave no samples.
+  bool is_known = true;                 ///< False if `recorded` is that of later steps, and may be too high.
 };
 
 bool samples_fixed_weights(const Model& model, const Recorder& recorder);

@@ -1,5 +1,7 @@
 #include "simulator/output/activity.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -94,6 +96,13 @@ double round_number_above(double value) {
 PlottedActivity measure_activity(Selection& selection) {
   const Interval window = selection.steps();
   const TimeScale time = selection.time();
+  if (const Step unknown = selection.unknown_until(); unknown > 0) {
+    throw InputError(
+        fmt::format("{} is an earlier release's branch, and only its origins tell which neurons were "
+                    "recorded up to {} ms; "
+                    "put their folders back in their place, or give --from {}",
+                    selection.folder().string(), time.milliseconds(unknown), time.milliseconds(unknown + 1)));
+  }
   const Step bin_steps = steps_per_bin(window.steps(), selection.model().step_ms);
   PlottedActivity activity;
   activity.from_ms = time.milliseconds(window.first - 1);

@@ -67,6 +67,8 @@ nlohmann::json describe(const Selection& selection) {
                                 {"last_step", selection.steps().last},
                                 {"populations", populations}};
   if (!earlier.empty()) description["recorded_earlier"] = earlier;
+  if (const Step unknown = selection.unknown_until(); unknown > 0)
+    description["recorded_unknown_until"] = unknown;
   return description;
 }
 

@@ -90,6 +90,14 @@ bool Selection::had_fewer(const Recording& recording) const {
          !std::ranges::equal(recorded_in(recording), populations_, {}, {}, &Population::recorded);
 }
 
+Step Selection::unknown_until() const {
+  Step last = 0;
+  for (const Recording& recording : recordings()) {
+    if (!recording.is_known && recording.until >= steps_.first) last = recording.until;
+  }
+  return last;
+}
+
 std::unique_ptr<RecordReader> Selection::new_reader() const {
   auto reader = std::make_unique<RecordReader>(*disk_, folder());
   struct stat first {};

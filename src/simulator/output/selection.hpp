@@ -41,6 +41,8 @@ class Selection {
   std::span<const std::uint32_t> recorded_in(const Recording& recording) const;
   /// Whether it lasts into the selected steps, and lacks some of the selected neurons.
   bool had_fewer(const Recording& recording) const;
+  /// If it is not known which neurons were recorded in the first selected step, the last such step. Else 0.
+  Step unknown_until() const;
   FindSynapses synapses_of(const Recorder& sampler) const { return run_.find_synapses(sampler); }
 
   /// The next spikes, sorted by step and neuron, valid until the next call. Empty at the end.
