@@ -9,7 +9,11 @@ went on with the third.
 
 **Fix.** For a line that began before 0.5.0, the origins' folders are judged too, as far as they are in their place and hold the same runs.
 
-**What remains.** The folder itself shows two origins ([bug 393](bug-393-facts-of-two-branches-back.md)). If a flaw lies further back, and the origins' folders are gone or moved, no file need have those parameters, and the branch's files are like those of a right one. Refusing
-every such branch with a plastic synapse would lock out right runs, nearly all of them.
+The folder itself shows two origins ([bug 393](bug-393-facts-of-two-branches-back.md)), and one of 0.3.0 none. If it shows that there is a further one, whose folder is gone, no file need
+have the parameters at fault, and the branch's files are like those of a right one. It is then refused if other parameters could have brought its wiring a flaw: with a `tsodyks2_synapse`, or with learning from weights that may be 0.
+The message names the missing folder. Once this release has gone on with a branch, it needs no origin any more.
 
-**Test.** `tests/cli/test_flawed_origins.py`. One of its tests is expected to fail, and shows what remains.
+**What remains.** That refusal also meets right runs, which are nearly all of them; no rule can tell the two apart. And 0.3.0 left nothing in its copy of the model that shows a branch, so a later branch
+of that takes it for the first run. Refusing every branch of every run of 0.3.0 would close that gap, and lock out still more.
+
+**Test.** `tests/cli/test_flawed_origins.py`. One of its tests is expected to fail, and shows the refusal of a right run.

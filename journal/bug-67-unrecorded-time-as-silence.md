@@ -11,5 +11,10 @@ tenth of them.
 limit for old branches, but [one origin further back](bug-393-facts-of-two-branches-back.md). The plot says up to when there were fewer. The binary export names these stretches, and each
 train of `to_neo` starts where its neuron's record does.
 
-**Test.** `tests/cli/test_sampled_records.py`: `test_the_plot_counts_no_unrecorded_time_as_silence`, and
+Where a folder shows an origin that it cannot tell of, and that one is gone, those steps are marked as unknown, and new branches inherit the mark. `plot` and `to_neo` refuse them and say where to begin.
+The record cannot stand in: a neuron that was not recorded is like one that was silent.
+
+**What remains.** The refusal also meets branches that changed no recorder. And a branch that 0.5.0 made of such a run, or 0.4.0 of a branch of 0.3.0, has the later recorders without a mark, like one that has the right ones.
+
+**Test.** `test_the_plot_counts_no_unrecorded_time_as_silence` and `test_the_plot_refuses_steps_of_which_only_lost_origins_tell_what_was_recorded` in `tests/cli/test_sampled_records.py`, and
 `tests/python/test_trains.py`.
