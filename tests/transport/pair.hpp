@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 
+#include <algorithm>
 #include <array>
 #include <filesystem>
 #include <thread>
@@ -46,7 +47,10 @@ struct Pair {
     const Bytes message = pattern(100, ++messages_made);
     send(*ends[from], 1 - from, message);
     const std::vector<Bytes>& received = boxes[1 - from].messages[from];
-    return serve([&] { return !received.empty() && received.back() == message; });
+    const std::size_t earlier = received.size();
+    // It need not be the last: a datagram may follow it in the same poll.
+    return serve(
+        [&] { return std::find(received.begin() + earlier, received.end(), message) != received.end(); });
   }
 
   void connect() {
