@@ -140,7 +140,8 @@ def test_an_extension_without_checkpoints_keeps_the_record(lab, end):
 
 def test_a_lost_step_no_longer_shows_as_saved(lab):
     run = lab.start_endless(2)
-    run.when_saved_again()
+    # The first checkpoint holds the first segment's spikes too, so it must be gone.
+    run.when(lambda status: status["last_saved_step"] >= 1200, "four saves")
     run.crash()
     for segment in (lab.path / "run/record").glob("steps0000000001-*.spikes*"):  # and its copy
         flip_a_bit(segment)
