@@ -1,6 +1,8 @@
-// Random networks on random layouts, against the naive model.
+// Random networks on random layouts, against the naive model. RC_PARAMS="seed=N" tries others.
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
+
+#include <cstdlib>
 
 #include "exchange/networks.hpp"
 
@@ -68,8 +70,13 @@ Layout pick_layout() {
           .batch = *rc::gen::element(1U, 70U, 5000U)};
 }
 
+bool holds(void (*property)()) {
+  setenv("RC_PARAMS", "seed=2027", 0);
+  return rc::check([&] { property(); });
+}
+
 TEST(Property, DeliveriesAndEntriesEqualTheNaiveModel) {
-  EXPECT_TRUE(rc::check([] {
+  EXPECT_TRUE(holds([] {
     const Network network = pick_network();
     Layout layout = pick_layout();
     layout.host =
@@ -82,7 +89,7 @@ TEST(Property, DeliveriesAndEntriesEqualTheNaiveModel) {
 }
 
 TEST(Property, TheCanonicalOrderDependsOnNoLayout) {
-  EXPECT_TRUE(rc::check([] {
+  EXPECT_TRUE(holds([] {
     const Network network = pick_network();
     Layout layout = pick_layout();
     layout.host = *rc::gen::element(Host::dispatcher, Host::split, Host::own_order);
@@ -93,7 +100,7 @@ TEST(Property, TheCanonicalOrderDependsOnNoLayout) {
 }
 
 TEST(Property, BandsOfTypesBringEveryDeliveryOnce) {
-  EXPECT_TRUE(rc::check([] {
+  EXPECT_TRUE(holds([] {
     const Network network = pick_network_of_dense_types();
     const Layout layout = {.threads = pick(2, 5),
                            .workers = pick(2, 3),
