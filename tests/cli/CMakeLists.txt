@@ -37,6 +37,8 @@ if(SPIKEMUX_SANITIZE MATCHES thread)
             folders_short_of_a_file foreign_files linked_folders machine_files migration mixed_models sampled_records
             tight_disks unusual_names)
 endif()
+# Single tests that take minutes under a sanitizer, and have a smaller sibling.
+set(heavy "nest_cases_(on_1x1|on_4x48|with_48)|lost_the_current_options|no_link_in_a_received_folder")
 
 # One test for each test function, so that ctest can run them side by side. Their cost starts them before the short tests.
 foreach(file ${files})
@@ -46,6 +48,9 @@ foreach(file ${files})
   foreach(definition ${definitions})
     string(REGEX MATCH "^def test_([a-z0-9_]+)" matched ${definition})
     set(name ${group}.${CMAKE_MATCH_1})
+    if(SPIKEMUX_SANITIZE AND name MATCHES ${heavy})
+      continue()
+    endif()
     add_test(NAME ${name}
              COMMAND ${SPIKEMUX_TEST_PYTHON} -m pytest -q -p no:cacheprovider ${file}::test_${CMAKE_MATCH_1})
     set_tests_properties(${name} PROPERTIES LABELS cli TIMEOUT 900 COST 10 ENVIRONMENT "${environment}")

@@ -15,7 +15,7 @@ CASES = sorted(path.parent for path in (ROOT / "tests/data/nest-cases").glob("*/
 def check_nest_cases(lab, processes, threads, *options, compressions=("auto", "on", "off")):
     assert len(CASES) >= 17
     for turn, case in enumerate(CASES, processes + threads):
-        # All would take minutes under a sanitizer. Over the layouts, each case still gets each.
+        # All would take minutes under a sanitizer.
         for compression in [compressions[turn % len(compressions)]] if SANITIZED else compressions:
             folder = f"{case.name}-{compression}"
             layout = ("--processes", processes, "--threads", threads, "--compression", compression)
@@ -37,8 +37,17 @@ def test_nest_cases_on_3x5(lab):
     check_nest_cases(lab, 3, 5)
 
 
+# Three tests, since one would take a third of ctest's time limit on a busy machine.
 def test_nest_cases_on_4x48(lab):
-    check_nest_cases(lab, 4, 48)
+    check_nest_cases(lab, 4, 48, compressions=["auto"])
+
+
+def test_nest_cases_on_4x48_compressed(lab):
+    check_nest_cases(lab, 4, 48, compressions=["on"])
+
+
+def test_nest_cases_on_4x48_uncompressed(lab):
+    check_nest_cases(lab, 4, 48, compressions=["off"])
 
 
 def test_nest_cases_with_48_real_workers(lab):

@@ -9,7 +9,9 @@ spikemux_set_flags(simulated_world)
 target_include_directories(simulated_world PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(simulated_world PUBLIC spikemux::checkpoint spikemux::exchange fmt::fmt)
 add_subdirectory(generations)
-add_subdirectory(large)
+if(NOT SPIKEMUX_SANITIZE)  # which would take minutes
+  add_subdirectory(large)
+endif()
 add_subdirectory(power)
 add_subdirectory(sleepers)
 
