@@ -12,7 +12,7 @@ void Checker::check_state(Step step, SourceId id, std::uint64_t state) {
   timeline_.fail(fmt::format("exactly once: neuron {} has a wrong state after step {}", id, step));
 }
 
-void Checker::check_result(const RunResult& result, Step last_step, bool may_repeat) {
+void Checker::check_result(const RunResult& result, Step last_step) {
   if (result.last_step > last_step || result.finished != (result.last_step == last_step)) {
     return timeline_.fail(
         fmt::format("same record: the run ended at step {} of {}", result.last_step, last_step));
@@ -26,7 +26,7 @@ void Checker::check_result(const RunResult& result, Step last_step, bool may_rep
   if (result.totals != reference_.totals_through(result.last_step)) {
     timeline_.fail("exactly once: the deliveries are not the reference's");
   }
-  if (!result.finished && !may_repeat && result.last_saved_step != result.last_step) {
+  if (!result.finished && result.last_saved_step != result.last_step) {
     timeline_.fail("saved: a requested stop is not saved");
   }
 }

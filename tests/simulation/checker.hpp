@@ -18,8 +18,7 @@ class Checker {
 
   // Same record, and exactly once.
   void check_state(Step step, SourceId id, std::uint64_t state);
-  /// `may_repeat` if the call only simulated a finished run's steps for the host's state, and stored nothing.
-  void check_result(const RunResult& result, Step last_step, bool may_repeat);
+  void check_result(const RunResult& result, Step last_step);
   /// Reads the record, which must be a prefix of the reference's. Returns its last step.
   Step check_record(Disk& disk);
   /// The whole record would survive a power loss at this instant.

@@ -79,7 +79,7 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
     try {
       in_run_ = &communicator;
       const RunResult outcome = run(host, communicator, disk, options, *this);
-      around_.checker.check_result(outcome, last_step_, may_repeat());
+      around_.checker.check_result(outcome, last_step_);
       if (plan_.needs_final_state) host.show_state(outcome.last_step);
       if (!outcome.finished && !has_any(communicator, is_asked_to_stop)) {
         timeline_.trace(Detail::events, "has stopped after step {} to move neurons", outcome.last_step);
@@ -97,15 +97,6 @@ void Process::simulate(Communicator& communicator, Disk& disk) {
     } catch (const EpochEnded&) {  // a successor starts with run(), so all must
     }
   }
-}
-
-// Only the record's keepers have the summary, so rank 0 judges for all.
-bool Process::may_repeat() const {
-  if (!plan_.needs_final_state || plan_.checkpoints.when != CheckpointPolicy::When::never) return false;
-  return rank != 0 || std::ranges::any_of(volume->files_in(run_folder), [&](const Path& file) {
-           const auto summary = checkpoint::SummaryId::parse(file.filename().string());
-           return summary && summary->step == last_step_;
-         });
 }
 
 void Process::kill(bool lost_power) {

@@ -102,7 +102,6 @@ class Process final : public Actor, HostWitness, RunObserver {
 
  private:
   void main();
-  bool may_repeat() const;
   void simulate(Communicator& communicator, Disk& disk);
   bool on_disk_step(DiskStep step, const char* operation, const Path& path);
   void reach(Stage stage);
