@@ -8,6 +8,7 @@
 #include "exchange/tables/setup/cursors.hpp"
 #include "spikemux/digest.hpp"
 #include "support/peak_memory.hpp"
+#include "support/sanitizer.hpp"
 
 namespace spikemux::tables {
 namespace {
@@ -120,9 +121,7 @@ void build(Exchange& exchange, std::uint32_t connections_per_type_and_thread) {
 }
 
 TEST(Build, TheForecastCoversThePeakOfManyTypes) {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-  GTEST_SKIP() << "a sanitizer's memory counts too";
-#endif
+  if (test::is_sanitized) GTEST_SKIP() << "a sanitizer's memory counts too";
   constexpr SourceId sources = 400'000;
   constexpr Worker workers = 4;
   constexpr std::uint32_t connections = 40'000;

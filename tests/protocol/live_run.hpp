@@ -10,6 +10,7 @@
 #include "protocol/faulty_network.hpp"
 #include "protocol/group.hpp"
 #include "protocol/workload.hpp"
+#include "support/sanitizer.hpp"
 
 namespace spikemux::test {
 
@@ -25,6 +26,11 @@ bool eventually(Condition holds) {
   }
   return true;
 }
+
+/// Each process ticks by the real clock, and a tick's work grows with the run. Under a sanitizer, the ticks
+/// of a large run leave a busy machine no time for steps. The simulation checks such runs there, by its own
+/// clock.
+inline bool is_too_slow(Size size) { return is_sanitized && size.processes > 32; }
 
 class LiveProcess {
  public:

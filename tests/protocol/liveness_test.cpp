@@ -22,7 +22,11 @@ struct Outage {
   friend std::ostream& operator<<(std::ostream& out, const Outage& outage) { return out << outage.name; }
 };
 
-class Silence : public testing::TestWithParam<Outage> {};
+class Silence : public testing::TestWithParam<Outage> {
+  void SetUp() override {
+    if (is_too_slow(GetParam().size)) GTEST_SKIP() << "only in the optimised build";
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(
     Of, Silence,
@@ -71,6 +75,7 @@ TEST_P(Silence, SpreadsTheHighestSavedStep) {
 
 TEST(Liveness, ARestartedRankIsHeardThoughItsOnlyNeighbourIsSilent) {
   for (const Size size : {Size{10, 5}, Size{72, 24}}) {
+    if (is_too_slow(size)) continue;
     LiveRun run(size, {.routing = Routing::direct});
     ASSERT_TRUE(run.advances());
     const Epoch epoch = run[0].epoch;
