@@ -51,6 +51,26 @@ TEST(GivenWeights, FireARelayThroughEverySynapseModel) {
   }
 }
 
+TEST(GivenWeights, KeepAllDigitsDownToTheSmallestFloat32) {
+  for (const std::string& type :
+       {synapse_type("type", "static_synapse"), synapse_type("type", "tsodyks2_synapse", "U = 1, u = 1"),
+        synapse_type("type", "stdp_pl_synapse_hom")}) {
+    const std::vector<double> lists[] = {
+        {1.1e-27}, {1.3e-38}, {1.3e-38F}, {15.7, 1.1e-27, 1.7e-33F, 1.3e-38}};
+    for (const std::vector<double>& gaps : lists) {
+      std::string text = type;
+      for (const double gap : gaps) {
+        const std::string name = fmt::to_string(gap);
+        text += relays(name, gap) + all_to_all("input", name, name, "synapse_type = 'type'");
+      }
+      expect_first_of_each_pair(text);
+    }
+  }
+  expect_first_of_each_pair(relays("relays", 1.3e-38) + all_to_all("input", "relays", "1.3e-38") +
+                            all_to_all("input", "relays", "1.1e-27") +
+                            all_to_all("input", "relays", "-1.1e-27"));
+}
+
 TEST(GivenWeights, ThatArriveTogetherAreSummedExactly) {
   const auto through = [](std::initializer_list<const char*> weights) {
     std::string text;

@@ -19,7 +19,6 @@ def test_a_sources_connections_come_in_the_order_of_nests_usual_build():
     assert nest.GetConnections(neurons[0]).target == [1, 4, 6, 2, 3, 5]
 
 
-@pytest.mark.xfail(reason="bug 392: a delivery has no digits below 1.2e-38")
 def test_a_tiny_jump_that_equals_the_threshold_fires():
     weights = 1.1e-27 * np.linspace(1, 2, 8)
     parrot, recorder = nest.Create("parrot_neuron"), nest.Create("spike_recorder")

@@ -131,6 +131,17 @@ bool rounds_before_cancelling(const Model& model, const InputGrid& grid) {
          });
 }
 
+/// Whether even the largest of a projection's given weights onto a potential lost digits. Beside larger ones,
+/// the loss is below the last digit of a potential.
+bool rounds_tiny_jumps(const Model& model) {
+  return std::ranges::any_of(model.projections, [&](const Projection& projection) {
+    return std::ranges::any_of(projection.given, [&](const auto& entry) {
+      return jumps(model.populations[entry.first]) &&
+             has_tiny_digits(std::max(entry.second[0].largest, entry.second[1].largest));
+    });
+  });
+}
+
 /// Whether weights that were learned from 0 no longer ask anything of the grid.
 bool has_frozen_weights(const Model& model) {
   return std::ranges::any_of(model.projections, [&](const Projection& each) {
@@ -188,6 +199,8 @@ std::string past_flaw(const Model& model, const std::set<Release>& releases, Ste
   if (!is_judged && has_conductances(model) && may_have_refined(model, saved))
     return "releases up to 0.4.0 computed iaf_cond_exp inexactly near its threshold and under strong input";
   // A run keeps the arithmetic of its edition, so a change in a branch may yet meet one of its flaws.
+  if (model.edition < Release::v0_5_1 && rounds_tiny_jumps(model))
+    return "releases up to 0.5.0 dropped digits of weights below 5e-23 mV onto iaf_psc_delta";
   if (model.edition >= Release::v0_5) return {};
   double finest = infinity;
   for (const Model& each : line_of(model)) {

@@ -132,10 +132,13 @@ int quantum_of_doubles(const Model& model) {
     for (const auto& [population, signs] : projection.given) {
       const double smallest = std::min(signs[0].smallest_double, signs[1].smallest_double);
       if (smallest == infinity) continue;
-      quantum = std::min(quantum, exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room));
+      const int needed = exponent_above(smallest) - double_digits - (is_static ? 0 : plastic_room);
+      // A jump as small as the smallest normal float32 keeps all its digits too.
+      const bool is_whole = model.edition >= Release::v0_5_1 && jumps(model.populations[population]);
+      quantum = std::min(quantum, std::max(needed, SumGrid::finest_quantum - (is_whole ? double_digits : 0)));
     }
   }
-  return std::max(quantum, SumGrid::finest_quantum);
+  return quantum;
 }
 
 /// See InputGrid::unit().

@@ -29,6 +29,8 @@ class InputGrid {
   explicit InputGrid(const Model& model);
 
   std::size_t planes() const { return sums_.planes(); }
+  /// Whether sums have digits below the smallest normal float32.
+  bool has_tiny_planes() const { return std::ilogb(sums_.quanta().back()) < SumGrid::finest_quantum; }
   double limit() const { return sums_.limit(); }
   bool is_exact(std::size_t plane, double sum) const {
     return std::abs(sum) < sums_.quanta()[plane] * 0x1p53;

@@ -5,9 +5,12 @@
 
 namespace spikemux::sim {
 
+bool has_tiny_digits(double weight) { return std::abs(weight) >= FLT_MIN && std::fmod(weight, FLT_MIN) != 0; }
+
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight) {
   const SynapseTypeSpec& spec = model.synapse_types[type];
   if (target.model->counts_spikes) return false;
+  if (model.edition >= Release::v0_5_1 && jumps(target) && has_tiny_digits(weight)) return true;
   // What a plastic synapse makes of a float32 is none.
   if (weight == static_cast<float>(weight))
     return model.edition >= Release::v0_5 && jumps(target) && (weight == 0 ? learns(spec) : has_trace(spec));

@@ -22,6 +22,9 @@ inline bool jumps(const Population& population) {
   return population.model->weight_effect == WeightEffect::potential;
 }
 
+/// Whether a weight that is no smaller than the smallest normal float32 has digits below that.
+bool has_tiny_digits(double weight);
+
 /// Whether a weight that was given as a number, for a synapse of `type` onto `target`, stays a double.
 bool stays_double(const Model& model, SynapseType type, const Population& target, double weight);
 

@@ -1,5 +1,7 @@
 #include "simulator/engine/input/double_weights.hpp"
 
+#include <cfloat>
+
 namespace spikemux::sim {
 
 void find_doubles(const InputGrid& grid, const SynapseStore& store, std::span<const RowSpike> rows,
@@ -19,7 +21,7 @@ bool take_leading_parts(DeliveryBatch& batch) {
   double* rests = batch.doubles.data();
   std::uint32_t bits = 0;
   for (std::size_t i = 0, size = batch.size; i < size; ++i) {
-    const float part = parts[i] = leading_part(rests[i]);
+    const float part = parts[i] = std::abs(rests[i]) < FLT_MIN ? 0 : leading_part(rests[i]);
     bits |= std::bit_cast<std::uint32_t>(part);
     // What infinity leaves is NaN, and must end as 0 too.
     rests[i] = std::isgreater(std::abs(rests[i] - part), 0.0) ? rests[i] - part : 0;

@@ -15,11 +15,11 @@ void find_doubles(const InputGrid& grid, const SynapseStore& store, std::span<co
                   std::span<const double> releases, DeliveryBatch& batch);
 
 /// Replaces each of the batch's `weights` by the leading digits of its double, which loses those. False if no
-/// digits were left.
+/// digits were left that a normal float32 holds.
 bool take_leading_parts(DeliveryBatch& batch);
 
 /// For a `deliver` that knows only float32: calls it once, or up to three times with the parts of the
-/// doubles. The input grid's planes put those together again.
+/// doubles. The input grid's planes put those together again. Smaller digits stay in `doubles`.
 template <class Deliver>
 void deliver_as_floats(DeliveryBatch& batch, Deliver deliver) {
   if (batch.doubles.empty()) return deliver();

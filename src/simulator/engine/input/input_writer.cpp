@@ -309,7 +309,13 @@ void add_rows(PendingInput& input, Worker worker, const SynapseStore& store, std
 
 void add_batch(PendingInput& input, Worker worker, DeliveryBatch& batch) {
   const auto write = [&] { HWY_DYNAMIC_DISPATCH(write_batch)(input, worker, batch); };
-  input.geometry().is_direct ? write() : deliver_as_floats(batch, write);
+  if (input.geometry().is_direct) return write();
+  deliver_as_floats(batch, write);
+  if (batch.doubles.empty() || !input.grid().has_tiny_planes()) return;
+  for (std::size_t i = 0; i < batch.size; ++i) {
+    if (batch.doubles[i] != 0)
+      input.add_unqueued(worker, batch.positions[i], batch.sent[i] + batch.delays[i], batch.doubles[i]);
+  }
 }
 
 }  // namespace spikemux::sim

@@ -1,6 +1,7 @@
 #include "simulator/engine/input/pending_input.hpp"
 
 #include <algorithm>
+#include <cfloat>
 #include <utility>
 
 namespace spikemux::sim {
@@ -49,9 +50,9 @@ double PendingInput::predict_bytes(const InputGeometry& geometry, const InputGri
   const double lanes = geometry.tiles * open_windows * (geometry.shares_work ? workers : 1);
   const double wanted = queued * QueuedDelivery::bytes / lanes;
   const auto allowed = static_cast<double>(shape.long_lane_bytes);
-  const double blocks = wanted > allowed          ? geometry.queues()
-                        : geometry.cuts_windows() ? geometry.tiles
-                                                  : workers;
+  const double blocks = wanted > allowed || grid.has_tiny_planes() ? geometry.queues()
+                        : geometry.cuts_windows()                  ? geometry.tiles
+                                                                   : workers;
   return blocks * block + Queues::predict_empty_bytes(shape) +
          lanes * Queues::predict_lane_bytes(shape, QueuedDelivery::bytes, std::min(wanted, allowed));
 }
@@ -119,6 +120,13 @@ void PendingInput::add_full_chunks(Worker worker, std::uint32_t queue) {
   add_queued(block_of(worker, queue), [&](auto use) { queues_.drain_full(worker, queue, use); });
 }
 
+void PendingInput::add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits) {
+  const std::uint32_t tile = position >> geometry_.tile_bits;
+  const Cell cell = geometry_.row_of(arrival, digits < 0) + position % geometry_.tile_size();
+  const std::lock_guard lock(tiles_[tile].mutex);
+  block_of(worker, geometry_.queue_of(arrival, tile)).add_doubles({&digits, 1}, &cell);
+}
+
 void PendingInput::add_ahead(Worker worker) {
   if (!geometry_.shares_work || geometry_.first_tile(1) > 1) return;
   const std::uint32_t queue = geometry_.queue_of(now_ + 1, worker);
@@ -173,7 +181,8 @@ void PendingInput::add_sum(Worker worker, std::uint32_t position, Step arrival, 
   const std::uint64_t in_cell = std::uint64_t{cell} << QueuedDelivery::amount_bits(grid_.unit() > 0);
   if (!geometry_.is_direct && units > 0 && units < 0x1p31 && units == std::trunc(units))
     return writer(worker).append(queue, QueuedDelivery{in_cell | static_cast<Amount>(units)});
-  while (!geometry_.is_direct && grid_.unit() == 0 && std::isnormal(leading_part(sum))) {
+  while (!geometry_.is_direct && grid_.unit() == 0 && std::abs(sum) >= FLT_MIN &&
+         std::isnormal(leading_part(sum))) {
     writer(worker).append(queue, QueuedDelivery{in_cell | std::bit_cast<Amount>(leading_part(sum))});
     sum -= leading_part(sum);
   }

@@ -51,6 +51,8 @@ class PendingInput {
   void bound_queues(Worker worker) {
     for (const std::uint32_t queue : queues_.take_long_queues(worker)) add_full_chunks(worker, queue);
   }
+  /// Off the direct way, for digits that are too small for a queue's float32.
+  void add_unqueued(Worker worker, std::uint32_t position, Step arrival, double digits);
   /// If the worker has one tile, whose block stays in its cache: adds most of what is queued for the next
   /// update. With more tiles that costs more than it takes off the critical path.
   void add_ahead(Worker worker);
