@@ -133,6 +133,22 @@ class RunObserver {
   virtual bool stop_requested() { return false; }
 };
 
+/// Keeps a machine's last save where no snapshot of a disk takes it back, such as in its memory. Only the
+/// first process of the machine calls it, from any thread.
+class SaveWitness {
+ public:
+  struct Save {
+    Epoch epoch = 0;
+    Step step = 0;
+  };
+
+  virtual ~SaveWitness() = default;
+  /// On several disks, once a save is complete and before any of them says so. It must be quick.
+  virtual void note(Save save) = 0;
+  /// Unless RunOptions::may_recompute, this counts as saved whatever the disks say of that epoch or before.
+  virtual Save last_noted() = 0;
+};
+
 struct RunOptions {
   /// The run uses `checkpoints` and `record` in it, and goes on from what they hold. The processes of one
   /// machine must name the same folder.
@@ -158,6 +174,7 @@ struct RunOptions {
   /// this is false, such a call only completes the record and gives the result, and leaves that state as it
   /// is.
   bool needs_final_state = true;
+  SaveWitness* witness = nullptr;  ///< On all processes or on none.
 };
 
 /// Counts and totals are the whole run's, and equal on all processes. Times are this process's.

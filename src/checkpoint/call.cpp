@@ -28,6 +28,7 @@ std::vector<Term> terms_of(const RunOptions& options) {
           {"policies for replayable state", static_cast<std::uint64_t>(policy.replayable)},
           {"periods of bases", policy.base_period},
           {"needs for the final state", options.needs_final_state ? 1U : 0U},
+          {"witnesses", options.witness != nullptr ? 1U : 0U},
           {"origins", stored_digest(0, origin)}};
 }
 

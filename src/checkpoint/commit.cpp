@@ -115,6 +115,10 @@ Counts sum_over_processes(const Context& context, const Counts& own) {
 void declare_saved(const Context& context, Mark mark, RecordEpochs epochs) {
   epochs.set({mark.held, mark.saved}, context.epoch);  // These are on their way.
   if (!context.keeps_record()) mark.held = 0;
+  if (context.witness != nullptr && context.sites.count() > 1) {
+    if (is_first_on_machine(context.communicator)) context.witness->note({mark.epoch, mark.saved});
+    context.communicator.barrier(checkpoint_channel);  // one disk's mark is enough to report the step
+  }
   if (context.leads()) {
     const bool is_alone = context.communicator.machines().count() == 1;
     put_mark(context.disk, context.folder, mark,

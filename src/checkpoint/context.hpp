@@ -7,6 +7,7 @@
 #include "checkpoint/names.hpp"
 #include "spikemux/origin.hpp"
 #include "spikemux/placement.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::checkpoint {
 
@@ -24,6 +25,7 @@ struct Context {
   SubfolderFilter subfolders = {};
   Digest label = 0;
   std::vector<Machine> before_gaps = {};
+  SaveWitness* witness = nullptr;
 
   Rank rank() const { return communicator.rank(); }
   Machine site() const { return sites.of(rank()); }

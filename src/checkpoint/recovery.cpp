@@ -47,6 +47,15 @@ Mark stored_mark(const Context& context) {
   return context.leads() ? newest_mark(context.disk, context.folder).value_or(no_mark) : no_mark;
 }
 
+/// Collective. The newest save that a machine remembers, for a run that must not go back behind it. All disks
+/// that are here may be old ones, while a missing machine has reported it.
+Mark witnessed_mark(const Context& context, const RecoveryOptions& options) {
+  if (context.witness == nullptr) return {};
+  const bool is_asked = !options.may_recompute && is_first_on_machine(context.communicator);
+  const SaveWitness::Save save = is_asked ? context.witness->last_noted() : SaveWitness::Save();
+  return agree_on_mark(context, {.epoch = save.epoch, .saved = save.step});
+}
+
 /// Collective. The last step that the run has reached, here or in any leaver's folder. If no mark tells it
 /// because the site's own is lost, its files do.
 Step last_reached(const Context& context, const Mark& stored, const Mark& agreed) {
@@ -254,8 +263,8 @@ StartingPoint recover(const Context& context, Simulation& simulation, const Reco
   }
   const Mark reported = agree_on_mark(context, options.reported);
   doubt_single_witness(context, stored, reported, observer);
-  auto [start, first] =
-      find_start(context, simulation, options, std::max(mark, reported), mark.held, observer);
+  const Mark newest = std::max({mark, reported, witnessed_mark(context, options)});
+  auto [start, first] = find_start(context, simulation, options, newest, mark.held, observer);
   const std::uint64_t recoveries = std::max(options.recoveries, mark.recoveries + (mark.ended ? 0 : 1));
   // This collective also shows that all have restored their files.
   start.recoveries = all_reduce(context.communicator, Channel::main, {recoveries}, Reduction::max)[0];

@@ -128,7 +128,8 @@ class Runner {
             origin,
             options_.subfolders,
             options_.label,
-            options_.before_gaps};
+            options_.before_gaps,
+            options_.witness};
   }
 
   void announce(const StartingPoint& start) {

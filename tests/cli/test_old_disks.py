@@ -43,7 +43,7 @@ def notes_of(lab, cluster, machine):
 
 def noted_save(lab, cluster, machine):
     notes = notes_of(lab, cluster, machine)
-    return max((int.from_bytes(note.read_bytes()[16:], sys.byteorder) for note in notes), default=0)
+    return max((int.from_bytes(note.read_bytes()[16:24], sys.byteorder) for note in notes), default=0)
 
 
 def reboot(lab, cluster, machines):

@@ -101,16 +101,9 @@ def test_a_lost_disk_revives_no_generation_of_which_it_held_the_majority(lab):
     cluster.finish(*NEVER, "--timeout", 300, at_least=1800)
 
 
-@pytest.mark.parametrize(
-    "is_noted",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(reason="bug 379: a save is noted a moment after it shows")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_noted", [True, False])
 def test_a_snapshot_from_the_last_epoch_makes_no_majority(lab, is_noted):
+    """Launchers that have not noted the saves do evict, and then the ranks refuse to go back."""
     cluster = Cluster(lab, 3)
     cluster.folders = ["run", "disk1", "run"]
     runs = cluster.start_endless(3)
@@ -131,8 +124,10 @@ def test_a_snapshot_from_the_last_epoch_makes_no_majority(lab, is_noted):
     kill_all(runs)
     put_back(lab, "run")
     runs = [cluster.resume(each, *EVICT, "--timeout", 1) for each in (0, 2)]
-    until(lambda: runs[0].process.poll() or "going on" in runs[0].log, "an outcome")
+    going_on = "going on" if is_noted else "going on from"
+    until(lambda: runs[0].process.poll() or going_on in runs[0].log, "an outcome")
     assert runs[0].process.poll() == 3 and runs[1].end() == 3
+    assert is_noted or "cannot be loaded without the machines that are missing" in runs[0].log
     cluster.finish(*NEVER, "--timeout", 300, at_least=old + 600)
 
 

@@ -238,6 +238,11 @@ void note_save(const HostOptions& host_options, std::uint64_t run, Step step) {
   witness_of(host_options, run).remember_save(step);
 }
 
+std::shared_ptr<SaveWitness> make_save_witness(const HostOptions& host_options, std::uint64_t run) {
+  if (host_options.hosts.empty()) return {};
+  return std::make_shared<HistoryWitness>(witness_of(host_options, run));
+}
+
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,
                    const History& history) {
   if (host_options.hosts.empty()) return;

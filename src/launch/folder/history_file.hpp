@@ -3,6 +3,7 @@
 
 #include "launch/agreement/generation.hpp"
 #include "launch/folder/host_options.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::launch {
 
@@ -22,6 +23,9 @@ void note_start(const Path& folder, const HostOptions& host_options, std::uint64
 
 /// A folder that has saved less is in doubt from now on. It touches no disk.
 void note_save(const HostOptions& host_options, std::uint64_t run, Step step);
+
+/// For the ranks, which note each save there before any folder shows it. Null without --hosts.
+std::shared_ptr<SaveWitness> make_save_witness(const HostOptions& host_options, std::uint64_t run);
 
 /// Durable on return. Does nothing without --hosts.
 void write_history(const Path& folder, const HostOptions& host_options, std::uint64_t run,

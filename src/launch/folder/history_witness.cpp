@@ -18,8 +18,10 @@ constexpr std::string_view prefix = "spikemux-vote-";
 /// Each takes a page of memory, and nothing tells that a run will never be resumed.
 constexpr std::size_t most_witnesses = 4096;
 
-/// 0 stands for no file. The saved step follows.
+/// 0 stands for no file. The marked step follows, and then the ranks' epoch and step.
 using Content = std::array<Digest, 2>;
+using SaveWords = std::array<std::uint64_t, 2>;
+constexpr off_t offset_of_save = sizeof(Content) + sizeof(std::uint64_t);
 
 void remove_oldest(const Path& folder) {
   std::multimap<std::filesystem::file_time_type, Path, std::greater<>> newest_first;
@@ -68,6 +70,19 @@ Step HistoryWitness::recall_save() const {
 
 void HistoryWitness::remember_save(Step step) const {
   if (pwrite(open_witness(file_, O_WRONLY).get(), &step, sizeof step, sizeof(Content)) != sizeof step)
+    unlink(file_.c_str());
+}
+
+SaveWitness::Save HistoryWitness::last_noted() {
+  SaveWords words{};
+  const Descriptor file = open_witness(file_, O_RDONLY);
+  if (pread(file.get(), words.data(), sizeof words, offset_of_save) != sizeof words) return {};
+  return {words[0], static_cast<Step>(words[1])};
+}
+
+void HistoryWitness::note(Save save) {
+  const SaveWords words{save.epoch, save.step};
+  if (pwrite(open_witness(file_, O_WRONLY).get(), words.data(), sizeof words, offset_of_save) != sizeof words)
     unlink(file_.c_str());
 }
 

@@ -7,11 +7,11 @@
 
 #include "spikemux/digest.hpp"
 #include "spikemux/disk.hpp"
-#include "spikemux/types.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::launch {
 
-class HistoryWitness {
+class HistoryWitness final : public SaveWitness {
  public:
   /// `place` names the run, and its folder or else the list of hosts and the machine's index.
   explicit HistoryWitness(Digest place);
@@ -21,9 +21,13 @@ class HistoryWitness {
   /// Forgets everything if it cannot.
   void remember(std::span<const Digest> files) const;
 
-  /// 0 if it knows of none.
+  /// The last step that the machine's folder has marked as saved. 0 if it knows of none.
   Step recall_save() const;
   void remember_save(Step step) const;
+
+  /// The ranks' last save, which may be ahead of that mark.
+  Save last_noted() override;
+  void note(Save save) override;
 
  private:
   Path file_;

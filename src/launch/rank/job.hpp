@@ -5,6 +5,7 @@
 
 #include "launch/folder/manifest.hpp"
 #include "spikemux/communicator.hpp"
+#include "spikemux/run.hpp"
 
 namespace spikemux::launch {
 
@@ -22,6 +23,7 @@ struct Job {
   std::function<void()> check_folder = [] {};
   /// One rank of the machine calls it before it simulates in an epoch.
   std::function<void(Epoch)> note_start = [](Epoch) {};
+  std::shared_ptr<SaveWitness> witness = {};
   /// Whether others that share the folder have begun a later epoch there, as when this machine has slept.
   std::function<bool(Epoch)> has_gone_on_since = [](Epoch) { return false; };
 };

@@ -78,7 +78,8 @@ class RankRun {
                              subfolder_filter(job_.folder, job_.manifest.run),
                              label_of(job_.manifest),
                              job_.before_gaps,
-                             /*needs_final_state=*/false};
+                             /*needs_final_state=*/false,
+                             job_.witness.get()};
     RunResult result = spikemux::run(*engine_, communicator_, *disk_, options, monitor_);
     if (!result_) result.start -= std::min(result.start, engine_->build_time());
     result_ = result_ ? with_times_of(*result_, result) : result;

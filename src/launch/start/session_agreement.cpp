@@ -273,6 +273,7 @@ void Session::adopt(Manifest agreed, Step saved_elsewhere) {
   agreed.simulated_by.insert(sim::Release::current);
   job_.manifest = agreed;
   job_.note_start = std::bind_front(note_start, job_.folder, request_.host_options, agreed.run);
+  job_.witness = make_save_witness(request_.host_options, agreed.run);
   check_memory(job_.model, model_folder(job_.folder) / "model.toml", job_.settings, group_);
   job_.largest_share = largest_share(job_.model, job_.settings, group_);
   const Step saved = std::max({saved_here_, saved_elsewhere, agreed.origin.value_or(Origin()).step});
