@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from cluster import Cluster
 from lab import SANITIZED
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
@@ -189,3 +190,13 @@ def test_the_plan_is_of_the_process_that_has_all_of_an_edge_files_targets(lab, r
     )
     plan, taken = plan_and_run(lab, "run", "--processes", 4, "--threads", 1)
     assert taken["synapses"] == pytest.approx(plan["memory_bytes"]["synapses"], rel=0.2)
+
+
+def test_automatic_shares_refuse_no_layout_over_a_share_that_it_need_not_have(lab):
+    projection = 'indegree = 2\ndelay = { distribution = "uniform", min = 0.1, max = 3000.0 }'
+    write_model(lab, 1, 250_000, 'model = "iaf_psc_alpha"', projection)
+    layout = ("--processes", 2, "--threads", 1)
+    assert "too many" in lab.call("plan", "model.toml", *layout, "--shares", "19,1", expect=2).stderr
+    cluster = Cluster(lab, 2)
+    runs = [cluster.run(each, *layout, model="model.toml") for each in cluster.all]
+    assert [run.end() for run in runs] == [0, 0]

@@ -83,7 +83,10 @@ double largest_share(const sim::Model& model, const Settings& settings, const Gr
     const double share = tenths / 10.0;
     trial.engine.shares.assign(settings.processes, (settings.processes - share) / others);
     trial.engine.shares.front() = share;
-    if (largest_peak_rss(model, trial, group) <= allowed) return share;
+    try {
+      if (largest_peak_rss(model, trial, group) <= allowed) return share;
+    } catch (const InputError&) {  // so large a share passes a limit of the engine
+    }
   }
   return 1;
 }
