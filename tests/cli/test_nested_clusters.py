@@ -2,6 +2,8 @@
 
 from cluster import Cluster
 from test_identity import ends
+from test_old_disks import EVICT
+from test_shared_votes import begin
 
 
 def test_a_run_stops_in_order_beside_a_later_one_in_a_subfolder(lab):
@@ -12,3 +14,25 @@ def test_a_run_stops_in_order_beside_a_later_one_in_a_subfolder(lab):
     assert ends([other.run(each, "--duration", 10, "--seed", 5) for each in other.all]) == [0, 0]
     cluster.stop(runs)
     assert lab.status()["state"] == "stopped", runs[0].log
+
+
+def test_a_later_run_in_a_subfolder_costs_no_vote(lab):
+    cluster = begin(lab, "run", "disk1", "disk2")
+    other = Cluster(lab, 2)
+    other.folders = ["run/other"] * 2
+    assert ends([other.run(each, "--duration", 10, "--seed", 5) for each in other.all]) == [0, 0]
+    (lab.path / "run/machine-0.json").unlink()
+    runs = [cluster.resume(each, "--duration", 100, *EVICT, "--timeout", 30) for each in (0, 1)]
+    assert ends(runs) == [0, 0]
+    lab.check()
+
+
+def test_gathered_folders_go_on_alone_beside_a_later_run_in_a_subfolder(lab):
+    begin(lab, "run", "disk1")
+    other = Cluster(lab, 2)
+    other.folders = ["run/other"] * 2
+    assert ends([other.run(each, "--duration", 10, "--seed", 5) for each in other.all]) == [0, 0]
+    (lab.path / "disk1").rename(lab.path / "run/disk1")
+    lab.call("resume", "run", "--duration", 100, "--timeout", 10)
+    assert lab.report()["first_step"] == 500
+    lab.check()

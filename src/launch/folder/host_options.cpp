@@ -38,7 +38,7 @@ std::vector<Path> machine_files(const Path& folder) {
 /// Whether a subfolder is only left over: from before this machine last joined the others, or last saved.
 bool is_behind(const Path& subfolder, const Path& folder) {
   const auto disk = make_system_disk();
-  if (newest_epoch(*disk, subfolder) < newest_epoch(*disk, folder)) return true;
+  if (epoch_of_run(subfolder) < epoch_of_run(folder)) return true;
   Step held = last_saved_step(*disk, subfolder);  // a crash may have kept it from noting the last save
   for (const auto& [format, step] : last_steps_by_format(*disk, subfolder, {})) held = std::max(held, step);
   return held < last_saved_step(*disk, folder);

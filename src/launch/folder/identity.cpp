@@ -3,6 +3,7 @@
 #include "launch/folder/checked_json.hpp"
 #include "launch/folder/model_copy.hpp"
 #include "simulator/model/restarts.hpp"
+#include "spikemux/record.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -70,6 +71,12 @@ SubfolderFilter subfolder_filter(const Path& folder, std::uint64_t run) {
   return [folder, run](const Path& root, const Path& subfolder) {
     return may_be_of(root == folder ? run : run_in(root), subfolder);
   };
+}
+
+Epoch epoch_of_run(const Path& folder) {
+  return newest_epoch(
+      *make_system_disk(), folder,
+      [run = run_in(folder)](const Path&, const Path& subfolder) { return may_be_of(run, subfolder); });
 }
 
 std::vector<Path> subfolders_of_run(const Path& folder) {

@@ -21,6 +21,9 @@ Manifest with_restarts(const Path& folder, Manifest manifest);
 /// leaver's, so its files go by their digests alone.
 SubfolderFilter subfolder_filter(const Path& folder, std::uint64_t run);
 
+/// The newest in the folder and its subfolders, but for those of other runs than the folder's own.
+Epoch epoch_of_run(const Path& folder);
+
 /// The subfolders that may be other machines' folders of the run in `folder`, up to two levels down.
 std::vector<Path> subfolders_of_run(const Path& folder);
 
