@@ -8,4 +8,4 @@
 
 **Fix.** The launcher notes the last one as it ends.
 
-**Test.** `tests/cli/test_last_save.py`.
+**Test.** `tests/cli/test_last_save.py`, which pauses the agreement processes before the last mark.

@@ -1,16 +1,20 @@
 """The save at an orderly end counts like any other against a disk that lacks it."""
 
 import shutil
+import signal
 
 from cluster import Cluster
+from gates import Gates, needs_gates
+from lab import send
 from test_identity import ends
 from test_old_disks import EVICT, noted_save
 
 SHARERS = [0, 2, 3]
 
 
-def test_a_backup_from_before_the_last_command_makes_no_majority(lab):
-    cluster = Cluster(lab, 4)
+@needs_gates
+def test_a_backup_from_before_the_last_command_makes_no_majority(lab, monkeypatch):
+    cluster, gates = Cluster(lab, 4), Gates(lab, monkeypatch)
     for name in "checkpoints", "record":
         (lab.path / "big" / name).mkdir(parents=True)
         for each in SHARERS:
@@ -18,7 +22,13 @@ def test_a_backup_from_before_the_last_command_makes_no_majority(lab):
             (lab.path / cluster.folders[each] / name).symlink_to(lab.path / "big" / name)
     assert ends([cluster.run(each, "--duration", 50) for each in cluster.all]) == [0] * 4
     shutil.copytree(lab.path / "big", lab.path / "backup")
-    assert ends([cluster.resume(each, "--duration", 100) for each in cluster.all]) == [0] * 4
+    with gates.closed("sync", "/record/saved1000-") as reached:
+        runs = [cluster.resume(each, "--duration", 100) for each in cluster.all]
+        reached()
+        for run in runs:  # Their agreement processes would note the save too, if they looked in time.
+            ranks = run.when(lambda status: status["pids"], "a rank")["pids"]
+            send(set(run.children()) - set(ranks), signal.SIGSTOP)
+    assert ends(runs) == [0] * 4
     assert [noted_save(lab, cluster, each) for each in cluster.all] == [1000] * 4
     shutil.rmtree(lab.path / "big")
     (lab.path / "backup").rename(lab.path / "big")
