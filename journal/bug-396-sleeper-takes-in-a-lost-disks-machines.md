@@ -11,7 +11,10 @@ host 1 woke. Hosts 0, 1 and 2 went on from its old step.
 
 **What was weighed.** Asking only whether the offering machine has slept would miss one that was cut off.
 
-**Left as it is.** A generation that the sleeper has only entered is followed as before, unless it names the emptied machine as a voter. That leaves a sleeper which stood still just
-between its ranks' joining and its note of that, with emptied machines that had no vote before either. Nobody has shown that case.
+**A generation that was only entered.** A host can die or stand still between its ranks' joining and its note of that. The generation has then run without its knowing, and the emptied machines
+revived it, with that host as their leader too. So a leader now needs half of every generation that one of its members has entered, beside the last that ran. A machine without a vote
+asks for half of such a one too, unless the terms were drafted with this very launcher, so that no predecessor can have run in it. Both rules only forbid more.
 
-**Test.** `a_sleeper_takes_in_no_lost_disk_that_held_its_generations_majority` in `tests/cli/test_shared_votes.py`.
+**What that costs.** If a generation took back so many new disks that they were most of it, and all crash before it runs, they wait for the missing machines or a shorter list.
+
+**Tests.** `a_sleeper_takes_in_no_lost_disk_that_held_its_generations_majority` in `tests/cli/test_shared_votes.py`, and `a_generation_that_one_has_only_entered_is_not_revived_by_a_lost_disk` in `test_rejoining.py`.

@@ -9,6 +9,7 @@ rewrote the third host's history.
 
 **Fix.** Only the marks' saved steps are compared.
 
-**Left as it is.** A host that does lack the last save stores that it has no vote before the command can be refused. It gets the vote back when it next joins.
+A host that does lack the last save stores that it has no vote before the command can be refused. If it is refused before its ranks start, it now stores the vote again: nothing has run with it, so it
+is as if it had not come.
 
-**Test.** `all_machines_refuse_an_end_that_any_has_passed` in `tests/cli/test_identity.py`.
+**Tests.** `all_machines_refuse_an_end_that_any_has_passed` in `tests/cli/test_identity.py`, and `a_refused_command_costs_no_vote` in `test_rejoining.py`.

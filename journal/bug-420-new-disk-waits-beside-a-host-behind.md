@@ -1,4 +1,4 @@
-# Bug 420: a new disk does not rejoin beside a host that missed the last mark (open)
+# Bug 420: a new disk does not rejoin beside a host that missed the last mark
 
 **Found by.** A model that tested the fix of bug 396, which caused it. That bug lost saved steps, so its fix stays.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The host without the mark gives up its vote (bug 385), so the new disk hears too few that remember the generation.
 
-**Fix.** None was tried. Such a host does remember, but its state would have to tell that from an empty disk's.
+**Fix.** Its state says that it gave up a vote in this command, and the new disk counts that as remembering. That is as safe as hearing the same host a moment earlier, when it still had the vote.
+It makes no majority. The word is on no disk, so after a second crash before the ranks have loaded their state, the case is that of bug 423.
 
-**Test.** The first of `tests/cli/test_rejoining.py`, which is expected to fail.
+**Test.** The first of `tests/cli/test_rejoining.py`.

@@ -37,11 +37,14 @@ def test_a_hung_disk_is_evicted_before_the_least_patient_machine_gives_up(lab, m
 
 
 @needs_gates
-@pytest.mark.xfail(reason="bug 405: the others evict the machine that stops", strict=True)
-def test_a_history_that_cannot_be_stored_in_an_eviction_stops_all(lab, monkeypatch):
+@pytest.mark.parametrize("machines, failing", [(5, 2), (5, 0), (3, 1)])
+def test_a_history_that_cannot_be_stored_in_an_eviction_stops_all(lab, monkeypatch, machines, failing):
     gates = Gates(lab, monkeypatch)
-    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3)
-    with gates.closed("sync", "/disk2/generation-", error=errno.EIO):
-        runs[4].crash()
-        until(lambda: runs[0].process.poll() or "going on without" in runs[0].log, "an outcome")
-        assert runs[0].process.poll() == 3 and "generation-2.json" in runs[2].log
+    cluster = Cluster(lab, machines)
+    runs = cluster.start_endless(machines, "--evict-after", 3)
+    with gates.closed("sync", f"/{cluster.folders[failing]}/generation-", error=errno.EIO):
+        runs.pop().crash()
+        assert [run.end() for run in runs] == [3] * len(runs)
+    assert f"generation-{failing}.json" in runs[failing].log
+    assert not any("going on without" in run.log for run in runs)
+    cluster.finish("--evict-after", "never")

@@ -1,5 +1,6 @@
 """A machine whose syncs are slow is waited for, and evicted only if they hang."""
 
+import shutil
 import signal
 import time
 
@@ -48,15 +49,40 @@ def test_a_hung_disk_is_evicted_though_the_progress_timeout_is_shorter(lab, monk
 
 
 @needs_gates
-@pytest.mark.xfail(reason="bug 399: a machine answers no call while it stores a new generation", strict=True)
-def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch):
+@pytest.mark.parametrize("slow", [0, 3])
+def test_a_slow_sync_in_an_eviction_evicts_no_second_machine(lab, monkeypatch, slow):
     gates = Gates(lab, monkeypatch)
-    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3)
-    with gates.closed("sync", "disk2/generation-") as reached:
-        runs[4].crash()
+    cluster = Cluster(lab, 5)
+    runs = cluster.start_endless(5, "--evict-after", 3)
+    with gates.closed("sync", f"/{cluster.folders[slow]}/generation-") as reached:
+        runs.pop().crash()
         reached()
-        deadline = time.monotonic() + 120
-        while "without" not in runs[0].log and runs[0].process.poll() is None and time.monotonic() < deadline:
-            time.sleep(0.1)
-        assert "without" not in runs[0].log and runs[0].process.poll() is None
-    runs[2].when_saved_again()
+        time.sleep(10)
+    runs[slow].when_saved_again()
+    assert runs[1].log.count("trying to go on without") == 1
+
+
+@needs_gates
+def test_a_slow_sync_at_a_start_evicts_no_machine_that_lacks_the_last_save(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    cluster = Cluster(lab, 3)
+    cluster.stop(cluster.start_endless(3))
+    shutil.rmtree(lab.path / "disk1/record")
+    with gates.closed("sync", "/disk1/generation-") as reached:
+        runs = [cluster.resume(1, "--evict-after", 3)]
+        runs[0].when_logged("waiting for")
+        runs += [cluster.resume(each, "--evict-after", 3) for each in (0, 2)]
+        reached()
+        time.sleep(10)
+    runs[1].when_saved_again()
+    assert not any("without" in run.log for run in runs)
+
+
+@needs_gates
+def test_a_disk_that_hangs_in_an_eviction_is_evicted_too(lab, monkeypatch):
+    gates = Gates(lab, monkeypatch)
+    runs = Cluster(lab, 5).start_endless(5, "--evict-after", 3, "--timeout", 20)
+    with gates.closed("sync", "/disk2/generation-"):
+        runs[4].crash()
+        runs[0].when_logged("spikemux: going on without")
+        runs[0].when_saved_again()

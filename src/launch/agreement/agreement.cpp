@@ -1,8 +1,11 @@
 #include "launch/agreement/agreement.hpp"
 
 #include <algorithm>
+#include <future>
 #include <tuple>
 #include <utility>
+
+#include "launch/agreement/stand_in.hpp"
 
 namespace spikemux::launch {
 namespace {
@@ -56,6 +59,18 @@ bool is_majority(const std::map<Machine, const MemberState*>& present, const Mem
   return newest == nullptr || 2 * present.size() > newest->machines.size();
 }
 
+/// Of `ran`, and of each generation that one of them has entered since, which may have run without its
+/// knowing.
+bool is_past_remembered(const Generation& next, const Generation& ran,
+                        const std::map<Machine, const MemberState*>& present, std::uint64_t run) {
+  for (const auto& [machine, state] : present) {
+    for (const Generation& entered : state->history.entered) {
+      if (state->run == run && entered.number > ran.number && !is_remembered(next, entered)) return false;
+    }
+  }
+  return is_remembered(next, ran);
+}
+
 }  // namespace
 
 const char* describe(Dismissal dismissal) {
@@ -97,6 +112,7 @@ void Agreement::wait(Duration limit) {
 
 void Agreement::turn() {
   const Duration age = callbacks_.age ? callbacks_.age() : Duration();
+  for (const auto& [from, message] : std::exchange(held_back_, {})) on_message(from, message);
   transport_.poll(*this);
   if (const Duration slept = callbacks_.time_slept ? callbacks_.time_slept() : Duration();
       slept > Duration()) {
@@ -124,6 +140,15 @@ void Agreement::turn() {
   for (const Machine from : senders) {
     if (std::exchange(states_.at(from).wants_answer, false)) tell(from);
   }
+}
+
+void Agreement::stand_in_during(const std::function<void()>& work) {
+  std::future<void> done = std::async(std::launch::async, work);
+  StandIn stand_in(transport_, {.history = History::blank(machine_count_), .phase = Phase::reading});
+  for (Duration pause = tick; done.wait_for(pause) == std::future_status::timeout; pause = tick / 10)
+    stand_in.turn();
+  for (auto& [from, message] : stand_in.take_messages()) held_back_[from] = std::move(message);
+  done.get();
 }
 
 void Agreement::report(const RankHealth& ranks) {
@@ -341,11 +366,18 @@ void Agreement::consider(Machine from, const MemberState& state) {
   if (own_.terms ? own_.terms->digest != state.terms->digest : state.terms->body.empty()) return;
   History history = history_in(state.run, own_, machine_count_);
   if (!history.follow(state.history, self_)) return;
-  if (!own_.terms && !history.votes && history.entered.empty() && !finds_remembered(history.ran, state.run))
+  if (!own_.terms && !history.votes && !is_proposed_to_it(history, *state.terms) &&
+      !finds_remembered(history.latest(), state.run))
     return;
   if (!own_.terms && callbacks_.check) callbacks_.check(*state.terms);
   if (!own_.terms) own_.evict_after = state.evict_after;
   enter(history, own_.terms ? *own_.terms : *state.terms);
+}
+
+/// Whether the latest generation is too young to have run with a predecessor of this member.
+bool Agreement::is_proposed_to_it(const History& history, const Terms& terms) const {
+  return !history.entered.empty() &&
+         (!callbacks_.are_drafted_with || callbacks_.are_drafted_with(terms, own_));
 }
 
 /// One that offers a generation may have slept through a later one, whose majority was on this member's lost
@@ -354,7 +386,8 @@ bool Agreement::finds_remembered(const Generation& ran, std::uint64_t run) {
   if (ran.machines.size() == machine_count_) return true;
   Generation heard;
   for (const auto& [machine, state] : states_) {
-    if (is_heard(machine) && state.run == run && state.history.votes) heard.voters.push_back(machine);
+    if (is_heard(machine) && state.run == run && (state.history.votes || state.gave_up_vote))
+      heard.voters.push_back(machine);
   }
   if (is_remembered(heard, ran)) return true;
   if (std::exchange(has_asked_in_tick_, true)) return false;
@@ -422,7 +455,8 @@ void Agreement::lead() {
     if (!present.contains(machine) && !is_silent(machine)) next.machines.push_back(machine);
   }
   std::ranges::sort(next.machines);
-  if (next.machines.size() < machine_count_ && !is_remembered(next, proposal.ran)) return;
+  if (next.machines.size() < machine_count_ && !is_past_remembered(next, proposal.ran, present, terms.run))
+    return;
   // One of all machines needs no votes, so no later doubt may keep a machine out of it.
   if (next.machines.size() == machine_count_) next.voters = next.doubted = {};
   const bool is_unchanged = next.machines == proposal.ran.machines && next.number == proposal.ran.number + 1;
@@ -517,7 +551,7 @@ void Agreement::enter(const History& history, const Terms& terms) {
       if (state.run == terms.run || state.run == 0) own_.saved = std::max(own_.saved, state.saved);
     }
     own_.is_behind = here < own_.saved;
-    own_.history.votes &= !own_.is_behind;
+    own_.gave_up_vote = own_.is_behind && std::exchange(own_.history.votes, false);
   }
   own_.run = terms.run;
   own_.terms = Terms(terms);

@@ -10,7 +10,8 @@
 // If the ranks would give up before the last of several missing machines has had its time, that one is kept
 // in the generation, whose new ranks wait for it anew.
 //
-// A member that is still reading its command is neither present nor silent, so all wait for it.
+// A member that is still reading its command, or storing its history, is neither present nor silent, so all
+// wait for it.
 //
 // No member starts its ranks before all have loaded the model, since ranks would take a busy machine for a
 // silent one. The first machine of the generation sees to that, and the others follow whoever has started.
@@ -67,6 +68,8 @@ class Agreement final : private Receiver {
     /// The member has no run and names only options that `states` have, so it takes nothing back, however
     /// old.
     std::function<bool(const std::map<Machine, const MemberState*>& states)> changes_nothing = {};
+    /// Whether this very member was present when the terms were drafted, and not a predecessor.
+    std::function<bool(const Terms& terms, const MemberState& own)> are_drafted_with = {};
   };
 
   /// The condition of the ranks that a settled member has started.
@@ -87,6 +90,9 @@ class Agreement final : private Receiver {
   void wait(Duration limit = tick);
   /// Takes in what has come, and acts on it. Never waits for the network.
   void turn();
+
+  /// For Callbacks::store. Has another thread run `work`, and meanwhile answers as a member that reads.
+  void stand_in_during(const std::function<void()>& work);
 
   /// Call it before a turn, and only with the ranks of the generation that own() shows.
   void report(const RankHealth& ranks);
@@ -140,6 +146,7 @@ class Agreement final : private Receiver {
   bool is_overtaken_by(const MemberState& state) const;
   bool heeds_stop_of(Machine from, const MemberState& state) const;
   void pass_on_outdating(const MemberState& later);
+  bool is_proposed_to_it(const History& history, const Terms& terms) const;
   bool finds_remembered(const Generation& ran, std::uint64_t run);
   void lead();
   void take_newest_evict_after(const std::map<Machine, const MemberState*>& present);
@@ -174,7 +181,8 @@ class Agreement final : private Receiver {
   Callbacks callbacks_;
   std::map<Machine, MemberState> states_;
   std::vector<Silence> silences_;
-  MachineSet unread_;  // the machines whose last message is yet to be considered, in any order
+  MachineSet unread_;                // the machines whose last message is yet to be considered, in any order
+  std::map<Rank, Bytes> held_back_;  // what came to a stand-in, for the next turn
   TimePoint next_tick_;
   Machine search_width_ = 0;  // how many machines the last tick called in search of a leader
   bool is_held_up_ = false;

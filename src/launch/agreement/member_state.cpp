@@ -30,7 +30,7 @@ Bytes MemberState::encode(Machine machine_count, TimePoint now, bool with_body) 
   put_machines(writer, missing, machine_count);
   writer.array(objection);
   for (const bool flag :
-       {has_working_ranks, wants_answer, begins_run, names_evict_after, missing_are_reading})
+       {has_working_ranks, wants_answer, begins_run, names_evict_after, missing_are_reading, gave_up_vote})
     writer.varint(flag ? 1 : 0);
   writer.put(stop);
   writer.put(phase);
@@ -56,7 +56,7 @@ std::optional<MemberState> MemberState::decode(ByteView message, Machine machine
   state.missing = get_machines(reader, machine_count);
   state.objection = reader.text();
   for (bool* flag : {&state.has_working_ranks, &state.wants_answer, &state.begins_run,
-                     &state.names_evict_after, &state.missing_are_reading})
+                     &state.names_evict_after, &state.missing_are_reading, &state.gave_up_vote})
     *flag = reader.varint() != 0;
   state.stop = reader.get<Stop>();
   state.phase = reader.get<Phase>();

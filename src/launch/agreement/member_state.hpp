@@ -21,7 +21,7 @@ struct Terms {
 };
 
 enum class Phase : std::uint8_t {
-  reading,    ///< It is still checking its own command, and the rest of its state but `stop` says nothing.
+  reading,    ///< It checks its command or stores its history. The rest of its state but `stop` says nothing.
   preparing,  ///< It has no terms yet, or is getting or loading the model.
   ready,      ///< It waits for the others to be so too.
   running,    ///< It has started its ranks.
@@ -60,6 +60,8 @@ struct MemberState {
   Step saved = 0;  ///< The last step that its folder has saved, and with terms any that it knows of.
   /// Its folder knew less when it took the terms. It is not sent.
   bool is_behind = false;
+  /// It had a vote until then, so it remembers its generations.
+  bool gave_up_vote = false;
 
   /// Whether this member has gone on to a later command than the one that `settled` works for.
   bool outdates(const MemberState& settled) const;

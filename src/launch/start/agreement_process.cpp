@@ -3,6 +3,7 @@
 #include <csignal>
 #include <future>
 
+#include "launch/agreement/stand_in.hpp"
 #include "launch/folder/history_file.hpp"
 #include "launch/start/model_transfer.hpp"
 #include "launch/start/terms.hpp"
@@ -97,7 +98,24 @@ class HistoryWriter {
 
 }  // namespace
 
-Dismissal AgreementProcess::serve(Transport& transport) const {
+Dismissal AgreementProcess::serve(Transport& transport) const try {
+  return take_part(transport);
+} catch (const DiskError& error) {
+  say(error.what());
+  stop_all(transport);
+}
+
+// The ranks pass a stop on only within their generation, which the other machines may just be leaving.
+void AgreementProcess::stop_all(Transport& transport) const {
+  kill(launcher_pid, SIGTERM);
+  MemberState last_word = state;
+  last_word.stop = Stop::urgent;
+  refresh(last_word);
+  for (StandIn stand_in(transport, std::move(last_word));; transport.wait(Agreement::tick, false))
+    stand_in.turn();
+}
+
+Dismissal AgreementProcess::take_part(Transport& transport) const {
   MemberState own = state;
   own.history = stored_history();  // its predecessor may have died
   own.progress_timeout = job.settings.progress_timeout;
@@ -106,7 +124,10 @@ Dismissal AgreementProcess::serve(Transport& transport) const {
   SleepWatch sleep_watch;
   HistoryWriter writer(std::bind_front(&AgreementProcess::store, this));
   Agreement agreement(transport, *scheduler, std::move(own),
-                      {.store = [&](const MemberState& changed) { writer.store(changed.history); },
+                      {.store =
+                           [&](const MemberState& changed) {
+                             agreement.stand_in_during([&] { writer.store(changed.history); });
+                           },
                        .on_objection = std::bind_front(tell_of_objection, std::cref(transport.machines())),
                        .on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer),
                        .refresh = std::bind_front(&AgreementProcess::refresh, this),

@@ -24,6 +24,7 @@ struct AgreementProcess {
   std::function<void()> on_joining;
 
   /// Returns why this machine must leave, or no reason once the folder's history is in another generation.
+  /// If that cannot be stored, it asks all machines to stop, until the launcher ends it.
   Dismissal serve(Transport& transport) const;
   /// For the launcher, once the process has ended. Notes a joining that it has missed, and whether the
   /// command has ended `in_order`, on all machines.
@@ -34,6 +35,10 @@ struct AgreementProcess {
 
   History stored_history() const;
   void store(const History& history) const;
+
+ private:
+  Dismissal take_part(Transport& transport) const;
+  [[noreturn]] void stop_all(Transport& transport) const;
 };
 
 }  // namespace spikemux::launch

@@ -56,6 +56,7 @@ class Session {
   std::optional<Ending> own_finish() const;
   std::optional<Ending> start_with_others(Transport& transport);
   MemberState first_state() const;
+  void store_history(const MemberState& own) const;
   Agreement::Callbacks callbacks(const Machines& machines) const;
   void take_terms(Startup& startup);
   Manifest decide(Manifest newest) const;

@@ -86,6 +86,10 @@ std::optional<Ending> Session::start_with_others(Transport& transport) {
     take_terms(startup);
   } catch (const InputError& error) {
     startup.leave(error.what());
+    if (MemberState own = startup.state(); own.gave_up_vote) {
+      own.history.votes = true;  // its ranks never started, so it is as if it had not come
+      store_history(own);
+    }
     throw;
   }
   state_ = startup.state();
@@ -95,7 +99,8 @@ std::optional<Ending> Session::start_with_others(Transport& transport) {
 }
 
 MemberState Session::first_state() const {
-  const Epoch epoch = newest_epoch(*make_system_disk(), job_.folder);
+  const std::uint64_t run = stored_ ? stored_->run : 0;
+  const Epoch epoch = epoch_of_run(job_.folder);
   const FolderState folder_state{damage_.empty() ? stored_ : std::nullopt,
                                  std::max<std::uint64_t>(calendar_time().count(), epoch + 1),
                                  epoch,
@@ -103,7 +108,6 @@ MemberState Session::first_state() const {
                                  doubt_,
                                  cannot_begin_,
                                  record_identity(job_.folder)};
-  const std::uint64_t run = stored_ ? stored_->run : 0;
   const std::optional<Duration> age = age_of_epoch(job_.folder, request_.host_options, run);
   return {.history = first_history(job_.folder, request_.host_options, run, group_.members),
           .run = run,
@@ -116,15 +120,17 @@ MemberState Session::first_state() const {
           .saved = marked_here_};
 }
 
+void Session::store_history(const MemberState& own) const {
+  job_.check_folder();
+  if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
+}
+
 Agreement::Callbacks Session::callbacks(const Machines& machines) const {
   const auto check = [this, &machines](const RunTerms& terms, bool settled) {
     if (terms.manifest) check_agreement(*terms.manifest, machines.name(machines.of(terms.origin)), settled);
   };
   Agreement::Callbacks callbacks;
-  callbacks.store = [this](const MemberState& own) {
-    job_.check_folder();
-    if (own.run != 0) write_history(job_.folder, request_.host_options, own.run, own.history);
-  };
+  callbacks.store = std::bind_front(&Session::store_history, this);
   callbacks.draft = [this, check](const auto& states) {
     RunTerms terms = RunTerms::draft(states, group_.members, request_.options.contains("duration"));
     check(terms, false);
@@ -148,6 +154,9 @@ Agreement::Callbacks Session::callbacks(const Machines& machines) const {
     if (stored_ || wanted_) return false;
     const std::optional<Manifest> newest = RunTerms::draft(states, group_.members, true).manifest;
     return newest ? disagreement(request_.options, newest->options).empty() : request_.options.empty();
+  };
+  callbacks.are_drafted_with = [this](const Terms& terms, const MemberState& own) {
+    return RunTerms::of(terms).launchers.at(group_.member) == FolderState::of(own).launcher;
   };
   return callbacks;
 }

@@ -23,10 +23,14 @@ constexpr std::size_t shortest_chunk = 16 << 10;
 /// A short start is seen through, so that the ranks can stop in order.
 constexpr Duration patience_while_loading = 1s;
 
-const char* doubt_about(const MemberState& own) {
-  if (own.terms || !own.history.is_in_doubt) return "";
-  return "; this machine's disk may be an old one, as after any reboot, so those that are here may make no "
-         "safe majority. If the missing machines are lost for good, resume with a shorter --hosts";
+std::string doubt_about(const MemberState& own) {
+  if (own.terms || own.begins_run || (own.history.votes && !own.history.is_in_doubt)) return "";
+  const bool is_doubted = own.history.is_in_doubt && own.run != 0;
+  return fmt::format(
+      "; this machine's disk {}, so those that are here may make no safe majority. If the missing machines "
+      "are lost for good, resume with a shorter --hosts",
+      is_doubted ? "may be an old one, as after any reboot"
+                 : "does not count until it has joined the others");
 }
 
 }  // namespace
@@ -47,6 +51,9 @@ Startup::Startup(Transport& transport, const Group& group, const Path& folder, M
 
 Agreement::Callbacks Startup::completed(Agreement::Callbacks callbacks, Duration timeout) {
   callbacks.timeout = timeout;
+  callbacks.store = [this, store = callbacks.store](const MemberState& own) {
+    agreement_.stand_in_during([&] { store(own); });
+  };
   callbacks.on_objection = std::bind_front(tell_of_objection, std::cref(machines_));
   callbacks.on_other_message = std::bind_front(&ModelTransfer::on_message, &model_transfer_);
   callbacks.time_slept = std::bind_front(&SleepWatch::time_slept, &sleep_watch_);

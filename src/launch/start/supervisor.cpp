@@ -116,9 +116,6 @@ class Supervisor {
     agreement_process_ = fork_child([&] {
       try {
         _exit(exit_of_agreement + static_cast<int>(children_.agreement_process()));
-      } catch (const DiskError& error) {
-        say(error.what());
-        _exit(exit_resumable);
       } catch (const std::exception& error) {
         say(fmt::format("no machine can rejoin through this one: {}", error.what()));
       }
@@ -161,8 +158,6 @@ class Supervisor {
   }
 
   void on_agreement_process_exit(int exit_status) {
-    // The disk has failed. Only the ranks can tell the other machines, which would else wait for this one.
-    if (exit_status == exit_resumable) return pass_on(SIGTERM);
     if (exit_status < exit_of_agreement) return;
     const auto dismissal = static_cast<Dismissal>(exit_status - exit_of_agreement);
     if (dismissal == Dismissal::none) {
