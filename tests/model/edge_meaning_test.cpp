@@ -66,6 +66,19 @@ TEST_F(EdgeMeaningTest, ARowThatBeginsLikeACommentIsRefused) {
   EXPECT_EQ(read("label," + header + "\"#1f77b4\",3,4,1,1"), "3>4 1 10;");
 }
 
+TEST_F(EdgeMeaningTest, AnEmptyCellBesideATabMakesNoComment) {
+  const std::string titles = "source\ttarget\tweight\tdelay", row = "1\t2\t5\t1", first = "1>2 5 10;";
+  expect_newly_refused(titles + "\tnote\n" + row + "\tx\n#NV\t4\t5\t1\t\n", "begins with '#NV'", first);
+  expect_newly_refused(titles + "\n" + row + "\n#NV\t4\t\t\n", "begins with '#NV'", first);
+  expect_newly_refused(titles + "\n" + row + "\n\t#NV\t5\t1\n", "the source is missing", first);
+  const std::string coloured = "note\tcolour\t" + titles + "\nx\t#f00\t" + row + "\n\t#f00\t3\t4\t5\t1\n";
+  EXPECT_EQ(read(coloured), first + "3>4 5 10;");
+  EXPECT_EQ(read(coloured, Release::v0_5), first);
+  for (const std::string comment : {"\t# indented", "\t# padded\t\t", "# padded\t\t\t", "\t#3\t4\t5\t1",
+                                    "\t# 3\t4\t5\t1\t", "#3\t4\t5\t1\t"})
+    EXPECT_EQ(read(fmt::format("{}\n{}\n{}\n", titles, comment, row)), first) << comment;
+}
+
 TEST_F(EdgeMeaningTest, TitlesThatMayMakeUpForRowNamesAreRefused) {
   expect_newly_refused("source target weight delay path length\n1 3 4 5 2 7\n2 3 6 5 2 7",
                        "e.csv:1: 'path length' may be two titles", "1>3 4 50;2>3 6 50;");

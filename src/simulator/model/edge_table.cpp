@@ -190,12 +190,26 @@ bool EdgeTable::adopt_header(std::string_view line) {
   return true;
 }
 
+/// Whether the line has a field for each column, and beyond those only padding.
+bool EdgeTable::split_to_width(std::string_view line) {
+  if (!split_fields(line, header_.separator, fields_)) return false;
+  while (fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
+  return fields_.size() == header_.columns.size();
+}
+
+/// Whether a tab before a # ends a row's empty first cell. It may also indent a comment.
+bool EdgeTable::is_row_with_empty_start(std::string_view line) {
+  if (!is_since_0_5_1_ || !split_to_width(line) || !fields_.front().empty()) return false;
+  return std::ranges::any_of(fields_, [](std::string_view field) { return number_in(field).has_value(); });
+}
+
 /// Refuses what only looks like a comment, since skipping it would silently give another network.
 void EdgeTable::read_comment(std::string_view line) {
+  const std::string_view with_last_cells = line.substr(line.find_first_of("#%"));
   line = trimmed(line);
   if (const std::string_view error = spreadsheet_error_in(line); !error.empty())
     refuse(fmt::format("the row begins with a spreadsheet's error, {}", error));
-  if (is_strict_) refuse_if_a_row(line);
+  if (is_strict_) refuse_if_a_row(is_since_0_5_1_ ? with_last_cells : line);
   if (has_rows_ && !header_.is_comment && !is_strict_) return;
   std::optional<Header> header = header_in(line);
   for (const char separator : separators) {
@@ -216,9 +230,7 @@ void EdgeTable::refuse_if_a_row(std::string_view comment) {
   if (text == none || comment[text] == '"' ||
       !comment.substr(text).starts_with(trimmed(comment.substr(text))))
     return;
-  if (!split_fields(comment, header_.separator, fields_)) return;
-  while (fields_.size() > header_.columns.size() && fields_.back().empty()) fields_.pop_back();
-  if (fields_.size() != header_.columns.size()) return;
+  if (!split_to_width(comment)) return;
   const bool is_commented_out = header_.columns.front() != other && number_in(fields_.front().substr(text));
   bool has_values = false;
   for (std::size_t index = 1; index < fields_.size(); ++index) {
@@ -314,7 +326,7 @@ bool EdgeTable::read_plain_row(std::string_view line, Row& row) {
 
 /// False for a line that holds no row.
 bool EdgeTable::read_any_row(std::string_view line, Row& row) {
-  if (is_comment(line)) {
+  if (is_comment(line) && !is_row_with_empty_start(line)) {
     read_comment(line);
     return false;
   }
