@@ -23,6 +23,17 @@ def plan_and_run(lab, folder, *options):
     return plan, lab.report(folder)["memory_bytes"]
 
 
+def test_measuring_the_machines_speed_takes_no_more_than_planned(lab):
+    write_model(lab, 50_000_000, 4000, 'model = "iaf_psc_exp"', "indegree = 500\nweight = 1\ndelay = 1.5")
+    layout = ("--processes", 2, "--threads", 16, "--workers", 16)
+    plan = json.loads(lab.call("plan", "model.toml", "--json", *layout).stdout)
+    cluster = Cluster(lab, 2)
+    runs = [cluster.run(machine, *layout, model="model.toml") for machine in cluster.all]
+    runs[0].when_running()
+    cluster.stop(runs)
+    assert lab.report()["memory_bytes"]["peak_rss"] < 1.5 * plan["memory_bytes"]["peak_rss"]
+
+
 SAMPLER = """
 [[synapse_type]]
 name = "learning"

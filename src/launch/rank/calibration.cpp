@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
 
@@ -16,7 +17,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr std::size_t row_length = 24;
 constexpr std::size_t entries_per_line = 8;
-constexpr std::size_t sum_count = 1 << 19;
+constexpr std::size_t most_sums = 1 << 19;
 constexpr std::size_t rows_per_batch = 1024;
 constexpr std::size_t rows_ahead = 8;
 
@@ -26,9 +27,10 @@ void deliver_batch(const LargeArray<std::uint64_t>& synapses, LargeArray<std::ui
   for (std::size_t i = 0; i < rows.size(); ++i) {
     rows[i] = &synapses[(mix(batch * rows_per_batch + i) >> 32) * (synapses.size() - row_length) >> 32];
   }
+  const std::size_t sum_mask = sums.size() - 1;
   for (std::size_t i = 0; i < rows_per_batch; ++i) {
     for (std::size_t at = 0; at <= row_length; at += entries_per_line) prefetch(rows[i + rows_ahead] + at);
-    for (const std::uint64_t synapse : std::span(rows[i], row_length)) sums[synapse % sum_count] += synapse;
+    for (const std::uint64_t synapse : std::span(rows[i], row_length)) sums[synapse & sum_mask] += synapse;
   }
 }
 
@@ -47,7 +49,7 @@ CalibrationSize calibration_size(const sim::Model& model, const sim::EngineOptio
   const double span_ns =
       part_of_run * plan.synapses / processes / workers * (build_ns + spikes * delivery_ns);
   return {Duration(span_ns < shortest_ns ? 0 : std::llround(std::min(span_ns, longest_ns))),
-          static_cast<std::size_t>(std::clamp<double>(plan.synapse_bytes / workers, 1 << 20, 128 << 20)),
+          static_cast<std::size_t>(std::clamp<double>(plan.synapse_bytes / workers, 32 << 10, 128 << 20)),
           Duration(std::llround(plan.synapses / processes / workers * spikes * delivery_ns *
                                 model.interval_steps / std::max<Step>(1, model.last_step)))};
 }
@@ -58,9 +60,11 @@ double expected_cost(double delivery_ns, Worker workers) { return std::pow(deliv
 
 Calibration::Calibration(Workers& workers, std::size_t bytes_per_worker)
     : workers_(workers), memories_(workers.size()) {
+  // A small model's plan leaves little room beside its synapses.
+  const std::size_t synapses = bytes_per_worker / sizeof(std::uint64_t);
+  const std::size_t sums = std::min(most_sums, std::bit_floor(synapses / 4));
   workers.run([&](Worker worker) {
-    Memory memory{LargeArray<std::uint64_t>(bytes_per_worker / sizeof(std::uint64_t)),
-                  LargeArray<std::uint64_t>(sum_count)};
+    Memory memory{LargeArray<std::uint64_t>(synapses), LargeArray<std::uint64_t>(sums)};
     for (std::size_t i = 0; i < memory.synapses.size(); ++i) memory.synapses[i] = mix(i);
     std::fill(memory.sums.begin(), memory.sums.end(), 0);
     memories_[worker] = std::move(memory);

@@ -21,7 +21,7 @@ CalibrationSize calibration_size(const sim::Model& model, const sim::EngineOptio
 /// The cost to expect of a process, in a unit of no meaning, from what time_delivery() gave.
 double expected_cost(double delivery_ns, Worker workers);
 
-/// Reads short rows from random places of a large array, and adds each entry into a few MB of sums.
+/// Reads short rows from random places of a large array, and adds each entry into up to 4 MB of sums.
 class Calibration {
  public:
   /// Fills each worker's memory.
