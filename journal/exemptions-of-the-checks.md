@@ -81,5 +81,15 @@ A model that had written none of these changes checked each, on 50,000 seeds.
 | The room was not checked after rot on one disk | Needless, since a segment costs no checkpoint. It is now checked after rot in the record, on several disks too. |
 | The test of [bug 244](bug-244-collective-before-run.md) expects a `Fault` | Sound. The others have left that collective, so it has no right result. The test also demands the right record from a new start. |
 
-Seed 43041 fails with and without these changes: a cut of 9.47 s, with four shorter ones inside it, ends in a timeout of 10 s. That is 0.03 s beyond the rule's 0.5 s for a link's return, and within the 1 s that 0.5.0 allowed.
-The timeout is right, since rank 2 got nothing from rank 0 in all that time: the simulated network may keep a link stuck for 0.6 s after a cut, which the rule leaves out. CI does not run that seed, and the limit stays.
+Since [bug 425](bug-425-stop-in-a-repeated-call-saves-nothing.md) was fixed, a stop in a repeated call saves like any other, and its exemption is gone.
+
+Seed 43041 failed on `2015272`: a cut of 9.47 s ended in a timeout of 10 s. That was right, since the simulated network kept the link stuck for over 0.5 s after the cut, which the rule left out.
+The rule now takes the time that the network drew for that cut, and is otherwise as it was. The seed then passes on that commit, and `planted/early-timeout.patch` is still caught.
+
+That also mends seed 126961 on `b6c3aa6`. Four of about 130,000 others fail there. None loses a step or gives a wrong record. They were read, and not mended or tried on the real programs:
+
+| Seed | What happens |
+| --- | --- |
+| 25407 | One process, killed four times and once stopped to move neurons, ends with three bases where two would do. |
+| 79449 | A restarted rank misses the others' end and times out. It also names a rank that is still without power, which the rule does not expect. |
+| 86393, 133447 | Two cuts have a gap of about 0.5 s, and the timeout counts from before it. In the first seed it comes 6.7 s into the second cut, though the run had advanced in the gap. |

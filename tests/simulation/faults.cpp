@@ -112,7 +112,11 @@ void Faults::account_for(Duration duration, bool loses_news) {
 
 void Faults::note_silence(Duration duration) {
   if (timeline_.now() > silent_until_) silent_since_ = timeline_.now();
-  silent_until_ = std::max(silent_until_, timeline_.now() + duration + comeback);
+  extend_silence(duration + comeback);
+}
+
+void Faults::extend_silence(Duration duration) {
+  silent_until_ = std::max(silent_until_, timeline_.now() + duration);
   cluster_.expect_timeouts(silent_since_ + peer_timeout, silent_until_);
 }
 
@@ -204,7 +208,7 @@ void Faults::cut_for(const std::vector<Machine>& side, const std::vector<Machine
                   directions, fmt::join(other_side, " "), to_seconds(duration));
   network_.cut(routes);
   note_silence(duration);
-  timeline_.after(duration, [this, routes] { network_.heal(routes); });
+  timeline_.after(duration, [this, routes] { extend_silence(network_.heal(routes)); });
 }
 
 std::optional<Duration> Faults::cut(Process& victim) {

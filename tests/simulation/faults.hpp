@@ -21,6 +21,7 @@ class Faults {
   void account_for(Duration duration, bool loses_news = true);
   /// Some process cannot be heard for so long. Silences add up only if they overlap.
   void note_silence(Duration duration);
+  void extend_silence(Duration duration);
 
   // Faults that overlap freely.
   std::optional<Duration> crash(Process& victim);

@@ -189,12 +189,15 @@ bool Network::has_or_calls(const Transport& transport, Rank peer) {
 
 void Network::cut(const std::vector<Route>& routes) { cuts_.insert(routes.begin(), routes.end()); }
 
-void Network::heal(const std::vector<Route>& routes) {
+Duration Network::heal(const std::vector<Route>& routes) {
   for (const Route& route : routes) cuts_.erase(cuts_.find(route));
+  Duration longest{};
   for (const auto& node : nodes_) {
     for (const Node::Peer& peer : node->peers) {
       if (!peer.out || !peer.out->is_stuck) continue;
-      timeline_.after(timeline_.chance().spread(1ms, longest_recovery), [this, pipe = peer.out] {
+      const Duration stuck = timeline_.chance().spread(1ms, longest_recovery);
+      longest = std::max(longest, stuck);
+      timeline_.after(stuck, [this, pipe = peer.out] {
         const Rank to = pipe->to.rank();
         if (pipe->from.peers[to].out != pipe || is_cut(pipe->from, pipe->to)) return;
         pipe->is_stuck = false;
@@ -202,6 +205,7 @@ void Network::heal(const std::vector<Route>& routes) {
       });
     }
   }
+  return longest;
 }
 
 bool Network::is_cut(const Node& from, const Node& to) const {

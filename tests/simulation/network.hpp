@@ -42,7 +42,8 @@ class Network {
   static bool has_or_calls(const Transport& transport, Rank peer);
 
   void cut(const std::vector<Route>& routes);
-  void heal(const std::vector<Route>& routes);
+  /// Returns how much longer the last of their links stays stuck.
+  Duration heal(const std::vector<Route>& routes);
   void reset_links_of(const Actor& actor);
   void set_weather(const Weather& weather) { weather_ = weather; }
   /// Between machines, as a firewall would.
