@@ -1,0 +1,10 @@
+# Tests that failed by chance
+
+CI refused two versions, each for one test of 4,300. To find the next ones, a model repeated the tests on a machine with a load of 150 to 350 on 32 cores.
+Most runs had a tracer beside them that held random threads of the test for up to 0.6 s, as a busy host does. That found what load alone did not.
+
+| Test | Cause | Mend |
+| --- | --- | --- |
+| `Names.EveryAddressIsTriedForDatagramsAndLinks`, 3 of 151 runs | It looked only at the last message. A datagram that had waited for its look-up came after it, in the same poll. | It looks at all new messages: 0 of 400. |
+| `cli.folders.a_lost_step_no_longer_shows_as_saved` | After only two saves, the first checkpoint still has the spikes of the spoilt segment, so less is lost than the test expected. | It waits for four saves. |
+| The exchange's `Property.*` | They drew a new seed in each run. None was seen to fail. | A fixed seed; `RC_PARAMS` gives others. |
